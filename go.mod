@@ -1,0 +1,10 @@
+module github.com/ledgerlog/ledgerlog
+
+go 1.26
+
+require github.com/zeebo/xxh3 v1.1.0
+
+require (
+	github.com/klauspost/cpuid/v2 v2.2.10 // indirect
+	golang.org/x/sys v0.30.0 // indirect
+)

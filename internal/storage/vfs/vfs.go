@@ -1,0 +1,56 @@
+// Package vfs is the seam between storage and the disk. Every byte that a
+// replica keeps goes through an [FS], so that the same storage code runs on a
+// real directory, on the simulator's crashable disk, and under the lab's faults.
+package vfs
+
+import "io"
+
+// An FS is one replica's data directory. Names are slash-separated and relative
+// to it. A missing file gives an error that matches [io/fs.ErrNotExist]. An FS
+// and its files are safe for concurrent use.
+//
+// Nothing is durable until it is synced: contents by [File.Sync], and the
+// creation, renaming or removal of a name by SyncDir on its directory.
+type FS interface {
+	// Create makes a new empty file, replacing any of that name.
+	Create(name string, mode Mode) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string, mode Mode) (File, error)
+	// Remove deletes a file. Handles that are open on it stay usable.
+	Remove(name string) error
+	// Rename moves a file atomically, replacing any at the new name.
+	Rename(from, to string) error
+	// List returns the sorted base names in a directory; "." is the root.
+	List(dir string) ([]string, error)
+	// MkdirAll makes a directory and its parents, durably.
+	MkdirAll(dir string) error
+	// SyncDir makes a directory's names durable.
+	SyncDir(dir string) error
+	// Lock claims the whole FS for this process until the result is closed.
+	Lock() (io.Closer, error)
+}
+
+// A File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the contents and the size durable.
+	Sync() error
+	Size() (int64, error)
+	Truncate(size int64) error
+}
+
+// A Mode says how a file will be used.
+type Mode uint8
+
+const (
+	// Cached goes through the operating system's page cache.
+	Cached Mode = iota
+	// Direct bypasses the page cache where the system can. Offsets and lengths
+	// must be multiples of [BlockSize], and buffers must come from [Aligned].
+	Direct
+)
+
+// BlockSize is the alignment that [Direct] files need.
+const BlockSize = 4096

@@ -1,0 +1,146 @@
+package vsr
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A Kind says what an entry is for.
+type Kind uint8
+
+// The first three kinds are the state machine's, and the protocol only carries
+// them. The rest are the protocol's own.
+const (
+	KindOperations Kind = iota + 1 // a batch of client operations
+	KindSettings                   // new settings for the state machine
+	KindCheckpoint                 // asks for a checkpoint at this entry
+	KindNoop                       // opens a view, or records the commit number
+	KindSeat                       // fills or vacates one slot
+	KindRollCall                   // opens a view and seats a roll call's answerers
+	KindFounding                   // seats all n; its body is the first settings
+)
+
+// SetsRoster reports whether entries of this kind carry a roster.
+func (k Kind) SetsRoster() bool { return k >= KindSeat }
+
+// unanimous reports whether an entry of this kind commits only when all whom it
+// seats hold it.
+func (k Kind) unanimous() bool { return k >= KindRollCall }
+
+func (k Kind) String() string {
+	return [...]string{"invalid", "operations", "settings", "checkpoint", "noop", "seat", "roll-call", "founding"}[k]
+}
+
+// MaxEntryBytes bounds an encoded entry.
+const MaxEntryBytes = 4 << 20
+
+// An encoded entry is its hash, then what the hash covers: its length, kind,
+// index, view, commit number, time and parent, a roster for some kinds, and the
+// body. It is the same on the wire and on disk, and is encoded only once.
+const (
+	hashBytes   = len(Hash{})
+	headerBytes = hashBytes + 4 + 1 + 4*8 + hashBytes
+)
+
+// ErrBadEntry reports bytes that are not a whole, intact entry.
+var ErrBadEntry = errors.New("log entry is cut short or damaged")
+
+// An Entry is one link of the log. It is immutable once sealed, and is shared
+// freely between goroutines.
+type Entry struct {
+	Point
+	Parent Hash
+	Kind   Kind
+	Commit Index   // what the primary knew to be committed when it appended this
+	Time   int64   // the primary's clock in Unix nanoseconds; rises with every entry
+	Roster *Roster // only if the kind sets one
+	Body   []byte
+
+	encoded []byte
+}
+
+// Seal encodes e with the concatenation of parts as its body, and sets its hash.
+func (e Entry) Seal(parts ...[]byte) *Entry {
+	size := headerBytes
+	if e.Kind.SetsRoster() {
+		size += rosterBytes
+	}
+	bodyAt := size
+	for _, part := range parts {
+		size += len(part)
+	}
+	assert(size <= MaxEntryBytes, "an entry fits its bound")
+
+	b := make([]byte, hashBytes, size)
+	b = append(binary.LittleEndian.AppendUint32(b, uint32(size)), byte(e.Kind))
+	for _, field := range [...]uint64{uint64(e.Index), uint64(e.View), uint64(e.Commit), uint64(e.Time)} {
+		b = binary.LittleEndian.AppendUint64(b, field)
+	}
+	b = append(b, e.Parent[:]...)
+	if e.Kind.SetsRoster() {
+		b = e.Roster.append(b)
+	}
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	e.Hash = xxh3.Hash128(b[hashBytes:]).Bytes()
+	copy(b, e.Hash[:])
+	e.Body, e.encoded = b[bodyAt:], b
+	return &e
+}
+
+// Encoded returns the entry's bytes, which must not be changed.
+func (e *Entry) Encoded() []byte { return e.encoded }
+
+// Follows reports whether e is the entry after p.
+func (e *Entry) Follows(p Point) bool { return e.Index == p.Index+1 && e.Parent == p.Hash }
+
+// DecodeEntry verifies and decodes the entry at the front of b, which it
+// aliases, and returns what follows it.
+func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
+	if len(b) < headerBytes {
+		return nil, nil, ErrBadEntry
+	}
+	size := int(binary.LittleEndian.Uint32(b[hashBytes:]))
+	if size < headerBytes || size > min(len(b), MaxEntryBytes) || xxh3.Hash128(b[hashBytes:size]).Bytes() != Hash(b) {
+		return nil, nil, ErrBadEntry
+	}
+	r := wire.NewReader(b[hashBytes+4 : size])
+	e = &Entry{Kind: Kind(r.Byte()), encoded: b[:size:size]}
+	e.Point = Point{Index: Index(r.Uint64()), View: View(r.Uint64()), Hash: Hash(b)}
+	e.Commit, e.Time = Index(r.Uint64()), int64(r.Uint64())
+	r.Fill(e.Parent[:])
+	r.Require(e.Kind >= KindOperations && e.Kind <= KindFounding && e.Commit < e.Index)
+	if e.Kind.SetsRoster() {
+		e.Roster = new(readRoster(r))
+	}
+	if e.Body = r.Take(r.Len()); r.Err() != nil {
+		return nil, nil, ErrBadEntry
+	}
+	return e, b[size:], nil
+}
+
+// DecodeEntries decodes a whole run of entries, each the child of the last.
+func DecodeEntries(b []byte) ([]*Entry, error) {
+	var entries []*Entry
+	for len(b) > 0 {
+		e, rest, err := DecodeEntry(b)
+		if err != nil || len(entries) > 0 && !e.Follows(entries[len(entries)-1].Point) {
+			return nil, ErrBadEntry
+		}
+		entries, b = append(entries, e), rest
+	}
+	return entries, nil
+}
+
+// assert guards the protocol's own invariants, in production too. Input from a
+// peer or a disk is filtered before it reaches one.
+func assert(ok bool, invariant string) {
+	if !ok {
+		panic("vsr: broken invariant: " + invariant)
+	}
+}

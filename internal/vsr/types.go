@@ -1,0 +1,142 @@
+package vsr
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// MaxSlots is the size of the largest cluster.
+const MaxSlots = 7
+
+// A Slot is a place in the cluster, from 0 to n-1. A machine's certificate
+// proves its slot.
+type Slot uint8
+
+// An Incarnation is one life of one process. It is random and never stored, so
+// no later process can speak in an earlier one's name. Zero means nobody.
+type Incarnation uint64
+
+func (i Incarnation) String() string { return fmt.Sprintf("%016x", uint64(i)) }
+
+// A View is one primary's term of office. View v belongs to slot v mod n.
+type View uint64
+
+// An Index numbers the log's entries from 1: the paper's op-number. An entry
+// holds many client operations, whose positions the state machine assigns.
+type Index uint64
+
+// A Hash is an entry's checksum. It covers the previous entry's, so two logs
+// that share a hash are equal up to it.
+type Hash [16]byte
+
+// A LogID names one founding of a cluster. Zero means none is known.
+type LogID [16]byte
+
+func (id LogID) String() string { return hex.EncodeToString(id[:]) }
+
+// A Point names an entry, and with it the whole log that ends there. The zero
+// Point is the empty log.
+type Point struct {
+	Index Index
+	View  View // in which the entry was first appended
+	Hash  Hash
+}
+
+// Beats reports whether the log that ends at p is better than the one that ends
+// at q: normal in a later view, or longer in the same one.
+//
+// Every view opens with an entry of its own. So the view of a log's last entry
+// is the paper's last-normal view, and it cannot rise before the replica holds
+// the whole log with which that view began.
+func (p Point) Beats(q Point) bool {
+	if p.View != q.View {
+		return p.View > q.View
+	}
+	return p.Index > q.Index
+}
+
+func (p Point) String() string { return fmt.Sprintf("%d@v%d", p.Index, p.View) }
+
+// A Roster says which incarnation sits in each slot of one log.
+type Roster struct {
+	Log   LogID
+	Seats [MaxSlots]Incarnation // zero where the slot is vacant
+}
+
+// Has reports whether the roster seats this incarnation in this slot.
+func (r Roster) Has(slot Slot, incarnation Incarnation) bool {
+	return incarnation != 0 && r.Seats[slot] == incarnation
+}
+
+// Seated returns the number of slots that are not vacant.
+func (r Roster) Seated() int {
+	n := 0
+	for _, incarnation := range r.Seats {
+		if incarnation != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// A Base stands in for a committed prefix of the log: it is all that the
+// protocol needs to know of those entries. Every checkpoint holds one.
+type Base struct {
+	Point
+	Time     int64  // of the last entry
+	Roster   Roster // the latest in the prefix
+	RosterAt Point  // the entry that set it
+}
+
+// Advance extends the prefix by its next entry.
+func (b *Base) Advance(e *Entry) {
+	b.Point, b.Time = e.Point, e.Time
+	if e.Kind.SetsRoster() {
+		b.Roster, b.RosterAt = *e.Roster, e.Point
+	}
+}
+
+// Append encodes b.
+func (b Base) Append(out []byte) []byte {
+	out = b.Point.append(out)
+	out = binary.AppendVarint(out, b.Time)
+	return b.RosterAt.append(b.Roster.append(out))
+}
+
+// ReadBase decodes what [Base.Append] wrote.
+func ReadBase(r *wire.Reader) Base {
+	return Base{Point: readPoint(r), Time: r.Varint(), Roster: readRoster(r), RosterAt: readPoint(r)}
+}
+
+func (p Point) append(out []byte) []byte {
+	out = binary.AppendUvarint(out, uint64(p.Index))
+	out = binary.AppendUvarint(out, uint64(p.View))
+	return append(out, p.Hash[:]...)
+}
+
+func readPoint(r *wire.Reader) Point {
+	p := Point{Index: Index(r.Uvarint()), View: View(r.Uvarint())}
+	r.Fill(p.Hash[:])
+	return p
+}
+
+const rosterBytes = len(LogID{}) + 8*MaxSlots
+
+func (r Roster) append(out []byte) []byte {
+	out = append(out, r.Log[:]...)
+	for _, incarnation := range r.Seats {
+		out = binary.LittleEndian.AppendUint64(out, uint64(incarnation))
+	}
+	return out
+}
+
+func readRoster(r *wire.Reader) (roster Roster) {
+	r.Fill(roster.Log[:])
+	for slot := range roster.Seats {
+		roster.Seats[slot] = Incarnation(r.Uint64())
+	}
+	return roster
+}
