@@ -1,0 +1,115 @@
+// Package status holds what a replica says about itself. It is plain data,
+// shared by the replica that fills it in and the tools that show it.
+package status
+
+import "time"
+
+// A Role is the part that a replica plays at the moment.
+type Role string
+
+// The roles. Only the first three vote.
+const (
+	Primary    Role = "primary"
+	Follower   Role = "follower"
+	Electing   Role = "electing"   // a voter that hears no primary
+	Recovering Role = "recovering" // catching up, or waiting for its seat
+	RollCall   Role = "roll-call"  // calling or answering a roll call
+	Blank      Role = "blank"      // holds no log and knows of none
+)
+
+// Votes reports whether a replica in this role counts toward a quorum.
+func (r Role) Votes() bool { return r == Primary || r == Follower || r == Electing }
+
+// A Replica is one process's own account. It needs no quorum.
+type Replica struct {
+	Cluster     string `json:"cluster"`
+	LogID       string `json:"log_id"` // empty until it is known
+	Slot        int    `json:"slot"`
+	Site        string `json:"site"`
+	Incarnation string `json:"incarnation"`
+	Role        Role   `json:"role"`
+	Ready       bool   `json:"ready"`   // serves clients
+	History     bool   `json:"history"` // its disk has been seated since it was last blank
+
+	View    uint64   `json:"view"`
+	Primary int      `json:"primary"` // -1 if it hears none
+	Roster  []string `json:"roster"`  // incarnation by slot; empty where vacant
+	// Awaiting lists the slots without which a stalled cluster cannot go on.
+	Awaiting []int `json:"awaiting,omitempty"`
+	// Notice is whatever an operator should know or do, in plain words.
+	Notice string `json:"notice,omitempty"`
+
+	// These count log entries, each a batch of operations.
+	Head    uint64 `json:"head"`
+	Commit  uint64 `json:"commit"`
+	Applied uint64 `json:"applied"`
+
+	// These count operations.
+	Position uint64 `json:"position"` // the last one executed here
+	Oldest   uint64 `json:"oldest"`   // the first one retained
+
+	StateHash       string        `json:"state_hash"`
+	Accounts        int64         `json:"accounts"`
+	RetainedBytes   int64         `json:"retained_bytes"`   // segments
+	CheckpointBytes int64         `json:"checkpoint_bytes"` // the newest checkpoint, with its segments
+	RetainBytes     int64         `json:"retain_bytes"`
+	RetainAge       time.Duration `json:"retain_age_ns"`
+	Damaged         int           `json:"damaged"` // files that await repair
+
+	Counters Counters `json:"counters"`
+	Rebuild  Rebuild  `json:"rebuild"`
+	Peers    []Peer   `json:"peers"`  // by slot, itself included
+	Events   []Event  `json:"events"` // the latest, oldest first
+}
+
+// Counters only rise while the process lives.
+type Counters struct {
+	LogBytes    int64 `json:"log_bytes"`    // entries appended
+	Committed   int64 `json:"committed"`    // operations of this replica's clients that were answered
+	Refused     int64 `json:"refused"`      // and those that were turned away
+	Unknown     int64 `json:"unknown"`      // and those whose outcome it could not learn
+	Reads       int64 `json:"reads"`        // balances and look-ups answered
+	ViewChanges int64 `json:"view_changes"` // times that it saw a new primary take office
+}
+
+// A Peer is another replica as this one last heard it.
+type Peer struct {
+	Slot      int           `json:"slot"`
+	Site      string        `json:"site"`
+	Reachable bool          `json:"reachable"`
+	Role      Role          `json:"role,omitempty"`
+	Position  uint64        `json:"position"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
+
+// An Event is a change of role, view or roster.
+type Event struct {
+	Time time.Time `json:"time"`
+	Text string    `json:"text"`
+}
+
+// A Phase is a stage of a rebuild.
+type Phase string
+
+// The phases, in order. A replica that was only briefly away skips to the log.
+const (
+	Idle       Phase = "idle"
+	Segments   Phase = "segments"
+	Checkpoint Phase = "checkpoint"
+	Log        Phase = "log"
+	Repair     Phase = "repair" // replacing rotten files; not part of a rebuild
+)
+
+// A Rebuild is the progress of the current copy, or the totals of the last.
+type Rebuild struct {
+	Phase          Phase         `json:"phase"`
+	BytesDone      int64         `json:"bytes_done"`
+	BytesLeft      int64         `json:"bytes_left"`
+	BytesPerSecond int64         `json:"bytes_per_second"`
+	BytesByDonor   []int64       `json:"bytes_by_donor"` // by slot
+	TimeLeft       time.Duration `json:"time_left_ns"`
+	Ceiling        int64         `json:"ceiling"`      // bytes a second; 0 if none
+	Outrun         bool          `json:"outrun"`       // the log grows faster than the copy advances
+	BytesServed    int64         `json:"bytes_served"` // to others, since the process started
+	Repaired       int64         `json:"repaired"`     // files mended from peers, likewise
+}
