@@ -2,7 +2,10 @@ module github.com/ledgerlog/ledgerlog
 
 go 1.26
 
-require github.com/zeebo/xxh3 v1.1.0
+require (
+	github.com/alecthomas/kong v1.17.0
+	github.com/zeebo/xxh3 v1.1.0
+)
 
 require (
 	github.com/klauspost/cpuid/v2 v2.2.10 // indirect
