@@ -1,0 +1,96 @@
+// Package ledger holds the rules of money: what a client may ask, what can come
+// of it, and the accounts that it acts on.
+//
+// It knows nothing of logs, replicas or disks, and it does not know whether an
+// operation is a retry. Its caller hands it each first-time operation once, in
+// the agreed order, and every replica then reaches the same balances.
+package ledger
+
+import (
+	"encoding/hex"
+	"fmt"
+)
+
+// An ID names an account or a transfer. The client chooses it. It is never zero.
+type ID [16]byte
+
+// String formats the id as a UUID.
+func (id ID) String() string {
+	s := hex.EncodeToString(id[:])
+	return s[:8] + "-" + s[8:12] + "-" + s[12:16] + "-" + s[16:20] + "-" + s[20:]
+}
+
+// A Position is a place in the one total order. Positions are dense and start
+// at 1. Each first-time operation takes one, whatever its outcome; a retry takes none.
+type Position uint64
+
+// A Currency is a code of three capital letters or digits, such as USD.
+type Currency [3]byte
+
+func (c Currency) String() string { return string(c[:]) }
+
+func (c Currency) valid() bool {
+	for _, letter := range c {
+		if (letter < 'A' || letter > 'Z') && (letter < '0' || letter > '9') {
+			return false
+		}
+	}
+	return true
+}
+
+// An Outcome is what came of an operation. A refusal is as final as a success:
+// it takes a position, and a retry gets the same answer.
+//
+// A transfer is checked in this order: SameAccount, UnknownDebitAccount,
+// UnknownCreditAccount, CurrencyMismatch, Overflow, InsufficientFunds.
+type Outcome uint8
+
+// The outcomes. Their numbers are stored on disk.
+const (
+	Applied              Outcome = iota + 1
+	InsufficientFunds            // the debit account would pass its overdraft
+	UnknownDebitAccount          // it was never opened
+	UnknownCreditAccount         // it was never opened
+	CurrencyMismatch             // the two accounts hold different currencies
+	Overflow                     // a balance would not fit in 64 bits
+	SameAccount                  // debit and credit are one account
+	AccountExists                // it was opened by an operation that has since expired
+	// IDConflict answers an operation whose id was first used with another body.
+	// It moves nothing, takes no position, and is never recorded.
+	IDConflict
+)
+
+func (o Outcome) String() string {
+	if o < Applied || o > IDConflict {
+		return fmt.Sprintf("outcome-%d", uint8(o))
+	}
+	return [...]string{
+		"applied", "insufficient-funds", "unknown-debit-account", "unknown-credit-account",
+		"currency-mismatch", "overflow", "same-account", "account-exists", "id-conflict",
+	}[o-Applied]
+}
+
+// A Receipt is the answer to an operation. For a retry, and for an IDConflict,
+// the position and time are those of the first operation with that id.
+type Receipt struct {
+	Position  Position
+	Time      int64 // of the log entry, in Unix nanoseconds
+	Outcome   Outcome
+	Duplicate bool // the same id and body were seen before; false for an IDConflict
+}
+
+// A Record is an operation as history keeps it.
+type Record struct {
+	Position Position
+	Time     int64 // of the log entry, in Unix nanoseconds
+	Outcome  Outcome
+	Op       Op
+}
+
+// An Account holds money in one currency.
+type Account struct {
+	ID        ID
+	Currency  Currency
+	Overdraft int64 // how far below zero the balance may go, or Unlimited
+	Balance   int64
+}
