@@ -1,0 +1,170 @@
+package memfs
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// SectorSize is the unit in which a power cut tears a write.
+const SectorSize = 512
+
+// Clone returns the disk as a new process would find it after this one was
+// killed: all is there, and what was not synced still is not. The clone is
+// unlocked and does not fail, and from then on the two are independent.
+func (m *FS) Clone() *FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	twins := make(map[*inode]*inode, len(m.names))
+	twin := func(n *inode) *inode {
+		if twins[n] == nil {
+			n.shared = true
+			twins[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced)}
+		}
+		return twins[n]
+	}
+	clone := m.emptyCopy()
+	clone.used = m.used
+	for name, n := range m.names {
+		clone.names[name] = twin(n)
+	}
+	for name, n := range m.durable {
+		clone.durable[name] = twin(n)
+	}
+	for _, c := range m.unsynced {
+		clone.unsynced = append(clone.unsynced, nameChange{from: c.from, to: c.to, node: twin(c.node)})
+	}
+	return clone
+}
+
+func (m *FS) emptyCopy() *FS {
+	return &FS{
+		dirs:     slices.Clone(m.dirs),
+		names:    make(map[string]*inode, len(m.names)),
+		durable:  make(map[string]*inode, len(m.names)),
+		capacity: m.capacity,
+	}
+}
+
+// Crash returns one of the disks that a power cut could leave, and does not
+// change m. All that was synced is there. Of the rest:
+//   - each sector holds any one of the versions that it has had since the sync,
+//     whatever its neighbours hold, or rarely garbage where a write was aimed;
+//   - a file has any size that it has had, or ends part-way through a write;
+//   - any change of names may be lost, and with it later ones to those names.
+func (m *FS) Crash(rng *rand.Rand) *FS {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	names := maps.Clone(m.durable)
+	survives := drawOdds(rng)
+	var lost []string
+	for _, c := range m.unsynced {
+		depends := func(name string) bool { return name != "" && slices.Contains(lost, name) }
+		if depends(c.from) || depends(c.to) || rng.Float64() >= survives {
+			lost = append(lost, c.from, c.to)
+		} else {
+			c.apply(names)
+		}
+	}
+	crashed := m.emptyCopy()
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		n := names[name].crash(rng)
+		crashed.names[name], crashed.durable[name] = n, n
+		crashed.used += int64(len(n.data))
+	}
+	return crashed
+}
+
+// drawOdds returns the chance that each unsynced change survives. The extremes
+// are common in life, and would be rare if each change just tossed a coin.
+func drawOdds(rng *rand.Rand) float64 {
+	odds := [...]float64{0, 0, 0.2, 0.5, 0.8, 0.97, 1, 1}
+	return odds[rng.IntN(len(odds))]
+}
+
+func (n *inode) crash(rng *rand.Rand) *inode {
+	if len(n.unsynced) == 0 {
+		n.shared = true
+		return &inode{data: n.data, shared: true}
+	}
+	survives := drawOdds(rng)
+	// Undo changes from the newest back, in each sector until one survives.
+	extent := len(n.data)
+	for _, c := range n.unsynced {
+		extent = max(extent, c.oldSize)
+	}
+	data := resized(slices.Clone(n.data), extent)
+	settled := make([]bool, extent/SectorSize+1)
+	size, sizeSettled := len(n.data), false
+	for _, c := range slices.Backward(n.unsynced) {
+		kept := rng.Float64() < survives
+		for from := c.from; from < c.to; from = (from/SectorSize + 1) * SectorSize {
+			sector := from / SectorSize
+			if settled[sector] {
+				continue
+			}
+			part := data[from:min(c.to, (sector+1)*SectorSize)]
+			switch {
+			case c.truncates && (kept || sizeSettled), !c.truncates && rng.Float64() < survives:
+				settled[sector] = true
+			case !c.truncates && survives > 0 && rng.IntN(32) == 0:
+				settled[sector] = true
+				scramble(rng, part)
+			default:
+				clear(part[copy(part, c.old[min(from-c.from, len(c.old)):]):])
+			}
+		}
+		switch {
+		case sizeSettled || size == c.oldSize:
+		case kept:
+			sizeSettled = true
+		case !c.truncates && survives > 0 && rng.IntN(2) == 0:
+			size, sizeSettled = c.oldSize+rng.IntN(size-c.oldSize), true
+		default:
+			size = c.oldSize
+		}
+	}
+	return &inode{data: data[:size]}
+}
+
+func scramble(rng *rand.Rand, b []byte) {
+	for i := range b {
+		b[i] = byte(rng.Uint32())
+	}
+}
+
+// Rot damages one sector of one file that is not empty and whose name matches,
+// and returns that name. Mostly it flips a bit, and otherwise it zeroes or
+// scrambles the sector. A nil match accepts every name.
+func (m *FS) Rot(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool {
+		return len(m.names[name].data) == 0 || match != nil && !match(name)
+	})
+	if len(candidates) == 0 {
+		return "", false
+	}
+	name = candidates[rng.IntN(len(candidates))]
+	n := m.names[name]
+	n.own()
+	// Padding and prewritten space are zeros, and rot there would test nothing.
+	at := rng.IntN(len(n.data))
+	for try := 0; try < 16 && n.data[at] == 0; try++ {
+		at = rng.IntN(len(n.data))
+	}
+	from := at &^ (SectorSize - 1)
+	sector := n.data[from:min(len(n.data), from+SectorSize)]
+	before := bytes.Clone(sector)
+	switch rng.IntN(8) {
+	case 0:
+		clear(sector)
+	case 1:
+		scramble(rng, sector)
+	}
+	if bytes.Equal(sector, before) {
+		n.data[at] ^= 1 << rng.IntN(8)
+	}
+	return name, true
+}

@@ -1,0 +1,167 @@
+package memfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// An inode holds a file's present bytes, and how to undo each change since the
+// last sync. So a sync is free, and an append copies nothing twice.
+type inode struct {
+	data     []byte
+	shared   bool // with another FS: copy before writing
+	removed  bool
+	unsynced []dataChange
+}
+
+// A dataChange is a write to [from, to), or a truncation that cut those bytes.
+type dataChange struct {
+	from, to  int
+	truncates bool
+	oldSize   int
+	old       []byte // what was at from; short where the file ended
+}
+
+func (n *inode) own() {
+	if n.shared {
+		n.data, n.shared = slices.Clone(n.data), false
+	}
+}
+
+// change records that [from, to) is about to change, and sets the size.
+func (n *inode) change(c dataChange, size int) {
+	n.own()
+	c.oldSize = len(n.data)
+	if c.from < c.oldSize {
+		c.old = slices.Clone(n.data[c.from:min(c.to, c.oldSize)])
+	}
+	n.unsynced = append(n.unsynced, c)
+	n.data = resized(n.data, size)
+}
+
+// resized cuts b, or extends it with zeros.
+func resized(b []byte, size int) []byte {
+	if size <= len(b) {
+		return b[:size]
+	}
+	return append(b, make([]byte, size-len(b))...)
+}
+
+var errUnaligned = errors.New("direct I/O with an unaligned offset, length or buffer")
+
+type file struct {
+	fs     *FS
+	node   *inode
+	name   string
+	mode   vfs.Mode
+	closed bool
+}
+
+func (f *file) fail(op string, err error) error { return &fs.PathError{Op: op, Path: f.name, Err: err} }
+
+// check refuses what a real file would.
+func (f *file) check(op string, p []byte, offset int64) error {
+	switch {
+	case f.closed:
+		return f.fail(op, fs.ErrClosed)
+	case offset < 0:
+		return f.fail(op, syscall.EINVAL)
+	case f.mode == vfs.Direct && (offset%vfs.BlockSize != 0 || len(p)%vfs.BlockSize != 0 || !vfs.IsAligned(p)):
+		return f.fail(op, errUnaligned)
+	}
+	return nil
+}
+
+func (f *file) begin(op string, p []byte, offset int64) error {
+	if err := f.check(op, p, offset); err != nil {
+		return err
+	}
+	return f.fs.count()
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if err := f.begin("read", p, offset); err != nil {
+		return 0, err
+	}
+	data := f.node.data
+	n := copy(p, data[min(offset, int64(len(data))):])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if err := f.check("write", p, offset); err != nil {
+		return 0, err
+	}
+	failure := f.fs.count()
+	if failure != nil {
+		if f.fs.calls > f.fs.failAt+1 {
+			return 0, failure
+		}
+		p = p[:len(p)/2&^(SectorSize-1)]
+	}
+	if len(p) == 0 {
+		return 0, failure
+	}
+	from, to := int(offset), int(offset)+len(p)
+	size := max(len(f.node.data), to)
+	if err := f.fs.resize(f.node, size); err != nil {
+		return 0, f.fail("write", err)
+	}
+	f.node.change(dataChange{from: from, to: to}, size)
+	return copy(f.node.data[from:], p), failure
+}
+
+func (f *file) Truncate(size int64) error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if err := f.begin("truncate", nil, min(size, 0)); err != nil {
+		return err
+	}
+	if err := f.fs.resize(f.node, int(size)); err != nil {
+		return f.fail("truncate", err)
+	}
+	f.node.change(dataChange{from: int(size), to: max(int(size), len(f.node.data)), truncates: true}, int(size))
+	return nil
+}
+
+func (f *file) Sync() error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if err := f.begin("sync", nil, 0); err != nil {
+		return err
+	}
+	clear(f.node.unsynced)
+	f.node.unsynced = f.node.unsynced[:0]
+	return nil
+}
+
+func (f *file) Size() (int64, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if err := f.begin("size", nil, 0); err != nil {
+		return 0, err
+	}
+	return int64(len(f.node.data)), nil
+}
+
+func (f *file) Close() error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if f.closed {
+		return f.fail("close", fs.ErrClosed)
+	}
+	f.closed = true
+	return nil
+}

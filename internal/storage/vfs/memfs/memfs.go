@@ -1,0 +1,290 @@
+// Package memfs is a [vfs.FS] in memory that knows what has been synced, and so
+// what a power cut could do to it. It is for tests and the simulator.
+//
+// It is as unkind as the seam allows: see [FS.Crash]. It is also deterministic,
+// in that the same calls and the same random source give the same disk, and
+// cheap, in that a copy shares each file's bytes until one side writes to it.
+package memfs
+
+import (
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// An FS is one disk, as seen by one process.
+type FS struct {
+	mu       sync.Mutex
+	dirs     []string
+	names    map[string]*inode // what the process sees
+	durable  map[string]*inode // what a power cut is sure to leave
+	unsynced []nameChange      // the steps from the second to the first
+
+	used     int64
+	capacity int64 // 0: no limit
+	locked   bool
+
+	calls   int
+	failure error // given by every call after failAt
+	failAt  int
+}
+
+// A nameChange creates a file if from is empty, removes one if to is, and
+// otherwise renames one.
+type nameChange struct {
+	from, to string
+	node     *inode
+}
+
+func (c nameChange) apply(names map[string]*inode) {
+	delete(names, c.from)
+	if c.to != "" {
+		names[c.to] = c.node
+	}
+}
+
+func (c nameChange) touches(dir string) bool {
+	return c.from != "" && path.Dir(c.from) == dir || c.to != "" && path.Dir(c.to) == dir
+}
+
+func (c nameChange) crossesDirs() bool {
+	return c.from != "" && c.to != "" && path.Dir(c.from) != path.Dir(c.to)
+}
+
+// New returns a blank disk.
+func New() *FS {
+	return &FS{dirs: []string{"."}, names: map[string]*inode{}, durable: map[string]*inode{}}
+}
+
+// FailAfter lets this many more calls succeed, and fails every later one with
+// err. If the first to fail is a write, half of it is done. A nil err cancels
+// the failure. Closing is not counted and never fails.
+func (m *FS) FailAfter(calls int, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failure, m.failAt = err, m.calls+calls
+}
+
+// Calls returns how many calls [FS.FailAfter] would have counted so far.
+func (m *FS) Calls() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.calls
+}
+
+// SetCapacity makes files fail with ENOSPC rather than grow past this total.
+// Zero lifts the limit.
+func (m *FS) SetCapacity(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = bytes
+}
+
+// Bytes returns the total size of all files that have a name.
+func (m *FS) Bytes() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.used
+}
+
+// count notes a call and returns its injected failure, if any.
+func (m *FS) count() error {
+	if m.calls++; m.calls > m.failAt {
+		return m.failure
+	}
+	return nil
+}
+
+func missing(op, name string) error { return &fs.PathError{Op: op, Path: name, Err: fs.ErrNotExist} }
+
+func (m *FS) change(c nameChange) {
+	replaced := m.names[c.to]
+	if c.to == "" {
+		replaced = c.node
+	}
+	if replaced != nil {
+		replaced.removed = true
+		m.used -= int64(len(replaced.data))
+	}
+	c.apply(m.names)
+	m.unsynced = append(m.unsynced, c)
+}
+
+// Create implements [vfs.FS].
+func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return nil, err
+	}
+	if name = path.Clean(name); !slices.Contains(m.dirs, path.Dir(name)) {
+		return nil, missing("create", name)
+	}
+	if old := m.names[name]; old != nil {
+		m.change(nameChange{from: name, node: old})
+	}
+	node := new(inode)
+	m.change(nameChange{to: name, node: node})
+	return &file{fs: m, node: node, name: name, mode: mode}, nil
+}
+
+// Open implements [vfs.FS].
+func (m *FS) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return nil, err
+	}
+	node := m.names[path.Clean(name)]
+	if node == nil {
+		return nil, missing("open", name)
+	}
+	return &file{fs: m, node: node, name: name, mode: mode}, nil
+}
+
+// Remove implements [vfs.FS].
+func (m *FS) Remove(name string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return err
+	}
+	if name = path.Clean(name); m.names[name] == nil {
+		return missing("remove", name)
+	}
+	m.change(nameChange{from: name, node: m.names[name]})
+	return nil
+}
+
+// Rename implements [vfs.FS].
+func (m *FS) Rename(from, to string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return err
+	}
+	from, to = path.Clean(from), path.Clean(to)
+	switch {
+	case m.names[from] == nil:
+		return missing("rename", from)
+	case !slices.Contains(m.dirs, path.Dir(to)):
+		return missing("rename", to)
+	case from != to:
+		m.change(nameChange{from: from, to: to, node: m.names[from]})
+	}
+	return nil
+}
+
+// List implements [vfs.FS].
+func (m *FS) List(dir string) ([]string, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return nil, err
+	}
+	if dir = path.Clean(dir); !slices.Contains(m.dirs, dir) {
+		return nil, missing("list", dir)
+	}
+	prefix := dir + "/"
+	if dir == "." {
+		prefix = ""
+	}
+	var list []string
+	add := func(name string) {
+		if parent, base := path.Split(name); parent == prefix && base != "." {
+			list = append(list, base)
+		}
+	}
+	for name := range m.names {
+		add(name)
+	}
+	for _, name := range m.dirs {
+		add(name)
+	}
+	slices.Sort(list)
+	return list, nil
+}
+
+// MkdirAll implements [vfs.FS].
+func (m *FS) MkdirAll(dir string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return err
+	}
+	for dir = path.Clean(dir); !slices.Contains(m.dirs, dir); dir = path.Dir(dir) {
+		m.dirs = append(m.dirs, dir)
+	}
+	return nil
+}
+
+// SyncDir implements [vfs.FS].
+func (m *FS) SyncDir(dir string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return err
+	}
+	if dir = path.Clean(dir); !slices.Contains(m.dirs, dir) {
+		return missing("sync", dir)
+	}
+	// A move between directories is atomic, so it takes along all that led to it.
+	through := -1
+	for i, c := range m.unsynced {
+		if c.crossesDirs() && c.touches(dir) {
+			through = i
+		}
+	}
+	left := m.unsynced[:0]
+	for i, c := range m.unsynced {
+		if i <= through || c.touches(dir) {
+			c.apply(m.durable)
+		} else {
+			left = append(left, c)
+		}
+	}
+	clear(m.unsynced[len(left):])
+	m.unsynced = left
+	return nil
+}
+
+// Lock implements [vfs.FS].
+func (m *FS) Lock() (io.Closer, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.count(); err != nil {
+		return nil, err
+	}
+	if m.locked {
+		return nil, vfs.ErrLocked
+	}
+	m.locked = true
+	return lock{m}, nil
+}
+
+type lock struct{ fs *FS }
+
+func (l lock) Close() error {
+	l.fs.mu.Lock()
+	defer l.fs.mu.Unlock()
+	l.fs.locked = false
+	return nil
+}
+
+// resize accounts for a file that is about to take this size.
+func (m *FS) resize(node *inode, size int) error {
+	growth := int64(size - len(node.data))
+	if node.removed {
+		return nil
+	}
+	if growth > 0 && m.capacity > 0 && m.used+growth > m.capacity {
+		return syscall.ENOSPC
+	}
+	m.used += growth
+	return nil
+}

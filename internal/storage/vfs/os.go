@@ -1,0 +1,138 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// OS returns the [FS] rooted at a real directory, which it makes if need be.
+func OS(dir string) (FS, error) {
+	root, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDurableDir(root); err != nil {
+		return nil, err
+	}
+	return osFS(root), nil
+}
+
+// An osFS is the absolute path of its root.
+type osFS string
+
+func (fs osFS) String() string { return string(fs) }
+
+func (fs osFS) path(name string) string { return filepath.Join(string(fs), filepath.FromSlash(name)) }
+
+func (fs osFS) Create(name string, mode Mode) (File, error) {
+	// Truncating in place would also empty the file under every open handle and
+	// every hard link.
+	if err := fs.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return fs.open(name, os.O_RDWR|os.O_CREATE, mode)
+}
+
+func (fs osFS) Open(name string, mode Mode) (File, error) { return fs.open(name, os.O_RDWR, mode) }
+
+func (fs osFS) open(name string, flags int, mode Mode) (File, error) {
+	if mode == Direct {
+		flags |= directFlag
+	}
+	file, err := os.OpenFile(fs.path(name), flags, 0o600)
+	if mode == Direct && errors.Is(err, syscall.EINVAL) { // this file system has no direct I/O
+		file, err = os.OpenFile(fs.path(name), flags&^directFlag, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (fs osFS) Remove(name string) error { return os.Remove(fs.path(name)) }
+
+func (fs osFS) Rename(from, to string) error { return os.Rename(fs.path(from), fs.path(to)) }
+
+func (fs osFS) List(dir string) ([]string, error) {
+	file, err := os.Open(fs.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+func (fs osFS) MkdirAll(dir string) error { return makeDurableDir(fs.path(dir)) }
+
+func (fs osFS) SyncDir(dir string) error { return syncDir(fs.path(dir)) }
+
+// Lock locks the directory itself, so there is no lock file to delete by
+// mistake, and the lock dies with its process.
+func (fs osFS) Lock() (io.Closer, error) {
+	dir, err := os.Open(string(fs))
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == nil {
+		return dir, nil
+	}
+	_ = dir.Close()
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = ErrLocked
+	}
+	return nil, fmt.Errorf("%s: %w", fs, err)
+}
+
+// makeDurableDir syncs the parent even if dir exists, since whoever made it may
+// have been killed before doing so.
+func makeDurableDir(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(parent); errors.Is(err, os.ErrNotExist) {
+		if err := makeDurableDir(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// A parent that we may not read is the operator's, not one that we made.
+	if err := syncDir(parent); err != nil && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if n%BlockSize != 0 && errors.Is(err, syscall.EINVAL) {
+		// A direct read met the end of the file, and was retried from there.
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

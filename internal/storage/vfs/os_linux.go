@@ -1,0 +1,24 @@
+package vfs
+
+import (
+	"os"
+	"syscall"
+)
+
+const directFlag = syscall.O_DIRECT
+
+// Sync is fdatasync, which spares the file system's journal when only the
+// modification time has changed.
+func (f osFile) Sync() error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = syscall.Fdatasync(int(fd)) }); closed != nil {
+		err = closed
+	}
+	if err != nil {
+		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
