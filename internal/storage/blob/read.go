@@ -1,0 +1,199 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	iofs "io/fs"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// maxReaders bounds the files that are kept open between reads.
+const maxReaders = 256
+
+// A reader is an open blob. The store's list counts as one of its users, and
+// the last user closes it.
+type reader struct {
+	ref   Ref
+	mode  vfs.Mode
+	file  vfs.File
+	users atomic.Int32
+	table atomic.Pointer[Table] // verified
+}
+
+func (r *reader) done() {
+	if r.users.Add(-1) == 0 {
+		_ = r.file.Close() // nothing was written through it
+	}
+}
+
+// ReadAt fills p from the blob, through the page cache and without verifying
+// it: the caller has checksums of its own. It reads damaged blobs too.
+func (s *Store) ReadAt(ref Ref, p []byte, offset int64) error {
+	if offset < 0 || offset > ref.Size-int64(len(p)) {
+		return fmt.Errorf("%w: %v has no %d bytes at %d", ErrDamaged, ref, len(p), offset)
+	}
+	return s.read(ref, vfs.Cached, func(r *reader) error { return readFull(r.file, p, offset) })
+}
+
+// ReadTable reads a blob's table from the disk and verifies it.
+func (s *Store) ReadTable(ref Ref) (table Table, err error) {
+	err = s.read(ref, vfs.Direct, func(r *reader) error {
+		table, err = r.loadTable()
+		return err
+	})
+	return table, err
+}
+
+// ReadChunk reads chunk i from the disk and verifies it. Reading chunk 0 checks
+// the stored table afresh, so a pass over all chunks is a full scrub.
+func (s *Store) ReadChunk(ref Ref, i int) (chunk []byte, err error) {
+	if i < 0 || i >= ref.Chunks() {
+		return nil, fmt.Errorf("%w: %v has no chunk %d", ErrMissing, ref, i)
+	}
+	err = s.read(ref, vfs.Direct, func(r *reader) error {
+		var table Table
+		if known := r.table.Load(); known != nil && i > 0 {
+			table = *known
+		} else if table, err = r.loadTable(); err != nil {
+			return err
+		}
+		chunk, err = readChunk(r.file, ref, table, i)
+		return err
+	})
+	return chunk, err
+}
+
+// ReadAll reads a whole blob and verifies it.
+func (s *Store) ReadAll(ref Ref) (data []byte, err error) {
+	err = s.read(ref, vfs.Direct, func(r *reader) error {
+		if data, err = readBlocks(r.file, 0, int(ref.Size)); err == nil && Sum(data, int(ref.ChunkBytes)) != ref {
+			data, err = nil, ErrDamaged
+		}
+		return err
+	})
+	return data, err
+}
+
+func (r *reader) loadTable() (Table, error) {
+	b, err := readBlocks(r.file, r.ref.tableOffset(), r.ref.tableBytes())
+	if err != nil {
+		return nil, err
+	}
+	table := Table(b)
+	if !table.Describes(r.ref) {
+		return nil, ErrDamaged
+	}
+	r.table.Store(&table)
+	return table, nil
+}
+
+// read runs use on the open blob, and takes note of any damage that it finds.
+func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
+	r, err := s.openReader(ref, mode)
+	if err == nil {
+		err = use(r)
+		r.done()
+	}
+	if errors.Is(err, iofs.ErrNotExist) {
+		s.MarkDamaged(ref)
+		err = ErrMissing
+	} else if errors.Is(err, ErrDamaged) {
+		s.MarkDamaged(ref)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", ref.Path(), err)
+	}
+	return nil
+}
+
+func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
+	s.mu.Lock()
+	for i, r := range slices.Backward(s.readers) {
+		if r.ref == ref && r.mode == mode {
+			r.users.Add(1)
+			s.readers = append(slices.Delete(s.readers, i, i+1), r)
+			s.mu.Unlock()
+			return r, nil
+		}
+	}
+	held, drops := s.held[ref] != absent, s.drops
+	s.mu.Unlock()
+	if !held {
+		return nil, ErrMissing
+	}
+
+	file, err := s.fs.Open(ref.Path(), mode)
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{ref: ref, mode: mode, file: file}
+	r.users.Store(1)
+
+	var evicted *reader
+	s.mu.Lock()
+	if s.drops == drops { // or else this may be a file that has just been replaced
+		r.users.Add(1)
+		if s.readers = append(s.readers, r); len(s.readers) > maxReaders {
+			evicted = s.readers[0]
+			s.readers = slices.Delete(s.readers, 0, 1)
+		}
+	}
+	s.mu.Unlock()
+	if evicted != nil {
+		evicted.done()
+	}
+	return r, nil
+}
+
+func (s *Store) dropReaders(match func(*reader) bool) {
+	var dropped []*reader
+	s.mu.Lock()
+	s.drops++
+	for _, r := range s.readers {
+		if match(r) {
+			dropped = append(dropped, r)
+		}
+	}
+	s.readers = slices.DeleteFunc(s.readers, match)
+	s.mu.Unlock()
+	for _, r := range dropped {
+		r.done()
+	}
+}
+
+func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
+	offset, length := ref.Chunk(i)
+	chunk, err := readBlocks(file, offset, length)
+	if err == nil && !table.accepts(i, chunk) {
+		return nil, ErrDamaged
+	}
+	return chunk, err
+}
+
+// readBlocks reads any range of a direct file, by way of the blocks around it.
+func readBlocks(file vfs.File, offset int64, length int) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	skip := int(offset % vfs.BlockSize)
+	b := vfs.Aligned(padded(skip + length))
+	if err := readFull(file, b, offset-int64(skip)); err != nil {
+		return nil, err
+	}
+	return b[skip : skip+length : skip+length], nil
+}
+
+func readFull(file vfs.File, p []byte, offset int64) error {
+	n, err := file.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return ErrDamaged
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// These bounds let any chunk, and any blob's table, travel in one message.
+const (
+	MaxChunkBytes = 4 << 20
+	MaxChunks     = 1 << 18
+)
+
+// A Hash is a SHA-256.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// A Ref names a blob, and is all that is needed to verify any part of it. Its
+// hash covers the size, the chunk size and the blob's [Table].
+type Ref struct {
+	Hash       Hash
+	Size       int64
+	ChunkBytes int32
+}
+
+// Sum returns the name that data would be stored under.
+func Sum(data []byte, chunkBytes int) Ref {
+	var table Table
+	for at := 0; at < len(data); at += chunkBytes {
+		sum := sha256.Sum256(data[at:min(at+chunkBytes, len(data))])
+		table = append(table, sum[:]...)
+	}
+	return table.ref(int64(len(data)), int32(chunkBytes))
+}
+
+// Chunks returns the number of chunks. Only the last may be short.
+func (r Ref) Chunks() int {
+	if r.Size == 0 {
+		return 0
+	}
+	return int((r.Size-1)/int64(r.ChunkBytes)) + 1
+}
+
+// Chunk returns where chunk i lies in the blob.
+func (r Ref) Chunk(i int) (offset int64, length int) {
+	offset = int64(i) * int64(r.ChunkBytes)
+	return offset, int(min(int64(r.ChunkBytes), r.Size-offset))
+}
+
+func (r Ref) String() string { return fmt.Sprintf("%x(%d bytes)", r.Hash[:6], r.Size) }
+
+// Append encodes r.
+func (r Ref) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, r.Hash[:]...), uint64(r.Size))
+	return binary.AppendUvarint(b, uint64(r.ChunkBytes))
+}
+
+// ReadRef decodes what [Ref.Append] wrote, the zero Ref included.
+func ReadRef(r *wire.Reader) (ref Ref) {
+	r.Fill(ref.Hash[:])
+	size, chunkBytes := r.Uvarint(), r.Uvarint()
+	if r.Require(withinBounds(size, chunkBytes)); r.Err() != nil {
+		return Ref{}
+	}
+	ref.Size, ref.ChunkBytes = int64(size), int32(chunkBytes)
+	return ref
+}
+
+func withinBounds(size, chunkBytes uint64) bool {
+	return chunkBytes <= MaxChunkBytes && size <= chunkBytes*MaxChunks
+}
+
+// Path returns the name of the blob's file in the data directory. It spells out
+// the whole Ref, so that a listing is all that [Open] has to read.
+func (r Ref) Path() string { return fmt.Sprintf("%s/%s-%d-%d", dir, r.Hash, r.Size, r.ChunkBytes) }
+
+// parseName is the inverse of [Ref.Path], for a base name.
+func parseName(name string) (ref Ref, ok bool) {
+	fields := strings.Split(name, "-")
+	if len(fields) != 3 {
+		return Ref{}, false
+	}
+	// A field that does not parse fails the comparison below.
+	hash, _ := hex.DecodeString(fields[0])
+	size, _ := strconv.ParseUint(fields[1], 10, 63)
+	chunkBytes, _ := strconv.ParseUint(fields[2], 10, 31)
+	copy(ref.Hash[:], hash)
+	ref.Size, ref.ChunkBytes = int64(size), int32(chunkBytes)
+	return ref, withinBounds(size, chunkBytes) && ref.Path() == dir+"/"+name
+}
+
+// A file holds the data and then the table, each padded to whole blocks.
+func (r Ref) tableOffset() int64 { return padded(r.Size) }
+func (r Ref) tableBytes() int    { return r.Chunks() * sha256.Size }
+
+func padded[N int | int64](n N) N { return (n + vfs.BlockSize - 1) / vfs.BlockSize * vfs.BlockSize }
+
+// A Table is the hashes of a blob's chunks, joined.
+type Table []byte
+
+// Describes reports whether t is the table of the named blob.
+func (t Table) Describes(ref Ref) bool {
+	return len(t) == ref.tableBytes() && t.ref(ref.Size, ref.ChunkBytes) == ref
+}
+
+func (t Table) accepts(i int, chunk []byte) bool {
+	return sha256.Sum256(chunk) == Hash(t[i*sha256.Size:])
+}
+
+func (t Table) ref(size int64, chunkBytes int32) Ref {
+	header := binary.LittleEndian.AppendUint64(nil, uint64(size))
+	h := sha256.New()
+	h.Write(binary.LittleEndian.AppendUint32(header, uint32(chunkBytes)))
+	h.Write(t)
+	return Ref{Hash: Hash(h.Sum(nil)), Size: size, ChunkBytes: chunkBytes}
+}

@@ -1,0 +1,138 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// maxWriteBytes bounds one write, and so how long a log sync can wait behind it.
+const maxWriteBytes = 512 << 10
+
+// A Writer streams a new blob to the disk. It is for one goroutine at a time,
+// and must end with Commit or Abort.
+type Writer struct {
+	store      *Store
+	path       string
+	file       vfs.File // nil once ended
+	chunkBytes int
+	size       int64
+	chunk      hash.Hash // of the chunk that is being filled
+	table      Table
+	buffer     []byte // aligned; what is not yet written
+	written    int64
+}
+
+// Create starts a blob whose name is not yet known.
+func (s *Store) Create(chunkBytes int) (*Writer, error) {
+	if chunkBytes < 1 || chunkBytes > MaxChunkBytes {
+		return nil, fmt.Errorf("a chunk of %d bytes is out of range: use 1 to %d", chunkBytes, MaxChunkBytes)
+	}
+	s.mu.Lock()
+	s.temps++
+	path := fmt.Sprintf("%s/%d%s", dir, s.temps, tempSuffix)
+	s.mu.Unlock()
+	file, err := s.create(path, func() (vfs.File, error) { return s.fs.Create(path, vfs.Direct) })
+	if err != nil {
+		return nil, err
+	}
+	n := padded(min(8*chunkBytes, maxWriteBytes))
+	return &Writer{store: s, path: path, file: file, chunkBytes: chunkBytes, chunk: sha256.New(), buffer: vfs.Aligned(n)[:0:n]}, nil
+}
+
+// Put stores data durably, unless the store already holds it.
+func (s *Store) Put(data []byte, chunkBytes int) (Ref, error) {
+	if ref := Sum(data, chunkBytes); s.Has(ref) {
+		return ref, nil
+	}
+	w, err := s.Create(chunkBytes)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer w.Abort()
+	if _, err := w.Write(data); err != nil {
+		return Ref{}, err
+	}
+	return w.Commit()
+}
+
+// Write appends p to the blob.
+func (w *Writer) Write(p []byte) (int, error) {
+	if !withinBounds(uint64(w.size)+uint64(len(p)), uint64(w.chunkBytes)) {
+		return 0, fmt.Errorf("a blob may have at most %d chunks: use chunks larger than %d bytes", MaxChunks, w.chunkBytes)
+	}
+	for rest := p; len(rest) > 0; {
+		room := w.chunkBytes - int(w.size%int64(w.chunkBytes))
+		n := min(room, len(rest))
+		w.chunk.Write(rest[:n])
+		w.size, rest = w.size+int64(n), rest[n:]
+		if n == room {
+			w.table = w.chunk.Sum(w.table)
+			w.chunk.Reset()
+		}
+	}
+	if err := w.append(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (w *Writer) append(p []byte) error {
+	for len(p) > 0 {
+		n := min(len(p), cap(w.buffer)-len(w.buffer))
+		if w.buffer, p = append(w.buffer, p[:n]...), p[n:]; len(w.buffer) == cap(w.buffer) {
+			if err := w.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Writer) pad() {
+	n := len(w.buffer)
+	w.buffer = w.buffer[:padded(n)]
+	clear(w.buffer[n:])
+}
+
+func (w *Writer) flush() error {
+	if len(w.buffer) == 0 {
+		return nil
+	}
+	n, err := w.file.WriteAt(w.buffer, w.written)
+	w.written, w.buffer = w.written+int64(n), w.buffer[:0]
+	return err
+}
+
+// Commit makes the blob durable and returns its name.
+func (w *Writer) Commit() (Ref, error) {
+	defer w.Abort()
+	if w.size%int64(w.chunkBytes) != 0 {
+		w.table = w.chunk.Sum(w.table)
+	}
+	w.pad()
+	if err := w.append(w.table); err != nil {
+		return Ref{}, err
+	}
+	w.pad()
+	if err := w.flush(); err != nil {
+		return Ref{}, err
+	}
+	ref, file := w.table.ref(w.size, int32(w.chunkBytes)), w.file
+	w.file = nil
+	return ref, w.store.publish(file, w.path, ref)
+}
+
+// Abort discards the blob. After Commit it does nothing.
+func (w *Writer) Abort() {
+	if w.file == nil {
+		return
+	}
+	// Whatever a failure here leaves behind goes with the next collection.
+	_ = w.file.Close()
+	_ = w.store.fs.Remove(w.path)
+	w.store.release(w.path)
+	w.file = nil
+}
