@@ -1,0 +1,165 @@
+// Package config reads the one TOML file that describes a cluster. Every replica
+// and every operator's tool can use the same copy.
+//
+// Only the cluster's name, its certificates and its replicas must be given. A
+// key that is left out takes the default of the package that uses it, and a
+// mistake is reported with its key and its remedy.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// A Cluster is the whole file.
+type Cluster struct {
+	Name string `toml:"cluster"`
+	// Certs is the directory that `ledgerlog certs` wrote. Keep it off the data
+	// disk. In a file, a relative path starts from the file's own directory.
+	Certs    string    `toml:"certs"`
+	Replicas []Replica `toml:"replica"` // by slot
+
+	Clients Clients `toml:"clients,omitempty"`
+	Log     Log     `toml:"log,omitempty"`
+	Storage Storage `toml:"storage,omitempty"`
+	Rebuild Rebuild `toml:"rebuild,omitempty"`
+	Debug   Debug   `toml:"debug,omitempty"`
+}
+
+// A Replica says where one slot's process runs.
+type Replica struct {
+	Site   string `toml:"site,omitempty"` // replicas that fail together, and are near each other
+	Peer   string `toml:"peer"`           // host:port for other replicas
+	Client string `toml:"client"`         // host:port for clients and operators
+}
+
+// Clients governs the client port.
+type Clients struct {
+	Plaintext      Plaintext `toml:"plaintext,omitempty"`
+	MaxConnections int       `toml:"max_connections,omitempty"`
+}
+
+// Plaintext says when a client needs no TLS. Such a client has no certificate,
+// and so may do everything.
+type Plaintext string
+
+// The choices.
+const (
+	PlaintextLoopback Plaintext = "loopback" // if the port is bound to a loopback address; the default
+	PlaintextNever    Plaintext = "never"
+	PlaintextAnywhere Plaintext = "anywhere"
+)
+
+// Log holds what all replicas must agree on. It is read once, by `init`, which
+// writes it into the log. Retention can be changed later with `ledgerlog set`.
+type Log struct {
+	SegmentSize        Size     `toml:"segment_size,omitempty"`
+	CheckpointInterval Size     `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
+	ChunkSize          Size     `toml:"chunk_size,omitempty"`          // the unit of copying and repair
+	RetainSize         Size     `toml:"retain_size,omitempty"`         // zero keeps everything
+	RetainAge          Duration `toml:"retain_age,omitempty"`          // likewise
+}
+
+// Storage bounds what one replica uses.
+type Storage struct {
+	Memory      Size `toml:"memory,omitempty"`       // history that is not yet in a segment
+	IndexMemory Size `toml:"index_memory,omitempty"` // the id index
+	WALFileSize Size `toml:"wal_file_size,omitempty"`
+}
+
+// Rebuild bounds the rate of copying, in bytes a second.
+type Rebuild struct {
+	Ceiling     Size `toml:"ceiling,omitempty"`
+	Floor       Size `toml:"floor,omitempty"`
+	Unthrottled bool `toml:"unthrottled,omitempty"` // ignore the effect on commit latency
+}
+
+// Debug holds aids to diagnosis.
+type Debug struct {
+	// Pprof is a loopback host:port at which to serve Go's profiles. Port 0
+	// picks a free one, which is logged.
+	Pprof    string     `toml:"pprof,omitempty"`
+	LogLevel slog.Level `toml:"log_level,omitempty"`
+}
+
+// Load reads and checks a file.
+func Load(path string) (*Cluster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster's description: %w", err)
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(c.Certs) {
+		c.Certs = filepath.Join(filepath.Dir(path), c.Certs)
+	}
+	return c, nil
+}
+
+// Parse decodes and checks a file's text.
+func Parse(text []byte) (*Cluster, error) {
+	c := new(Cluster)
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
+		return nil, explain(err)
+	}
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// explain adds the line, the key and the remedy to a decoder's error.
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var all []error
+		for _, e := range unknown.Errors {
+			line, _ := e.Position()
+			all = append(all, fmt.Errorf("line %d: unknown key %q; the keys here are %s",
+				line, strings.Join(e.Key(), "."), strings.Join(keysBeside(e.Key()), ", ")))
+		}
+		return errors.Join(all...)
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return fmt.Errorf("cannot read this:\n%s", bad.String())
+	}
+	return err
+}
+
+// Save writes c as a file that [Load] reads.
+func (c *Cluster) Save(path string) error {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// Sites returns each slot's site.
+func (c *Cluster) Sites() []string { return c.column(func(r Replica) string { return r.Site }) }
+
+// PeerAddresses returns each slot's address for other replicas.
+func (c *Cluster) PeerAddresses() []string {
+	return c.column(func(r Replica) string { return r.Peer })
+}
+
+// ClientAddresses returns each slot's address for clients.
+func (c *Cluster) ClientAddresses() []string {
+	return c.column(func(r Replica) string { return r.Client })
+}
+
+func (c *Cluster) column(field func(Replica) string) []string {
+	values := make([]string, len(c.Replicas))
+	for slot, r := range c.Replicas {
+		values[slot] = field(r)
+	}
+	return values
+}

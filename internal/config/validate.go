@@ -1,0 +1,94 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+var clusterName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// Validate reports every mistake at once.
+func (c *Cluster) Validate() error {
+	var mistakes []error
+	require := func(ok bool, key, remedy string, args ...any) {
+		if !ok {
+			mistakes = append(mistakes, fmt.Errorf("%s: %s", key, fmt.Sprintf(remedy, args...)))
+		}
+	}
+
+	require(clusterName.MatchString(c.Name), "cluster",
+		`name the cluster in up to 63 lower-case letters, digits and hyphens, such as cluster = "payments"`)
+	require(c.Certs != "", "certs", `name the directory of certificates, such as certs = "certs"`)
+	require(slices.Contains([]int{3, 5, 7}, len(c.Replicas)), "replica",
+		"list 3, 5 or 7 [[replica]] tables, not %d", len(c.Replicas))
+
+	users := map[string]string{}
+	for slot, r := range c.Replicas {
+		for _, port := range [][2]string{{"peer", r.Peer}, {"client", r.Client}} {
+			key, address := fmt.Sprintf("replica[%d].%s", slot, port[0]), port[1]
+			require(dialable(address), key, `give the host and port at which others reach it, such as "ledger%d.example.com:7400", not %q`, slot, address)
+			require(address == "" || users[address] == "", key, "%s is also %s; give each its own address", address, users[address])
+			users[address] = key
+		}
+	}
+
+	require(slices.Contains([]Plaintext{"", PlaintextLoopback, PlaintextNever, PlaintextAnywhere}, c.Clients.Plaintext),
+		"clients.plaintext", `choose "loopback", "never" or "anywhere", not %q`, c.Clients.Plaintext)
+	require(c.Clients.MaxConnections >= 0, "clients.max_connections", "give a positive number, or leave it out")
+	require(c.Rebuild.Ceiling == 0 || c.Rebuild.Floor <= c.Rebuild.Ceiling, "rebuild.floor",
+		"%v is above the ceiling, %v; lower it", c.Rebuild.Floor, c.Rebuild.Ceiling)
+	require(c.Debug.Pprof == "" || Loopback(c.Debug.Pprof), "debug.pprof",
+		`profiles need no certificate, so give a loopback address such as "127.0.0.1:6060"`)
+	return errors.Join(mistakes...)
+}
+
+func dialable(address string) bool {
+	host, port, err := net.SplitHostPort(address)
+	if ip, _ := netip.ParseAddr(host); err != nil || host == "" || ip.IsUnspecified() {
+		return false
+	}
+	number, err := strconv.ParseUint(port, 10, 16)
+	return err == nil && number != 0
+}
+
+// Loopback reports whether a host:port can only be on this machine.
+func Loopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(host)
+	return err == nil && (host == "localhost" || ip.IsLoopback())
+}
+
+// keysBeside lists the keys of the innermost known table on the way to path.
+func keysBeside(path []string) []string {
+	table := reflect.TypeFor[Cluster]()
+	for _, name := range path {
+		i := slices.Index(keysOf(table), name)
+		if i < 0 {
+			break
+		}
+		inner := table.Field(i).Type
+		if inner.Kind() == reflect.Slice {
+			inner = inner.Elem()
+		}
+		if inner.Kind() != reflect.Struct || inner == reflect.TypeFor[Duration]() {
+			break
+		}
+		table = inner
+	}
+	return keysOf(table)
+}
+
+func keysOf(table reflect.Type) (keys []string) {
+	for field := range table.Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		keys = append(keys, key)
+	}
+	return keys
+}
