@@ -1,0 +1,168 @@
+//go:build linux
+
+// Package faultfs makes a real directory behave like a bad disk: slow, stalled,
+// full, or about to lose power.
+//
+// Killing a process loses nothing that it wrote, since the kernel still holds
+// it. So to lose power, the FS remembers how to undo every change that has not
+// been synced. When the power goes, it stops all calls for good, and undoes them.
+package faultfs
+
+import (
+	"fmt"
+	"path"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// A Condition is how a disk misbehaves. The zero Condition is a sound disk.
+type Condition struct {
+	Slowdown float64 // each read, write and sync takes this many times as long
+	Stalled  bool    // no read, write or sync returns
+	Full     bool    // no file can be made or grow
+}
+
+// An FS wraps the file system of a real directory.
+type FS struct {
+	vfs.FS
+	undo *undoLog // nil if the power never fails
+
+	mutex     sync.Mutex
+	changed   sync.Cond
+	condition Condition
+}
+
+// Wrap returns a sound disk that cannot lose power.
+func Wrap(inner vfs.FS) *FS {
+	fs := &FS{FS: inner}
+	fs.changed.L = &fs.mutex
+	return fs
+}
+
+// Set changes the disk's condition.
+func (fs *FS) Set(condition Condition) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.condition = condition
+	fs.changed.Broadcast()
+}
+
+// await returns the condition once the disk is not stalled.
+func (fs *FS) await() Condition {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for fs.condition.Stalled {
+		fs.changed.Wait()
+	}
+	return fs.condition
+}
+
+// timed runs one call at the disk's present speed.
+func (fs *FS) timed(call func() error) error {
+	slowdown, started := fs.await().Slowdown, time.Now()
+	err := call()
+	if slowdown > 1 {
+		// Not time.Sleep, which would round a few microseconds up to a millisecond.
+		rest := unix.NsecToTimespec(int64(float64(time.Since(started)) * (slowdown - 1)))
+		for unix.Nanosleep(&rest, &rest) == unix.EINTR {
+		}
+	}
+	return err
+}
+
+func full(name string) error { return fmt.Errorf("write %s: %w", name, unix.ENOSPC) }
+
+// Create implements [vfs.FS].
+func (fs *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	if fs.await().Full {
+		return nil, full(name)
+	}
+	f := &file{fs: fs, name: name}
+	err := fs.undo.changeName("", name, func() (err error) {
+		f.File, err = fs.FS.Create(name, mode)
+		return err
+	})
+	return f.opened(err)
+}
+
+// Open implements [vfs.FS].
+func (fs *FS) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	inner, err := fs.FS.Open(name, mode)
+	return (&file{File: inner, fs: fs, name: name}).opened(err)
+}
+
+// Remove implements [vfs.FS].
+func (fs *FS) Remove(name string) error {
+	return fs.undo.changeName("", name, func() error { return fs.FS.Remove(name) })
+}
+
+// Rename implements [vfs.FS].
+func (fs *FS) Rename(from, to string) error {
+	return fs.undo.changeName(from, to, func() error { return fs.FS.Rename(from, to) })
+}
+
+// SyncDir implements [vfs.FS].
+func (fs *FS) SyncDir(dir string) error {
+	return fs.undo.syncNames(path.Clean(dir), func() error {
+		return fs.timed(func() error { return fs.FS.SyncDir(dir) })
+	})
+}
+
+type file struct {
+	vfs.File
+	fs       *FS
+	name     string
+	contents *contents // nil if the power never fails
+}
+
+func (f *file) opened(err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	if f.contents, err = f.fs.undo.open(f.name); err != nil {
+		_ = f.File.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = f.fs.timed(func() error { n, err = f.File.ReadAt(p, offset); return err })
+	return n, err
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
+	if f.fs.await().Full {
+		if size, err := f.Size(); err != nil || offset+int64(len(p)) > size {
+			return 0, full(f.name)
+		}
+	}
+	err = f.fs.timed(func() error {
+		return f.contents.change(offset, offset+int64(len(p)), func() error {
+			n, err = f.File.WriteAt(p, offset)
+			return err
+		})
+	})
+	return n, err
+}
+
+func (f *file) Truncate(size int64) error {
+	old, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return f.contents.change(min(size, old), old, func() error { return f.File.Truncate(size) })
+}
+
+func (f *file) Sync() error {
+	return f.contents.sync(func() error { return f.fs.timed(f.File.Sync) })
+}
+
+func (f *file) Close() error {
+	f.contents.close()
+	return f.File.Close()
+}
