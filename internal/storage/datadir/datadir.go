@@ -1,0 +1,135 @@
+// Package datadir guards a data directory against being used by two processes
+// at once, by the wrong replica, or by a release that cannot read it.
+//
+// The directory's label is plain text, so that an operator can read it with cat.
+// It is a check on mistakes and proves nothing to peers, so losing it must not
+// cost a replica its data: it is kept twice, and is rewritten when damaged.
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Format is the version of every file in a data directory.
+const Format = 1
+
+// A Label says whose directory this is.
+type Label struct {
+	Format  int
+	Cluster string // this and Slot are known only if Format is the current one
+	Slot    vsr.Slot
+}
+
+// ErrNoLabel reports a directory with no intact label.
+var ErrNoLabel = errors.New("no intact ledgerlog label: the directory is blank, damaged or not a replica's")
+
+var labelNames = [...]string{"LABEL", "LABEL.copy"}
+
+// Every format keeps the heading and the checksum, so that any release can tell
+// a newer label from a rotten one.
+const (
+	headingLayout  = "ledgerlog data directory\nformat %d\n"
+	ownerLayout    = "cluster %q\nslot %d\n"
+	checksumLayout = "checksum %08x\n"
+	checksumBytes  = len("checksum 00000000\n")
+)
+
+// Claim locks a directory for this replica until the result is closed. It labels
+// a blank one, and changes nothing in one that it refuses.
+func Claim(disk vfs.FS, cluster string, slot vsr.Slot) (io.Closer, error) {
+	lock, err := disk.Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("the data directory is in use (%w); stop that process, or give this one a directory of its own", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("locking the data directory: %w", err)
+	}
+	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot}); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func label(disk vfs.FS, want Label) error {
+	var absent []string
+	for _, name := range labelNames {
+		found, err := readLabel(disk, name)
+		if errors.Is(err, ErrNoLabel) {
+			absent = append(absent, name)
+		} else if err != nil {
+			return err
+		} else if err := found.admit(want); err != nil {
+			return err
+		}
+	}
+	for _, name := range absent {
+		if err := vfs.WriteFileAtomic(disk, name, want.encode()); err != nil {
+			return fmt.Errorf("labelling the data directory: %w", err)
+		}
+	}
+	// A process that was killed may have left the names unsynced.
+	return disk.SyncDir(".")
+}
+
+func (l Label) admit(want Label) error {
+	switch {
+	case l.Format != want.Format:
+		return fmt.Errorf("the data directory has format version %d, and this release reads only version %d; "+
+			"run the release that wrote it, or start on an empty directory to rebuild from the other replicas", l.Format, want.Format)
+	case l.Cluster != want.Cluster:
+		return fmt.Errorf("the data directory belongs to cluster %q, not %q; check --dir and --config", l.Cluster, want.Cluster)
+	case l.Slot != want.Slot:
+		return fmt.Errorf("the data directory belongs to slot %d, not slot %d; check --dir and --slot", l.Slot, want.Slot)
+	}
+	return nil
+}
+
+// Read returns a directory's label, or [ErrNoLabel]. It takes no lock.
+func Read(disk vfs.FS) (found Label, err error) {
+	for _, name := range labelNames {
+		if found, err = readLabel(disk, name); !errors.Is(err, ErrNoLabel) {
+			break
+		}
+	}
+	return found, err
+}
+
+func readLabel(disk vfs.FS, name string) (Label, error) {
+	text, err := vfs.ReadFile(disk, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Label{}, ErrNoLabel
+	} else if err != nil {
+		return Label{}, fmt.Errorf("reading the data directory's label: %w", err)
+	}
+	return decodeLabel(text)
+}
+
+func (l Label) encode() []byte {
+	return appendChecksum(fmt.Appendf(nil, headingLayout+ownerLayout, l.Format, l.Cluster, l.Slot))
+}
+
+func appendChecksum(text []byte) []byte {
+	return fmt.Appendf(text, checksumLayout, crc32.ChecksumIEEE(text))
+}
+
+func decodeLabel(text []byte) (l Label, err error) {
+	body := text[:max(0, len(text)-checksumBytes)]
+	if !bytes.Equal(text, appendChecksum(bytes.Clone(body))) {
+		return Label{}, ErrNoLabel
+	}
+	r := bytes.NewReader(body)
+	if _, err = fmt.Fscanf(r, headingLayout, &l.Format); err == nil && l.Format == Format {
+		_, err = fmt.Fscanf(r, ownerLayout, &l.Cluster, &l.Slot)
+	}
+	if err != nil {
+		return Label{}, ErrNoLabel
+	}
+	return l, nil
+}

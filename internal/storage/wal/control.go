@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A controlState is all that the log stores outside its entries.
+type controlState struct {
+	promise vsr.Promise
+	// firstFile is how a reset discards many files at one stroke: those with
+	// lower numbers are dead, whatever they hold.
+	firstFile uint64
+}
+
+// A controlFile has four blocks. Odd versions of the state go to blocks 1 and 3,
+// and even ones to 0 and 2. So a torn write leaves both copies of the version
+// before, and a rotten block leaves the other copy of the latest.
+type controlFile struct {
+	file    vfs.File
+	state   controlState
+	version uint64
+	copies  int // of that version; 0 if the file holds nothing intact
+}
+
+const (
+	controlName   = dir + "/promise"
+	controlBlocks = 4
+	controlBytes  = 8 + 3*8 + 1 // a checksum, then version, first file, view and history
+)
+
+// readControl returns the latest intact state. It writes nothing.
+func readControl(disk vfs.FS) (*controlFile, error) {
+	file, err := disk.Open(controlName, vfs.Direct)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &controlFile{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c := &controlFile{file: file}
+	blocks := vfs.Aligned(controlBlocks * vfs.BlockSize)
+	if _, err := file.ReadAt(blocks, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, c.close())
+	}
+	for i := range controlBlocks {
+		switch state, version, ok := decodeControl(blocks[i*vfs.BlockSize:]); {
+		case ok && version > c.version:
+			c.state, c.version, c.copies = state, version, 1
+		case ok && version == c.version:
+			c.copies++
+		}
+	}
+	return c, nil
+}
+
+// settle makes this state durable in two copies, if it is not the blank one.
+// The caller syncs the directory.
+func (c *controlFile) settle(disk vfs.FS, state controlState) (err error) {
+	if c.file == nil {
+		if c.file, err = disk.Create(controlName, vfs.Direct); err != nil {
+			return err
+		}
+	}
+	// A killed process may have left the latest version unsynced. It has to be
+	// safe before the one before it is overwritten.
+	if err := c.file.Sync(); err != nil {
+		return err
+	}
+	if state != c.state || c.copies == 1 {
+		return c.store(state)
+	}
+	return nil
+}
+
+func (c *controlFile) store(state controlState) error {
+	version := c.version + 1
+	block := vfs.Aligned(vfs.BlockSize)
+	encodeControl(block, state, version)
+	for i := int64(version % 2); i < controlBlocks; i += 2 {
+		if _, err := c.file.WriteAt(block, i*vfs.BlockSize); err != nil {
+			return err
+		}
+	}
+	if err := c.file.Sync(); err != nil {
+		return err
+	}
+	c.state, c.version, c.copies = state, version, 2
+	return nil
+}
+
+func (c *controlFile) close() error {
+	if c.file == nil {
+		return nil
+	}
+	return c.file.Close()
+}
+
+func encodeControl(block []byte, state controlState, version uint64) {
+	b := block[:8]
+	for _, field := range [...]uint64{version, state.firstFile, uint64(state.promise.View)} {
+		b = binary.LittleEndian.AppendUint64(b, field)
+	}
+	b = wire.AppendBool(b, state.promise.History)
+	binary.LittleEndian.PutUint64(b, xxh3.Hash(b[8:]))
+}
+
+func decodeControl(block []byte) (state controlState, version uint64, ok bool) {
+	r := wire.NewReader(block[:controlBytes])
+	r.Require(r.Uint64() == xxh3.Hash(block[8:controlBytes]))
+	version, state.firstFile = r.Uint64(), r.Uint64()
+	state.promise = vsr.Promise{View: vsr.View(r.Uint64()), History: r.Bool()}
+	return state, version, r.Finish() == nil
+}

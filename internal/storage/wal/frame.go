@@ -1,0 +1,77 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// An entry already carries its length and its checksum. A frame adds only what
+// ties it to this life of this file:
+//
+//	tag    8 bytes, from the file's number
+//	seal   8 bytes, from that number, the frame's offset and the entry's hash
+//	entry  as on the wire, then zeros up to a multiple of 16 bytes
+//
+// Frames are found by searching for the tag. So padding, stale data and damage
+// are all skipped alike, and no length is ever trusted to lead to the next one.
+// The alignment keeps a tag and its seal in one sector: a torn write cannot put
+// a new tag in front of an old seal.
+const (
+	frameHeaderBytes = 16
+	frameAlignment   = 16
+)
+
+func frameBytes(entryBytes int) int {
+	return (frameHeaderBytes + entryBytes + frameAlignment - 1) &^ (frameAlignment - 1)
+}
+
+// mix is a bijection that scatters its input (the finalizer of SplitMix64).
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// tag marks the frames of one file number. Its first byte is not zero, which
+// lets a search run through empty space at full speed.
+func tag(number uint64) uint64 { return mix(number)<<8 | 0xd7 }
+
+func seal(number uint64, offset int64, hash vsr.Hash) uint64 {
+	return mix(mix(number)+uint64(offset)) ^ binary.LittleEndian.Uint64(hash[:])
+}
+
+// putFrame writes the frame that belongs at this offset, and returns its size.
+func putFrame(b []byte, number uint64, offset int64, e *vsr.Entry) int {
+	b = b[:frameBytes(len(e.Encoded()))]
+	binary.LittleEndian.PutUint64(b, tag(number))
+	binary.LittleEndian.PutUint64(b[8:], seal(number, offset, e.Hash))
+	n := copy(b[frameHeaderBytes:], e.Encoded())
+	clear(b[frameHeaderBytes+n:])
+	return len(b)
+}
+
+// frames yields the offset and entry of each intact frame in a file's contents,
+// which the entries alias.
+func frames(data []byte, number uint64) iter.Seq2[int64, *vsr.Entry] {
+	return func(yield func(int64, *vsr.Entry) bool) {
+		pattern := binary.LittleEndian.AppendUint64(nil, tag(number))
+		for at := 0; at < len(data); {
+			skip := bytes.Index(data[at:], pattern)
+			if at += skip; skip < 0 || len(data)-at < frameHeaderBytes {
+				return
+			}
+			e, _, err := vsr.DecodeEntry(data[at+frameHeaderBytes:])
+			if err != nil || binary.LittleEndian.Uint64(data[at+8:]) != seal(number, int64(at), e.Hash) {
+				at++
+				continue
+			}
+			if !yield(int64(at), e) {
+				return
+			}
+			at += frameBytes(len(e.Encoded()))
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package wal
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Open returns the log that continues base, which is the newest checkpoint or
+// zero. A log that doesn't reach base, or doesn't match it, is reset to it, and
+// one that is torn or damaged after base ends at the damage.
+//
+// What Open returns is durable, and what it leaves out is gone for good. If no
+// copy of the promise is intact, the disk has no history, and its view is that
+// of its last entry.
+func Open(disk vfs.FS, base vsr.Base, options Options) (*Log, vsr.Disk, error) {
+	if err := disk.MkdirAll(dir); err != nil {
+		return nil, vsr.Disk{}, fmt.Errorf("wal: %w", err)
+	}
+	l, found, err := load(disk, base)
+	if err != nil {
+		return nil, vsr.Disk{}, err
+	}
+	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, defaultFileBytes))
+	if err := l.settle(found); err != nil {
+		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
+	}
+	return l, found.disk, nil
+}
+
+// A Report is what [Open] would find.
+type Report struct {
+	Disk          vsr.Disk
+	First         vsr.Index // as [Log.First]
+	Stranded      int       // as [Log.Stranded]
+	PromiseCopies int       // 2 on a sound disk that has stored one
+	Files         int
+	Bytes         int64
+}
+
+// Inspect verifies the log of a stopped replica, and changes nothing.
+func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
+	l, found, err := load(disk, base)
+	if err != nil {
+		return Report{}, err
+	}
+	report := Report{Disk: found.disk, First: l.first, Stranded: l.stranded, PromiseCopies: l.control.copies, Files: len(l.files)}
+	for _, file := range l.files {
+		report.Bytes += file.size
+	}
+	return report, l.Close()
+}
+
+// load reads all that is on disk, and writes nothing.
+func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
+	control, err := readControl(disk)
+	if err != nil {
+		return nil, nil, fmt.Errorf("wal: %w", err)
+	}
+	l := &Log{fs: disk, control: control, numbered: control.state.firstFile}
+	found := &replay{base: base, disk: vsr.Disk{Base: base}}
+	err = l.list()
+	for i := 0; i < len(l.files) && err == nil; i++ {
+		err = found.scan(l.files[i])
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
+	}
+	covered, before := found.covered()
+	l.first, l.before = base.Index+1-vsr.Index(len(covered)), before
+	l.places, l.stranded = append(covered, found.places...), found.stranded
+	found.disk.Promise = control.state.promise
+	if control.copies == 0 {
+		found.disk.View = found.disk.Head().View
+	}
+	return l, found, nil
+}
+
+func (l *Log) list() error {
+	names, err := l.fs.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, base := range names {
+		if number, ok := parseName(base, freeSuffix); ok {
+			l.numbered, l.free = max(l.numbered, number), append(l.free, dir+"/"+base)
+		}
+		number, ok := parseName(base, liveSuffix)
+		if !ok {
+			continue
+		}
+		file, err := openFile(l.fs, dir+"/"+base, number)
+		if err != nil {
+			return err
+		}
+		if l.numbered = max(l.numbered, number); number < l.control.state.firstFile {
+			l.retired = append(l.retired, file)
+		} else {
+			l.files = append(l.files, file)
+		}
+	}
+	return nil
+}
+
+// settle makes the disk hold just what was found on it. Frames past the end of
+// the log don't join it today, but could once the hole before them was filled,
+// so they are cut off. For the same reason no file is written by two processes.
+func (l *Log) settle(found *replay) error {
+	state := l.control.state
+	state.promise = found.disk.Promise
+	keep := 0
+	if len(l.places) > 0 {
+		last := l.places[len(l.places)-1]
+		keep = slices.Index(l.files, last.file) + 1
+		last.file.size = min(last.file.size, last.end())
+		if err := last.file.Truncate(last.file.size); err != nil {
+			return err
+		}
+		if err := last.file.Sync(); err != nil {
+			return err
+		}
+	} else if len(l.files) > 0 {
+		state.firstFile = l.lastFile() + 1
+	}
+	if err := l.control.settle(l.fs, state); err != nil {
+		return err
+	}
+	l.retired, l.files = append(l.retired, l.files[keep:]...), l.files[:keep:keep]
+	if err := l.release(); err != nil {
+		return err
+	}
+	return l.fs.SyncDir(dir)
+}
+
+// A replay goes through the frames in the order in which they were written.
+type replay struct {
+	base     vsr.Base
+	disk     vsr.Disk
+	places   []place // of the entries after base
+	earlier  []link  // every frame at or before base's index
+	stranded int
+	buffer   []byte
+}
+
+type link struct {
+	place
+	parent vsr.Hash
+}
+
+func (r *replay) scan(file *logFile) error {
+	size := int(vfs.RoundUp(file.size))
+	if len(r.buffer) < size {
+		r.buffer = vfs.Aligned(size)
+	}
+	n, err := file.ReadAt(r.buffer[:size], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for offset, e := range frames(r.buffer[:n], file.number) {
+		r.add(e, place{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash})
+	}
+	// The uncommitted tail outlives the buffer.
+	tail := r.disk.Tail
+	for i, p := range r.places[len(r.places)-len(tail):] {
+		if p.file == file {
+			if tail[i], _, err = vsr.DecodeEntry(bytes.Clone(tail[i].Encoded())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replay) add(e *vsr.Entry, p place) {
+	switch {
+	case e.Index <= r.base.Index: // it replaced whatever followed base until then
+		r.earlier = append(r.earlier, link{p, e.Parent})
+		r.disk, r.places, r.stranded = vsr.Disk{Base: r.base}, r.places[:0], 0
+	case r.disk.Replay(e):
+		r.places, r.stranded = append(r.places[:e.Index-r.base.Index-1], p), 0
+	default:
+		r.stranded++
+	}
+}
+
+// covered returns the unbroken run of entries that ends at base, which peers may
+// still ask for, and the hash before it. It follows parents back from base.
+func (r *replay) covered() (places []place, before vsr.Hash) {
+	before = r.base.Hash
+	for _, l := range slices.Backward(r.earlier) {
+		if l.hash == before {
+			places, before = append(places, l.place), l.parent
+		} else if len(places) == 0 {
+			break // the log had moved to another branch
+		}
+	}
+	slices.Reverse(places)
+	return places, before
+}
