@@ -1,0 +1,98 @@
+package vsr
+
+import "time"
+
+// upstream is what a follower knows of its view's primary.
+type upstream struct {
+	incarnation Incarnation // zero until it is first heard
+	resigned    bool
+	round       uint64        // the latest read round that it began
+	sent        time.Duration // its clock on the latest message
+	gap         uint64        // the stream in which entries went missing
+	owed        bool          // it is due an answer
+}
+
+func (r *Replica) onPrepare(from Sender, m Prepare) {
+	if m.View < r.promise.View || from.Slot != r.owner(m.View) || !r.recovery.admitted {
+		return
+	}
+	r.enterView(m.View)
+	u := &r.upstream
+	if u.resigned || u.incarnation != 0 && u.incarnation != from.Incarnation {
+		return
+	}
+	u.owed = u.owed || m.Beat || m.Round > u.round
+	u.incarnation, u.round, u.sent = from.Incarnation, max(u.round, m.Round), max(u.sent, m.Sent)
+	r.keepContact()
+	if r.voter {
+		r.poll = nil
+	}
+
+	last, joined := m.Previous, r.log.has(m.Previous)
+	if len(m.Entries) > 0 {
+		if first := m.Entries[0]; joined && first.Index <= r.log.head().Index && !r.log.has(first.Point) {
+			r.probe("follower replaces uncommitted entries")
+		}
+		last, joined = m.Entries[len(m.Entries)-1].Point, r.log.merge(m.Entries)
+	}
+	switch {
+	case joined:
+		r.recovery.pulling = false
+		r.commit(min(m.Commit, last.Index))
+	case last.Index > r.log.committed.Index:
+		u.owed = u.owed || u.gap != m.Stream
+		u.gap = m.Stream
+		r.recovery.pulling = r.recovery.pulling || r.log.committed.Index < m.Oldest
+	}
+}
+
+// acknowledge tells the primary what is durable here. A non-voter says so too,
+// to keep the stream flowing, but in a message that is never counted.
+func (r *Replica) acknowledge() {
+	u := &r.upstream
+	if !u.owed || u.incarnation == 0 || u.resigned || r.stored.View != r.promise.View {
+		return
+	}
+	u.owed = false
+	progress := Progress{
+		View: r.promise.View, Sent: u.sent, Gap: u.gap, Pulling: r.recovery.pulling,
+		Head: r.log.head(), Durable: r.log.pointAt(r.log.durable), Commit: r.log.committed.Point,
+	}
+	if r.mayAcknowledge() {
+		r.send(r.owner(r.promise.View), PrepareOK{Progress: progress, Round: u.round})
+	} else {
+		r.send(r.owner(r.promise.View), progress)
+	}
+}
+
+// mayAcknowledge holds for a voter, and for one exception: the entry that opens
+// a roll call's or a founding's view is acknowledged by the non-voters whom it
+// seats, once they hold it and everything before it.
+func (r *Replica) mayAcknowledge() bool {
+	return r.stored.View == r.promise.View &&
+		(r.voter || r.holdsOpening() && r.stored.History && r.recovery.fit)
+}
+
+func (r *Replica) holdsOpening() bool {
+	e := r.log.opening()
+	return e != nil && e.View == r.promise.View && e.Index <= r.log.durable && e.Roster.Has(r.slot, r.incarnation)
+}
+
+func (r *Replica) onResign(from Sender, m Resign) {
+	if m.View != r.promise.View || from.Incarnation != r.upstream.incarnation || r.upstream.resigned {
+		return
+	}
+	r.upstream.resigned = true
+	r.learnCommit(m.Commit)
+	r.loseContact()
+	if m.Successor != from.Slot {
+		r.deferTo(m.Successor)
+	}
+}
+
+// learnCommit takes anyone's word that a point is committed, if it is in this log.
+func (r *Replica) learnCommit(p Point) {
+	if r.lead == nil && r.log.has(p) {
+		r.commit(p.Index)
+	}
+}

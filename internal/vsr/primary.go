@@ -1,0 +1,310 @@
+package vsr
+
+import "time"
+
+// leadership is what a primary knows in its view.
+type leadership struct {
+	opened    Index // the view's first entry
+	followers [MaxSlots]follower
+	heartbeat time.Duration // when the next is due
+	rounds    rounds
+	handover  *handover
+}
+
+// A follower is the primary's picture of one slot.
+type follower struct {
+	// The stream of entries goes to one process, which need not have a seat.
+	process Incarnation
+	heard   time.Duration // when we sent the last message that it answered
+	paused  bool          // it is too far behind, and pulls from its peers
+	sent    Index
+	durable Index
+	stream  uint64 // rises at each rewind, to tell new gaps from old ones
+	commit  Index  // the last commit number that it was told
+	round   uint64 // and the last read round
+
+	ack   acknowledgement
+	claim claim
+}
+
+// An acknowledgement is the most that one incarnation has vouched for.
+type acknowledgement struct {
+	from    Sender
+	durable Index
+	round   uint64
+	heard   time.Duration
+}
+
+type handover struct {
+	successor Slot
+	deadline  time.Duration
+}
+
+// takeOffice opens the view with an entry of its own. Once that commits, so has
+// the whole log with which the view began.
+func (r *Replica) takeOffice(opening Entry, body []byte) {
+	r.standDown()
+	r.lead = &leadership{opened: r.log.head().Index + 1}
+	r.recovery.pulling = false
+	r.keepContact()
+	r.append(opening, body)
+	for slot := range r.others {
+		r.lead.followers[slot] = follower{
+			process: r.log.roster().Seats[slot], heard: r.now, stream: 1,
+			sent: r.lead.opened - 1, durable: r.log.committed.Index,
+		}
+	}
+}
+
+// established reports whether the view's starting log has committed.
+func (r *Replica) established() bool {
+	return r.lead != nil && r.voter && r.log.committed.Index >= r.lead.opened
+}
+
+// Accepting reports whether [Replica.Propose] may be called.
+func (r *Replica) Accepting() bool { return r.lead != nil && r.voter && r.lead.handover == nil }
+
+// Propose appends an entry of the state machine's, whose body is the parts joined.
+func (r *Replica) Propose(kind Kind, parts ...[]byte) *Entry {
+	assert(r.Accepting() && kind < KindNoop, "only a primary proposes, and only for the state machine")
+	return r.append(Entry{Kind: kind}, parts...)
+}
+
+func (r *Replica) append(e Entry, body ...[]byte) *Entry {
+	head := r.log.head()
+	e.Index, e.View, e.Parent = head.Index+1, r.promise.View, head.Hash
+	e.Commit, e.Time = r.log.committed.Index, max(r.wall, r.log.headTime()+1)
+	sealed := e.Seal(body...)
+	r.log.append(sealed)
+	return sealed
+}
+
+func (r *Replica) onPrepareOK(from Sender, m PrepareOK) {
+	if !r.onProgress(from, m.Progress) {
+		return
+	}
+	ack := &r.lead.followers[from.Slot].ack
+	if ack.from.Incarnation != from.Incarnation {
+		*ack = acknowledgement{from: from}
+	}
+	ack.from.Voter = ack.from.Voter || from.Voter
+	ack.round, ack.heard = max(ack.round, m.Round), max(ack.heard, m.Sent)
+	if r.log.has(m.Durable) {
+		ack.durable = max(ack.durable, m.Durable.Index)
+	}
+}
+
+// onProgress steers the stream to a slot, and reports whether the sender is the
+// process at the other end of it.
+func (r *Replica) onProgress(from Sender, m Progress) bool {
+	if r.lead == nil || m.View != r.promise.View {
+		return false
+	}
+	f := &r.lead.followers[from.Slot]
+	if f.process != from.Incarnation {
+		if !r.log.roster().Has(from.Slot, from.Incarnation) && f.process != 0 && !r.silent(f) {
+			return false
+		}
+		f.process, f.paused = from.Incarnation, true
+	}
+	f.heard = max(f.heard, m.Sent)
+
+	switch {
+	case m.Pulling:
+		f.paused = true
+	case f.paused || m.Gap == f.stream:
+		r.rewind(f, m)
+	case r.log.has(m.Durable):
+		f.durable = max(f.durable, m.Durable.Index)
+		f.sent = max(f.sent, f.durable)
+	}
+	return true
+}
+
+// rewind restarts a stream from the last point that both logs surely share.
+func (r *Replica) rewind(f *follower, m Progress) {
+	shared := m.Commit
+	if r.log.has(m.Head) {
+		shared = m.Head
+	}
+	if f.paused = !r.log.has(shared); !f.paused {
+		f.sent, f.durable = shared.Index, shared.Index
+		f.stream++
+	}
+}
+
+func (r *Replica) silent(f *follower) bool { return r.now-f.heard > r.tuning.Election }
+
+// ackOf returns what a slot has vouched for. The primary vouches like any other:
+// for what is on its disk.
+func (r *Replica) ackOf(slot Slot) acknowledgement {
+	if slot != r.slot {
+		return r.lead.followers[slot].ack
+	}
+	if !r.mayAcknowledge() {
+		return acknowledgement{}
+	}
+	return acknowledgement{from: r.Self(), durable: r.log.durable, round: r.lead.rounds.begun, heard: r.now}
+}
+
+// advanceCommit commits what a quorum holds. Entries of earlier views commit
+// only behind this view's first: a quorum that holds an old entry but is not
+// yet normal in this view could still elect a log without it.
+func (r *Replica) advanceCommit() {
+	if opening := r.log.opening(); opening != nil {
+		if r.unanimous(opening) {
+			r.commit(opening.Index)
+		}
+		return
+	}
+	for holder := range Slot(r.slots) {
+		index := r.ackOf(holder).durable
+		if index >= r.lead.opened && index > r.log.committed.Index && r.quorumOf(func(slot Slot) voice {
+			ack := r.ackOf(slot)
+			return ack.from.voice().when(ack.durable >= index)
+		}) {
+			r.commit(index)
+		}
+	}
+}
+
+func (r *Replica) commit(through Index) {
+	r.log.commit(through)
+	if r.log.committed.Index > 0 {
+		r.logID = r.log.committed.Roster.Log
+	}
+	r.reviewSeat()
+}
+
+// Settle commits whatever the acknowledgements received so far allow. Drain does
+// this too; a host calls it first to see how much room there is for proposals.
+func (r *Replica) Settle() {
+	if r.lead != nil {
+		r.advanceCommit()
+	}
+}
+
+func (r *Replica) drainPrimary() {
+	if r.advanceCommit(); r.lead == nil {
+		return
+	}
+	// A roll call goes by what the log shows to be committed. Show it a roster
+	// change at once, so that a power cut doesn't leave it awaiting a vacated slot.
+	if head := r.log.head().Index; r.voter && head > r.log.start.Index && r.log.at(head).Commit < r.log.committed.RosterAt.Index {
+		r.append(Entry{Kind: KindNoop})
+	}
+	r.advanceRounds()
+
+	beat := r.now >= r.lead.heartbeat
+	if beat {
+		r.lead.heartbeat = r.now + r.tuning.Heartbeat
+	}
+	for slot := range r.others {
+		r.replicate(slot, beat)
+	}
+
+	head := r.log.head().Index
+	if h := r.lead.handover; h != nil &&
+		(r.now >= h.deadline || r.log.committed.Index == head && r.ackOf(h.successor).durable == head) {
+		r.resign(h.successor)
+	}
+}
+
+// replicate sends a follower what it lacks, as far as its flight allows. Nothing
+// here waits for it: one that falls out of the window is left to pull.
+func (r *Replica) replicate(slot Slot, beat bool) {
+	f, head, commit := &r.lead.followers[slot], r.log.head().Index, r.log.committed.Point
+	f.paused = f.paused || f.sent < r.log.start.Index
+	flight := r.tuning.FlightBytes
+	if !f.ack.from.Voter || f.ack.from.Incarnation != f.process {
+		flight /= 4 // a newcomer's backlog shares links with the quorum
+	}
+	for {
+		m := Prepare{
+			View: r.promise.View, Previous: commit, Commit: commit.Index, Oldest: r.log.start.Index,
+			Stream: f.stream, Round: r.lead.rounds.begun, Sent: r.now, Beat: beat,
+		}
+		if !f.paused {
+			m.Previous = r.log.pointAt(f.sent)
+			if f.sent < head && r.log.bytesThrough(f.sent)-r.log.bytesThrough(f.durable) < flight {
+				m.Entries = r.log.slice(f.sent, head, r.tuning.MessageBytes)
+			}
+		}
+		// News of a commit rides on the next entry, unless none is on its way.
+		idle := !f.paused && f.sent == commit.Index && f.commit < commit.Index
+		if len(m.Entries) == 0 && !beat && !idle && (f.round == m.Round || r.silent(f)) {
+			return
+		}
+		r.send(slot, m)
+		f.sent += Index(len(m.Entries))
+		f.commit, f.round, beat = m.Commit, m.Round, false
+	}
+}
+
+// tickPrimary steps down when this primary is no longer of use.
+func (r *Replica) tickPrimary() {
+	if r.supported() {
+		r.patience.contactEnds = max(r.patience.contactEnds, r.now+r.tuning.Election/2)
+	}
+	slowDisk := r.writingFor() > r.tuning.Election && r.log.committed.Index > r.log.durable
+	switch {
+	case !r.inTouch():
+		r.probe("primary without a quorum steps down")
+		r.resign(r.slot)
+	case r.writingFor() > r.tuning.Stall:
+		r.resign(r.slot)
+	case slowDisk:
+		r.probe("primary on a stalled disk hands over")
+		r.HandOver(r.slot)
+	default:
+		r.reviewRoster()
+	}
+}
+
+// supported reports whether enough followers to commit have answered a recent
+// message. Going by when it was sent keeps a primary that was frozen from being
+// fooled by the answers that queued up meanwhile.
+func (r *Replica) supported() bool {
+	if r.log.opening() != nil {
+		for slot := range r.others {
+			if r.log.roster().Seats[slot] != 0 && r.silent(&r.lead.followers[slot]) {
+				return false
+			}
+		}
+		return true
+	}
+	return r.quorumOf(func(slot Slot) voice {
+		ack := r.ackOf(slot)
+		if slot == r.slot {
+			ack = acknowledgement{from: r.Self(), heard: r.now}
+		}
+		return ack.from.voice().when(r.now-ack.heard <= r.tuning.Election/2)
+	})
+}
+
+// HandOver makes a primary take no more proposals, and resign once a successor
+// holds its whole log. Given its own slot, it picks the follower furthest ahead.
+func (r *Replica) HandOver(successor Slot) {
+	if r.lead == nil || r.lead.handover != nil {
+		return
+	}
+	if successor == r.slot {
+		var most Index
+		for slot := range r.others {
+			if ack := r.ackOf(slot); r.log.roster().counts(ack.from.voice()) && ack.durable > most {
+				successor, most = slot, ack.durable
+			}
+		}
+	}
+	r.lead.handover = &handover{successor: successor, deadline: r.now + r.tuning.Election/2}
+}
+
+// resign spares the followers their timeout. They still hold a pre-vote, so a
+// primary that was deposed long ago disturbs nobody by resigning.
+func (r *Replica) resign(successor Slot) {
+	for slot := range r.others {
+		r.send(slot, Resign{View: r.promise.View, Commit: r.log.committed.Point, Successor: successor})
+	}
+	r.standDown()
+	r.deferTo(successor)
+}

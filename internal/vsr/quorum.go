@@ -1,0 +1,52 @@
+package vsr
+
+// A Sender is the name under which a message was sent.
+type Sender struct {
+	Slot        Slot
+	Incarnation Incarnation
+	Voter       bool  // it knew its seat to be committed
+	Log         LogID // the log that it belongs to, if it knows
+}
+
+// A voice is the word of a voter. Only [Sender.voice] makes one, so a non-voter
+// cannot be handed to [Roster.counts].
+type voice struct {
+	slot        Slot
+	incarnation Incarnation
+}
+
+// voice returns the zero voice, which no roster seats, for a non-voter.
+func (s Sender) voice() voice {
+	if !s.Voter {
+		return voice{}
+	}
+	return voice{s.Slot, s.Incarnation}
+}
+
+// counts decides whether a voter's word counts toward a quorum: only if the
+// roster seats that very incarnation. Whatever an earlier life in the same slot
+// said, however late it arrives, is worth nothing.
+func (r Roster) counts(v voice) bool { return r.Has(v.slot, v.incarnation) }
+
+// quorum is f+1 of the 2f+1 slots. It does not shrink when slots are vacant.
+func (r *Replica) quorum() int { return r.slots/2 + 1 }
+
+// quorumOf reports whether a quorum agrees, by the latest roster in this
+// replica's log. agrees returns who in a slot does, or the zero voice.
+func (r *Replica) quorumOf(agrees func(Slot) voice) bool {
+	roster, count := r.log.roster(), 0
+	for slot := range Slot(r.slots) {
+		if v := agrees(slot); v.slot == slot && roster.counts(v) {
+			count++
+		}
+	}
+	return count >= r.quorum()
+}
+
+// when returns v if ok holds, and otherwise the zero voice.
+func (v voice) when(ok bool) voice {
+	if !ok {
+		return voice{}
+	}
+	return v
+}

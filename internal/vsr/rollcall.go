@@ -1,0 +1,226 @@
+package vsr
+
+import "time"
+
+// A rollCall restarts a cluster that has no quorum of voters left, as after a
+// power cut. Only disks remember anything then, and up to f of them may be
+// blank or stale without knowing it. But a committed entry is on f+1 disks that
+// the log lists. So if every listed slot answers, one honest copy is among the
+// answers, and the best log holds it.
+type rollCall struct {
+	founding       bool
+	deadline, sent time.Duration
+	answers        testimonies
+
+	// Once the answers are complete they are frozen, and asked for again.
+	nonce     uint64
+	confirmed [MaxSlots]bool
+}
+
+// electionsFailAfter is how many election timeouts a quorum of voters gets to
+// elect a primary before a roll call is tried instead.
+const electionsFailAfter = 10
+
+func (r *Replica) inRollCall() bool {
+	return r.recovery.caller != 0 && r.recovery.calledIn == r.promise.View
+}
+
+// considerRollCall calls the roll if it is needed and the poll shows that it can
+// finish. Answering costs a voter its seat, so a call that stalls does harm.
+func (r *Replica) considerRollCall() {
+	adrift := r.now - r.patience.contactEnds
+	if !r.promise.History || r.log.committed.Index == 0 || !r.mayStand() || adrift < r.tuning.Election {
+		return
+	}
+	willing := r.poll.heard
+	for slot, t := range willing {
+		if t.InTouch {
+			willing[slot] = testimony{}
+		}
+	}
+	if !r.complete(&willing) || r.outdone(&willing) {
+		return
+	}
+	if adrift < electionsFailAfter*r.tuning.Election {
+		if r.quorumOf(func(slot Slot) voice { return willing[slot].from.voice() }) {
+			return
+		}
+		for _, t := range willing[:r.slot] {
+			if t.History && t.Head == r.log.head() {
+				return // among equals, the lowest slot goes first
+			}
+		}
+	}
+	r.callRoll(r.poll.heard.highestView(), false)
+}
+
+// complete reports whether enough have been heard to trust this replica's log,
+// should it be the best of them. "No history" is an answer.
+func (r *Replica) complete(heard *testimonies) bool {
+	histories := 0
+	for slot := range Slot(r.slots) {
+		if r.log.listed(slot) && !heard[slot].given() {
+			return false
+		}
+		if heard[slot].History {
+			histories++
+		}
+	}
+	return histories >= r.quorum()
+}
+
+// outdone reports whether a disk with history holds a better log. Its owner will
+// find the same, and call the roll itself.
+func (r *Replica) outdone(heard *testimonies) bool {
+	for _, t := range heard {
+		if t.History && t.Head.Beats(r.log.head()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) callRoll(above View, founding bool) {
+	r.probe("roll call begins")
+	r.join(r.ownViewAbove(above))
+	r.recovery.caller = r.incarnation
+	r.call = &rollCall{founding: founding, deadline: r.patience.quietUntil}
+	r.sendCall()
+}
+
+// join enters a roll call's view and gives up the seat, so that no earlier view
+// can gather a quorum again, whatever this disk forgets later.
+func (r *Replica) join(view View) {
+	r.enterView(view)
+	r.reincarnate()
+	r.recovery.admitted, r.recovery.calledIn = true, view
+	r.attempt()
+}
+
+func (r *Replica) sendCall() {
+	call := r.call
+	call.sent = r.now
+	for slot := range r.others {
+		switch answered := call.answers[slot].given(); {
+		case call.nonce == 0 && !answered:
+			r.sendDurably(slot, RollCall{View: r.promise.View, Founding: call.founding})
+		case call.nonce != 0 && answered && !call.confirmed[slot]:
+			r.send(slot, Poll{Nonce: call.nonce, View: r.promise.View})
+		}
+	}
+}
+
+func (r *Replica) tickRollCall() {
+	if r.now >= r.call.deadline {
+		r.probe("roll call fails")
+		r.standDown()
+	} else if r.now-r.call.sent >= r.tuning.Heartbeat {
+		r.sendCall()
+	}
+}
+
+func (r *Replica) onRollCall(from Sender, m RollCall) {
+	if from.Slot != r.owner(m.View) {
+		return
+	}
+	repeated := m.View == r.promise.View && r.inRollCall() && r.recovery.caller == from.Incarnation
+	if !repeated {
+		if m.View <= r.promise.View || r.inTouch() || m.Founding && r.log.committed.Index > 0 {
+			return
+		}
+		r.join(m.View)
+		r.recovery.caller = from.Incarnation
+		if from.Log != (LogID{}) {
+			r.logID = from.Log
+		}
+	}
+	r.sendDurably(from.Slot, RollAnswer{Caller: from.Incarnation, Report: r.report(0)})
+}
+
+func (r *Replica) onRollAnswer(from Sender, m RollAnswer) {
+	if r.call == nil || r.call.nonce != 0 || m.Caller != r.incarnation || m.View != r.promise.View {
+		return
+	}
+	t := r.testimony(from, m.Report)
+	r.call.answers[from.Slot] = t
+	r.learnCommit(t.Commit)
+	r.reviewAnswers()
+}
+
+func (r *Replica) reviewAnswers() {
+	call := r.call
+	if call.nonce != 0 || r.stored != r.promise {
+		return
+	}
+	call.answers[r.slot] = testimony{r.Self(), r.report(0)}
+	outdone, complete := r.outdone(&call.answers), r.complete(&call.answers)
+	if call.founding {
+		outdone, complete = r.objection(&call.answers) != nil, r.everyone(&call.answers)
+	}
+	switch {
+	case outdone:
+		r.probe("roll call finds a better log")
+		r.standDown()
+	case complete:
+		// The answers were given at different times. Between them, one answerer after
+		// another may have been wiped and reseated, so that more than f have in effect
+		// forgotten. If all still stand by them, they were all true at once: now.
+		call.nonce, call.confirmed[r.slot] = r.nonce(), true
+		r.sendCall()
+	}
+}
+
+func (r *Replica) onConfirmation(t testimony) {
+	call, slot := r.call, t.from.Slot
+	if call.nonce == 0 || t.Nonce != call.nonce || !call.answers[slot].given() {
+		return
+	}
+	if t.from.Incarnation != call.answers[slot].from.Incarnation || t.View != r.promise.View {
+		r.probe("roll-call answer has gone stale")
+		return
+	}
+	call.confirmed[slot] = true
+	for slot, answer := range call.answers {
+		if answer.given() && !call.confirmed[slot] {
+			return
+		}
+	}
+	r.closeRollCall()
+}
+
+// closeRollCall seats the listed answerers that have history and the caller, and
+// others with history only as far as a quorum needs them: all whom it seats must
+// catch up before anything commits, and an unlisted disk may be days behind.
+func (r *Replica) closeRollCall() {
+	answers := &r.call.answers
+	if r.call.founding {
+		r.found(answers)
+		return
+	}
+	roster := Roster{Log: r.logID}
+	for slot, t := range answers {
+		if t.History && (r.log.listed(Slot(slot)) || Slot(slot) == r.slot) {
+			roster.Seats[slot] = t.from.Incarnation
+		}
+	}
+	for slot, t := range answers {
+		if t.History && roster.Seats[slot] == 0 && roster.Seated() < r.quorum() {
+			r.probe("roll call seats an unlisted disk")
+			roster.Seats[slot] = t.from.Incarnation
+		}
+	}
+	r.probe("roll call closes")
+	r.takeOffice(Entry{Kind: KindRollCall, Roster: &roster}, nil)
+}
+
+// unanimous reports whether all whom an opening entry seats have acknowledged
+// it. They are not voters yet, so this is no quorum and goes by no voice.
+func (r *Replica) unanimous(opening *Entry) bool {
+	for slot := range Slot(r.slots) {
+		ack := r.ackOf(slot)
+		if seat := opening.Roster.Seats[slot]; seat != 0 && (ack.from.Incarnation != seat || ack.durable < opening.Index) {
+			return false
+		}
+	}
+	return true
+}
