@@ -1,0 +1,180 @@
+package idindex
+
+import (
+	"errors"
+	"fmt"
+)
+
+const temporarySuffix = ".tmp"
+
+// A builder writes one run, front to back, a step at a time. The run's filters are
+// in memory from the start, so that it never goes into use without them.
+type builder struct {
+	disk    *disk
+	run     *run
+	inputs  []*run // of a merge
+	sources [classes]merger
+	class   class // whose pages are being written; classes once all have been
+	next    int64 // block
+	buffer  []byte
+}
+
+// buildFromList starts a run that holds a list's ids.
+func (x *Index) buildFromList(list *idList) (*builder, error) {
+	b := &builder{}
+	var ids [classes]int64
+	for c, entries := range list.sorted() {
+		b.sources[c].cursors = []cursor{{entries: entries}}
+		ids[c] = int64(len(entries))
+	}
+	return b, x.begin(b, list.span(), ids, list.times)
+}
+
+// buildFromRuns starts a run that replaces the inputs, which leave no gap.
+func (x *Index) buildFromRuns(inputs []*run) (*builder, error) {
+	b := &builder{inputs: inputs}
+	var ids [classes]int64
+	var times timeline
+	whole := span{inputs[0].span.first, inputs[0].span.first}
+	for _, r := range inputs {
+		for c := range classes {
+			first := r.firstPage(c)
+			b.sources[c].cursors = append(b.sources[c].cursors,
+				cursor{run: r, from: whole.end, next: first, end: first + r.sections[c].pages})
+			ids[c] += r.sections[c].ids
+		}
+		times = append(times, r.times...)
+		whole.end = r.span.end
+	}
+	return b, x.begin(b, whole, ids, times)
+}
+
+// begin sizes the run for at most the given numbers of ids, and creates its file.
+func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline) (err error) {
+	if s.size() > maxRunSpan {
+		return fmt.Errorf("id index: %d ids are too many for one segment", s.size())
+	}
+	d := &x.disk
+	r := d.newRun(s, x.sequence.Add(1))
+	r.times = times.simplified(trailerPeriods(d.blockBytes))
+	if r.file, err = d.fs.Create(r.path()+temporarySuffix, d.mode()); err != nil {
+		return err
+	}
+	blocks := int64(1)
+	for c := range r.sections {
+		section := &r.sections[c]
+		section.homes = homesFor(ids[c], d.blockBytes)
+		section.filterBlocks, section.probes = filterShape(ids[c], x.budget.largestFilterBytes(), d.blockBytes)
+		section.filter = newFilter(section, d.blockBytes)
+		b.sources[c].stepBytes = d.stepBytes
+		blocks += section.homes + section.filterBlocks
+	}
+	b.disk, b.run = d, r
+	b.buffer = buffer(int(min(int64(d.stepBytes), blocks*int64(d.blockBytes))))
+	return nil
+}
+
+// advance takes a builder one step on, and puts its run into use if that was the
+// last. After an error the builder has been abandoned.
+func (x *Index) advance(b *builder) (done bool, err error) {
+	before := b.next
+	done, err = b.step()
+	x.counters.written.Add((b.next - before) * int64(x.disk.blockBytes))
+	if err != nil {
+		return false, errors.Join(err, b.abandon())
+	}
+	if done {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.runs = append(x.runs, b.run)
+		x.prune() // which retires a merge's inputs
+		x.changed.Store(true)
+	}
+	return done, nil
+}
+
+// step writes one buffer of blocks. After the last, it makes the run durable.
+func (b *builder) step() (done bool, err error) {
+	blockBytes := b.disk.blockBytes
+	offset, filled := b.next*int64(blockBytes), 0
+	for ; filled < len(b.buffer) && !done; filled += blockBytes {
+		block := b.buffer[filled : filled+blockBytes]
+		if done, err = b.fill(block); err != nil {
+			return false, err
+		}
+		b.run.stamp(block, b.next)
+		b.next++
+	}
+	if _, err := b.run.file.WriteAt(b.buffer[:filled], offset); err != nil || !done {
+		return false, err
+	}
+	if err := b.run.file.Sync(); err != nil {
+		return false, err
+	}
+	if err := b.disk.fs.Rename(b.run.path()+temporarySuffix, b.run.path()); err != nil {
+		return false, err
+	}
+	return true, b.disk.fs.SyncDir(directory)
+}
+
+// fill produces the file's next block, and reports whether that is the trailer.
+func (b *builder) fill(block []byte) (last bool, err error) {
+	clear(block)
+	for ; b.class < classes; b.class++ {
+		s, source := &b.run.sections[b.class], &b.sources[b.class]
+		if s.pages == 0 {
+			if err := source.start(); err != nil {
+				return false, err
+			}
+		}
+		if s.pages < s.homes || source.least() != exhausted {
+			return false, b.fillPage(block, s, source)
+		}
+		*source = merger{} // lets its buffers go
+	}
+	for c := range classes {
+		s := &b.run.sections[c]
+		if i := b.next - b.run.firstFilterBlock(c); i < s.filterBlocks {
+			copy(block, s.filter.bytes[i*int64(len(block)):])
+			return false, nil
+		}
+	}
+	b.run.appendTrailer(block[:0])
+	return true, nil
+}
+
+// fillPage takes the entries whose home is this page or an earlier one, while they fit.
+func (b *builder) fillPage(p page, s *section, source *merger) error {
+	count := 0
+	for room := pageEntries(len(p)); count < room; count++ {
+		head := source.least()
+		if head == exhausted || head.among(s.homes) > s.pages {
+			break
+		}
+		e, err := source.take(head)
+		if err != nil {
+			return err
+		}
+		p.set(count, e.hash, e.position-b.run.span.first)
+		s.filter.add(e.hash)
+	}
+	p.setCount(count)
+	s.ids += int64(count)
+	s.pages++
+	return nil
+}
+
+// failedInput returns the run whose reading gave the last error, if any did.
+func (b *builder) failedInput() *run {
+	if b.class == classes {
+		return nil
+	}
+	return b.sources[b.class].failed
+}
+
+// abandon gives up an unfinished run.
+func (b *builder) abandon() error {
+	// If this fails, the next Open deletes the file.
+	_ = b.disk.fs.Remove(b.run.path() + temporarySuffix)
+	return b.run.close()
+}

@@ -1,0 +1,204 @@
+package idindex
+
+import (
+	"fmt"
+	"math"
+	"sync"
+)
+
+const (
+	// pieceIDs is how much of a batch is handled under the lock at once.
+	pieceIDs = 1024
+	// lookahead is how many cache lines are asked for before the first is used.
+	lookahead = 64
+	// maxReaders is the queue depth that one Find puts to the disk.
+	maxReaders = 32
+	// minParallelIDs keeps reads of tiny runs, the simulator's, in a fixed order.
+	minParallelIDs = 1 << 14
+)
+
+// A candidate is a position at which the id with this index may be.
+type candidate struct {
+	index    int
+	position uint64
+}
+
+// A question is one id put to the runs of its class.
+type question struct {
+	index   int
+	hash    key
+	pattern uint64
+	tick    tick
+}
+
+// A read is a look on disk that no filter could rule out.
+type read struct {
+	run       *run
+	index     int
+	positions []uint64
+	err       error
+}
+
+// A search is the working memory for one piece of a batch.
+type search struct {
+	keys             []key
+	questions        [classes][]question
+	earliest, latest tick // of the timed questions
+	timely           []question
+	found            []candidate
+	reads            []read
+	probes           int
+	pages            [maxReaders]page
+}
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+// Find calls visit, on the caller's goroutine, with each position from first to
+// last at which ids[i] may be. A position can be named twice.
+//
+// A nil error means that no true position was left out. Find checks that the span
+// is covered as it looks, and returns ErrDamaged if not, because rot may take a run
+// away at any moment after a call of Covers.
+func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
+	within := through(first, last)
+	s := searches.Get().(*search)
+	defer searches.Put(s)
+	for start := 0; start < len(ids); start += pieceIDs {
+		s.prepare(x.disk.seed, ids[start:min(start+pieceIDs, len(ids))])
+		if !x.searchMemory(s, within) {
+			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, first, last)
+		}
+		if err := x.searchDisk(s); err != nil {
+			return err
+		}
+		for _, c := range s.found {
+			if within.contains(c.position) {
+				visit(start+c.index, c.position)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *search) prepare(seed uint64, ids [][16]byte) {
+	s.keys, s.found, s.reads, s.probes = s.keys[:0], s.found[:0], s.reads[:0], 0
+	for c := range s.questions {
+		s.questions[c] = s.questions[c][:0]
+	}
+	for i := range ids {
+		k := keyOf(seed, &ids[i])
+		s.keys = append(s.keys, k)
+		s.questions[k.class()] = append(s.questions[k.class()], question{i, k.hash(), pattern(k), tickOf(&ids[i])})
+	}
+	s.earliest, s.latest = math.MaxUint64, 0
+	for _, q := range s.questions[timed] {
+		s.earliest, s.latest = min(s.earliest, q.tick), max(s.latest, q.tick)
+	}
+}
+
+// searchMemory asks the tables and the filters, and lists the reads that remain.
+func (x *Index) searchMemory(s *search, within span) (complete bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if !covered(within, x.runs, x.tables) {
+		return false
+	}
+	for _, t := range x.tables {
+		s.found = t.find(s.keys, s.found)
+	}
+	for _, r := range x.runs {
+		if !r.span.overlaps(within) {
+			continue
+		}
+		s.ask(r, scattered, s.questions[scattered])
+		if r.times.overlaps(s.earliest, s.latest) {
+			s.timely = s.timely[:0]
+			for _, q := range s.questions[timed] {
+				if r.times.overlaps(q.tick, q.tick) {
+					s.timely = append(s.timely, q)
+				}
+			}
+			s.ask(r, timed, s.timely)
+		}
+	}
+	for i := range s.reads {
+		s.reads[i].run.readers.Add(1)
+	}
+	return true
+}
+
+// ask puts questions to one section's filter. Each is a cache miss, so it sends
+// for a group of lines first, and the misses overlap.
+func (s *search) ask(r *run, c class, questions []question) {
+	f := &r.sections[c].filter
+	if r.sections[c].ids == 0 {
+		return
+	}
+	if !f.resident() {
+		for _, q := range questions {
+			s.reads = append(s.reads, read{run: r, index: q.index})
+		}
+		return
+	}
+	s.probes += len(questions)
+	var lines [lookahead]*[lineBytes]byte
+	for len(questions) > 0 {
+		group := questions[:min(len(questions), lookahead)]
+		questions = questions[len(group):]
+		for i := range group {
+			lines[i] = f.line(group[i].hash)
+			prefetch(lines[i])
+		}
+		for i := range group {
+			if f.admits(lines[i], group[i].pattern) {
+				s.reads = append(s.reads, read{run: r, index: group[i].index})
+			}
+		}
+	}
+}
+
+// searchDisk does the reads, side by side, with no lock held.
+func (x *Index) searchDisk(s *search) (err error) {
+	x.counters.finds.Add(int64(len(s.keys)))
+	x.counters.probes.Add(int64(s.probes))
+	if len(s.reads) == 0 {
+		return nil
+	}
+	x.counters.reads.Add(int64(len(s.reads)))
+	readers := 0
+	for i := range s.reads {
+		if s.reads[i].run.span.size() >= minParallelIDs {
+			readers++
+		}
+	}
+	readers = min(max(readers, 1), maxReaders)
+	var others sync.WaitGroup
+	for reader := 1; reader < readers; reader++ {
+		others.Go(func() { s.readShare(reader, readers, x.disk.blockBytes) })
+	}
+	s.readShare(0, readers, x.disk.blockBytes)
+	others.Wait()
+
+	for _, r := range s.reads {
+		r.run.readers.Done()
+		// A failing disk matters more to the caller than rot, which it can repair.
+		if damaged := x.dropIfDamaged(r.run, r.err); r.err != nil && (err == nil || !damaged) {
+			err = r.err
+		}
+		for _, position := range r.positions {
+			s.found = append(s.found, candidate{r.index, position})
+		}
+	}
+	clear(s.reads)
+	return err
+}
+
+func (s *search) readShare(reader, readers, blockBytes int) {
+	if len(s.pages[reader]) != blockBytes {
+		s.pages[reader] = buffer(blockBytes)
+	}
+	for i := reader; i < len(s.reads); i += readers {
+		r := &s.reads[i]
+		r.positions, r.err = r.run.find(s.keys[r.index], s.pages[reader], nil)
+	}
+}

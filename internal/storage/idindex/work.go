@@ -1,0 +1,218 @@
+package idindex
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+const (
+	// creditPerID paces merges without a clock: each id that arrives lets them
+	// write this many bytes, enough to rewrite it nine times. So a large merge
+	// trickles along beside the log, instead of taking the whole disk for seconds.
+	creditPerID = 128
+	// crowdedRuns is the number of runs beyond which merges go at full speed.
+	crowdedRuns = 32
+	maxMerges   = 8
+	maxSpares   = 2
+)
+
+// chores is the unfinished business of Work, which alone touches it.
+type chores struct {
+	flush  *builder   // of the oldest table
+	merges []*builder // the smallest goes first, so that a huge one holds nothing up
+	load   load
+}
+
+func (c *chores) abandon() error {
+	var errs []error
+	if c.flush != nil {
+		errs = append(errs, c.flush.abandon())
+	}
+	for _, b := range c.merges {
+		errs = append(errs, b.abandon())
+	}
+	c.load.abandon()
+	*c = chores{}
+	return errors.Join(errs...)
+}
+
+// mergeOf returns the index of the merge that reads r, or -1.
+func (c *chores) mergeOf(r *run) int {
+	return slices.IndexFunc(c.merges, func(b *builder) bool { return slices.Contains(b.inputs, r) })
+}
+
+func (x *Index) earn(ids int) { x.credit.Add(int64(ids) * creditPerID) }
+
+// Work takes one bounded step of whatever is most pressing. Rot that it meets is
+// no error: the run is dropped, and its span is no longer covered.
+func (x *Index) Work() error {
+	x.changed.Store(false) // before looking, so that no later change is missed
+	more, err := x.deleteRetired()
+	if !more && err == nil {
+		more, err = x.flushTable()
+	}
+	if !more && err == nil {
+		more, err = x.balanceFilters(x.disk.stepBytes)
+	}
+	if !more && err == nil {
+		more, err = x.mergeRuns()
+	}
+	x.merging.Store(len(x.chores.merges) > 0)
+	if more || err != nil {
+		x.changed.Store(true)
+	}
+	return err
+}
+
+// deleteRetired deletes one run that is out of use. If a crash undoes that, the
+// run is retired again after the restart.
+func (x *Index) deleteRetired() (more bool, err error) {
+	x.mu.Lock()
+	if len(x.retired) == 0 {
+		x.mu.Unlock()
+		return false, nil
+	}
+	r := x.retired[0]
+	x.retired = slices.Delete(x.retired, 0, 1)
+	x.mu.Unlock()
+
+	if i := x.chores.mergeOf(r); i >= 0 {
+		err = x.chores.merges[i].abandon()
+		x.chores.merges = slices.Delete(x.chores.merges, i, i+1)
+	}
+	return true, errors.Join(err, r.close(), x.disk.fs.Remove(r.path()))
+}
+
+// flushTable takes one step in turning the oldest sealed table into a run.
+func (x *Index) flushTable() (more bool, err error) {
+	x.mu.RLock()
+	if len(x.tables) == 0 || !x.tables[0].sealed {
+		x.mu.RUnlock()
+		return false, nil
+	}
+	t := x.tables[0]
+	needless := t.span().end <= x.expired || covered(t.span(), x.runs, nil)
+	x.mu.RUnlock()
+
+	b := x.chores.flush
+	x.chores.flush = nil
+	if b == nil && !needless {
+		if b, err = x.buildFromList(&t.idList); err != nil {
+			return false, err
+		}
+	}
+	if b != nil {
+		if done, err := x.advance(b); err != nil {
+			return false, err
+		} else if !done {
+			x.chores.flush = b
+			return true, nil
+		}
+	}
+	x.recycleOldestTable()
+	return true, nil
+}
+
+func (x *Index) recycleOldestTable() {
+	x.mu.Lock()
+	t := x.tables[0]
+	x.tables = slices.Delete(x.tables, 0, 1)
+	x.noteBacklog()
+	x.mu.Unlock()
+
+	t.reset()
+
+	x.mu.Lock()
+	x.spares = append(x.spares, t)
+	var surplus *table
+	if len(x.spares) > maxSpares {
+		surplus = x.spares[0]
+		x.spares = slices.Delete(x.spares, 0, 1)
+	}
+	x.mu.Unlock()
+	if surplus != nil {
+		surplus.free()
+	}
+}
+
+// mergeRuns starts a merge, or takes one step of the smallest if it has the credit.
+func (x *Index) mergeRuns() (more bool, err error) {
+	c := &x.chores
+	x.mu.RLock()
+	inputs := slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool { return c.mergeOf(r) >= 0 }))
+	crowded := len(x.runs) > crowdedRuns
+	x.mu.RUnlock()
+
+	if len(inputs) > 0 && len(c.merges) < maxMerges {
+		b, err := x.buildFromRuns(inputs)
+		if err != nil {
+			return false, err
+		}
+		c.merges = append(c.merges, b)
+		slices.SortStableFunc(c.merges, func(a, b *builder) int { return cmp.Compare(a.run.span.size(), b.run.span.size()) })
+		return true, nil
+	}
+	if len(c.merges) == 0 {
+		x.credit.Store(0) // credit that was saved up would be spent in a burst
+		return false, nil
+	}
+	if !crowded {
+		if x.credit.Load() <= 0 {
+			return false, nil
+		}
+		x.credit.Add(-int64(len(c.merges[0].buffer)))
+	}
+	b := c.merges[0]
+	done, err := x.advance(b)
+	if done || err != nil {
+		c.merges = slices.Delete(c.merges, 0, 1)
+	}
+	if x.dropIfDamaged(b.failedInput(), err) {
+		return true, nil
+	}
+	return crowded, err
+}
+
+// scrubPlace is how far Scrub has come. It goes by position, which outlives merges.
+type scrubPlace struct {
+	position uint64 // everything before has been checked in this round
+	sequence uint64 // the run that block refers to
+	block    int64
+}
+
+// Scrub rereads about budgetBytes of the runs and drops any that has rotted, whose
+// span is then not covered. It reports when it has come to the end of a round.
+func (x *Index) Scrub(budgetBytes int64) (wrapped bool, err error) {
+	at, blockBytes := &x.scrub, int64(x.disk.blockBytes)
+	x.mu.RLock()
+	i := slices.IndexFunc(x.runs, func(r *run) bool { return r.span.end > at.position })
+	if i < 0 {
+		x.mu.RUnlock()
+		*at = scrubPlace{}
+		return true, nil
+	}
+	r := x.runs[i]
+	r.readers.Add(1)
+	x.mu.RUnlock()
+	defer r.readers.Done()
+
+	if at.sequence != r.sequence {
+		at.sequence, at.block = r.sequence, 0
+	}
+	end := min(r.blocks(), at.block+max(budgetBytes/blockBytes, 1))
+	piece := buffer(int(min((end-at.block)*blockBytes, int64(x.disk.stepBytes))))
+	for at.block < end {
+		piece = piece[:min(int64(len(piece)), (end-at.block)*blockBytes)]
+		if err := r.read(piece, at.block); x.dropIfDamaged(r, err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		at.block += int64(len(piece)) / blockBytes
+	}
+	if at.block == r.blocks() {
+		at.position = r.span.end
+	}
+	return false, nil
+}
