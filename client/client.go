@@ -1,0 +1,215 @@
+// Package client is the Go client of ledgerlog.
+//
+//	c, err := client.New(client.Options{Addresses: addresses, TLS: credentials})
+//	...
+//	receipt, err := c.Transfer(ctx, client.Transfer{ID: client.NewID(), Debit: alice, Credit: bob, Amount: 250})
+//
+// Share one [Client] among all goroutines. It holds one connection, to a near and
+// ready replica, and merges concurrent calls into batches. When that replica
+// fails it moves to another and sends again whatever was unanswered, which is
+// safe because an operation's id makes it happen once.
+//
+// A write ends in one of three ways. It gets a [Receipt], whose outcome says what
+// the ledger made of it. It fails with [ErrRefused], and certainly did not commit.
+// Or it fails with [ErrUnknown], and submitting it again will tell.
+//
+// The operations of one call commit in the order given. Calls that overlap in
+// time may commit in any order.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// Options configure a [Client]. Only the addresses are required.
+type Options struct {
+	// Addresses are the replicas' client ports, as host:port.
+	Addresses []string
+	// InOrder prefers replicas as they are listed. Otherwise the client measures
+	// the round trip to each, and picks at random among the nearest.
+	InOrder bool
+
+	// TLS holds the client's certificate and the cluster's authority; see
+	// [LoadTLS]. Without it, only loopback addresses are accepted.
+	TLS *tls.Config
+	// AllowPlaintext accepts any address without TLS.
+	AllowPlaintext bool
+	// LogID is the log to use, as `ledgerlog init` printed it. The default is the
+	// first that the client meets. Replicas of any other log are never used.
+	LogID string
+
+	// Timeout bounds a call that has no deadline. The default is 30 seconds.
+	Timeout time.Duration
+	// MaxPending bounds the operations that await an answer, and separately the
+	// ids of each kind of read. Beyond it, calls fail at once with
+	// [ErrOverloaded]. The default is 131,072.
+	MaxPending int
+
+	// Dial replaces the standard way to open a TCP connection.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	tailing bool // the client only reads the log, where a long wait is no sign of trouble
+}
+
+// A Client talks to one cluster. It is safe for concurrent use.
+//
+// Calls gather in batches (batch.go), which wait in a queue (queue.go) until the
+// current link (link.go) takes them. One timer enforces deadlines and watches the
+// link (watch.go), and one goroutine finds a better link when there is need of
+// one (navigate.go). A single lock guards all of it, and no callback runs under it.
+type Client struct {
+	options Options
+	life    context.Context // ends with Close
+	end     context.CancelFunc
+	alarm   chan struct{}       // tells navigate that its errand has changed
+	http    func() *http.Client // for operators' calls
+
+	mu       sync.Mutex
+	logID    []byte
+	replicas []*replica
+	link     *link         // takes new batches; nil if there is none
+	retired  *link         // its predecessor, while that still owes answers
+	trouble  trouble       // why navigate should replace the link
+	obstacle error         // the latest reason that a call might be waiting
+	changed  chan struct{} // closed and replaced when Connect should look again
+
+	queue       []*batch // unsent, oldest first
+	open        [verbs]*batch
+	pending     [verbs]int // operations or ids in live batches
+	sequence    uint64     // of batches and of requests
+	retryBudget int
+
+	timer  *time.Timer
+	wakeAt instant // when the timer will fire, or never
+}
+
+const verbs = pb.Verb_VERB_READ_LOG + 1
+
+// New returns a client, which connects in the background.
+func New(options Options) (*Client, error) {
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	options.Timeout = cmp.Or(options.Timeout, 30*time.Second)
+	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
+	c := &Client{
+		options:     options,
+		alarm:       make(chan struct{}, 1),
+		changed:     make(chan struct{}),
+		replicas:    newReplicas(options),
+		trouble:     unlinked,
+		obstacle:    errors.New("no replica has answered yet"),
+		retryBudget: firstRetryBudget,
+		wakeAt:      never,
+	}
+	c.logID, _ = hex.DecodeString(options.LogID)
+	c.life, c.end = context.WithCancel(context.Background())
+	c.http = sync.OnceValue(c.newHTTPClient)
+	go c.navigate()
+	return c, nil
+}
+
+func (o *Options) check() error {
+	if len(o.Addresses) == 0 {
+		return errors.New("give the address of at least one replica")
+	}
+	for _, address := range o.Addresses {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return fmt.Errorf("write each replica's address as host:port: %w", err)
+		}
+		if ip, _ := netip.ParseAddr(host); o.TLS == nil && !o.AllowPlaintext && host != "localhost" && !ip.IsLoopback() {
+			return fmt.Errorf("%s is not a loopback address: give a certificate, or allow plain text explicitly", address)
+		}
+	}
+	if id, err := hex.DecodeString(o.LogID); err != nil || len(id) != 0 && len(id) != 16 {
+		return fmt.Errorf("log id %q is not 32 hexadecimal digits", o.LogID)
+	}
+	if o.Timeout < 0 || o.MaxPending < 0 {
+		return errors.New("the timeout and the bound on pending operations cannot be negative")
+	}
+	return nil
+}
+
+// Connect waits until the client has a ready replica. Calls need not wait for it.
+func (c *Client) Connect(ctx context.Context) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		c.mu.Lock()
+		ready, hopeless := c.link != nil && c.link.ready, c.hopeless()
+		changed, obstacle := c.changed, c.obstacle
+		c.mu.Unlock()
+		switch {
+		case ready:
+			return nil
+		case hopeless != nil:
+			return hopeless
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: %w", ctx.Err(), obstacle)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// bound gives ctx the default deadline if it has none.
+func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.options.Timeout)
+}
+
+func (c *Client) announce() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// Address returns the address of the replica in use, or "" if there is none.
+func (c *Client) Address() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link == nil {
+		return ""
+	}
+	return c.link.replica.address
+}
+
+// LogID returns the id of the log in use, or "" if the client has met none yet.
+func (c *Client) LogID() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return hex.EncodeToString(c.logID)
+}
+
+// Close fails the calls that are under way and releases the connection.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.end()
+	c.drop(c.retired)
+	c.drop(c.link)
+	failed := c.failQueue(ErrClosed)
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.announce()
+	c.mu.Unlock()
+	failed.tell()
+	c.http().CloseIdleConnections()
+	return nil
+}

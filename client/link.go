@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// A link is a connection that carries batches. One goroutine reads it. Another
+// writes it, and exists only while there is something to write.
+//
+// Batching needs no timer. A call on an idle link leaves at once, and the calls
+// that arrive during one write share the next.
+type link struct {
+	*connection
+	replica *replica
+
+	flights map[uint64]*batch // by tag
+	writing bool
+	dropped bool
+
+	ready    bool    // by the replica's own account
+	away     bool    // and it does not expect to be soon
+	refusing bool    // it claims to be ready, yet refused the last batch
+	changed  instant // when it became ready or ceased to be
+
+	heard    instant // the last message of any kind
+	progress instant // the last answer to a batch, or when the wait for one began
+	pinged   instant // the ping that is unanswered, or zero
+	pingDue  bool
+}
+
+// A request is what the writer needs of a batch, copied out under the lock.
+type request struct {
+	tag     uint64
+	verb    pb.Verb
+	payload []byte
+}
+
+// pingTag is never a batch's: those count up from 1.
+const pingTag = 1 << 63
+
+// kick starts the writer if it might have work.
+func (c *Client) kick() {
+	if l := c.link; l != nil && !l.writing && (l.pingDue || l.ready && len(c.queue) > 0) {
+		l.writing = true
+		go c.write(l)
+	}
+}
+
+func (c *Client) write(l *link) {
+	buffer := exchange.NewBuffer()
+	defer buffer.Release()
+	var message pb.ExchangeRequest
+	requests := make([]request, 0, 8)
+	for {
+		c.mu.Lock()
+		now := clock()
+		failed := c.sweep(now, nil)
+		requests = c.take(l, now, requests[:0])
+		message.LogId, l.writing = c.logID, len(requests) > 0
+		c.mu.Unlock()
+		failed.tell()
+		if len(requests) == 0 {
+			return
+		}
+		buffer.Bytes = buffer.Bytes[:0]
+		for _, r := range requests {
+			message.Tag, message.Verb, message.Payload = r.tag, r.verb, r.payload
+			buffer.Bytes = exchange.AppendFrame(buffer.Bytes, &message)
+		}
+		if _, err := l.stream.Write(buffer.Bytes); err != nil {
+			c.broke(l, err)
+			return
+		}
+	}
+}
+
+// take moves batches from the queue, which has just been swept, into flight.
+func (c *Client) take(l *link, now instant, requests []request) []request {
+	if l != c.link {
+		return requests
+	}
+	if l.pingDue {
+		l.pingDue, requests = false, append(requests, request{tag: pingTag, verb: pb.Verb_VERB_PING})
+	}
+	size := 0
+	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
+		if !l.ready || b.notBefore > now || size >= MaxBatchBytes {
+			return false
+		}
+		if len(l.flights) == 0 {
+			l.progress = now
+			c.wakeBy(now.add(pingAfter))
+		}
+		c.seal(b)
+		c.sequence++
+		b.attempts, b.inFlight, l.flights[c.sequence] = b.attempts+1, true, b
+		requests, size = append(requests, request{c.sequence, b.verb, b.payload}), size+len(b.payload)
+		return true
+	})
+	return requests
+}
+
+func (c *Client) readAnswers(l *link) {
+	var response pb.ExchangeResponse
+	var decoded answer
+	for {
+		err := l.reader.Read(&response)
+		if err == nil {
+			err = c.receive(l, &response, &decoded)
+		}
+		if err != nil {
+			c.broke(l, err)
+			return
+		}
+	}
+}
+
+// receive handles one message. An error condemns the link.
+func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer) error {
+	c.mu.Lock()
+	now := clock()
+	l.heard, l.pinged = now, 0
+	b, failed, err := c.settle(l, response, decoded, now)
+	if l == c.retired && len(l.flights) == 0 {
+		c.drop(l)
+	} else if l == c.link && (b == nil || c.trouble != none) {
+		c.assess(now)
+	}
+	c.mu.Unlock()
+	failed.tell()
+	if b != nil {
+		b.deliver(decoded)
+	}
+	return err
+}
+
+// settle does the bookkeeping for a message, and returns the batch that it
+// answers with success, if any.
+func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer, now instant) (*batch, failures, error) {
+	if standing := response.GetStanding(); standing != nil && !l.dropped {
+		c.note(l, standing, now)
+	}
+	b, f := l.flights[response.GetTag()], response.GetFailure()
+	switch {
+	case b == nil && f != nil:
+		return nil, nil, causeOf(l.replica.address, f)
+	case b == nil:
+		return nil, nil, nil
+	case f == nil:
+		if err := decoded.decode(b.verb, b.count, response); err != nil {
+			return nil, nil, fmt.Errorf("its answer does not fit the request: %w", err)
+		}
+	}
+	delete(l.flights, response.GetTag())
+	b.inFlight, l.progress = false, now
+	if f != nil {
+		return nil, c.setback(l, b, f, now), nil
+	}
+	c.finish(b)
+	l.refusing, c.obstacle, c.retryBudget = false, nil, min(c.retryBudget+b.count, maxRetryBudget)
+	return b, nil, nil
+}
+
+// note records what a replica says of itself.
+func (c *Client) note(l *link, standing *pb.Standing, now instant) {
+	ours := bytes.Equal(standing.GetLogId(), c.logID)
+	ready := ours && c.usable(standing)
+	l.away = !ours || standing.GetReadiness() != pb.Readiness_READINESS_WAITING
+	if ready == l.ready {
+		return
+	}
+	if l.ready, l.refusing, l.changed = ready, false, now; !ready {
+		c.obstacle = notReady(l.replica.address, standing)
+	}
+	c.hasten()
+	c.announce()
+}
+
+// hasten ends the back-off of every queued batch, for its cause has passed.
+func (c *Client) hasten() {
+	for _, b := range c.queue {
+		b.notBefore = 0
+	}
+	c.kick()
+}
+
+func (c *Client) broke(l *link, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l == c.link {
+		c.obstacle = fmt.Errorf("lost the connection to %s: %w", l.replica.address, err)
+		l.replica.shun(clock())
+	}
+	c.drop(l)
+}
+
+// drop closes a link. Whatever it had in flight is in doubt, and is queued again.
+func (c *Client) drop(l *link) {
+	if l == nil || l.dropped {
+		return
+	}
+	l.dropped = true
+	l.close()
+	for _, b := range l.flights {
+		b.inFlight, b.doubtful = false, true
+		c.requeue(b)
+	}
+	l.flights = nil
+	switch l {
+	case c.link:
+		c.link = nil
+		c.assess(clock())
+	case c.retired:
+		c.retired = nil
+		c.kick()
+	}
+}

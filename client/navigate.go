@@ -1,0 +1,256 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	// stagger is the head start that each replica gets over the next best.
+	stagger = 100 * time.Millisecond
+
+	firstDialDelay = 20 * time.Millisecond
+	maxDialDelay   = 250 * time.Millisecond // when calls are waiting
+	maxReturnDelay = 2 * time.Second        // when the client merely prefers another replica
+)
+
+// navigate keeps the client linked to the best replica that will have it. It
+// courts every replica that would be an improvement, takes the first that is
+// ready, and starts over whenever the link's condition changes.
+func (c *Client) navigate() {
+	if !c.options.InOrder && len(c.replicas) > 1 {
+		c.startSurveys()
+	}
+	moves, movedAt := 0, instant(0)
+	for c.life.Err() == nil {
+		c.mu.Lock()
+		select {
+		case <-c.alarm:
+		default:
+		}
+		targets, urgent := c.targets(clock()), c.trouble != none
+		c.mu.Unlock()
+
+		l := c.race(targets, urgent)
+		if l == nil || !c.adopt(l, urgent) {
+			continue
+		}
+		// One move is made at once. A run of them means that moving doesn't help.
+		now := clock()
+		if moves++; now.since(movedAt) > time.Second {
+			moves = 0
+		}
+		if movedAt = now; moves > 1 {
+			sleep(c.life, backoff(moves-2, firstDialDelay, maxDialDelay))
+		}
+	}
+}
+
+// targets lists the replicas that would be better than the current one, best first.
+func (c *Client) targets(now instant) []*replica {
+	ranked := rank(c.replicas)
+	if c.link != nil {
+		current := slices.Index(ranked, c.link.replica)
+		if c.trouble == none {
+			return ranked[:current]
+		}
+		ranked = slices.Delete(ranked, current, current+1)
+	}
+	var fresh, shunned []*replica
+	for _, r := range ranked {
+		if r.shunnedUntil > now {
+			shunned = append(shunned, r)
+		} else {
+			fresh = append(fresh, r)
+		}
+	}
+	if c.trouble == mute && c.link.pinged != 0 {
+		shunned = append(shunned, c.link.replica) // the fault may be the connection's alone
+	}
+	return append(fresh, shunned...)
+}
+
+// race returns a link to the first target that is ready, or nil if the errand
+// changes first. Each target starts when the one before it stumbles or is slow.
+func (c *Client) race(targets []*replica, urgent bool) *link {
+	ctx, cancel := context.WithCancel(c.life)
+	defer cancel()
+	won, stumbled := make(chan *link), make(chan struct{}, len(targets))
+	for {
+		var slow <-chan time.Time
+		if len(targets) > 0 {
+			go c.court(ctx, targets[0], urgent, won, stumbled)
+			targets, slow = targets[1:], time.After(stagger)
+		}
+		select {
+		case l := <-won:
+			return l
+		case <-stumbled:
+		case <-slow:
+		case <-c.alarm:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// court tries one replica until it is ready or the race is over.
+func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- *link, stumbled chan<- struct{}) {
+	limit := maxDialDelay
+	if !urgent {
+		c.mu.Lock()
+		wait := r.shunnedUntil.since(clock())
+		c.mu.Unlock()
+		limit = maxReturnDelay
+		sleep(ctx, wait)
+	}
+	stumble := func(err error) {
+		if ctx.Err() != nil {
+			return
+		}
+		if c.report(r, err); stumbled != nil {
+			stumbled <- struct{}{}
+			stumbled = nil
+		}
+	}
+	for failures := 0; ctx.Err() == nil; failures++ {
+		conn, err := c.dialReady(ctx, r, stumble)
+		if err == nil {
+			select {
+			case won <- &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}}:
+			case <-ctx.Done():
+				conn.close()
+			}
+			return
+		}
+		stumble(err)
+		sleep(ctx, backoff(failures, firstDialDelay, limit))
+	}
+}
+
+// dialReady connects, and waits for the replica to say that it is ready.
+func (c *Client) dialReady(ctx context.Context, r *replica, stumble func(error)) (*connection, error) {
+	conn, standing, err := c.dial(ctx, r.address)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, conn.close)
+	defer stop()
+	for ; err == nil; standing, err = conn.nextStanding() {
+		if err = c.checkLog(r.address, standing); err != nil {
+			break
+		}
+		if c.usable(standing) && stop() {
+			return conn, nil
+		}
+		stumble(notReady(r.address, standing))
+	}
+	conn.close()
+	return nil, err
+}
+
+// usable reports whether a replica of our log is worth sending requests to. One
+// who reads the log of one named replica wants whatever it holds, quorum or not.
+func (c *Client) usable(standing *pb.Standing) bool {
+	return len(standing.GetLogId()) > 0 &&
+		(standing.GetReadiness() == pb.Readiness_READINESS_READY || c.options.tailing && len(c.replicas) == 1)
+}
+
+func notReady(address string, standing *pb.Standing) error {
+	switch {
+	case len(standing.GetLogId()) == 0:
+		return fmt.Errorf("%s knows of no log: if the cluster is new, run `ledgerlog init`", address)
+	case standing.GetReadiness() == pb.Readiness_READINESS_WAITING:
+		return fmt.Errorf("%s hears no primary: see `ledgerlog status`", address)
+	}
+	return fmt.Errorf("%s is recovering or stopping: see `ledgerlog status`", address)
+}
+
+// checkLog binds the client to the first log that it can use, and rejects all others.
+func (c *Client) checkLog(address string, standing *pb.Standing) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	theirs := standing.GetLogId()
+	if len(c.logID) == 0 && c.usable(standing) {
+		c.logID = theirs
+	}
+	if len(c.logID) == 0 || len(theirs) == 0 || bytes.Equal(theirs, c.logID) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s holds log %x, not %x: it is in another cluster, or the cluster was founded anew",
+		ErrWrongLog, address, theirs, c.logID)
+}
+
+// report records why a replica cannot be used. If none ever will be, calls fail
+// now rather than at their deadlines.
+func (c *Client) report(r *replica, err error) {
+	var failed failures
+	c.mu.Lock()
+	if r.rejection = nil; errors.Is(err, ErrDenied) || errors.Is(err, ErrWrongLog) {
+		r.rejection = err
+	}
+	if c.link == nil {
+		c.obstacle = err
+	}
+	if err := c.hopeless(); err != nil {
+		failed = c.failQueue(err)
+		c.announce()
+	}
+	c.mu.Unlock()
+	failed.tell()
+}
+
+// hopeless returns the reason, if waiting cannot help.
+func (c *Client) hopeless() error {
+	switch {
+	case c.link != nil:
+		return nil
+	case c.life.Err() != nil:
+		return ErrClosed
+	case slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.rejection == nil }):
+		return nil
+	}
+	return c.replicas[0].rejection
+}
+
+// adopt makes l the current link, unless the need has passed. A predecessor that
+// still speaks is left to answer what it has taken, so that a planned move sends
+// nothing twice.
+func (c *Client) adopt(l *link, urgent bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() != nil || urgent && c.trouble == none {
+		l.close()
+		return false
+	}
+	now, old, trouble := clock(), c.link, c.trouble
+	c.drop(c.retired)
+	c.link, c.retired, c.trouble = l, old, none
+	if old != nil && trouble != none {
+		old.replica.shun(now)
+	}
+	if old != nil && (trouble == mute || len(old.flights) == 0) {
+		c.drop(old)
+	}
+	l.heard, l.replica.rejection = now, nil
+	go c.readAnswers(l)
+	c.wakeBy(now.add(pingAfter))
+	c.hasten()
+	c.announce()
+	return true
+}
+
+// sleep waits for d, or for the end of ctx.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

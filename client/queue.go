@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// Retrying after an overload must not add to it. Each operation that is answered
+// earns a tenth of a retry, so a cluster that refuses much is soon sent each
+// operation only once, and the caller hears of the refusal promptly.
+const (
+	retryCost        = 10
+	firstRetryBudget = 256 * retryCost
+	maxRetryBudget   = 2 * MaxBatch * retryCost
+	overloadAttempts = 4
+
+	firstRetryDelay = 4 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
+)
+
+var errQueueFull = failure(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
+
+// enqueue adds a call of count items, which encode appends in at most size bytes.
+func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w waiter, encode func([]byte) []byte) ticket {
+	c.mu.Lock()
+	if err := c.admit(verb, count); err != nil {
+		c.mu.Unlock()
+		w.fail(err)
+		return ticket{}
+	}
+	b := c.open[verb]
+	if b == nil || !b.hasRoom(count, size) {
+		c.sequence++
+		b = &batch{sequence: c.sequence, verb: verb, deadline: never}
+		c.open[verb], c.queue = b, append(c.queue, b)
+	}
+	before := len(b.payload)
+	b.payload = encode(slices.Grow(b.payload, size))
+	b.calls = append(b.calls, call{waiter: w, deadline: deadline, count: int32(count), size: int32(len(b.payload) - before)})
+	b.count, b.deadline = b.count+count, min(b.deadline, deadline)
+	c.pending[verb] += count
+	t := ticket{b, len(b.calls) - 1}
+	c.wakeBy(deadline)
+	c.kick()
+	c.mu.Unlock()
+	return t
+}
+
+func (c *Client) admit(verb pb.Verb, count int) error {
+	if err := c.hopeless(); err != nil {
+		return failure(false, err)
+	}
+	if c.pending[verb] > 0 && c.pending[verb]+count > c.options.MaxPending {
+		return errQueueFull
+	}
+	return nil
+}
+
+// withdraw ends a call now, unless its answer is already on the way to it.
+func (c *Client) withdraw(t ticket, cause error) {
+	if t.batch == nil {
+		return
+	}
+	var failed failures
+	c.mu.Lock()
+	if b, call := t.batch, &t.batch.calls[t.index]; !b.finished && call.waiter != nil {
+		failed = failures{{call.waiter, failure(b.mayHaveCommitted(), c.explain(b, cause))}}
+		call.waiter, b.stale = nil, true
+	}
+	c.mu.Unlock()
+	failed.tell()
+}
+
+// explain adds to cause what the batch was waiting for.
+func (c *Client) explain(b *batch, cause error) error {
+	if b.inFlight || c.obstacle == nil {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", cause, c.obstacle)
+}
+
+// sweep fails the queued calls that are past their deadline, and removes the
+// batches that have no call left.
+func (c *Client) sweep(now instant, failed failures) failures {
+	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
+		failed = c.expire(b, now, failed)
+		if c.pending[b.verb] -= b.compact(); b.count > 0 {
+			return false
+		}
+		c.finish(b)
+		return true
+	})
+	return failed
+}
+
+// finish takes a batch off the books.
+func (c *Client) finish(b *batch) {
+	b.finished = true
+	c.pending[b.verb] -= b.count
+	c.seal(b)
+}
+
+// seal keeps further calls out of a batch.
+func (c *Client) seal(b *batch) {
+	if c.open[b.verb] == b {
+		c.open[b.verb] = nil
+	}
+}
+
+func (c *Client) failQueue(cause error) (failed failures) {
+	for _, b := range c.queue {
+		c.finish(b)
+		failed = b.end(never, cause, failed)
+	}
+	c.queue = nil
+	return failed
+}
+
+// requeue puts a batch whose attempt has ended back in its old place.
+func (c *Client) requeue(b *batch) {
+	i, _ := slices.BinarySearchFunc(c.queue, b, func(x, y *batch) int { return cmp.Compare(x.sequence, y.sequence) })
+	c.queue = slices.Insert(c.queue, i, b)
+}
+
+// setback decides what follows when a replica answers a batch with a failure.
+func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures {
+	cause := causeOf(l.replica.address, f)
+	c.obstacle = cause
+	retry := true
+	switch f.GetReason() {
+	case pb.Reason_REASON_INVALID, pb.Reason_REASON_DENIED, pb.Reason_REASON_EXPIRED:
+		retry = false
+	case pb.Reason_REASON_OVERLOADED:
+		// A batch in doubt goes on, since only an answer can settle it.
+		retry = b.mayHaveCommitted() || c.options.tailing || c.spendRetry(b)
+	case pb.Reason_REASON_NOT_READY, pb.Reason_REASON_WRONG_LOG:
+		l.refusing = l.ready
+	default:
+		b.doubtful = true
+	}
+	if !retry {
+		c.finish(b)
+		return b.end(never, cause, nil)
+	}
+	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay))
+	c.requeue(b)
+	c.wakeBy(b.notBefore)
+	return nil
+}
+
+func (c *Client) spendRetry(b *batch) bool {
+	cost := b.count * retryCost
+	if b.attempts >= overloadAttempts || cost > c.retryBudget {
+		return false
+	}
+	c.retryBudget -= cost
+	return true
+}

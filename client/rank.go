@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A replica is what the client knows of one address.
+type replica struct {
+	address   string
+	distance  time.Duration // the shortest round trip seen, or unmeasured
+	rejection error         // why it will never do, as of the last try
+
+	// The client does not go back to a replica that has just failed it, and stays
+	// away longer each time, so that a sick one cannot lure it to and fro.
+	strikes      int
+	shunnedUntil instant
+}
+
+const (
+	unmeasured = time.Hour
+
+	// Round trips this close, and a quarter more, count as the same site.
+	sameSite = 700 * time.Microsecond
+
+	firstShun    = 2 * time.Second
+	maxShun      = 30 * time.Second
+	forgiveAfter = time.Minute
+
+	surveyPings    = 3
+	surveyGrace    = 30 * time.Millisecond // for the other replicas, once one is measured
+	firstSurveyGap = 2 * time.Second
+	maxSurveyGap   = 10 * time.Minute
+)
+
+// newReplicas fixes the order among equally near replicas. It is random for each
+// client, which spreads the load, and lasting, which restores the spread after a
+// replica has been away.
+func newReplicas(options Options) []*replica {
+	replicas := make([]*replica, len(options.Addresses))
+	for i, address := range options.Addresses {
+		replicas[i] = &replica{address: address, distance: unmeasured}
+	}
+	if !options.InOrder {
+		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	}
+	return replicas
+}
+
+func (r *replica) shun(now instant) {
+	if now.since(r.shunnedUntil) > forgiveAfter {
+		r.strikes = 0
+	}
+	r.shunnedUntil = now.add(backoff(r.strikes, firstShun, maxShun))
+	r.strikes++
+}
+
+// rank orders replicas by site, nearest first, and within a site as given.
+func rank(replicas []*replica) (ranked []*replica) {
+	for rest := slices.Clone(replicas); len(rest) > 0; {
+		nearest := slices.MinFunc(rest, func(a, b *replica) int { return cmp.Compare(a.distance, b.distance) }).distance
+		rest = slices.DeleteFunc(rest, func(r *replica) bool {
+			near := r.distance <= nearest+nearest/4+sameSite
+			if near {
+				ranked = append(ranked, r)
+			}
+			return near
+		})
+	}
+	return ranked
+}
+
+// startSurveys begins to measure every replica, and returns when there is enough
+// to go on, or when the first tries have failed or are slow.
+func (c *Client) startSurveys() {
+	tried := make(chan bool, len(c.replicas))
+	for _, r := range c.replicas {
+		go c.survey(r, tried)
+	}
+	enough := time.After(time.Second)
+	for waiting, measured := len(c.replicas), false; waiting > 0; waiting-- {
+		select {
+		case ok := <-tried:
+			if ok && !measured {
+				measured, enough = true, time.After(surveyGrace)
+			}
+		case <-enough:
+			return
+		}
+	}
+}
+
+// survey measures one replica again and again, since any one sample may be slow
+// for a passing reason, but ever more rarely.
+func (c *Client) survey(r *replica, tried chan<- bool) {
+	for samples := 0; c.life.Err() == nil; {
+		distance, ok := c.measure(r.address)
+		if ok {
+			samples++
+			c.mu.Lock()
+			before := rank(c.replicas)
+			if r.distance = min(r.distance, distance); !slices.Equal(before, rank(c.replicas)) && c.trouble == none {
+				c.rouse()
+			}
+			c.mu.Unlock()
+		}
+		if tried != nil {
+			tried <- ok
+			tried = nil
+		}
+		sleep(c.life, backoff(samples, firstSurveyGap, maxSurveyGap))
+	}
+}
+
+func (c *Client) measure(address string) (distance time.Duration, ok bool) {
+	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
+	defer cancel()
+	conn, _, err := c.dial(ctx, address)
+	if err != nil {
+		return 0, false
+	}
+	context.AfterFunc(ctx, conn.close)
+	for range surveyPings - 1 {
+		if _, err := conn.ping(); err != nil {
+			return 0, false
+		}
+	}
+	return conn.roundTrip, true
+}

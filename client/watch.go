@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// How long the client bears with a replica. These cost only time: a wrong guess
+// sends a batch twice, and the cluster commits it once.
+const (
+	// pingAfter is the silence, while calls wait, after which the client pings.
+	pingAfter = 80 * time.Millisecond
+	// patience is how long a ping, or an election, may take, besides round trips.
+	patience = 200 * time.Millisecond
+	// stallAfter is how long a replica may answer pings and nothing else.
+	stallAfter = 600 * time.Millisecond
+	// abandonAfter is how long a mute link is kept when there is no other.
+	abandonAfter = 10 * time.Second
+	// grain is the least time between two runs of the timer.
+	grain = time.Millisecond
+)
+
+// An instant is a reading of the monotonic clock: a third the size of a time.Time.
+type instant int64
+
+const never = instant(math.MaxInt64)
+
+var epoch = time.Now().Add(-time.Hour) // so that zero is long ago
+
+func clock() instant                              { return instant(time.Since(epoch)) }
+func (t instant) add(d time.Duration) instant     { return t + instant(d) }
+func (t instant) since(old instant) time.Duration { return time.Duration(t - old) }
+
+func (c *Client) instantOf(deadline time.Time) instant {
+	if deadline.IsZero() {
+		return clock().add(min(c.options.Timeout, math.MaxInt64/2))
+	}
+	return instant(deadline.Sub(epoch))
+}
+
+// backoff doubles from first to limit, and draws from the upper half of that.
+func backoff(failures int, first, limit time.Duration) time.Duration {
+	delay := min(first<<min(failures, 16), limit)
+	return delay/2 + rand.N(delay/2)
+}
+
+// wakeBy makes sure that tick runs no later than t. It is cheap when that is
+// already so, which under load is nearly always.
+func (c *Client) wakeBy(t instant) {
+	if t >= c.wakeAt {
+		return
+	}
+	c.wakeAt = t
+	if delay := max(t, 0).since(clock()); c.timer == nil {
+		c.timer = time.AfterFunc(delay, c.tick)
+	} else {
+		c.timer.Reset(delay)
+	}
+}
+
+// tick ends the calls that are out of time, and checks on the links.
+func (c *Client) tick() {
+	c.mu.Lock()
+	now := clock()
+	c.wakeAt = never
+	failed := c.sweep(now, nil)
+	next := c.watch(now)
+	for _, l := range []*link{c.link, c.retired} {
+		if l == nil {
+			continue
+		}
+		for _, b := range l.flights {
+			failed = c.expire(b, now, failed)
+			next = min(next, b.deadline)
+		}
+	}
+	for _, b := range c.queue {
+		if next = min(next, b.deadline); b.notBefore > now {
+			next = min(next, b.notBefore)
+		}
+	}
+	c.wakeBy(max(next, now.add(grain)))
+	c.kick()
+	c.mu.Unlock()
+	failed.tell()
+}
+
+func (c *Client) expire(b *batch, now instant, failed failures) failures {
+	if b.deadline > now {
+		return failed
+	}
+	return b.end(now, c.explain(b, context.DeadlineExceeded), failed)
+}
+
+// watch pings a quiet link, gives up on a dead one, and returns when to look again.
+func (c *Client) watch(now instant) (next instant) {
+	if l := c.retired; l != nil && now.since(l.progress) > l.patience() {
+		c.drop(l)
+	}
+	l := c.link
+	if l != nil && len(l.flights) > 0 && now.since(l.progress) > abandonAfter {
+		c.obstacle = errors.New(l.replica.address + " stopped answering")
+		c.drop(l)
+	}
+	c.assess(now)
+	if l = c.link; l == nil || l.ready && len(l.flights) == 0 {
+		if c.retired == nil {
+			return never
+		}
+		return now.add(pingAfter)
+	}
+	if !l.ready && len(c.queue) == 0 && c.trouble != none {
+		return now.add(time.Second)
+	}
+	if l.pinged == 0 {
+		if due := max(l.heard, l.progress).add(pingAfter); due > now {
+			return due
+		}
+		l.pinged, l.pingDue = now, true
+	}
+	return now.add(pingAfter / 2)
+}
+
+func (l *link) patience() time.Duration { return patience + 4*l.roundTrip }
+
+// A trouble is a reason to leave the current link.
+type trouble uint8
+
+const (
+	none      trouble = iota
+	unwilling         // the replica says that it cannot serve, and will answer what it has taken
+	mute              // it is frozen or cut off, or answers only pings
+	unlinked          // there is no link
+)
+
+// assess judges the current link, and tells navigate if the verdict has changed.
+// The link stays in use until another is ready, so a false alarm does no harm.
+func (c *Client) assess(now instant) {
+	verdict := none
+	switch l := c.link; {
+	case l == nil:
+		verdict = unlinked
+	case l.pinged != 0 && now.since(l.pinged) > l.patience():
+		verdict = mute
+	case len(l.flights) > 0 && !c.options.tailing && now.since(l.progress) > stallAfter+4*l.roundTrip:
+		verdict = mute
+	case l.refusing, !l.ready && (l.away || now.since(l.changed) > l.patience()):
+		verdict = unwilling
+	case !l.ready:
+		c.wakeBy(now.add(pingAfter))
+	}
+	if verdict != c.trouble {
+		c.trouble = verdict
+		c.rouse()
+	}
+}
+
+func (c *Client) rouse() {
+	select {
+	case c.alarm <- struct{}{}:
+	default:
+	}
+}

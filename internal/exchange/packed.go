@@ -1,0 +1,104 @@
+package exchange
+
+import (
+	"encoding/binary"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+const (
+	absent       = 0x00
+	present      = 0x01
+	duplicateBit = 0x80
+)
+
+// A Packer writes one packed list.
+type Packer struct {
+	Bytes []byte
+	last  ledger.Receipt
+}
+
+// Receipt appends a receipt. Neighbours mostly differ by one position and no
+// time, which takes three bytes.
+func (p *Packer) Receipt(r ledger.Receipt) {
+	head := byte(r.Outcome)
+	if r.Duplicate {
+		head |= duplicateBit
+	}
+	b := binary.AppendVarint(append(p.Bytes, head), int64(r.Position-p.last.Position))
+	p.Bytes, p.last = binary.AppendVarint(b, r.Time-p.last.Time), r
+}
+
+// Record appends a record, which is nil if absent.
+func (p *Packer) Record(r *ledger.Record) {
+	if r == nil {
+		p.Bytes = append(p.Bytes, absent)
+		return
+	}
+	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome})
+	p.Bytes = r.Op.Append(p.Bytes)
+}
+
+// Account appends an account, which is nil if absent.
+func (p *Packer) Account(a *ledger.Account) {
+	if a == nil {
+		p.Bytes = append(p.Bytes, absent)
+		return
+	}
+	b := append(append(append(p.Bytes, present), a.ID[:]...), a.Currency[:]...)
+	p.Bytes = binary.AppendVarint(binary.AppendVarint(b, a.Overdraft), a.Balance)
+}
+
+// An Unpacker reads what a [Packer] wrote. After a failure it has nothing more,
+// and [Unpacker.Finish] reports it.
+type Unpacker struct {
+	in   wire.Reader
+	last ledger.Receipt
+}
+
+// Unpack starts on a list.
+func Unpack(list []byte) Unpacker { return Unpacker{in: *wire.NewReader(list)} }
+
+// More reports whether any bytes are left.
+func (u *Unpacker) More() bool { return u.in.Len() > 0 }
+
+// Finish fails unless the whole list was read and was sound.
+func (u *Unpacker) Finish() error { return u.in.Finish() }
+
+// Receipt reads a receipt.
+func (u *Unpacker) Receipt() ledger.Receipt { return u.receipt(u.in.Byte()) }
+
+func (u *Unpacker) receipt(head byte) ledger.Receipt {
+	u.last.Outcome, u.last.Duplicate = ledger.Outcome(head&^duplicateBit), head&duplicateBit != 0
+	u.last.Position += ledger.Position(u.in.Varint())
+	u.last.Time += u.in.Varint()
+	u.in.Require(u.last.Outcome != 0)
+	return u.last
+}
+
+// Record reads a record into r, unless it is absent. The memo aliases the list.
+func (u *Unpacker) Record(r *ledger.Record) (found bool) {
+	head := u.in.Byte()
+	if head == absent {
+		return false
+	}
+	receipt := u.receipt(head)
+	r.Position, r.Time, r.Outcome = receipt.Position, receipt.Time, receipt.Outcome
+	ahead := u.in
+	rest, err := ledger.DecodeOp(ahead.Take(ahead.Len()), &r.Op)
+	u.in.Take(u.in.Len() - len(rest))
+	u.in.Require(err == nil)
+	return true
+}
+
+// Account reads an account into a, unless it is absent.
+func (u *Unpacker) Account(a *ledger.Account) (found bool) {
+	if !u.in.Bool() {
+		return false
+	}
+	u.in.Fill(a.ID[:])
+	u.in.Fill(a.Currency[:])
+	a.Overdraft, a.Balance = u.in.Varint(), u.in.Varint()
+	return true
+}
