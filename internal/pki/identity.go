@@ -1,0 +1,117 @@
+// Package pki says who is on the other end of a connection.
+//
+// A cluster has one certificate authority. Each certificate that it signs holds
+// one URI, which is the whole of the holder's identity:
+//
+//	ledgerlog://identity/CLUSTER/replica/SLOT
+//	ledgerlog://identity/CLUSTER/read|write|admin/NAME
+//
+// We trust that URI and not the host name, so a replica may move, or be reached
+// through a proxy. A replica's certificate lists its host names as well, for the
+// sake of stock clients. Any authority that can put a URI in a certificate can
+// stand in for the small one here.
+package pki
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A Role is what a certificate lets its holder do.
+type Role string
+
+// Each client role includes those before it. A replica is not a client.
+const (
+	RoleRead    Role = "read"
+	RoleWrite   Role = "write"
+	RoleAdmin   Role = "admin"
+	RoleReplica Role = "replica"
+)
+
+// Allows reports whether a holder of r may do what needs the other role.
+func (r Role) Allows(needed Role) bool {
+	switch r {
+	case RoleAdmin:
+		return needed.isClient()
+	case RoleWrite:
+		return needed == RoleWrite || needed == RoleRead
+	default:
+		return r == needed && (r == RoleRead || r == RoleReplica)
+	}
+}
+
+func (r Role) isClient() bool { return r == RoleRead || r == RoleWrite || r == RoleAdmin }
+
+// An Identity is what a certificate says of its holder.
+type Identity struct {
+	Cluster string
+	Role    Role
+	Slot    vsr.Slot // of a replica only
+	Name    string   // a client's own, or [ReplicaName]
+}
+
+// ReplicaName returns the name of a replica's credentials, for [Load].
+func ReplicaName(slot vsr.Slot) string { return fmt.Sprintf("replica-%d", slot) }
+
+func (id Identity) String() string {
+	if id.Role == RoleReplica {
+		return fmt.Sprintf("replica %d of cluster %q", id.Slot, id.Cluster)
+	}
+	return fmt.Sprintf("%s client %q of cluster %q", id.Role, id.Name, id.Cluster)
+}
+
+const (
+	uriScheme = "ledgerlog"
+	uriPrefix = uriScheme + "://identity/"
+)
+
+func (id Identity) uri() string {
+	last := id.Name
+	if id.Role == RoleReplica {
+		last = strconv.Itoa(int(id.Slot))
+	}
+	return uriPrefix + url.PathEscape(id.Cluster) + "/" + string(id.Role) + "/" + url.PathEscape(last)
+}
+
+// parseIdentity accepts only what [Identity.uri] writes, so that no identity
+// has two spellings.
+func parseIdentity(uri string) (id Identity, ok bool) {
+	fields := strings.Split(strings.TrimPrefix(uri, uriPrefix), "/")
+	if len(fields) != 3 {
+		return Identity{}, false
+	}
+	id.Role = Role(fields[1])
+	id.Cluster, _ = url.PathUnescape(fields[0]) // empty on failure
+	id.Name, _ = url.PathUnescape(fields[2])
+	if id.Role == RoleReplica {
+		slot, err := strconv.ParseUint(id.Name, 10, 8)
+		if err != nil || slot >= vsr.MaxSlots {
+			return Identity{}, false
+		}
+		id.Slot = vsr.Slot(slot)
+		id.Name = ReplicaName(id.Slot)
+	}
+	return id, id.Cluster != "" && id.Name != "" && (id.Role == RoleReplica || id.Role.isClient()) && id.uri() == uri
+}
+
+// Identify returns what a certificate claims. It is to be believed only if the
+// certificate came over a connection that was configured by [Credentials].
+func Identify(cert *x509.Certificate) (Identity, error) {
+	var uris []string
+	for _, uri := range cert.URIs {
+		if uri.Scheme == uriScheme {
+			uris = append(uris, uri.String())
+		}
+	}
+	if len(uris) == 1 {
+		if id, ok := parseIdentity(uris[0]); ok {
+			return id, nil
+		}
+	}
+	return Identity{}, fmt.Errorf("the certificate of %q does not hold exactly one ledgerlog identity; make one with `ledgerlog certs`", cert.Subject.CommonName)
+}

@@ -1,0 +1,209 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A directory of credentials holds NAME.crt and NAME.key for each holder, and
+// for the authority. A machine needs only its own pair and ca.crt.
+const (
+	authorityName = "ca"
+	certSuffix    = ".crt"
+	keySuffix     = ".key"
+
+	authorityYears = 20
+	holderYears    = 5
+	clockSkew      = 24 * time.Hour
+)
+
+// A Host is the machine of one replica.
+type Host struct {
+	// Names are the host names and IP addresses by which stock clients reach it.
+	// A port is ignored. The loopback names are always added.
+	Names []string
+}
+
+// Generate makes a cluster's authority, a certificate for each replica by slot,
+// and one client for each role, named after it. If the directory already has an
+// authority it changes nothing, and the error matches [fs.ErrExist].
+func Generate(dir, cluster string, replicas []Host) error {
+	if cluster == "" || len(replicas) > vsr.MaxSlots {
+		return fmt.Errorf("a cluster needs a name and at most %d replicas", vsr.MaxSlots)
+	}
+	if _, err := os.Stat(filepath.Join(dir, authorityName+certSuffix)); err == nil {
+		return fmt.Errorf("%s holds a certificate authority, and a new one would lock out every certificate that it signed; use an empty directory: %w", dir, fs.ErrExist)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	root, err := sign(nil, authorityYears, &x509.Certificate{
+		Subject:  pkix.Name{Organization: []string{cluster}, CommonName: "ledgerlog authority"},
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
+	})
+	if err != nil {
+		return err
+	}
+	ca := authority{dir: dir, cluster: cluster, root: root}
+	for slot, host := range replicas {
+		if err := ca.issueReplica(vsr.Slot(slot), host); err != nil {
+			return err
+		}
+	}
+	for _, role := range []Role{RoleRead, RoleWrite, RoleAdmin} {
+		if err := ca.issueClient(string(role), role); err != nil {
+			return err
+		}
+	}
+	// Last, so that an interrupted call can be repeated.
+	return save(dir, authorityName, root)
+}
+
+// IssueClient makes or renews a client's certificate, with the authority in dir.
+func IssueClient(dir, name string, role Role) error {
+	switch {
+	case !role.isClient():
+		return fmt.Errorf("%q is not a client's role; use read, write or admin", role)
+	case name == "" || strings.ContainsAny(name, `/\`):
+		return fmt.Errorf("%q cannot name a client; use a plain word", name)
+	case strings.EqualFold(name, authorityName) || strings.HasPrefix(strings.ToLower(name), "replica-"):
+		return fmt.Errorf("the name %q is kept for the cluster's own files; choose another", name)
+	}
+	ca, err := loadAuthority(dir)
+	if err != nil {
+		return err
+	}
+	return ca.issueClient(name, role)
+}
+
+// IssueReplica makes or renews a replica's certificate, with the authority in dir.
+func IssueReplica(dir string, slot vsr.Slot, host Host) error {
+	if slot >= vsr.MaxSlots {
+		return fmt.Errorf("there is no slot %d; the last is at most %d", slot, vsr.MaxSlots-1)
+	}
+	ca, err := loadAuthority(dir)
+	if err != nil {
+		return err
+	}
+	return ca.issueReplica(slot, host)
+}
+
+type authority struct {
+	dir, cluster string
+	root         *tls.Certificate
+}
+
+func loadAuthority(dir string) (authority, error) {
+	stem := filepath.Join(dir, authorityName)
+	root, err := tls.LoadX509KeyPair(stem+certSuffix, stem+keySuffix)
+	if err != nil {
+		return authority{}, fmt.Errorf("signing needs the directory that holds the cluster's ca.crt and ca.key: %w", err)
+	}
+	if len(root.Leaf.Subject.Organization) != 1 {
+		return authority{}, fmt.Errorf("%s%s was not made by `ledgerlog certs`; sign with the tool that made it", stem, certSuffix)
+	}
+	return authority{dir: dir, cluster: root.Leaf.Subject.Organization[0], root: &root}, nil
+}
+
+func (a authority) issueClient(name string, role Role) error {
+	return a.issue(Identity{Cluster: a.cluster, Role: role, Name: name},
+		&x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+}
+
+func (a authority) issueReplica(slot vsr.Slot, host Host) error {
+	template := &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
+	names := []string{"localhost", "127.0.0.1", "::1"}
+	for _, name := range host.Names {
+		if bare, _, err := net.SplitHostPort(name); err == nil {
+			name = bare
+		}
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		if ip := net.ParseIP(name); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
+	}
+	return a.issue(Identity{Cluster: a.cluster, Role: RoleReplica, Slot: slot, Name: ReplicaName(slot)}, template)
+}
+
+func (a authority) issue(id Identity, template *x509.Certificate) error {
+	uri, err := url.Parse(id.uri())
+	if err != nil {
+		return err
+	}
+	template.Subject = pkix.Name{Organization: []string{id.Cluster}, CommonName: id.Name}
+	template.URIs, template.KeyUsage = []*url.URL{uri}, x509.KeyUsageDigitalSignature
+	pair, err := sign(a.root, holderYears, template)
+	if err != nil {
+		return fmt.Errorf("signing the certificate of %v: %w", id, err)
+	}
+	return save(a.dir, id.Name, pair)
+}
+
+// sign makes a key and its certificate, which is self-signed if issuer is nil.
+func sign(issuer *tls.Certificate, years int, template *x509.Certificate) (*tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-clockSkew), now.AddDate(years, 0, 0), true
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := x509.ParseCertificate(der)
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
+}
+
+func save(dir, name string, pair *tls.Certificate) error {
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return err
+	}
+	stem := filepath.Join(dir, name)
+	if err := writePEM(stem+keySuffix, 0o600, &pem.Block{Type: "PRIVATE KEY", Bytes: key}); err != nil {
+		return err
+	}
+	return writePEM(stem+certSuffix, 0o644, &pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw})
+}
+
+// writePEM replaces a file at one stroke, since a running process may reload it.
+func writePEM(path string, mode os.FileMode, block *pem.Block) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(file.Chmod(mode), pem.Encode(file, block), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxStrangers = 256
+	// A peer needs two, a twin two more, and the rest are dead but not yet noticed.
+	maxAcceptedPerPeer = 8
+	acceptBackOff      = 20 * time.Millisecond
+)
+
+func (t *Transport) listen() {
+	for {
+		raw, err := t.config.Listener.Accept()
+		if err == nil {
+			socket := newSocket(raw)
+			t.strangers.join(socket)
+			t.running.Go(func() { t.accept(socket) })
+			continue
+		}
+		if errors.Is(err, net.ErrClosed) || !t.sleep(acceptBackOff, nil) {
+			return
+		}
+		t.log.print(slog.LevelError, "cannot accept on the peer port", nobody, "error", err)
+	}
+}
+
+func (t *Transport) accept(socket *socket) {
+	c, err := t.welcome(socket)
+	t.strangers.leave(socket)
+	if err != nil {
+		socket.close(err)
+		if m, ok := errors.AsType[mistake](err); ok {
+			t.log.print(slog.LevelError, "refused a connection on the peer port", m.subject, "from", socket.RemoteAddr().String(), "error", err)
+		}
+		return
+	}
+	p := t.peers[c.peer]
+	p.accepted.join(socket)
+	defer p.accepted.leave(socket)
+	signal(p.redial[c.lane]) // it is back, so don't wait to dial it
+	if err := t.serve(p, c); errors.Is(err, errOversized) {
+		t.log.print(slog.LevelError, "dropped a peer's connection", int(p.slot), "peer", p.slot, "error", err)
+	}
+}
+
+// A crowd is a bounded set of sockets. When it is full the oldest is closed to
+// make room. Refusing the newest instead would let a few idle connections lock
+// every real peer out.
+type crowd struct {
+	limit   int
+	mu      sync.Mutex
+	sockets []*socket
+}
+
+var errCrowdedOut = errors.New("closed to make room for a newer connection")
+
+func (c *crowd) join(s *socket) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.sockets) == c.limit {
+		c.sockets[0].close(errCrowdedOut)
+		c.sockets = slices.Delete(c.sockets, 0, 1)
+	}
+	c.sockets = append(c.sockets, s)
+}
+
+func (c *crowd) leave(s *socket) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.Index(c.sockets, s); i >= 0 {
+		c.sockets = slices.Delete(c.sockets, i, i+1)
+	}
+}

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const (
+	// A refused TCP connection costs next to nothing, so we knock often. A refused
+	// handshake costs signatures, and won't mend until an operator acts.
+	firstBackOff   = 2 * time.Millisecond
+	maxBackOff     = 40 * time.Millisecond
+	mistakeBackOff = time.Second
+
+	// The kernel repeats a lost SYN after one second and then backs off, so a fresh
+	// attempt finds a mended network sooner than a patient one. But a resolver may
+	// need several seconds to give up on its first server.
+	dialTimeout    = 2 * time.Second
+	resolveTimeout = 15 * time.Second
+)
+
+// keepDialled holds one connection to a peer open for as long as the transport.
+func (t *Transport) keepDialled(p *peer, lane lane) {
+	address := t.config.Addresses[p.slot]
+	note := func(level slog.Level, message string, args ...any) {
+		if t.ctx.Err() == nil {
+			t.log.print(level, message, int(p.slot), append(args, "peer", p.slot, "address", address)...)
+		}
+	}
+	// The two lanes mostly fare alike, and one is enough to tell of it.
+	levels := [lanes]struct{ up, down slog.Level }{{slog.LevelInfo, slog.LevelWarn}, {slog.LevelDebug, slog.LevelDebug}}[lane]
+
+	backOff, timeout, failing := time.Duration(0), dialTimeout, false
+	for t.sleep(backOff, p.redial[lane]) {
+		backOff = min(max(2*backOff, firstBackOff), maxBackOff)
+		c, err := t.dial(p, lane, timeout)
+		if timeout = dialTimeout; err == nil {
+			note(levels.up, "connected to a peer", "lane", lane)
+			began := time.Now()
+			p.dialled[lane].Store(c)
+			err = t.serve(p, c)
+			p.dialled[lane].Store(nil)
+			note(levels.down, "lost the connection to a peer", "lane", lane, "error", err)
+			if failing = false; time.Since(began) > maxBackOff {
+				backOff = 0
+			}
+			continue
+		}
+		if lane == protocolLane {
+			t.countConnections(p, 0)
+		}
+		if dns, ok := errors.AsType[*net.DNSError](err); ok {
+			if backOff = mistakeBackOff / 4; dns.IsTimeout {
+				timeout = resolveTimeout
+			}
+		}
+		if errors.As(err, new(mistake)) {
+			backOff = mistakeBackOff
+			note(slog.LevelError, "cannot connect to a peer", "error", err)
+		} else if !failing {
+			failing = true
+			note(levels.down, "cannot reach a peer; will keep trying", "lane", lane, "error", err)
+		}
+	}
+}
+
+func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	var raw net.Conn
+	var err error
+	if address := t.config.Addresses[p.slot]; t.config.Dial != nil {
+		raw, err = t.config.Dial(ctx, address)
+	} else {
+		raw, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	socket := newSocket(raw)
+	secure, err := t.greet(socket, p.slot, lane)
+	if err != nil {
+		socket.close(err)
+		return nil, err
+	}
+	if lane == bulkLane {
+		socket.pacer.rate = &p.bulkRate
+	}
+	return t.newConnection(socket, secure, p.slot, lane), nil
+}
