@@ -2,6 +2,7 @@ package blob
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 
@@ -135,4 +136,18 @@ func (w *Writer) Abort() {
 	_ = w.store.fs.Remove(w.path)
 	w.store.release(w.path)
 	w.file = nil
+}
+
+// Scratch returns a direct file that has no name, and so vanishes when it is
+// closed or the process dies.
+func (s *Store) Scratch() (vfs.File, error) {
+	w, err := s.Create(1)
+	if err != nil {
+		return nil, err
+	}
+	defer s.release(w.path)
+	if err := s.fs.Remove(w.path); err != nil {
+		return nil, errors.Join(err, w.file.Close())
+	}
+	return w.file, nil
 }

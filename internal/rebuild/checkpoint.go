@@ -1,0 +1,256 @@
+package rebuild
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A checkpointCopy brings the store to a peer's checkpoint, in two stages.
+//
+// At first it roams: it aims at each new checkpoint as one appears, and copies
+// only segments, newest first. Nothing is lost by a change of aim, since a
+// segment either is in the new checkpoint too or has expired, and no donor keeps
+// anything back.
+//
+// Once it has all but the latest segments it settles on one checkpoint, leases
+// it, and copies its state. Meanwhile it stages the log that follows, so it does
+// not matter how many newer checkpoints come and go, or what the donors trim. If
+// the checkpoint or that log slips away all the same, it roams again.
+type checkpointCopy struct {
+	aim     storage.Checkpoint // the one that plan describes
+	plan    storage.Plan
+	next    storage.Checkpoint // the next aim, whose manifest is being fetched
+	settled bool
+
+	held      int  // so many of the plan's segments, from the newest, are known to be held
+	unindexed bool // a segment may have arrived since the last indexing job began
+
+	// The jobs that are under way.
+	planning, indexing, installing bool
+}
+
+var noCheckpoint storage.Checkpoint
+
+func (c *checkpointCopy) active() bool { return c.target() != noCheckpoint }
+
+func (c *checkpointCopy) target() storage.Checkpoint {
+	if c.next != noCheckpoint {
+		return c.next
+	}
+	return c.aim
+}
+
+// lease returns the checkpoint that donors are asked to keep, if any.
+func (c *checkpointCopy) lease() storage.Checkpoint {
+	if c.settled && !c.installing {
+		return c.target()
+	}
+	return noCheckpoint
+}
+
+// final reports whether the aim is the checkpoint that will be installed.
+func (c *checkpointCopy) final() bool { return c.settled && c.next == noCheckpoint }
+
+func (c *checkpointCopy) hasSegments() bool { return c.held == len(c.plan.Segments) }
+
+func (c *checkpointCopy) wanted() (refs []blob.Ref) {
+	if c.next != noCheckpoint {
+		refs = append(refs, c.next.Manifest)
+	}
+	if refs = append(refs, c.plan.Segments...); c.final() {
+		refs = append(refs, c.plan.State...)
+	}
+	return refs
+}
+
+// usefulBeyond returns the entry that a checkpoint must pass to be worth having.
+func (a *Agent) usefulBeyond() vsr.Index {
+	if a.local.Blocked {
+		return a.state.Applied.Index
+	}
+	return a.learned()
+}
+
+// needsCheckpoint reports whether nothing less than a checkpoint will do.
+func (a *Agent) needsCheckpoint() bool {
+	if a.local.Blocked && (len(a.repairs) == 0 ||
+		a.wishes.stuck(a.now, &a.peers, func(ref blob.Ref) bool { return slices.Contains(a.repairs, ref) })) {
+		return true
+	}
+	return a.local.Behind && a.pull.stage.empty() && a.peers.lostEntry(a.now, a.learned()+1)
+}
+
+// steerCopy starts, redirects, ends or completes the copy. A copy is given up
+// only once the log has overtaken it: a view change may hide the need for a
+// moment, and hours of work must not go with it.
+func (a *Agent) steerCopy() {
+	c := &a.copy
+	if !a.peers.surveying || c.planning || c.installing {
+		return
+	}
+	if !c.active() {
+		if best := a.peers.newest(a.now, a.usefulBeyond()); best != noCheckpoint && a.needsCheckpoint() {
+			a.choose(best, false)
+		}
+		return
+	}
+	if c.target().Base.Index <= a.usefulBeyond() {
+		a.host.Probe("rebuild: the log overtook a copy")
+		a.endCopy()
+		a.host.Go(work.Receive, func() func() { a.store.Abandon(); return nil })
+		return
+	}
+	for !c.hasSegments() && a.blobs.Has(c.plan.Segments[c.held]) {
+		c.held++
+	}
+	a.index()
+
+	best := a.peers.newest(a.now, a.usefulBeyond())
+	newer := best.Base.Index > c.target().Base.Index
+	switch {
+	case c.next != noCheckpoint && a.blobs.Has(c.next.Manifest):
+		a.plan()
+	case best != noCheckpoint && best != c.target() && a.slippedAway():
+		a.host.Probe("rebuild: a checkpoint slipped away")
+		a.choose(best, false)
+	case c.next != noCheckpoint:
+	case c.settled:
+		a.install()
+	case newer:
+		a.choose(best, c.hasSegments())
+	case c.hasSegments():
+		a.settle()
+	}
+}
+
+// slippedAway reports whether the target, or the log after it, can't be had.
+func (a *Agent) slippedAway() bool {
+	c := &a.copy
+	if a.staging() && c.hasSegments() && a.pull.spans.starved(a.now, &a.peers) {
+		return true
+	}
+	return a.wishes.stuck(a.now, &a.peers, func(ref blob.Ref) bool {
+		if c.next != noCheckpoint {
+			return ref == c.next.Manifest
+		}
+		return !slices.Contains(a.repairs, ref) || slices.Contains(c.plan.Segments, ref)
+	})
+}
+
+// choose starts on the manifest of the next aim.
+func (a *Agent) choose(next storage.Checkpoint, settled bool) {
+	a.copy.next, a.copy.settled = next, false
+	if settled {
+		a.settle()
+		return
+	}
+	a.listWishes()
+}
+
+func (a *Agent) settle() {
+	a.copy.settled = true
+	a.listWishes()
+	for _, p := range a.peers.all {
+		p.probeAt = a.now // asks for the lease
+	}
+}
+
+// plan makes next the aim.
+func (a *Agent) plan() {
+	c, next := &a.copy, a.copy.next
+	c.planning = true
+	a.host.Go(work.Receive, func() func() {
+		plan, err := a.store.Aim(next)
+		return func() {
+			c.planning = false
+			if err != nil {
+				a.retry(err)
+				return
+			}
+			// If only segments that are new since the last aim are left, this is as
+			// close as roaming gets.
+			if len(c.plan.Segments) > 0 {
+				a.host.Probe("rebuild: moved to a newer checkpoint")
+				old := slices.Index(plan.Segments, c.plan.Segments[0])
+				c.settled = c.settled || old < 0 || a.holdsAll(plan.Segments[old:])
+			}
+			c.aim, c.plan, c.next, c.held, c.unindexed = next, plan, noCheckpoint, 0, true
+			if c.settled {
+				a.settle()
+			} else {
+				a.listWishes()
+			}
+			a.request()
+		}
+	})
+}
+
+func (a *Agent) holdsAll(refs []blob.Ref) bool {
+	return !slices.ContainsFunc(refs, func(ref blob.Ref) bool { return !a.blobs.Has(ref) })
+}
+
+// retry handles a job that found a blob of the copy to be gone or rotten.
+func (a *Agent) retry(err error) {
+	if !isDamage(err) {
+		a.host.Fail(err)
+		return
+	}
+	a.host.Probe("rebuild: a copied blob went bad")
+	if c := &a.copy; c.active() {
+		a.copy.next, c.held = c.target(), 0
+		a.listWishes()
+	}
+}
+
+// index keeps the Index lane busy with the ids of the segments that have come.
+func (a *Agent) index() {
+	c := &a.copy
+	if c.indexing || !c.unindexed || c.aim == noCheckpoint {
+		return
+	}
+	c.indexing, c.unindexed = true, false
+	a.host.Go(work.Index, func() func() {
+		more, err := a.store.IndexCopied()
+		return func() {
+			c.indexing, c.unindexed = false, c.unindexed || more
+			if err != nil {
+				a.retry(err)
+			} else if !c.installing {
+				a.index()
+			}
+		}
+	})
+}
+
+// install hands the aim to the host, once all of it is here and indexed.
+func (a *Agent) install() {
+	c := &a.copy
+	if c.indexing || c.unindexed || slices.ContainsFunc(a.wishes.list, func(w *wish) bool { return !slices.Contains(a.repairs, w.ref) }) {
+		return
+	}
+	if !a.holdsAll(c.wanted()) {
+		if len(a.wishes.list) == 0 {
+			a.retry(blob.ErrMissing)
+		}
+		return
+	}
+	c.installing = true
+	a.host.Install(c.aim, func(err error) {
+		if c.installing = false; err != nil {
+			a.retry(err)
+			return
+		}
+		a.host.Probe("rebuild: installed a checkpoint")
+		a.pull.installed = c.aim.Base.Index
+		a.endCopy()
+	})
+}
+
+func (a *Agent) endCopy() {
+	a.copy = checkpointCopy{indexing: a.copy.indexing}
+	a.listWishes()
+}

@@ -1,0 +1,190 @@
+package rebuild
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const (
+	// leaseTimeouts is for how many timeouts a lease outlives its last renewal:
+	// long enough for its holder to restart.
+	leaseTimeouts = 40
+	// maxQueuedReads bounds one peer's requests that wait for the disk.
+	maxQueuedReads = 2 * maxRequests
+	// liveTime is the span over which the log's growth is measured.
+	liveTime = 500 * time.Millisecond
+)
+
+// A donor is the serving side. It holds back one checkpoint's state at most, and
+// never a segment or an entry, so no copy can make its disk grow.
+type donor struct {
+	borrowers [vsr.MaxSlots]borrower
+	leased    storage.Checkpoint
+	served    int64
+
+	strain    strain
+	hardUntil time.Duration // somebody is copying hard
+
+	live      int64 // bytes a second
+	liveAt    time.Duration
+	liveBytes int64
+}
+
+// A borrower is a peer, seen as a receiver.
+type borrower struct {
+	activeUntil time.Duration
+	leaseUntil  time.Duration
+	pace        int64
+	reads       int
+}
+
+func (a *Agent) tickDonor() {
+	d := &a.donor
+	d.strain.observe(a.local.CommitLatency, a.now < d.hardUntil || a.copyingHard())
+	if elapsed := a.now - d.liveAt; elapsed >= liveTime {
+		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
+		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
+	}
+	a.releaseLease()
+}
+
+func (a *Agent) onProbe(from vsr.Slot, m probe) {
+	d := &a.donor
+	if m.Hard {
+		d.hardUntil = a.now + 3*a.config.Survey
+	}
+	if a.now < d.borrowers[from].activeUntil {
+		a.setPace(from, m.Rate)
+	}
+	a.lease(from, m.Lease)
+	first, last := a.servable()
+	a.host.Send(from, offer{
+		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint,
+		Live: d.live, Ceiling: a.ceilingFor(from),
+		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained,
+	}.encode())
+}
+
+// servable returns the range of entries that may be read for a peer.
+func (a *Agent) servable() (first, last vsr.Index) {
+	return a.log.First(), min(a.local.Stored, a.log.Last())
+}
+
+// lease keeps c for a peer, unless another checkpoint is kept for another peer.
+// That peer then copies without a lease, or from other donors, until its turn.
+func (a *Agent) lease(from vsr.Slot, c storage.Checkpoint) {
+	d := &a.donor
+	if c == noCheckpoint || c != d.leased {
+		d.borrowers[from].leaseUntil = 0
+		a.releaseLease()
+		if c == noCheckpoint || d.leased != noCheckpoint || !a.store.Pin(c) {
+			return
+		}
+		d.leased = c
+	}
+	d.borrowers[from].leaseUntil = a.now + leaseTimeouts*a.config.Timeout
+}
+
+// releaseLease lets the leased checkpoint go once nobody holds it.
+func (a *Agent) releaseLease() {
+	d := &a.donor
+	if d.leased == noCheckpoint {
+		return
+	}
+	for _, b := range d.borrowers {
+		if a.now < b.leaseUntil {
+			return
+		}
+	}
+	a.store.Unpin(d.leased)
+	d.leased = noCheckpoint
+}
+
+// ceilingFor returns a peer's equal share of the ceiling, or zero for no limit.
+func (a *Agent) ceilingFor(to vsr.Slot) int64 {
+	sharers := int64(1)
+	for slot, b := range a.donor.borrowers {
+		if vsr.Slot(slot) != to && a.now < b.activeUntil {
+			sharers++
+		}
+	}
+	return (a.config.Ceiling + sharers - 1) / sharers
+}
+
+func (a *Agent) setPace(to vsr.Slot, asked int64) {
+	ceiling := a.ceilingFor(to)
+	pace := min(cmp.Or(asked, ceiling), cmp.Or(ceiling, asked))
+	if b := &a.donor.borrowers[to]; pace != b.pace {
+		b.pace = pace
+		a.host.Pace(to, pace)
+	}
+}
+
+// serve answers a request with what read returns, on the Serve lane.
+func (a *Agent) serve(to vsr.Slot, t ticket, read func() (header, data []byte, err error)) {
+	b := &a.donor.borrowers[to]
+	if b.reads >= maxQueuedReads {
+		return
+	}
+	b.reads++
+	b.activeUntil = a.now + restTime
+	a.setPace(to, t.Rate)
+	a.host.Go(work.Serve, func() func() {
+		header, data, err := read()
+		return func() {
+			b.reads--
+			switch {
+			case err != nil && !isDamage(err) && !errors.Is(err, wal.ErrTrimmed) && !errors.Is(err, wal.ErrDamaged):
+				a.host.Fail(err)
+			case len(data) == 0:
+				a.host.Send(to, header) // a refusal need not wait behind data
+			default:
+				a.donor.served += int64(len(data))
+				a.host.SendBulk(to, header, data)
+			}
+		}
+	})
+}
+
+func (a *Agent) onPieceRequest(from vsr.Slot, m pieceRequest) {
+	a.serve(from, m.ticket, func() (header, data []byte, err error) {
+		if m.Piece == tablePiece {
+			data, err = a.blobs.ReadTable(m.Blob)
+		} else {
+			data, err = a.blobs.ReadChunk(m.Blob, m.Piece)
+		}
+		return pieceReply{pieceRequest: m, Held: err == nil}.header(), data, err
+	})
+}
+
+func (a *Agent) onLogRequest(from vsr.Slot, m logRequest) {
+	_, last := a.servable()
+	last = min(last, m.Last)
+	a.serve(from, m.ticket, func() (header, data []byte, err error) {
+		data, err = a.readEntries(m.First, last)
+		return m.encode(kindLogReply), data, err
+	})
+}
+
+// readEntries runs on the Serve lane. It returns a prefix of the range, joined.
+func (a *Agent) readEntries(first, last vsr.Index) (joined []byte, err error) {
+	if first > last {
+		return nil, nil
+	}
+	entries, err := a.log.Read(first, maxSpanBytes)
+	if err != nil {
+		return nil, err
+	}
+	entries = entries[:min(len(entries), int(last-first+1))]
+	joined = make([]byte, 0, sizeOf(entries))
+	for _, e := range entries {
+		joined = append(joined, e.Encoded()...)
+	}
+	return joined, nil
+}

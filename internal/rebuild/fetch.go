@@ -1,0 +1,131 @@
+package rebuild
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// maxStoringBytes bounds the chunks that wait for the disk.
+const maxStoringBytes = 16 << 20
+
+// isDamage tells bad or absent data, which can be fetched again, from a failing disk.
+func isDamage(err error) bool {
+	return errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrMissing) || errors.Is(err, storage.ErrDamaged)
+}
+
+// listRepairs keeps the store's damaged blobs on the wishlist.
+func (a *Agent) listRepairs() {
+	if a.state.Damaged == 0 && len(a.repairs) == 0 && !a.local.Blocked {
+		return
+	}
+	if damaged := a.store.Damaged(); !slices.Equal(damaged, a.repairs) {
+		a.repairs = damaged
+		a.listWishes()
+	}
+}
+
+// listWishes draws up the wishlist anew.
+func (a *Agent) listWishes() {
+	refs := slices.Concat(a.copy.wanted(), a.repairs)
+	if a.local.Blocked {
+		refs = slices.Concat(a.repairs, refs)
+	}
+	if dropped := a.wishes.set(slices.DeleteFunc(refs, a.blobs.Has)); len(dropped) > 0 {
+		a.host.Go(work.Receive, func() func() {
+			for _, w := range dropped {
+				w.close()
+			}
+			return nil
+		})
+	}
+}
+
+// requestPiece asks p for one piece, if there is one to ask of it.
+func (a *Agent) requestPiece(p *peer) bool {
+	if a.storing >= maxStoringBytes {
+		return false
+	}
+	w, piece := a.wishes.next(a.now, &a.peers, p)
+	if w == nil {
+		return false
+	}
+	if !piece.free(a.now) {
+		a.host.Probe("rebuild: took a piece from a slow donor")
+	}
+	request := pieceRequest{Blob: w.ref, Piece: piece.number}
+	request.ticket, piece.claim = a.ask(p, w.size(piece.number))
+	a.host.Send(p.slot, request.encode(kindPieceRequest))
+	return true
+}
+
+func (a *Agent) onPiece(p *peer, m pieceReply) {
+	p.flow.answered(a.now, m.ticket, len(m.Data), a.config.Timeout)
+	a.progress.received(p.slot, len(m.Data))
+	w := a.wishes.find(m.Blob)
+	if w == nil {
+		return
+	}
+	piece := w.piece(m.Piece)
+	if piece == nil || piece.until == forever {
+		return
+	}
+	if !m.Held {
+		if w.refusals[p.slot] = a.peers.retryAt(a.now); piece.by == p.slot {
+			piece.claim = claim{}
+		}
+		return
+	}
+	piece.until = forever
+	a.storing += len(m.Data)
+	a.host.Go(work.Receive, func() func() {
+		missing, whole, err := a.storePiece(w, m)
+		return func() {
+			a.storing -= len(m.Data)
+			a.onStored(p, w, m.Piece, missing, whole, err)
+			a.request()
+		}
+	})
+}
+
+// storePiece runs on the Receive lane. For a table it returns the missing chunks.
+func (a *Agent) storePiece(w *wish, m pieceReply) (missing []int, whole bool, err error) {
+	if m.Piece != tablePiece {
+		err = w.download.Write(m.Piece, m.Data)
+	} else if w.download, err = a.blobs.Download(w.ref, m.Data); err == nil {
+		missing = w.download.Missing()
+	}
+	if err != nil || !w.download.Complete() {
+		return missing, false, err
+	}
+	return nil, true, w.download.Commit()
+}
+
+func (a *Agent) onStored(p *peer, w *wish, number int, missing []int, whole bool, err error) {
+	switch {
+	case errors.Is(err, blob.ErrDamaged):
+		a.host.Probe("rebuild: a donor sent a wrong piece")
+		a.peers.distrust(a.now, p)
+		w.refusals[p.slot] = a.peers.retryAt(a.now)
+		w.piece(number).claim = claim{}
+	case err != nil:
+		a.host.Fail(err)
+	case whole:
+		a.wishes.remove(w)
+		a.copy.unindexed = true
+		if i := slices.Index(a.repairs, w.ref); i >= 0 {
+			a.host.Probe("rebuild: repaired a blob")
+			a.progress.repaired++
+			a.repairs = slices.Delete(a.repairs, i, i+1)
+		}
+	case number == tablePiece:
+		if w.open(missing); w.left < w.ref.Size {
+			a.host.Probe("rebuild: kept chunks that were on the disk")
+		}
+	default:
+		w.stored(number)
+	}
+}

@@ -1,0 +1,114 @@
+package rebuild
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// windowSlack is how long a donor can go on sending without new requests.
+	windowSlack    = 40 * time.Millisecond
+	maxWindowBytes = 8 << 20
+	maxRequests    = 128
+	// meterTime is the shortest span over which a flow's delivery is measured.
+	meterTime = 300 * time.Millisecond
+)
+
+// A flow is the requests that one donor has yet to answer. The donor spaces its
+// replies at the throttle's rate, and the flow keeps just enough asked for that
+// it never runs dry.
+type flow struct {
+	throttle throttle
+
+	pending   []request
+	bytes     int // that they will bring
+	tickets   uint64
+	askedAt   time.Duration
+	repliedAt time.Duration
+	response  time.Duration // the usual time from request to reply
+
+	meterAt    time.Duration // zero unless the window has been full ever since
+	meterBytes int
+	meterRate  float64 // the throttle's, at meterAt
+	slowDonor  bool    // it has sent much less than it was asked to
+}
+
+type request struct {
+	number         uint64
+	bytes          int
+	sent, deadline time.Duration
+}
+
+func (f *flow) busy() bool { return len(f.pending) > 0 }
+
+// hasRoom leaves the oldest request out of the count, as it is partly here.
+func (f *flow) hasRoom() bool {
+	if !f.busy() {
+		return true
+	}
+	window := min(f.throttle.rate*(f.throttle.base()+windowSlack).Seconds(), maxWindowBytes)
+	return len(f.pending) < maxRequests && float64(f.bytes-f.pending[0].bytes) < window
+}
+
+// patience returns how long a reply may take before something is likely wrong.
+func (f *flow) patience(least time.Duration) time.Duration { return max(least, 3*f.response) }
+
+func (f *flow) ask(now time.Duration, bytes int, timeout time.Duration) (_ ticket, deadline time.Duration) {
+	f.tickets, f.bytes, f.askedAt = f.tickets+1, f.bytes+bytes, now
+	sending := time.Duration(float64(f.bytes) / f.throttle.rate * float64(time.Second))
+	deadline = now + f.patience(timeout) + 2*sending
+	f.pending = append(f.pending, request{f.tickets, bytes, now, deadline})
+	return ticket{Number: f.tickets, Sent: now}, deadline
+}
+
+// answered takes a reply, even one that was given up for lost: a link too slow
+// for the timeout is found out only from those.
+func (f *flow) answered(now time.Duration, t ticket, bytes int, timeout time.Duration) {
+	if t.Sent > now { // for an earlier process
+		return
+	}
+	f.meter(now, bytes)
+	f.repliedAt = now
+	f.response += (min(now-t.Sent, 2*f.patience(timeout)) - f.response) / 4
+	if i := slices.IndexFunc(f.pending, func(r request) bool { return r.number == t.Number }); i >= 0 {
+		f.bytes -= f.pending[i].bytes
+		f.pending = slices.Delete(f.pending, i, i+1)
+	}
+}
+
+// meter keeps the rate within reach of what arrives. One that had run far ahead
+// of a slow donor would flood the path when that donor recovered.
+func (f *flow) meter(now time.Duration, bytes int) {
+	if f.meterBytes += bytes; f.meterAt != 0 {
+		if now-f.meterAt < meterTime {
+			return
+		}
+		delivered := float64(f.meterBytes) / (now - f.meterAt).Seconds()
+		if f.slowDonor = delivered < 0.7*min(f.meterRate, f.throttle.rate); f.slowDonor {
+			f.throttle.cut(now, 1.4*delivered/f.throttle.rate)
+		}
+	}
+	f.meterAt, f.meterBytes, f.meterRate = now, 0, f.throttle.rate
+}
+
+// tick gives up on overdue requests. It reports whether the donor has sent
+// nothing at all since one of them was made.
+func (f *flow) tick(now time.Duration) (stalled bool) {
+	if f.hasRoom() {
+		f.meterAt = 0
+	}
+	f.pending = slices.DeleteFunc(f.pending, func(r request) bool {
+		if now < r.deadline {
+			return false
+		}
+		f.bytes -= r.bytes
+		stalled = stalled || f.repliedAt <= r.sent
+		return true
+	})
+	return stalled
+}
+
+// hungry reports whether the rate is all that holds the flow back.
+func (f *flow) hungry(now time.Duration) bool {
+	return !f.hasRoom() && now-max(f.repliedAt, f.pending[0].sent) < meterTime+f.response
+}

@@ -1,0 +1,311 @@
+package rebuild
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	// startRate is what a copy begins by gaining on the live log.
+	startRate = 24 << 20
+	// unlimitedRate stands for the rate of a flow with the throttle off.
+	unlimitedRate = 1 << 40
+	// restTime without a request takes a donor out of the sharing of rates.
+	restTime = time.Second
+	// freshTimeouts is for how many timeouts an offer is believed, and
+	// retryTimeouts for how many a refusal is.
+	freshTimeouts = 4
+	retryTimeouts = 2
+)
+
+// A class says how willingly a peer is asked. It is asked only for what no peer
+// of a better class can supply.
+type class uint8
+
+const (
+	follower class = iota
+	primary
+	rebuilding
+	suspect // it has lately lied, or left requests unanswered
+)
+
+// A peer is another replica, seen as a donor.
+type peer struct {
+	slot vsr.Slot
+	near bool // in our own site
+	flow flow
+
+	offer      offer
+	freshUntil time.Duration // the offer is believed until then
+	probeAt    time.Duration
+
+	engaged      bool // its flow has a share of the total rate
+	suspectUntil time.Duration
+	lacks        struct { // entries that it offered and then didn't send
+		first, last vsr.Index
+		until       time.Duration
+	}
+}
+
+func (p *peer) fresh(now time.Duration) bool { return now < p.freshUntil }
+
+func (p *peer) hasEntry(now time.Duration, i vsr.Index) bool {
+	refused := now < p.lacks.until && p.lacks.first <= i && i <= p.lacks.last
+	return p.offer.First <= i && i <= p.offer.Last && !refused
+}
+
+// peers decides whom to ask, and shares the total rate among them.
+type peers struct {
+	all     []*peer // nearest first
+	timeout time.Duration
+
+	surveying bool
+	since     time.Duration // when the survey began
+	tickAt    time.Duration
+	easedAt   time.Duration
+
+	// aged is how far the best log had come a timeout or two ago. A follower that
+	// lacks a later entry is only waiting for news, and is no cause to ask the primary.
+	aged, aging vsr.Index
+	agedAt      time.Duration
+
+	// Until then the primary counts as a follower, as those alone were too slow.
+	draftedUntil time.Duration
+}
+
+func newPeers(config Config) peers {
+	s := peers{timeout: config.Timeout}
+	for _, near := range [...]bool{true, false} {
+		for slot, site := range config.Sites {
+			if vsr.Slot(slot) != config.Self && near == (site == config.Sites[config.Self]) {
+				s.all = append(s.all, &peer{slot: vsr.Slot(slot), near: near})
+			}
+		}
+	}
+	return s
+}
+
+func (s *peers) find(slot vsr.Slot) *peer {
+	for _, p := range s.all {
+		if p.slot == slot {
+			return p
+		}
+	}
+	return nil
+}
+
+// setSurveying forgets all offers when a survey begins: what a peer had a moment
+// ago must not be taken for proof that there is nothing more.
+func (s *peers) setSurveying(now time.Duration, on bool) {
+	if on && !s.surveying {
+		s.since, s.tickAt, s.agedAt = now, now, now
+		for _, p := range s.all {
+			p.freshUntil, p.probeAt = 0, now
+		}
+	}
+	s.surveying = on
+}
+
+func (s *peers) hear(now time.Duration, p *peer, o offer) {
+	if o.Sent > now || o.Sent < max(s.since, p.offer.Sent) { // for an earlier process, or overtaken
+		return
+	}
+	p.flow.throttle.observe(now, now-o.Sent)
+	p.offer, p.freshUntil = o, now+freshTimeouts*s.timeout
+}
+
+// surveyed reports whether every peer has had its chance to answer.
+func (s *peers) surveyed(now time.Duration) bool {
+	return now-s.since >= s.timeout || !slices.ContainsFunc(s.all, func(p *peer) bool { return !p.fresh(now) })
+}
+
+// retryAt returns when a peer that fails us now is worth asking again.
+func (s *peers) retryAt(now time.Duration) time.Duration { return now + retryTimeouts*s.timeout }
+
+func (s *peers) distrust(now time.Duration, p *peer) { p.suspectUntil = now + 8*s.timeout }
+
+func (s *peers) refuseEntries(now time.Duration, p *peer, i vsr.Index) {
+	if now >= p.lacks.until {
+		p.lacks.first, p.lacks.last = i, i
+	}
+	p.lacks.first, p.lacks.last, p.lacks.until = min(p.lacks.first, i), max(p.lacks.last, i), s.retryAt(now)
+}
+
+func (s *peers) class(now time.Duration, p *peer) class {
+	switch {
+	case now < p.suspectUntil:
+		return suspect
+	case p.offer.Copying:
+		return rebuilding
+	case p.offer.Leading && now >= s.draftedUntil:
+		return primary
+	}
+	return follower
+}
+
+// reserved reports whether p is to wait, because a follower in our own site is
+// busy finding out whether it can fill the link alone.
+func (s *peers) reserved(now time.Duration, p *peer) bool {
+	return !p.near && slices.ContainsFunc(s.all, func(q *peer) bool {
+		return s.leads(now, q) && q.flow.busy() && q.flow.throttle.searching()
+	})
+}
+
+// leads reports whether q is a near follower in good form, to which far ones yield.
+func (s *peers) leads(now time.Duration, q *peer) bool {
+	return q.near && q.engaged && q.fresh(now) && !q.flow.slowDonor && s.class(now, q) == follower
+}
+
+func (s *peers) yielding(now time.Duration, p *peer) bool {
+	return !p.near && slices.ContainsFunc(s.all, func(q *peer) bool { return s.leads(now, q) })
+}
+
+// any reports whether some peer that has answered lately is able.
+func (s *peers) any(now time.Duration, able func(*peer) bool) bool {
+	return slices.ContainsFunc(s.all, func(p *peer) bool { return p.fresh(now) && able(p) })
+}
+
+// suits reports whether p is able, and nobody of a better class is or may yet
+// turn out to be.
+func (s *peers) suits(now time.Duration, p *peer, able func(*peer) bool) bool {
+	c := s.class(now, p)
+	return able(p) && (c == follower ||
+		s.surveyed(now) && !s.any(now, func(q *peer) bool { return s.class(now, q) < c && able(q) }))
+}
+
+// suitsEntry reports whether p is one to ask for entry i.
+func (s *peers) suitsEntry(now time.Duration, p *peer, i vsr.Index) bool {
+	return p.hasEntry(now, i) && s.suits(now, p, func(q *peer) bool {
+		return q.hasEntry(now, i) || i > s.aged && q.offer.Last < i && q.offer.Last >= s.aged && s.class(now, q) == follower
+	})
+}
+
+// offersEntry reports whether any peer can serve entry i.
+func (s *peers) offersEntry(now time.Duration, i vsr.Index) bool {
+	return s.any(now, func(p *peer) bool { return p.hasEntry(now, i) })
+}
+
+// lostEntry reports whether entry i is known to be committed, yet nobody can serve it.
+func (s *peers) lostEntry(now time.Duration, i vsr.Index) bool {
+	return s.surveyed(now) && !s.offersEntry(now, i) &&
+		s.any(now, func(p *peer) bool { return max(p.offer.Last, p.offer.Checkpoint.Base.Index) >= i })
+}
+
+// newest returns the latest checkpoint beyond an entry that the best class of
+// peers offers, or the zero one.
+func (s *peers) newest(now time.Duration, beyond vsr.Index) (best storage.Checkpoint) {
+	able := func(p *peer) bool { return p.offer.Checkpoint.Base.Index > beyond }
+	for _, p := range s.all {
+		if p.fresh(now) && p.offer.Checkpoint.Base.Index > best.Base.Index && s.suits(now, p, able) {
+			best = p.offer.Checkpoint
+		}
+	}
+	return best
+}
+
+// live returns how fast the log grows, in bytes a second. A peer that is catching
+// up appends faster than that, so the primary's word is best.
+func (s *peers) live(now time.Duration) float64 {
+	var rate int64
+	for _, p := range s.all {
+		if p.fresh(now) && p.offer.Leading {
+			return float64(p.offer.Live)
+		} else if p.fresh(now) && p.offer.Live > 0 {
+			rate = min(cmp.Or(rate, p.offer.Live), p.offer.Live)
+		}
+	}
+	return float64(rate)
+}
+
+func (s *peers) floor(now time.Duration, config Config) float64 {
+	return s.live(now) + float64(config.Floor)
+}
+
+// rate returns the sum of the engaged flows' rates.
+func (s *peers) rate() (sum float64) {
+	for _, p := range s.all {
+		if p.engaged {
+			sum += p.flow.throttle.rate
+		}
+	}
+	return sum
+}
+
+// engage gives p's flow a rate, if it has none. The first donor gets enough to
+// gain on the log at once. Later ones start small, as the link may be full.
+func (s *peers) engage(now time.Duration, config Config, p *peer) {
+	if p.engaged {
+		return
+	}
+	t := &p.flow.throttle
+	if others := s.rate(); others > 0 {
+		t.rate = max(others/32, leastRate)
+	} else {
+		t.rate = startRate + s.live(now)
+	}
+	t.knee, p.engaged, p.flow.slowDonor = 0, true, false
+	s.share(now, config)
+}
+
+// tick moves every flow on. Strained is this replica's own strain.
+func (s *peers) tick(now time.Duration, config Config, strained bool) {
+	elapsed := min(now-s.tickAt, 50*time.Millisecond)
+	s.tickAt = now
+	s.age(now)
+
+	strained = strained || s.any(now, func(p *peer) bool { return p.offer.Leading && p.offer.Strained })
+	ease := now-s.easedAt >= 300*time.Millisecond
+	for _, p := range s.all {
+		hungry := p.flow.hungry(now)
+		if p.flow.tick(now) {
+			s.distrust(now, p)
+		}
+		if p.engaged = p.engaged && (p.flow.busy() || now-p.flow.askedAt < restTime); !p.engaged {
+			continue
+		}
+		if !strained && !p.offer.Strained {
+			p.flow.throttle.adjust(now, elapsed, hungry, s.yielding(now, p))
+		} else if ease {
+			p.flow.throttle.cut(now, 0.8)
+			s.easedAt = now
+		}
+	}
+	s.share(now, config)
+}
+
+func (s *peers) age(now time.Duration) {
+	if now-s.agedAt < s.timeout {
+		return
+	}
+	s.aged, s.aging, s.agedAt = s.aging, 0, now
+	for _, p := range s.all {
+		if p.fresh(now) {
+			s.aging = max(s.aging, p.offer.Last)
+		}
+	}
+}
+
+// share scales the flows so that their sum lies between the floor and the
+// ceiling, and holds each to its donor's own ceiling.
+func (s *peers) share(now time.Duration, config Config) {
+	for _, p := range s.all {
+		if config.Unthrottled {
+			p.flow.throttle.rate = unlimitedRate
+		}
+	}
+	sum := s.rate()
+	total := max(sum, s.floor(now, config))
+	if config.Ceiling > 0 {
+		total = min(total, float64(config.Ceiling))
+	}
+	for _, p := range s.all {
+		if t := &p.flow.throttle; p.engaged {
+			t.rate = max(t.rate*total/sum, total/1024)
+			t.rate = min(t.rate, float64(cmp.Or(p.offer.Ceiling, unlimitedRate)))
+		}
+	}
+}
