@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -14,13 +15,13 @@ import (
 type Settings struct {
 	// SegmentBytes ends a segment with the entry that brings it to this size.
 	SegmentBytes int64
-	// CheckpointBytes asks for a checkpoint at the end of the first segment after
-	// this many bytes of entries. It bounds what a restart must execute again.
+	// CheckpointBytes of entries bring a checkpoint, which also ends a segment. It
+	// bounds what a restart must execute again.
 	CheckpointBytes int64
 	// ChunkBytes is the unit in which stored data is verified and copied.
 	ChunkBytes int64
-	// RetainBytes lets the oldest segment expire while the others hold at least
-	// this much. Zero sets no limit.
+	// RetainBytes lets the oldest segment expire, at a checkpoint, if the others
+	// hold at least this much. Zero sets no limit.
 	RetainBytes int64
 	// RetainAge lets a segment expire once its newest operation is this old, by
 	// the log's clock. Zero sets no limit. Either limit is enough to expire it.
@@ -31,7 +32,7 @@ const settingsVersion = 1
 
 // DefaultSettings keep everything for ever.
 func DefaultSettings() Settings {
-	return Settings{SegmentBytes: 64 << 20, CheckpointBytes: 256 << 20, ChunkBytes: 1 << 20}
+	return Settings{SegmentBytes: 64 << 20, CheckpointBytes: 256 << 20, ChunkBytes: 256 << 10}
 }
 
 // Validate reports the first setting that is out of range.
@@ -42,7 +43,8 @@ func (s Settings) Validate() error {
 	}{
 		{"segment size", s.SegmentBytes, 64, 1 << 30},
 		{"checkpoint interval", s.CheckpointBytes, 64, 1 << 40},
-		{"chunk size", s.ChunkBytes, 64, 8 << 20},
+		// A segment can pass its size by one entry, and must still fit in a blob.
+		{"chunk size", s.ChunkBytes, max(64, 2*s.SegmentBytes/blob.MaxChunks), blob.MaxChunkBytes},
 		{"retained size", s.RetainBytes, 0, 1 << 60},
 	} {
 		if limit.value < limit.least || limit.value > limit.most {

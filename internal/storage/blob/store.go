@@ -49,6 +49,7 @@ type Store struct {
 	writing map[string]bool // the paths of open Writers and Downloads
 	temps   int
 	readers []*reader // least recently used first
+	changes uint64    // how often held has changed
 	drops   int       // how often readers were dropped
 }
 
@@ -85,6 +86,13 @@ func Open(fs vfs.FS) (*Store, error) {
 // never waits for the disk.
 func (s *Store) Has(ref Ref) bool { return s.condition(ref) == sound }
 
+// Changes returns a number that differs whenever Has may give another answer.
+func (s *Store) Changes() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.changes
+}
+
 func (s *Store) condition(ref Ref) condition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,6 +107,7 @@ func (s *Store) MarkDamaged(ref Ref) {
 	defer s.mu.Unlock()
 	if s.held[ref] == sound {
 		s.held[ref] = damaged
+		s.changes++
 	}
 }
 
@@ -177,6 +186,7 @@ func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 // replaced records that the file which had a blob's name has it no longer.
 func (s *Store) replaced(ref Ref, now condition) {
 	s.mu.Lock()
+	s.changes++
 	if s.held[ref] = now; now == absent {
 		delete(s.held, ref)
 	}

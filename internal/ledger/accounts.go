@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"hash/maphash"
+	"math"
+	"sync/atomic"
+)
+
+// An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
+// never closed, so it is a short, permanent name that all replicas agree on.
+// Zero means no account.
+type Ordinal uint32
+
+// Parties are the accounts that a transfer names.
+type Parties struct{ Debit, Credit Ordinal }
+
+// Known reports whether both accounts exist.
+func (p Parties) Known() bool { return p.Debit != 0 && p.Credit != 0 }
+
+// pageAccounts makes a page of balances 4 KiB, which is cheap to copy.
+const pageAccounts = 512
+
+func (o Ordinal) locate() (page, row uint32) {
+	return uint32(o-1) / pageAccounts, uint32(o-1) % pageAccounts
+}
+
+// terms are the part of an account that never changes. Two fill a cache line.
+type terms struct {
+	id        ID
+	overdraft int64
+	currency  Currency
+}
+
+// A Directory maps ordinals to ids. It is a value that later openings don't
+// disturb, so any goroutine may read it without a lock.
+type Directory struct {
+	pages []*[pageAccounts]terms
+	count int
+}
+
+// Len returns the number of accounts.
+func (d Directory) Len() int { return d.count }
+
+// ID returns the id of an account whose ordinal is from 1 to Len.
+func (d Directory) ID(o Ordinal) ID { return d.terms(o).id }
+
+func (d *Directory) terms(o Ordinal) *terms {
+	page, row := o.locate()
+	return &d.pages[page][row]
+}
+
+// Accounts are the ledger's whole state.
+//
+// They lie in two columns of pages: terms, which are only appended to, and
+// balances, whose pages are copied on write while a [Snapshot] is open. No page
+// holds a pointer, so the collector does not look at ten million accounts.
+//
+// Get and Resolve only read, and may run beside each other. The caller keeps the
+// other methods apart from them and from one another.
+type Accounts struct {
+	directory Directory
+	balances  []*[pageAccounts]int64
+	shared    []bool       // pages that a snapshot may still be reading
+	snapshots atomic.Int32 // that are open
+
+	// seed is secret, so that a client can't choose ids that collide. It decides
+	// where a word lies in the table and nothing that can be observed, so it may
+	// differ between replicas and between runs of one simulation.
+	seed  maphash.Seed
+	table table
+}
+
+// NewAccounts returns an empty ledger with room for about this many accounts.
+func NewAccounts(expected int) *Accounts {
+	a := &Accounts{seed: maphash.MakeSeed()}
+	a.table.reserve(expected)
+	return a
+}
+
+// Directory returns the accounts that have been opened so far.
+func (a *Accounts) Directory() Directory { return a.directory }
+
+// Get returns an account, or nil if it was never opened.
+func (a *Accounts) Get(id ID) *Account {
+	o := a.find(&id)
+	if o == 0 {
+		return nil
+	}
+	t := a.directory.terms(o)
+	return &Account{ID: id, Currency: t.currency, Overdraft: t.overdraft, Balance: a.Balance(o)}
+}
+
+// Balance returns the balance of an account that exists.
+func (a *Accounts) Balance(o Ordinal) int64 {
+	page, row := o.locate()
+	return a.balances[page][row]
+}
+
+func (a *Accounts) hash(id *ID) uint64 { return maphash.Bytes(a.seed, id[:]) }
+
+func (a *Accounts) find(id *ID) Ordinal {
+	return a.table.find(a.hash(id), func(o Ordinal) bool { return a.directory.terms(o).id == *id })
+}
+
+// Execute carries out a first-time operation. The parties are what Resolve gave
+// for it, or zero; they are completed with any account opened since.
+func (a *Accounts) Execute(op *Op, parties *Parties) Outcome {
+	if op.Kind == OpenAccount {
+		if a.find(&op.ID) != 0 {
+			return AccountExists
+		}
+		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency}, 0)
+		a.table.insert(a.hash(&op.ID), Ordinal(a.directory.count))
+		return Applied
+	}
+	if !parties.Known() {
+		*parties = Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}
+	}
+	switch {
+	case op.Debit == op.Credit:
+		return SameAccount
+	case parties.Debit == 0:
+		return UnknownDebitAccount
+	case parties.Credit == 0:
+		return UnknownCreditAccount
+	}
+	return a.move(*parties, op.Amount)
+}
+
+func (a *Accounts) move(parties Parties, amount int64) Outcome {
+	debit, credit := a.directory.terms(parties.Debit), a.directory.terms(parties.Credit)
+	from, to := a.Balance(parties.Debit), a.Balance(parties.Credit)
+	switch {
+	case debit.currency != credit.currency:
+		return CurrencyMismatch
+	case from < math.MinInt64+amount || to > math.MaxInt64-amount:
+		return Overflow
+	case debit.overdraft != Unlimited && from-amount < -debit.overdraft:
+		return InsufficientFunds
+	}
+	*a.writable(parties.Debit) = from - amount
+	*a.writable(parties.Credit) = to + amount
+	return Applied
+}
+
+func (a *Accounts) writable(o Ordinal) *int64 {
+	page, row := o.locate()
+	if a.shared[page] {
+		a.unshare(page)
+	}
+	return &a.balances[page][row]
+}
+
+func (a *Accounts) unshare(page uint32) {
+	if a.shared[page] = false; a.snapshots.Load() > 0 {
+		a.balances[page] = new(*a.balances[page])
+	}
+}
+
+// add appends an account to the columns, but not to the table.
+func (a *Accounts) add(t terms, balance int64) {
+	if uint64(a.directory.count) == math.MaxUint32 {
+		panic("ledger: more accounts than ordinals") // 200 GB of memory come first
+	}
+	if a.directory.count%pageAccounts == 0 {
+		a.directory.pages = append(a.directory.pages, new([pageAccounts]terms))
+		a.balances, a.shared = append(a.balances, new([pageAccounts]int64)), append(a.shared, false)
+	}
+	a.directory.count++
+	o := Ordinal(a.directory.count)
+	*a.directory.terms(o), *a.writable(o) = t, balance
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import "runtime"
+
+// stride is how many operations are resolved together: enough to keep every
+// memory channel of a core busy, and few enough to stay in its first cache.
+const stride = 32
+
+// Resolve finds the parties of each transfer in ops, as far as they exist now.
+//
+// Among millions of accounts, each one costs three cache misses: its slot, its
+// terms and its balance. One operation at a time, they would be waited for one
+// after another. So each step is a tight loop over many operations, whose loads
+// don't depend on each other and overlap. Execute then finds all in the cache.
+func (a *Accounts) Resolve(ops []Op, parties []Parties) {
+	for ; len(ops) > stride; ops, parties = ops[stride:], parties[stride:] {
+		a.resolve(ops[:stride], parties)
+	}
+	a.resolve(ops, parties)
+}
+
+func (a *Accounts) resolve(ops []Op, parties []Parties) {
+	var (
+		hashBuffer  [2 * stride]uint64
+		guessBuffer [2 * stride]Ordinal
+		touched     uint64 // keeps the compiler from dropping loads that only warm the cache
+	)
+	hashes, guesses := hashBuffer[:2*len(ops)], guessBuffer[:2*len(ops)]
+	for i := range ops {
+		if op := &ops[i]; op.Kind == Transfer {
+			hashes[2*i], hashes[2*i+1] = a.hash(&op.Debit), a.hash(&op.Credit)
+		} else {
+			hashes[2*i] = a.hash(&op.ID) // warms the slot that it will fill
+		}
+	}
+	for _, hash := range hashes {
+		touched += uint64(a.table.first(hash))
+	}
+	for i, hash := range hashes {
+		guesses[i] = a.table.find(hash, func(Ordinal) bool { return true })
+	}
+	for _, guess := range guesses {
+		if guess != 0 {
+			touched += uint64(a.directory.terms(guess).overdraft + a.Balance(guess))
+		}
+	}
+	runtime.KeepAlive(touched)
+
+	// A tag can match the wrong account. That leaves zero, and Execute looks again.
+	for i := range ops {
+		p := Parties{Debit: guesses[2*i], Credit: guesses[2*i+1]}
+		if op := &ops[i]; op.Kind != Transfer || !p.Known() ||
+			a.directory.terms(p.Debit).id != op.Debit || a.directory.terms(p.Credit).id != op.Credit {
+			p = Parties{}
+		}
+		parties[i] = p
+	}
+}

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Apply executes committed entries of every kind, in order, and returns how many
+// it has done. It passes over those that the store has already reached. If asked
+// for receipts, it returns a list for each entry done, empty unless the entry
+// holds operations that this call executed.
+//
+// Doing fewer than all, with no error, means that it waits for Flush or Compact.
+// [ErrDamaged] means that it waits for a repair. Either way entries[done] is
+// untouched, and must be offered again.
+func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]ledger.Receipt, err error) {
+	for done < len(entries) && entries[done].Index <= s.machine.applied.Index {
+		done++
+	}
+	if receipts {
+		out = make([][]ledger.Receipt, done, len(entries))
+	}
+	defer s.group.release()
+	for done < len(entries) && !s.backlogFull() {
+		err := s.prepare(entries[done:])
+		if errors.Is(err, ErrDamaged) && len(s.group.entries) > 1 {
+			// The first entry may not need what is damaged, and may even expire it.
+			err = s.prepare(entries[done : done+1])
+		}
+		if errors.Is(err, ErrBusy) {
+			s.options.Probe("store: execution waits for the index")
+			break
+		} else if err != nil {
+			return done, out, err
+		}
+		count := s.execute()
+		if done += count; receipts {
+			out = s.group.appendReceipts(out, count)
+		}
+	}
+	return done, out, nil
+}
+
+// prepare does all that can fail or wait for the disk, and changes no state: it
+// decodes a group of entries, settles their retries and finds their accounts.
+func (s *Store) prepare(entries []*vsr.Entry) error {
+	g := &s.group
+	if err := g.decode(entries, s.machine.applied.Point); err != nil || len(g.ops) == 0 {
+		return err
+	}
+	index, err := s.openIndex(s.machine.applied.Roster.Log)
+	if err != nil {
+		return err
+	}
+	if index.Full() {
+		return ErrBusy
+	}
+	err = s.search(&g.search, s.view.Load(), g.ids, func(i int, first *segment.Record) {
+		g.receipts[i] = retry(&g.ops[i], &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
+	})
+	if err != nil {
+		return err
+	}
+	g.findTwins()
+	s.machine.accounts.Resolve(g.ops, g.parties)
+	return nil
+}
+
+// retry returns the receipt for an operation whose id was used before.
+func retry(op, first *ledger.Op, receipt ledger.Receipt) ledger.Receipt {
+	if receipt.Duplicate = op.Equal(first); !receipt.Duplicate {
+		receipt.Outcome = ledger.IDConflict
+	}
+	return receipt
+}
+
+// execute runs the prepared entries and returns how many. It stops after a
+// checkpoint, which may have expired the ids that the rest were settled by.
+func (s *Store) execute() (count int) {
+	s.executing.Lock()
+	defer s.executing.Unlock()
+	g, m := &s.group, &s.machine
+	for checkpointed := false; count < len(g.entries) && !checkpointed; count++ {
+		e := &g.entries[count]
+		for i := e.from; i < e.to; i++ {
+			s.executeOp(i, e.Time)
+		}
+		m.advance(e.Entry)
+		settings := m.settings
+		if e.settings != nil {
+			settings = *e.settings
+		}
+		checkpointed = m.checkpointDue(e.Kind)
+		if size := m.open.Span().Size; size >= m.settings.SegmentBytes || checkpointed && size > 0 {
+			s.seal()
+		}
+		// The segment that was open ended under the old settings.
+		if m.settings = settings; checkpointed {
+			s.beginCheckpoint()
+		}
+	}
+	s.indexFresh()
+	s.drain(m.open)
+	s.view.Store(m.view())
+	s.releaseStaged()
+	return count
+}
+
+func (s *Store) executeOp(i int, time int64) {
+	g := &s.group
+	receipt := &g.receipts[i]
+	switch twin := int(g.twins[i]); {
+	case receipt.Position != 0: // history has settled it
+	case twin != i:
+		*receipt = retry(&g.ops[i], &g.ops[twin], g.receipts[twin])
+	default:
+		*receipt = s.machine.execute(&g.ops[i], g.parties[i], time)
+		g.fresh = append(g.fresh, g.ids[i])
+	}
+	s.machine.hash.addReceipt(receipt)
+}
+
+// indexFresh tells the index of the ids that were recorded last.
+func (s *Store) indexFresh() {
+	if g := &s.group; len(g.fresh) > 0 {
+		s.index.get().Add(uint64(s.machine.open.Span().End())-uint64(len(g.fresh)), g.fresh)
+		g.fresh = g.fresh[:0]
+	}
+}
+
+func (s *Store) seal() {
+	s.indexFresh()
+	s.index.get().Seal()
+	ended, builder := s.machine.seal()
+	s.drain(builder)
+	s.group.staged = append(s.group.staged, task{commit: ended})
+}
+
+func (s *Store) drain(builder *segment.Builder) {
+	for bytes := builder.Drain(); bytes != nil; bytes = builder.Drain() {
+		s.group.staged = append(s.group.staged, task{write: bytes, chunkBytes: int(s.machine.settings.ChunkBytes)})
+	}
+}
+
+func (s *Store) beginCheckpoint() {
+	if s.machine.expire() > 0 {
+		s.options.Probe("store: segments expired")
+	}
+	s.group.staged = append(s.group.staged, task{checkpoint: s.machine.freeze()})
+}
+
+// releaseStaged hands work to Flush. It follows the view that shows the work, so
+// that the disk is never ahead of what readers see.
+func (s *Store) releaseStaged() {
+	if len(s.group.staged) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.group.staged {
+		s.backlog.push(t)
+	}
+	s.group.staged = slices.Delete(s.group.staged, 0, len(s.group.staged))
+}
+
+// unreadable is the error for a committed entry that this release can't execute.
+// To skip it would be to diverge from a release that can.
+func unreadable(e *vsr.Entry, err error) error {
+	return fmt.Errorf("entry %v can't be executed (was it written by a newer release?): %w", e.Point, err)
+}

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// groupBytes bounds the entries that are executed together, unless one alone is
+// larger. Their operations and accounts stay in a core's own cache from one pass
+// to the next, and a reader of balances waits for no more than one group.
+const groupBytes = 128 << 10
+
+// A group is a run of entries on their way through Apply. Each step is a pass
+// over all their operations, so that many small entries are as cheap as one large
+// one. The memory is used again by the next group.
+type group struct {
+	entries []member
+
+	// These have an element for each operation.
+	ops      []ledger.Op
+	ids      [][16]byte
+	parties  []ledger.Parties
+	twins    []int32          // the group's first operation with the same id; usually itself
+	receipts []ledger.Receipt // zero until settled
+
+	slots  []int32 // findTwins's hash table
+	search search
+	fresh  [][16]byte // ids that are recorded and not yet indexed
+	staged []task
+}
+
+// A member is an entry of a group.
+type member struct {
+	*vsr.Entry
+	from, to int       // its operations
+	settings *Settings // if it sets them
+}
+
+// decode starts a group with the first few entries, which must follow after.
+func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
+	g.release()
+	size := 0
+	for _, e := range entries {
+		if size += len(e.Encoded()); size > groupBytes && len(g.entries) > 0 {
+			break
+		}
+		if !e.Follows(after) {
+			return fmt.Errorf("entry %v does not follow entry %v, which was executed last", e.Point, after)
+		}
+		if err := g.add(e); err != nil {
+			return unreadable(e, err)
+		}
+		if after = e.Point; e.Kind == vsr.KindFounding {
+			break // what follows is prepared knowing the log's id
+		}
+	}
+	g.parties, g.twins, g.receipts = resize(g.parties, len(g.ops)), resize(g.twins, len(g.ops)), resize(g.receipts, len(g.ops))
+	clear(g.receipts)
+	return nil
+}
+
+func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
+
+func (g *group) add(e *vsr.Entry) (err error) {
+	added := member{Entry: e, from: len(g.ops)}
+	switch e.Kind {
+	case vsr.KindOperations:
+		for rest := e.Body; len(rest) > 0 && err == nil; {
+			g.ops = slices.Grow(g.ops, 1)[:len(g.ops)+1]
+			op := &g.ops[len(g.ops)-1]
+			rest, err = ledger.DecodeOp(rest, op)
+			g.ids = append(g.ids, op.ID)
+		}
+	case vsr.KindFounding, vsr.KindSettings:
+		added.settings = new(Settings)
+		*added.settings, err = DecodeSettings(e.Body)
+	default:
+	}
+	added.to = len(g.ops)
+	g.entries = append(g.entries, added)
+	return err
+}
+
+// twinSeed is secret, so that a client can't choose ids that collide. The twins
+// that are found don't depend on it.
+var twinSeed = maphash.MakeSeed()
+
+// findTwins finds the ids that repeat within the group, which no index has seen.
+func (g *group) findTwins() {
+	g.slots = resize(g.slots, 4<<bits.Len(uint(len(g.ids))))
+	clear(g.slots)
+	mask := uint64(len(g.slots) - 1)
+	for i := range g.ids {
+		at := maphash.Bytes(twinSeed, g.ids[i][:]) & mask
+		for g.slots[at] != 0 && g.ids[g.slots[at]-1] != g.ids[i] {
+			at = (at + 1) & mask
+		}
+		if g.slots[at] == 0 {
+			g.slots[at] = int32(i + 1)
+		}
+		g.twins[i] = g.slots[at] - 1
+	}
+}
+
+// appendReceipts appends a copy of the receipts of each of the first count entries.
+func (g *group) appendReceipts(out [][]ledger.Receipt, count int) [][]ledger.Receipt {
+	all := slices.Clone(g.receipts[:g.entries[count-1].to])
+	for _, e := range g.entries[:count] {
+		out = append(out, all[e.from:e.to:e.to])
+	}
+	return out
+}
+
+// release empties the group, and lets go of the entries that it points into.
+func (g *group) release() {
+	clear(g.entries)
+	clear(g.ops)
+	g.entries, g.ops, g.ids = g.entries[:0], g.ops[:0], g.ids[:0]
+}

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+// Aim begins or redirects the copying of a peer's checkpoint, whose manifest must
+// be held, and lists its other blobs. They are safe from collection, whole or in
+// part and across restarts, until the aim ends or the store's own execution
+// passes it.
+//
+// Segments that the checkpoint has expired are deleted at once, even those of the
+// store's own state, or a replica that was long away would need twice the disk.
+// Should that state need one after all, it answers [ErrDamaged].
+func (s *Store) Aim(c Checkpoint) (Plan, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	k, err := s.loadCopied(c)
+	if err != nil {
+		return Plan{}, err
+	}
+	if err := checkpoint.Mark(s.fs, k.marker(true)); err != nil {
+		return Plan{}, err
+	}
+	s.mu.Lock()
+	s.shelf.aim = k
+	s.mu.Unlock()
+
+	plan := Plan{State: k.manifest.State()}
+	for _, listed := range slices.Backward(k.manifest.Segments) {
+		plan.Segments = append(plan.Segments, listed.Ref)
+	}
+	return plan, s.collect()
+}
+
+func (s *Store) loadCopied(c Checkpoint) (*kept, error) {
+	k, err := s.load(c.Manifest)
+	if err != nil {
+		return nil, asDamage(err)
+	}
+	if k.Checkpoint != c {
+		return nil, fmt.Errorf("%w (manifest %v is not that of the checkpoint at %v)", ErrDamaged, c.Manifest, c.Base.Point)
+	}
+	_, err = s.openIndex(c.Base.Roster.Log)
+	return k, err
+}
+
+// Abandon ends the aim, if there is one, without installing it.
+func (s *Store) Abandon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shelf.aim != nil {
+		s.shelf.aim, s.shelf.untidy = nil, true
+	}
+}
+
+// IndexCopied indexes the ids of one segment of the aim that has arrived, so that
+// little is left to index after Install. It reports whether there may be another.
+func (s *Store) IndexCopied() (more bool, err error) {
+	_, aim := s.newestAndAim()
+	if aim == nil {
+		return false, nil
+	}
+	if _, err := s.openIndex(aim.Base.Roster.Log); err != nil {
+		return false, err
+	}
+	for _, listed := range slices.Backward(aim.manifest.Segments) {
+		if s.blobs.Has(listed.Ref) && !s.covers(listed.First, listed.End()) {
+			return true, asDamage(s.fill(&gap{Span: listed.Span, ref: listed.Ref}))
+		}
+	}
+	return false, nil
+}
+
+// Install replaces the state with a checkpoint whose blobs are all held, durably
+// and atomically, and ends the aim. It leaves alone a state that has already
+// reached the checkpoint. After [ErrDamaged] nothing has changed, and the blob at
+// fault is no longer held.
+func (s *Store) Install(c Checkpoint) error {
+	if c.Base.Index <= s.machine.applied.Index {
+		s.Abandon()
+		return nil
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	k, err := s.loadCopied(c)
+	if err != nil {
+		return err
+	}
+	for _, listed := range k.manifest.Segments {
+		if !s.blobs.Has(listed.Ref) {
+			return asDamage(fmt.Errorf("segment %v: %w", listed.Ref, blob.ErrMissing))
+		}
+	}
+	restored, err := s.restore(k)
+	if err != nil {
+		return asDamage(err)
+	}
+	if err := checkpoint.Mark(s.fs, k.marker(false)); err != nil {
+		return err
+	}
+
+	s.executing.Lock()
+	s.machine = restored
+	s.view.Store(s.machine.view())
+	s.executing.Unlock()
+
+	// What waited for the disk is in the checkpoint, or has expired. No log leads
+	// from an earlier checkpoint to this one, so none is worth keeping.
+	s.flusher.abort()
+	s.mu.Lock()
+	s.backlog, s.shelf = backlog{}, shelf{newest: k, pinned: s.shelf.pinned, untidy: true}
+	s.mu.Unlock()
+	return s.expireIndex(k)
+}

@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A machine is the state that the log determines. It does no I/O, and nothing in
+// it depends on the disk's progress.
+type machine struct {
+	applied  vsr.Base
+	hash     digest
+	settings Settings
+	accounts *ledger.Accounts
+
+	sealed      []*sealed // retained, oldest first; views share it, so it is only appended to
+	sealedBytes int64
+	open        *segment.Builder
+
+	// These start afresh at a checkpoint, which therefore need not store them.
+	checkpointTime int64
+	entryBytes     int64
+}
+
+func newMachine() machine {
+	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(0), open: segment.NewBuilder(1)}
+}
+
+// restore returns the machine as it was at a checkpoint.
+func (s *Store) restore(k *kept) (machine, error) {
+	settings, err := DecodeSettings(k.manifest.Settings)
+	if err != nil {
+		return machine{}, err
+	}
+	accounts, err := k.manifest.ReadAccounts(s.blobs)
+	if err != nil {
+		return machine{}, err
+	}
+	m := machine{
+		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: accounts,
+		open: segment.NewBuilder(k.manifest.End()), checkpointTime: k.Base.Time,
+	}
+	for _, listed := range k.manifest.Segments {
+		restored := &sealed{Span: listed.Span}
+		restored.ref.Store(&listed.Ref)
+		m.sealed, m.sealedBytes = append(m.sealed, restored), m.sealedBytes+listed.Size
+	}
+	return m, nil
+}
+
+func (m *machine) view() *view {
+	return &view{
+		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(),
+		sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(),
+	}
+}
+
+// execute carries out and records a first-time operation.
+func (m *machine) execute(op *ledger.Op, parties ledger.Parties, time int64) ledger.Receipt {
+	position := m.open.Span().End()
+	outcome := m.accounts.Execute(op, &parties)
+	m.open.Append(op, parties, outcome, time)
+	if parties.Known() {
+		m.hash.add(uint64(m.accounts.Balance(parties.Debit)) ^ bits.RotateLeft64(uint64(m.accounts.Balance(parties.Credit)), 32))
+	}
+	return ledger.Receipt{Position: position, Time: time, Outcome: outcome}
+}
+
+// advance ends the execution of an entry.
+func (m *machine) advance(e *vsr.Entry) {
+	m.applied.Advance(e)
+	m.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
+	// A small entry still takes a whole block of the log that a checkpoint frees.
+	m.entryBytes += max(int64(len(e.Encoded())), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
+	if e.Index == 1 {
+		m.checkpointTime = e.Time
+	}
+}
+
+// checkpointDue reports whether a checkpoint falls on the entry just executed.
+// The last clause lets a quiet log forget, too.
+func (m *machine) checkpointDue(kind vsr.Kind) bool {
+	return kind == vsr.KindCheckpoint || kind == vsr.KindSettings ||
+		m.entryBytes >= m.settings.CheckpointBytes ||
+		m.settings.RetainAge > 0 && m.applied.Time-m.checkpointTime >= int64(m.settings.RetainAge)
+}
+
+// seal ends the open segment, and returns it with the builder that holds its
+// last bytes.
+func (m *machine) seal() (*sealed, *segment.Builder) {
+	builder := m.open
+	builder.Seal()
+	ended := &sealed{Span: builder.Span()}
+	ended.image.Store(new(builder.Image()))
+	m.sealed, m.sealedBytes = append(m.sealed, ended), m.sealedBytes+ended.Size
+	m.open = segment.NewBuilder(ended.End())
+	return ended, builder
+}
+
+// expire applies retention, and returns the number of segments that it removed.
+func (m *machine) expire() (count int) {
+	for _, oldest := range m.sealed {
+		tooMuch := m.settings.RetainBytes > 0 && m.sealedBytes-oldest.Size >= m.settings.RetainBytes
+		tooOld := m.settings.RetainAge > 0 && m.applied.Time-oldest.LastTime >= int64(m.settings.RetainAge)
+		if !tooMuch && !tooOld {
+			break
+		}
+		m.sealedBytes, count = m.sealedBytes-oldest.Size, count+1
+	}
+	if count > 0 {
+		m.sealed = slices.Clone(m.sealed[count:])
+	}
+	return count
+}
+
+// freeze begins a checkpoint. The open segment must be empty.
+func (m *machine) freeze() *frozen {
+	m.checkpointTime, m.entryBytes = m.applied.Time, 0
+	return &frozen{sealed: m.sealed, Writer: checkpoint.Writer{
+		Manifest: checkpoint.Manifest{Base: m.applied, Hash: uint64(m.hash), Settings: m.settings.Encode(), Oldest: m.view().oldest()},
+		Accounts: m.accounts.Snapshot(), ChunkBytes: int(m.settings.ChunkBytes),
+	}}
+}
+
+// A digest is the running state hash. It takes in every entry's hash, every
+// receipt and the balances that every transfer leaves. Each step is one-to-one in
+// both the digest and the word, so one wrong word shows for ever after. It guards
+// against bugs and failing memory, not against an attacker.
+type digest uint64
+
+func (d *digest) add(word uint64) {
+	*d = digest(bits.RotateLeft64((uint64(*d)^word)*0x9e3779b97f4a7c15, 29))
+}
+
+func (d *digest) addReceipt(r *ledger.Receipt) { d.add(uint64(r.Position)<<8 | uint64(r.Outcome)) }

@@ -1,0 +1,130 @@
+package segment
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// Slabs double between these sizes. The first keeps a tiny segment cheap, and the
+// second keeps each write to the disk short.
+const (
+	minSlabBytes = 2 << 10
+	maxSlabBytes = 512 << 10
+)
+
+// An Image is a segment, or its beginning, in memory. It is a value that further
+// appends don't disturb, so any goroutine may read it without a lock.
+type Image struct {
+	Span
+	slabs   []slab   // that are full
+	tail    slab     // the one that is being filled
+	offsets []uint32 // of the blocks that have been begun
+}
+
+// A slab is a stretch of a segment. No block lies in two.
+type slab struct {
+	offset uint32
+	bytes  []byte
+}
+
+func (s slab) end() uint32 { return s.offset + uint32(len(s.bytes)) }
+
+// Read implements [Reader].
+func (m *Image) Read(records []Record, from ledger.Position, limit, maxBytes int) ([]Record, error) {
+	to := min(m.End(), from+ledger.Position(limit))
+	first := m.blockOf(from)
+	for block := first; m.firstIn(block) < to && int(m.offsets[block]-m.offsets[first]) <= maxBytes; block++ {
+		at, within := m.offsets[block], m.tail
+		if at < within.offset {
+			within = m.slabs[sort.Search(len(m.slabs), func(i int) bool { return m.slabs[i].end() > at })]
+		}
+		var err error
+		if records, err = m.decodeBlock(records, block, within.bytes[at-within.offset:], from, to); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// A Builder makes one segment. It only ever appends to its memory, which lets
+// readers and the disk have the beginning while the rest is being made.
+type Builder struct {
+	image   Image
+	coder   coder
+	drained int // slabs
+}
+
+// NewBuilder starts a segment at a position.
+func NewBuilder(first ledger.Position) *Builder {
+	return &Builder{image: Image{Span: Span{First: first}}}
+}
+
+// Span describes the records so far.
+func (b *Builder) Span() Span { return b.image.Span }
+
+// Image returns the records so far.
+func (b *Builder) Image() Image { return b.image }
+
+// Append adds the record at the next position. The parties are those that
+// executing the operation left.
+func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, time int64) {
+	m := &b.image
+	if m.Count%blockRecords == 0 {
+		m.offsets, b.coder = append(m.offsets, m.tail.end()), coder{}
+	}
+	if cap(m.tail.bytes)-len(m.tail.bytes) < maxRecordBytes+checksumBytes {
+		b.nextSlab()
+	}
+	// The record fits, so only the length changes.
+	m.tail.bytes = m.tail.bytes[:len(b.coder.append(m.tail.bytes, op, parties, outcome, time))]
+	if m.Count++; m.Count%blockRecords == 0 {
+		b.endBlock()
+	}
+	m.Size, m.LastTime = int64(m.tail.end()), time
+}
+
+// nextSlab moves the unfinished block to a new slab.
+func (b *Builder) nextSlab() {
+	m := &b.image
+	at := m.offsets[len(m.offsets)-1]
+	finished, unfinished := m.tail.bytes[:at-m.tail.offset], m.tail.bytes[at-m.tail.offset:]
+	if len(finished) > 0 {
+		m.slabs = append(m.slabs, slab{m.tail.offset, finished})
+	}
+	size := min(max(2*cap(m.tail.bytes), minSlabBytes), maxSlabBytes)
+	m.tail = slab{at, append(make([]byte, 0, size), unfinished...)}
+}
+
+func (b *Builder) endBlock() {
+	m := &b.image
+	block := len(m.offsets) - 1
+	sum := checksum(m.firstIn(block), m.tail.bytes[m.offsets[block]-m.tail.offset:])
+	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, sum)
+}
+
+// Seal ends a segment that is not empty. Drain then gives the rest of its bytes.
+func (b *Builder) Seal() {
+	m := &b.image
+	if m.Count%blockRecords != 0 {
+		b.endBlock()
+	}
+	table := make([]byte, 0, m.tableBytes())
+	for _, offset := range m.offsets {
+		table = binary.LittleEndian.AppendUint32(table, offset)
+	}
+	last := slab{m.tail.end(), binary.LittleEndian.AppendUint32(table, m.tail.end())}
+	m.slabs, m.tail = append(m.slabs, m.tail, last), slab{offset: last.end()}
+	m.Size = int64(last.end())
+}
+
+// Drain returns the segment's next bytes that are final, or nil if there are
+// none yet. They must not be changed.
+func (b *Builder) Drain() []byte {
+	if b.drained == len(b.image.slabs) {
+		return nil
+	}
+	b.drained++
+	return b.image.slabs[b.drained-1].bytes
+}

@@ -1,0 +1,69 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// A File is a sealed segment whose bytes are not to be trusted.
+type File struct {
+	Span
+	// Fetch returns a range of the segment, which is within its size.
+	Fetch func(offset int64, length int) ([]byte, error)
+}
+
+// FileOf reads a segment that has been loaded whole.
+func FileOf(span Span, data []byte) File {
+	return File{Span: span, Fetch: func(offset int64, length int) ([]byte, error) {
+		if int64(len(data)) != span.Size {
+			return nil, ErrDamaged
+		}
+		return data[offset:][:length], nil
+	}}
+}
+
+// Read implements [Reader]. It fetches twice: a few words of the table, and then
+// the blocks.
+func (f File) Read(records []Record, from ledger.Position, limit, maxBytes int) ([]Record, error) {
+	to := min(f.End(), from+ledger.Position(limit))
+	first := f.blockOf(from)
+	count := min(f.blockOf(to-1)-first, maxBytes/(blockRecords*minRecordBytes)) + 1
+	offsets, err := f.offsets(first, count, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	data, err := f.Fetch(offsets[0], int(offsets[len(offsets)-1]-offsets[0]))
+	if err != nil {
+		return nil, err
+	}
+	for i := range len(offsets) - 1 {
+		size := offsets[i+1] - offsets[i] - checksumBytes
+		if checksum(f.firstIn(first+i), data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
+			return nil, ErrDamaged
+		}
+		if records, err = f.decodeBlock(records, first+i, data[:size], from, to); err != nil {
+			return nil, err
+		}
+		data = data[size+checksumBytes:]
+	}
+	return records, nil
+}
+
+// offsets returns the bounds of up to count blocks, and of at least one.
+func (f File) offsets(first, count, maxBytes int) ([]int64, error) {
+	tableAt := f.Size - f.tableBytes()
+	words, err := f.Fetch(tableAt+int64(first)*offsetBytes, (count+1)*offsetBytes)
+	if err != nil {
+		return nil, err
+	}
+	offsets := append(make([]int64, 0, count+1), int64(binary.LittleEndian.Uint32(words)))
+	for i := 0; i < count && offsets[i]-offsets[0] <= int64(maxBytes); i++ {
+		end := int64(binary.LittleEndian.Uint32(words[(i+1)*offsetBytes:]))
+		if size := end - offsets[i]; size < minRecordBytes+checksumBytes || size > int64(maxBlockBytes) || end > tableAt {
+			return nil, ErrDamaged
+		}
+		offsets = append(offsets, end)
+	}
+	return offsets, nil
+}

@@ -1,0 +1,189 @@
+// Package storage executes the committed log and keeps what comes of it.
+//
+// The log is the database. Executing an entry changes the accounts, in memory,
+// and appends its first-time operations to the open segment. Sealed segments are
+// the only record of history: they answer retries, look-ups and tails, and they
+// are what a rebuild copies. Now and then a checkpoint records the accounts and
+// the list of retained segments, after which the entries before it are not needed.
+//
+// All of that is a function of the log alone. How entries were grouped into
+// calls, when the disk caught up and where restarts fell leave no trace in it, so
+// every replica holds the same bytes. Only the id index is local, and it is only
+// a hint: each of its answers is confirmed against a segment, and whatever it
+// loses is made again from the segments.
+//
+// A [Store] starts no lasting goroutine and reads no clock. Its owner calls each
+// kind of work from a lane of its own:
+//
+//	Apply, Install  execute entries, or jump to a copied checkpoint
+//	Flush           write segments and checkpoints, and delete what has expired
+//	Compact         write and mend the id index
+//	Scrub           look for rot
+//	Aim, IndexCopied  prepare for an Install
+//
+// Reads may come from anywhere. Any error but [ErrDamaged], [ErrBusy] and
+// [ExpiredError] leaves the Store fit only to be closed.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// Options are one replica's own. They change nothing that is stored.
+type Options struct {
+	// MemoryBytes bounds the history that is held in memory, give or take a
+	// segment: half for what waits for the disk, and half for the newest segments,
+	// which most retries and tails ask for. Zero means 256 MiB.
+	MemoryBytes int64
+	Index       idindex.Options
+	// Probe, if set, is told when a rare path is taken.
+	Probe func(name string)
+}
+
+const defaultMemoryBytes = 256 << 20
+
+// A Store is one replica's executed state.
+type Store struct {
+	fs      vfs.FS
+	options Options
+	blobs   *blob.Store
+	index   lazyIndex
+
+	// executing is held while the machine changes, which takes no I/O. A reader
+	// of balances shares it. Every other reader takes the view instead.
+	executing sync.RWMutex
+	machine   machine
+	group     group // Apply's working memory
+	view      atomic.Pointer[view]
+
+	// writing is held while blobs are made or deleted, so that a collection never
+	// meets one that is written and not yet listed. It is taken before mu.
+	writing sync.Mutex
+	flusher flusher
+
+	mu      sync.Mutex // never held during I/O
+	backlog backlog
+	shelf   shelf
+
+	damage   atomic.Pointer[damageList]
+	scrubber scrubber
+}
+
+// Open resumes from the newest checkpoint whose accounts are intact, or else
+// from the empty log. It reads no history.
+func Open(fs vfs.FS, options Options) (*Store, error) {
+	if options.MemoryBytes <= 0 {
+		options.MemoryBytes = defaultMemoryBytes
+	}
+	if options.Probe == nil {
+		options.Probe = func(string) {}
+	}
+	blobs, err := blob.Open(fs)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{fs: fs, options: options, blobs: blobs, machine: newMachine()}
+	if err := s.resume(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.Close())
+	}
+	s.view.Store(s.machine.view())
+	return s, nil
+}
+
+func (s *Store) resume() error {
+	if err := s.fs.MkdirAll(checkpoint.Dir); err != nil {
+		return err
+	}
+	// A killed process may have left a marker that a power cut would still undo.
+	if err := s.fs.SyncDir(checkpoint.Dir); err != nil {
+		return err
+	}
+	markers, err := checkpoint.Markers(s.fs)
+	if err != nil {
+		return err
+	}
+	for _, marker := range markers {
+		if err := s.resumeFrom(marker); isDamage(err) {
+			s.options.Probe("store: damaged checkpoint passed over")
+		} else if err != nil {
+			return err
+		}
+	}
+	if s.shelf.newest == nil {
+		return nil
+	}
+	return s.expireIndex(s.shelf.newest)
+}
+
+// resumeFrom is given each marker, newest first.
+func (s *Store) resumeFrom(marker checkpoint.Marker) error {
+	k, err := s.load(marker.Manifest)
+	switch {
+	case err != nil:
+		return err
+	case marker.Copying:
+		if s.shelf.newest == nil && s.shelf.aim == nil {
+			s.shelf.aim = k
+		}
+	case s.shelf.newest == nil:
+		m, err := s.restore(k)
+		if err != nil {
+			return err
+		}
+		s.machine = m
+		s.shelf.add(k)
+	case s.shelf.previous == nil:
+		s.shelf.previous = k
+	}
+	return nil
+}
+
+// State returns the store's condition. It never waits for the disk.
+func (s *Store) State() State {
+	// The checkpoint comes first, so that it is never ahead of the view.
+	s.mu.Lock()
+	state := State{FlushDue: len(s.backlog.tasks) > 0 || s.shelf.untidy}
+	if s.shelf.newest != nil {
+		state.Checkpoint = s.shelf.newest.Checkpoint
+	}
+	s.mu.Unlock()
+
+	v := s.view.Load()
+	state.Applied, state.Hash, state.Settings = v.applied, v.hash, v.settings
+	state.Position, state.Oldest = v.last(), v.oldest()
+	state.Accounts, state.RetainedBytes = int64(v.accounts.Len()), v.sealedBytes+v.open.Size
+	state.CompactDue, state.Damaged = s.compactDue(v), len(s.damaged())
+	return state
+}
+
+// Accounts returns accounts as they all were at one position. One that was never
+// opened is nil.
+func (s *Store) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position) {
+	accounts := make([]*ledger.Account, len(ids))
+	s.executing.RLock()
+	defer s.executing.RUnlock()
+	for i, id := range ids {
+		accounts[i] = s.machine.accounts.Get(id)
+	}
+	return accounts, s.view.Load().last()
+}
+
+// Blobs returns the files that a rebuild serves and fills.
+func (s *Store) Blobs() *blob.Store { return s.blobs }
+
+// Close releases the store's files, once all other calls have returned. It
+// writes nothing: what no checkpoint holds is executed again from the log.
+func (s *Store) Close() error {
+	s.flusher.abort()
+	s.blobs.Close()
+	return s.index.close()
+}

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A view is history as it stood after one entry. It never changes, so a reader
+// can hold it across a read of the disk without holding up execution.
+type view struct {
+	applied     vsr.Base
+	hash        uint64
+	settings    Settings
+	accounts    ledger.Directory
+	sealed      []*sealed
+	sealedBytes int64
+	open        segment.Image
+}
+
+// A sealed segment starts in memory, is then on disk as well, and ends on disk
+// alone. Its ref is set before its image is dropped.
+type sealed struct {
+	segment.Span
+	image atomic.Pointer[segment.Image]
+	ref   atomic.Pointer[blob.Ref]
+}
+
+func (v *view) last() ledger.Position { return v.open.End() - 1 }
+
+func (v *view) oldest() ledger.Position {
+	if len(v.sealed) == 0 {
+		return v.open.First
+	}
+	return v.sealed[0].First
+}
+
+// read appends records from a retained position, as [segment.Reader] describes.
+// The ids of their accounts are not filled in.
+func (s *Store) read(v *view, records []segment.Record, from ledger.Position, limit, maxBytes int) ([]segment.Record, error) {
+	if from >= v.open.First {
+		return v.open.Read(records, from, limit, maxBytes)
+	}
+	holder := v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > from })]
+	if image := holder.image.Load(); image != nil {
+		return image.Read(records, from, limit, maxBytes)
+	}
+	ref := *holder.ref.Load()
+	file := segment.File{Span: holder.Span, Fetch: func(offset int64, length int) ([]byte, error) {
+		b := make([]byte, length)
+		return b, s.blobs.ReadAt(ref, b, offset)
+	}}
+	records, err := file.Read(records, from, limit, maxBytes)
+	if errors.Is(err, segment.ErrDamaged) {
+		s.options.Probe("store: a read found rot")
+		s.blobs.MarkDamaged(ref)
+	}
+	return records, asDamage(err)
+}
+
+// isDamage reports whether an error is about stored bytes that a peer can replace.
+func isDamage(err error) bool {
+	return errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrMissing) || errors.Is(err, segment.ErrDamaged)
+}
+
+// asDamage makes such an error match [ErrDamaged], and leaves any other alone.
+func asDamage(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w (%w)", ErrDamaged, err)
+	}
+	return err
+}
