@@ -94,6 +94,7 @@ type Replica struct {
 // A pendingWrite is the one write in flight, and the messages that ride on it.
 type pendingWrite struct {
 	promise Promise
+	resets  bool
 	began   time.Duration
 	riders  []Send
 }
@@ -217,7 +218,7 @@ func (r *Replica) nextWrite() *Write {
 		return nil
 	}
 	write := &Write{Promise: r.promise, Reset: r.log.reset, Entries: r.log.slice(r.log.writing, head, math.MaxInt64)}
-	r.write = &pendingWrite{promise: r.promise, began: r.now, riders: r.held}
+	r.write = &pendingWrite{promise: r.promise, resets: write.Reset != nil, began: r.now, riders: r.held}
 	r.log.writing, r.log.reset, r.held = head, nil, nil
 	return write
 }

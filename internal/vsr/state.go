@@ -7,11 +7,13 @@ type State struct {
 	Head    Point
 	Durable Index
 	Commit  Point
+	Stored  Index  // the log on disk can be read, and is committed, up to here
 	Roster  Roster // the latest in its log
 
-	// InTouch says that it is, or hears, a working primary, in slot Primary.
+	// InTouch says that it is, or hears, a working primary.
 	InTouch bool
 	Primary Slot
+	Leader  Incarnation // the primary's, once heard
 	Leading bool
 	// RollCall says that it has called or answered a roll call, or a founding,
 	// and has no seat yet.
@@ -29,8 +31,16 @@ type State struct {
 
 // State describes the replica.
 func (r *Replica) State() State {
-	head := r.log.head()
+	head, leader := r.log.head(), r.upstream.incarnation
+	if r.lead != nil {
+		leader = r.incarnation
+	}
+	stored := min(r.log.durable, r.log.committed.Index)
+	if r.log.reset != nil || r.write != nil && r.write.resets {
+		stored = 0 // the disk still holds a log that was given up
+	}
 	return State{
+		Stored: stored, Leader: leader,
 		Sender: r.Self(), Promise: r.promise,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
 		InTouch: r.inTouch(), Primary: r.owner(r.promise.View), Leading: r.lead != nil,

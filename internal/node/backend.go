@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// maxBacklog bounds the requests that wait for the loop, should it fall behind.
+const maxBacklog = 64 << 20
+
+// admit queues a client's request for the loop, or says why not.
+func (n *Node) admit(bytes int, request func()) error {
+	cost := int64(bytes) + 256
+	if n.backlog.Add(cost) > maxBacklog {
+		n.backlog.Add(-cost)
+		return replica.ErrOverloaded
+	}
+	if !n.inbox.put(func() { n.backlog.Add(-cost); request() }) {
+		return replica.ErrNotReady
+	}
+	return nil
+}
+
+// Submit is [replica.Replica.Submit]. It never blocks, and done must not either.
+func (n *Node) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
+	if err := n.admit(len(ops), func() { n.replica.Submit(ops, count, done) }); err != nil {
+		done(nil, err)
+	}
+}
+
+// Read is [replica.Replica.Read]. It never blocks, and done must not either.
+func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
+	bytes := len(ledger.ID{}) * (len(q.Accounts) + len(q.Operations))
+	if err := n.admit(bytes, func() { n.replica.Read(q, done) }); err != nil {
+		done(replica.Answer{}, err)
+	}
+}
+
+// Tail returns committed records from a position on, waiting for at least one.
+// It reads on the caller's goroutine, so a slow reader holds up nobody else.
+func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	for {
+		advanced := n.advanced.next()
+		if !n.published.Load().status.Ready {
+			return nil, replica.ErrNotReady
+		}
+		if records, err := n.replica.Store().Records(from, maxBytes); err != nil || len(records) > 0 {
+			return records, err
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Status returns a description that is at most a few ticks old.
+func (n *Node) Status() status.Replica { return n.published.Load().status }
+
+// LogID returns the id of the log, or zero until it is known.
+func (n *Node) LogID() vsr.LogID { return n.published.Load().log }
+
+// Found founds the cluster.
+func (n *Node) Found(ctx context.Context, settings storage.Settings) (vsr.LogID, error) {
+	err := n.await(ctx, func(done func(error)) {
+		n.replica.Found(settings, func(_ vsr.LogID, err error) {
+			n.publish()
+			done(err)
+		})
+	})
+	return n.LogID(), err
+}
+
+// Configure commits new settings for the whole cluster.
+func (n *Node) Configure(ctx context.Context, settings storage.Settings) error {
+	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })
+}
+
+// SetRebuildCeiling limits bulk copying at this replica; zero lifts the limit.
+func (n *Node) SetRebuildCeiling(bytesPerSecond int64) {
+	n.inbox.put(func() { n.replica.SetRebuildCeiling(bytesPerSecond) })
+}
+
+// await starts something on the loop, and waits for it to finish.
+func (n *Node) await(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	if err := n.admit(0, func() { start(func(err error) { result <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.done:
+		return replica.ErrUnknown
+	}
+}

@@ -1,0 +1,222 @@
+// Package node runs a replica for real: it gives the loop and each lane a
+// goroutine, connects it to its peers, and lets any goroutine call on it.
+package node
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/transport"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// Config says which replica to run, and how it reaches its peers.
+type Config struct {
+	Replica       replica.Config // but for Rand
+	PeerAddresses []string       // by slot
+	PeerListener  net.Listener
+	Credentials   *pki.Credentials
+}
+
+// A Node is a running replica. Its methods are safe for concurrent use.
+type Node struct {
+	replica   *replica.Replica // belongs to the loop
+	transport *transport.Transport
+	began     time.Time
+
+	inbox   *queue[func()]
+	lanes   [work.Lanes]*queue[work.Job]
+	workers sync.WaitGroup
+	frames  chan struct{} // one token for each frame in the inbox
+	backlog atomic.Int64  // bytes of client requests in the inbox
+
+	published atomic.Pointer[snapshot]
+	advanced  signal // the position, or the readiness, has changed
+
+	quit bool // belongs to the loop
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+// A snapshot is what other goroutines may know without asking the loop.
+type snapshot struct {
+	status status.Replica
+	log    vsr.LogID
+}
+
+// Start opens the replica's directory and joins the cluster.
+func Start(config Config) (*Node, error) {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	config.Replica.Rand = rand.New(rand.NewChaCha8(seed))
+	if config.Replica.Logger == nil {
+		config.Replica.Logger = slog.New(slog.DiscardHandler)
+	}
+
+	n := &Node{began: time.Now(), inbox: newQueue[func()](), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	for lane := range n.lanes {
+		n.lanes[lane] = newQueue[work.Job]()
+	}
+	var err error
+	if n.replica, err = replica.Open(config.Replica, env{n}); err != nil {
+		return nil, err
+	}
+	n.transport, err = transport.New(transport.Config{
+		Self: config.Replica.Slot, Addresses: config.PeerAddresses, Listener: config.PeerListener,
+		Credentials: config.Credentials, Logger: config.Replica.Logger,
+		Deliver: n.deliver,
+		Down:    func(peer vsr.Slot) { n.inbox.put(func() { n.replica.PeerDown(peer) }) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, n.replica.Close())
+	}
+	n.publish()
+	for _, lane := range n.lanes {
+		n.workers.Go(func() { n.work(lane) })
+	}
+	go n.loop()
+	return n, nil
+}
+
+// deliver holds a peer's connection back while the inbox is full.
+func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte)) {
+	select {
+	case n.frames <- struct{}{}:
+		n.inbox.put(func() {
+			<-n.frames
+			n.replica.Receive(from, frame, reply)
+		})
+	case <-n.inbox.closed:
+	}
+}
+
+func (n *Node) work(lane *queue[work.Job]) {
+	var jobs []work.Job
+	for lane.wait() {
+		jobs = lane.take(jobs)
+		for _, job := range jobs {
+			if then := job(); then != nil {
+				n.inbox.put(then)
+			}
+		}
+	}
+}
+
+func (n *Node) loop() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	var (
+		events   []func()
+		position ledger.Position
+		ticks    int
+	)
+	for !n.quit && n.replica.Err() == nil {
+		ticked := false
+		select {
+		case <-n.inbox.wake:
+		case <-ticker.C:
+			ticked = true
+			ticks++
+		}
+		// Messages go first: after a pause, they may show that no timeout is due.
+		events = n.inbox.take(events)
+		for _, event := range events {
+			event()
+		}
+		if ticked {
+			n.replica.Tick()
+		}
+		n.replica.Flush()
+
+		if ticked && ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
+			n.publish()
+		}
+		if now := n.replica.Position(); now != position {
+			position = now
+			n.advanced.notify()
+		}
+	}
+	n.close()
+}
+
+func (n *Node) publish() {
+	next := &snapshot{status: n.replica.Status(), log: n.replica.Protocol().Self().Log}
+	if last := n.published.Swap(next); last == nil || last.status.Ready != next.status.Ready {
+		n.advanced.notify()
+	}
+}
+
+// close goes silent first, so that the others move on even if a lane is stuck on
+// a dead disk.
+func (n *Node) close() {
+	n.err = n.replica.Err()
+	n.replica.Stop()
+	late := n.inbox.close()
+	n.transport.Close()
+	for _, event := range late {
+		event() // a stopping replica refuses requests, so every caller is answered
+	}
+	n.publish()
+	for _, lane := range n.lanes {
+		lane.close()
+	}
+	n.workers.Wait()
+	n.err = errors.Join(n.err, n.replica.Close())
+	close(n.done)
+}
+
+// Done is closed once the node has stopped.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns why the node stopped by itself, or nil.
+func (n *Node) Err() error {
+	select {
+	case <-n.done:
+		return n.err
+	default:
+		return nil
+	}
+}
+
+// Shutdown hands over if this is the primary, answers what is pending, and stops.
+// Once ctx ends it stops without waiting for either.
+func (n *Node) Shutdown(ctx context.Context) error {
+	n.inbox.put(n.replica.Stop)
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	// One more tick after the last answer lets it leave the machine.
+	stopped := false
+	for {
+		select {
+		case <-n.done:
+			return n.err
+		case <-ticker.C:
+			n.inbox.put(func() {
+				n.quit = stopped || ctx.Err() != nil
+				stopped = n.replica.Stopped()
+			})
+		}
+	}
+}
+
+// env is a node as its replica sees it.
+type env struct{ n *Node }
+
+func (e env) Go(lane work.Lane, job work.Job)       { e.n.lanes[lane].put(job) }
+func (e env) Now() time.Duration                    { return time.Since(e.n.began) }
+func (e env) Wall() time.Time                       { return time.Now() }
+func (e env) Send(to vsr.Slot, parts ...[]byte)     { e.n.transport.Send(to, parts...) }
+func (e env) SendBulk(to vsr.Slot, parts ...[]byte) { e.n.transport.SendBulk(to, parts...) }
+func (e env) Pace(to vsr.Slot, rate int64)          { e.n.transport.Pace(to, rate) }

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The first two errors are refusals: this attempt has certainly not committed,
+// and never will.
+var (
+	ErrNotReady   = errors.New("this replica is recovering, stopping or out of touch with a quorum; try another")
+	ErrOverloaded = errors.New("the cluster is overloaded; back off and try again")
+	ErrUnknown    = errors.New("the outcome is unknown; retry with the same id")
+)
+
+// ErrFounded reports an attempt to found a cluster that already has a log.
+var ErrFounded = vsr.ErrFounded
+
+// A WrongFounderError names the slot that must finish an interrupted founding.
+type WrongFounderError = vsr.WrongFounderError
+
+// ErrDiverged stops a replica whose state differs from its peers' at one entry.
+var ErrDiverged = errors.New("this replica's state differs from its peers'; keep its directory for inspection, and start it on an empty one")

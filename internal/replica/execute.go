@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const (
+	applyBytes = 512 << 10 // of entries in one job
+	// A replica is close enough to ask for a seat when this few committed entries
+	// remain to be executed.
+	closeEnough = 128
+	// markInterval is the number of entries between state hashes that replicas compare.
+	markInterval = 32
+)
+
+// executor feeds committed entries to the store, one job at a time.
+type executor struct {
+	stored     storage.State // as of the last job or tick
+	busy       bool
+	installing bool
+	waiting    bool // the store has asked for a rest: try again after other work
+	blocked    bool // on damaged data
+	progressed time.Duration
+}
+
+// An execution is what one job did.
+type execution struct {
+	entries  []*vsr.Entry
+	receipts [][]ledger.Receipt
+	marks    []Mark
+	short    bool // the store took less than it was offered
+	err      error
+}
+
+func (r *Replica) applied() vsr.Index { return r.executor.stored.Applied.Index }
+
+// Position returns the last position executed.
+func (r *Replica) Position() ledger.Position { return r.executor.stored.Position }
+
+func (r *Replica) execute() {
+	x, applied := &r.executor, r.applied()
+	if x.busy || x.installing || x.waiting || applied >= r.state.Commit.Index {
+		return
+	}
+	entries, onDisk := r.protocol.Committed(applied, applyBytes), r.state.Stored
+	if len(entries) == 0 && applied >= onDisk {
+		return
+	}
+	wantReceipts := len(r.sequencer.proposed) > 0
+	x.busy = true
+	r.env.Go(work.Apply, func() func() {
+		var done execution
+		if len(entries) == 0 {
+			entries, done.err = r.log.Read(applied+1, applyBytes)
+			entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > onDisk })
+		}
+		if done.err == nil {
+			done = apply(r.store, entries, wantReceipts)
+		}
+		state := r.store.State()
+		return func() { r.onExecuted(done, state) }
+	})
+}
+
+// apply runs on the Apply lane. It pauses at each mark to note the state hash.
+func apply(store *storage.Store, entries []*vsr.Entry, wantReceipts bool) (x execution) {
+	x.short = len(entries) == 0
+	for rest := entries; len(rest) > 0 && !x.short; {
+		toMark := int(markInterval - (rest[0].Index-1)%markInterval)
+		run := rest[:min(len(rest), toMark)]
+		done, receipts, err := store.Apply(run, wantReceipts)
+		if wantReceipts {
+			x.receipts = append(x.receipts, receipts[:done]...)
+		}
+		if done == toMark {
+			x.marks = append(x.marks, Mark{run[done-1].Index, store.State().Hash})
+		}
+		rest, x.entries = rest[done:], entries[:len(x.entries)+done]
+		x.short, x.err = done < len(run), err
+	}
+	return x
+}
+
+func (r *Replica) onExecuted(done execution, state storage.State) {
+	r.readClock()
+	x := &r.executor
+	x.busy, x.waiting, x.stored = false, done.short || done.err != nil, state
+	x.blocked = errors.Is(done.err, storage.ErrDamaged)
+	switch {
+	case errors.Is(done.err, wal.ErrDamaged):
+		r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", done.err))
+	case done.err != nil && !x.blocked:
+		r.fail(fmt.Errorf("execute entry %d: %w", r.applied()+1, done.err))
+	}
+	if len(done.entries) > 0 {
+		x.progressed = r.now
+	}
+	for i, receipts := range done.receipts {
+		r.executed(done.entries[i].Point, receipts)
+	}
+	r.gossip.addMarks(done.marks)
+	r.maintain()
+}
+
+func (r *Replica) tickExecutor() {
+	x := &r.executor
+	x.waiting = false
+	r.refreshStored()
+	lag := r.state.Commit.Index - min(r.applied(), r.state.Commit.Index)
+	if lag == 0 {
+		x.progressed, x.blocked = r.now, false
+	}
+	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy())
+
+	// A primary that commits but cannot execute answers nobody.
+	if r.state.Leading && r.now-x.progressed > 2*r.tuning.Election {
+		if successor := r.bestSuccessor(); r.gossip.peers[successor].Position > x.stored.Position {
+			r.probe("primary that cannot execute hands over")
+			r.protocol.HandOver(successor)
+		}
+	}
+}
+
+// refreshStored takes in what other lanes have changed. While entries are being
+// applied, the job's own continuation does that.
+func (r *Replica) refreshStored() {
+	if x := &r.executor; !x.busy && !x.installing {
+		x.stored = r.store.State()
+	}
+}
+
+// install switches to a checkpoint that the rebuild agent has copied.
+func (r *Replica) install(c storage.Checkpoint, done func(error)) {
+	x := &r.executor
+	x.installing = true
+	r.env.Go(work.Apply, func() func() {
+		err := r.store.Install(c)
+		return func() {
+			r.readClock()
+			x.installing, x.blocked, x.waiting = false, false, false
+			if r.refreshStored(); err == nil {
+				r.protocol.Installed(c.Base)
+				r.executed(vsr.Point{Index: c.Base.Index}, nil)
+				r.record("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
+			}
+			done(err)
+		}
+	})
+}

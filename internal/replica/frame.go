@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A frame between replicas is a channel, its sender, and that channel's message.
+// The transport's handshake carries the version of all this.
+type channel byte
+
+const (
+	protocolChannel channel = iota + 1
+	forwardChannel
+	resultChannel
+	beaconChannel
+	rebuildChannel
+)
+
+// An Attempt names one sending of one batch of a replica's clients' writes.
+type Attempt struct {
+	Session uint64 // the process that sent it
+	Batch   uint64
+	Serial  uint64 // rises with everything that the session sends
+}
+
+// Forward asks the primary to put a batch in the log.
+type Forward struct {
+	Attempt
+	To    vsr.Incarnation // nobody else may take it, or refuse it
+	Kind  vsr.Kind
+	Count int // of operations
+	Body  []byte
+}
+
+// A Verdict is what became of an attempt.
+type Verdict byte
+
+// The verdicts. Only the first can follow a proposal.
+const (
+	Committed Verdict = iota
+	Overloaded
+	NotPrimary
+)
+
+// Result answers a Forward.
+type Result struct {
+	Attempt
+	Verdict  Verdict
+	Receipts []ledger.Receipt
+}
+
+// A Beacon is what replicas tell each other several times a second. Nothing that
+// commits or votes depends on it.
+type Beacon struct {
+	Sent, Echo time.Duration // Echo is the peer's last Sent, plus the time since it came
+	Role       status.Role
+	Eligible   bool          // it could lead now
+	Reach      time.Duration // its round trip to the nearest quorum
+	Position   ledger.Position
+	Mark       Mark
+}
+
+// A Mark is the state hash at one entry.
+type Mark struct {
+	Index vsr.Index
+	Hash  uint64
+}
+
+// Rebuild is a message between rebuild agents.
+type Rebuild []byte
+
+func header(c channel, from vsr.Sender) []byte {
+	return from.Append(append(make([]byte, 0, 128), byte(c)))
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func (a Attempt) append(b []byte) []byte { return appendNumbers(b, a.Session, a.Batch, a.Serial) }
+
+func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
+
+func (m Forward) append(b []byte) []byte {
+	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.Kind))
+}
+
+// readForward checks the body too: what enters the log must be executable.
+func readForward(r *wire.Reader) Forward {
+	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), Kind: vsr.Kind(r.Byte())}
+	m.Body = r.Take(r.Len())
+	var err error
+	switch m.Kind {
+	case vsr.KindOperations:
+		m.Count, err = ledger.CountOps(m.Body)
+	case vsr.KindSettings:
+		_, err = storage.DecodeSettings(m.Body)
+	default:
+		r.Require(m.Kind == vsr.KindCheckpoint && len(m.Body) == 0)
+	}
+	r.Require(err == nil && len(m.Body) <= MaxRequestBytes)
+	return m
+}
+
+const duplicateFlag = 0x80
+
+// append writes each receipt as its difference from the last: three bytes, mostly.
+func (m Result) append(b []byte) []byte {
+	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(len(m.Receipts)))
+	var last ledger.Receipt
+	for _, receipt := range m.Receipts {
+		outcome := byte(receipt.Outcome)
+		if receipt.Duplicate {
+			outcome |= duplicateFlag
+		}
+		b = binary.AppendVarint(append(b, outcome), int64(receipt.Position-last.Position))
+		b = binary.AppendVarint(b, receipt.Time-last.Time)
+		last = receipt
+	}
+	return b
+}
+
+func readResult(r *wire.Reader) Result {
+	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte())}
+	r.Require(m.Verdict <= NotPrimary)
+	m.Receipts = make([]ledger.Receipt, r.Count(3))
+	var last ledger.Receipt
+	for i := range m.Receipts {
+		outcome := r.Byte()
+		last.Outcome, last.Duplicate = ledger.Outcome(outcome&^duplicateFlag), outcome&duplicateFlag != 0
+		last.Position += ledger.Position(r.Varint())
+		last.Time += r.Varint()
+		m.Receipts[i] = last
+	}
+	return m
+}
+
+func (m Beacon) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendBytes(b, []byte(m.Role)), m.Eligible)
+	return appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
+}
+
+func readBeacon(r *wire.Reader) Beacon {
+	m := Beacon{Role: status.Role(r.Bytes()), Eligible: r.Bool()}
+	r.Require(len(m.Role) <= 32)
+	m.Sent, m.Echo, m.Reach = time.Duration(r.Uvarint()), time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
+	m.Position, m.Mark = ledger.Position(r.Uvarint()), Mark{vsr.Index(r.Uvarint()), r.Uvarint()}
+	return m
+}
+
+// DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
+// [Forward], [Result], [Beacon] or [Rebuild], and aliases the frame.
+func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err error) {
+	r := wire.NewReader(frame)
+	c, from := channel(r.Byte()), vsr.ReadSender(r, slot)
+	switch c {
+	case protocolChannel:
+		if message, err = vsr.Decode(r.Take(r.Len())); err != nil {
+			return from, nil, err
+		}
+	case forwardChannel:
+		message = readForward(r)
+	case resultChannel:
+		message = readResult(r)
+	case beaconChannel:
+		message = readBeacon(r)
+	case rebuildChannel:
+		message = Rebuild(r.Take(r.Len()))
+	default:
+		r.Fail()
+	}
+	if err := r.Finish(); err != nil {
+		return from, nil, fmt.Errorf("frame on channel %d: %w", c, err)
+	}
+	return from, message, nil
+}
+
+// A reply is the way back to whoever sent a poll. That may be a second process
+// on its slot, at an address that nobody dials, and it needs to be told so.
+type reply struct {
+	to    vsr.Slot
+	nonce uint64
+	send  func(parts ...[]byte)
+}
+
+// Receive handles a frame from the process that proved it holds a slot. back, if
+// not nil, sends a frame to that very process.
+func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte)) {
+	if int(slot) >= len(r.config.Sites) || slot == r.config.Slot || r.Err() != nil {
+		return
+	}
+	r.readClock()
+	from, message, err := DecodeFrame(slot, frame)
+	if m, ok := message.(vsr.Message); ok {
+		if poll, ok := m.(vsr.Poll); ok && back != nil && !from.Voter {
+			r.replies = append(r.replies, reply{slot, poll.Nonce, back})
+		}
+		r.protocol.Receive(from, m)
+		return
+	}
+
+	sameLog := from.Log == r.protocol.Self().Log && from.Log != vsr.LogID{}
+	switch m := message.(type) {
+	case Beacon:
+		r.onBeacon(slot, m, sameLog)
+	case Forward:
+		if sameLog {
+			r.onForward(slot, m)
+		}
+	case Result:
+		r.onResult(m)
+	case Rebuild:
+		if sameLog {
+			err = r.agent.Receive(r.now, r.local(), slot, m)
+		}
+	}
+	if peer := &r.gossip.peers[slot]; err != nil && r.now >= peer.nextComplaint {
+		peer.nextComplaint = r.now + 10*time.Second
+		r.logger.Warn("dropped a malformed frame", "peer", slot, "error", err)
+	}
+}
+
+func (r *Replica) dispatch(send vsr.Send) {
+	parts := vsr.Encode(header(protocolChannel, send.From), send.Message)
+	if report, ok := send.Message.(vsr.Report); ok {
+		for _, reply := range r.replies {
+			if reply.to == send.To && reply.nonce == report.Nonce {
+				reply.send(parts...)
+				return
+			}
+		}
+	}
+	r.env.Send(send.To, parts...)
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// MaxRequestBytes bounds the encoded operations of one request.
+const MaxRequestBytes = 2 << 20
+
+// The front admits about as much as it has lately seen answered in one
+// admission window. By Little's law that bounds the wait, whatever the
+// cluster's capacity is, and the excess is refused at once instead of timing out.
+const (
+	admissionWindow   = 200 * time.Millisecond
+	admissionMinBytes = 3 << 20 // rides out a change of primary
+	admissionMaxBytes = 32 << 20
+)
+
+// front holds this replica's clients' writes until the primary answers. It
+// follows a change of primary by itself: operations carry their own ids, so
+// sending a batch twice is harmless.
+type front struct {
+	session uint64
+	serial  uint64
+	batches []*batch // oldest first
+	unsent  bool     // some batch may need sending
+	bytes   int
+
+	answered     [2]int // bytes, in this admission window and the last
+	windowEnds   time.Duration
+	lastContact  time.Duration
+	worstLatency time.Duration // since the last tick
+}
+
+// A batch is the requests that arrived together.
+type batch struct {
+	id       uint64
+	kind     vsr.Kind
+	requests []request
+	parts    [][]byte
+	bytes    int
+	count    int
+	arrived  time.Duration
+
+	serial   uint64 // of the latest attempt; zero before the first
+	sent     time.Duration
+	view     vsr.View
+	inFlight bool // the latest attempt has had no answer
+	doubtful bool // nor had some earlier one, so it may yet commit
+}
+
+type request struct {
+	count int
+	done  func([]ledger.Receipt, error)
+}
+
+// ready reports whether this replica should be given clients. A short spell
+// without a primary is waited out, since no other replica could do better.
+func (r *Replica) ready() bool {
+	return r.state.Voter && !r.state.Behind && (r.state.InTouch || r.now-r.front.lastContact < r.tuning.Election)
+}
+
+// Submit commits operations, which must be valid and which it keeps, and calls
+// done with one receipt for each.
+func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
+	f := &r.front
+	var refusal error
+	switch {
+	case !r.ready() || r.stopping:
+		refusal = ErrNotReady
+	case f.bytes > min(max(f.answered[0], f.answered[1], admissionMinBytes), admissionMaxBytes):
+		refusal = ErrOverloaded
+	default:
+		r.enqueue(vsr.KindOperations, ops, request{count, done})
+		return
+	}
+	r.counters.Refused += int64(count)
+	done(nil, refusal)
+}
+
+// Configure commits new settings for the whole cluster.
+func (r *Replica) Configure(settings storage.Settings, done func(error)) {
+	if err := settings.Validate(); err != nil {
+		done(err)
+	} else if !r.ready() {
+		done(ErrNotReady)
+	} else {
+		r.enqueue(vsr.KindSettings, settings.Encode(), request{0, func(_ []ledger.Receipt, err error) { done(err) }})
+	}
+}
+
+func (r *Replica) enqueue(kind vsr.Kind, body []byte, req request) {
+	f := &r.front
+	var b *batch
+	if n := len(f.batches); n > 0 {
+		b = f.batches[n-1]
+	}
+	if b == nil || b.serial != 0 || b.kind != kind || kind != vsr.KindOperations || b.bytes+len(body) > entryBytes {
+		f.serial++
+		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now()}
+		f.batches = append(f.batches, b)
+	}
+	b.requests, b.parts = append(b.requests, req), append(b.parts, body)
+	b.bytes, b.count = b.bytes+len(body), b.count+req.count
+	f.bytes, f.unsent = f.bytes+len(body), true
+}
+
+// forward sends the primary every batch that it has not been sent.
+func (r *Replica) forward() {
+	f := &r.front
+	if !f.unsent || !r.state.InTouch {
+		return
+	}
+	f.unsent = false
+	// Sending to oneself can finish a batch, and so change the list.
+	var due []*batch
+	for _, b := range f.batches {
+		if b.view != r.state.View {
+			due = append(due, b)
+		}
+	}
+	for _, b := range due {
+		f.serial++
+		b.doubtful = b.doubtful || b.inFlight
+		b.serial, b.sent, b.view, b.inFlight = f.serial, r.now, r.state.View, true
+
+		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, Kind: b.kind, Count: b.count}
+		if r.state.Leading {
+			m.Body = bytes.Join(b.parts, nil)
+			r.onForward(r.config.Slot, m)
+		} else {
+			r.env.Send(r.state.Primary, append([][]byte{m.append(header(forwardChannel, r.state.Sender))}, b.parts...)...)
+		}
+	}
+}
+
+func (r *Replica) onResult(m Result) {
+	f := &r.front
+	i := slices.IndexFunc(f.batches, func(b *batch) bool { return b.id == m.Batch })
+	if m.Session != f.session || i < 0 {
+		return
+	}
+	b := f.batches[i]
+	switch {
+	case m.Verdict == Committed && len(m.Receipts) == b.count:
+		f.answered[0] += b.bytes
+		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
+		r.counters.Committed += int64(b.count)
+		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes
+		for _, req := range b.requests {
+			req.done(m.Receipts[:req.count:req.count], nil)
+			m.Receipts = m.Receipts[req.count:]
+		}
+	case m.Verdict == Committed || m.Serial != b.serial:
+	case m.Verdict == NotPrimary:
+		b.inFlight = false // it waits for the next view
+	default:
+		b.inFlight = false
+		f.batches = slices.Delete(f.batches, i, i+1)
+		r.failBatch(b, ErrOverloaded)
+	}
+}
+
+// failBatch refuses a batch, unless some attempt may have reached the log.
+func (r *Replica) failBatch(b *batch, refusal error) {
+	r.front.bytes -= b.bytes
+	if b.inFlight || b.doubtful {
+		refusal = ErrUnknown
+		r.counters.Unknown += int64(b.count)
+	} else {
+		r.counters.Refused += int64(b.count)
+	}
+	for _, req := range b.requests {
+		req.done(nil, refusal)
+	}
+}
+
+func (r *Replica) abandonWrites(hopeless func(*batch) bool) {
+	var failed []*batch
+	r.front.batches = slices.DeleteFunc(r.front.batches, func(b *batch) bool {
+		if hopeless(b) {
+			failed = append(failed, b)
+			return true
+		}
+		return false
+	})
+	for _, b := range failed {
+		r.failBatch(b, ErrNotReady)
+	}
+}
+
+func (r *Replica) tickFront() {
+	f := &r.front
+	if r.state.InTouch {
+		f.lastContact = r.now
+	}
+	if r.now >= f.windowEnds {
+		f.answered, f.windowEnds = [2]int{0, f.answered[0]}, r.now+admissionWindow
+	}
+	adrift := r.now-f.lastContact >= r.tuning.Election
+	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > 5*r.tuning.Election })
+	for _, b := range f.batches {
+		if b.serial != 0 && r.now-b.sent > 2*r.tuning.Election {
+			b.view, f.unsent = 0, true // it, or its answer, went down with a connection
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	keptMarks   = 256
+	unreachable = time.Duration(math.MaxInt64 / 4)
+)
+
+// gossip is what replicas learn from each other's beacons: who is there, how far
+// away, and whether all have computed the same state.
+type gossip struct {
+	peers      [vsr.MaxSlots]peer
+	nextBeacon time.Duration
+	marks      []Mark // this replica's latest
+
+	outplacedSince time.Duration // zero unless another replica would lead better
+}
+
+type peer struct {
+	Beacon
+	heard         time.Duration // zero if never
+	roundTrips    [16]time.Duration
+	samples       int
+	unchecked     Mark // one that this replica has yet to reach
+	agreement     int  // 1 or -1 by the last mark compared
+	nextComplaint time.Duration
+}
+
+// roundTrip is the least of the latest samples: the link, without its queues.
+func (p *peer) roundTrip() time.Duration {
+	if p.samples == 0 {
+		return unreachable
+	}
+	return slices.Min(p.roundTrips[:min(p.samples, len(p.roundTrips))])
+}
+
+func (g *gossip) addMarks(marks []Mark) {
+	g.marks = append(g.marks, marks...)
+	g.marks = g.marks[max(0, len(g.marks)-keptMarks):]
+}
+
+func (r *Replica) reachable(p *peer) bool { return p.heard != 0 && r.now-p.heard < 2*r.tuning.Election }
+
+func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
+	p := &r.gossip.peers[slot]
+	if !sameLog {
+		m.Eligible, m.Mark = false, Mark{}
+	}
+	p.Beacon, p.heard = m, r.now
+	if m.Echo != 0 && m.Echo <= r.now {
+		p.roundTrips[p.samples%len(p.roundTrips)] = r.now - m.Echo
+		p.samples++
+	}
+	p.unchecked = cmp.Or(p.unchecked, m.Mark)
+}
+
+func (r *Replica) tickGossip() {
+	g := &r.gossip
+	if r.now < g.nextBeacon {
+		return
+	}
+	g.nextBeacon = r.now + 2*r.tuning.Heartbeat
+	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position()}
+	if n := len(g.marks); n > 0 {
+		self.Mark = g.marks[n-1]
+	}
+	for slot := range vsr.Slot(len(r.config.Sites)) {
+		if slot == r.config.Slot {
+			continue
+		}
+		m := self
+		if p := &g.peers[slot]; r.reachable(p) {
+			m.Echo = p.Sent + r.now - p.heard
+		}
+		r.env.Send(slot, m.append(header(beaconChannel, r.state.Sender)))
+	}
+	r.compareMarks()
+	r.placeLeadership(self.Reach)
+}
+
+// compareMarks stops this replica if it is outvoted on what the state should be.
+func (r *Replica) compareMarks() {
+	g, balance := &r.gossip, 1
+	for slot := range g.peers {
+		p := &g.peers[slot]
+		if p.unchecked.Index <= r.applied() {
+			if i := slices.IndexFunc(g.marks, func(m Mark) bool { return m.Index == p.unchecked.Index }); i >= 0 {
+				if p.agreement = 1; g.marks[i] != p.unchecked {
+					p.agreement = -1
+				}
+			}
+			p.unchecked = Mark{}
+		}
+		if r.reachable(p) {
+			balance += p.agreement
+		}
+	}
+	if balance < 0 {
+		r.fail(ErrDiverged)
+	}
+}
+
+// eligible reports whether this replica could take over as primary at once.
+func (r *Replica) eligible() bool {
+	return r.ready() && !r.stopping && !r.executor.blocked && r.state.Commit.Index <= r.applied()+closeEnough
+}
+
+// reach returns the round trip to the nearest quorum of voters.
+func (r *Replica) reach() time.Duration {
+	var trips []time.Duration
+	for slot := range r.gossip.peers {
+		if p := &r.gossip.peers[slot]; r.reachable(p) && p.Role.Votes() {
+			trips = append(trips, p.roundTrip())
+		}
+	}
+	if needed := len(r.config.Sites) / 2; len(trips) >= needed {
+		slices.Sort(trips)
+		return trips[needed-1]
+	}
+	return unreachable
+}
+
+// clearlyNearer needs a wide margin, so that leadership doesn't chase noise.
+func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
+
+// bestSuccessor returns the eligible follower that is nearest to a quorum, or
+// this replica's own slot if there is none.
+func (r *Replica) bestSuccessor() vsr.Slot {
+	best, nearest := r.config.Slot, unreachable
+	for slot := range r.gossip.peers {
+		p := &r.gossip.peers[slot]
+		if r.reachable(p) && p.Eligible && p.Role == status.Follower && (nearest == unreachable || clearlyNearer(p.Reach, nearest)) {
+			best, nearest = vsr.Slot(slot), p.Reach
+		}
+	}
+	return best
+}
+
+// placeLeadership lets well-placed replicas stand first in an election, and moves
+// a primary that has been badly placed for a while.
+func (r *Replica) placeLeadership(reach time.Duration) {
+	g, rank := &r.gossip, 0
+	for slot := range g.peers {
+		p := &g.peers[slot]
+		earlier := vsr.Slot(slot) < r.config.Slot && !clearlyNearer(reach, p.Reach)
+		if r.reachable(p) && p.Eligible && p.Role != status.Primary && (earlier || clearlyNearer(p.Reach, reach)) {
+			rank++
+		}
+	}
+	if !r.stopping {
+		r.protocol.SetRank(rank)
+	}
+
+	best := r.bestSuccessor()
+	switch {
+	case r.state.Leading && r.stopping:
+		r.protocol.HandOver(best)
+	case !r.state.Leading || best == r.config.Slot || !clearlyNearer(g.peers[best].Reach, reach):
+		g.outplacedSince = 0
+	case g.outplacedSince == 0:
+		g.outplacedSince = r.now
+	case r.now-g.outplacedSince > 8*r.tuning.Election:
+		r.probe("leadership moves nearer to a quorum")
+		r.record("handing over to a replica nearer to a quorum", "successor", best)
+		r.protocol.HandOver(best)
+		g.outplacedSince = 0
+	}
+}

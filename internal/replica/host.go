@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// host is a replica as its rebuild agent sees it.
+type host struct{ r *Replica }
+
+func (h host) Go(lane work.Lane, job work.Job) { h.r.env.Go(lane, job) }
+func (h host) Pace(to vsr.Slot, rate int64)    { h.r.env.Pace(to, rate) }
+func (h host) Learn(committed []*vsr.Entry)    { h.r.protocol.Learn(committed) }
+func (h host) CaughtUp()                       { h.r.protocol.CaughtUp() }
+func (h host) Fail(err error)                  { h.r.fail(err) }
+func (h host) Probe(name string)               { h.r.probe(name) }
+
+func (h host) Install(c storage.Checkpoint, done func(error)) { h.r.install(c, done) }
+
+func (h host) Send(to vsr.Slot, parts ...[]byte)     { h.r.env.Send(to, h.frame(parts)...) }
+func (h host) SendBulk(to vsr.Slot, parts ...[]byte) { h.r.env.SendBulk(to, h.frame(parts)...) }
+
+func (h host) frame(parts [][]byte) [][]byte {
+	return append([][]byte{header(rebuildChannel, h.r.protocol.Self())}, parts...)
+}
+
+func (r *Replica) local() rebuild.Local {
+	s := r.protocol.State()
+	return rebuild.Local{
+		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading,
+		Behind: s.Behind, Blocked: r.executor.blocked, Room: s.UnwrittenBytes < backlogBytes,
+		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency,
+	}
+}

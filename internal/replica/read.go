@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// Look-ups may touch the disk, so they have a lane and a bound of their own: a
+// storm of them is refused, and neither commits nor balances notice.
+const (
+	maxPendingAccounts = 64 << 10
+	maxPendingLookups  = 8 << 10
+)
+
+// A Query asks for accounts, and for operations by id.
+type Query struct{ Accounts, Operations []ledger.ID }
+
+// An Answer holds one item for each id, nil where there is none, and the
+// positions at which they were read.
+type Answer struct {
+	Accounts     []*ledger.Account
+	AccountsAt   ledger.Position
+	Operations   []*ledger.Record
+	OperationsAt ledger.Position
+}
+
+type readers struct {
+	waiting           []*read // oldest first
+	accounts, lookups int     // ids, waiting or being read
+}
+
+type read struct {
+	Query
+	done      func(Answer, error)
+	arrived   time.Duration
+	ticket    vsr.Ticket
+	confirmed bool
+	index     vsr.Index // what must be applied first, once confirmed
+
+	answer Answer
+	err    error
+}
+
+// Read answers a query from a state that holds every write acknowledged before
+// the call.
+func (r *Replica) Read(q Query, done func(Answer, error)) {
+	s := &r.readers
+	switch {
+	case !r.ready() || r.stopping:
+		done(Answer{}, ErrNotReady)
+	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && s.lookups > maxPendingLookups:
+		done(Answer{}, ErrOverloaded)
+	default:
+		s.accounts, s.lookups = s.accounts+len(q.Accounts), s.lookups+len(q.Operations)
+		s.waiting = append(s.waiting, &read{Query: q, done: done, arrived: r.env.Now(), ticket: r.protocol.BeginRead()})
+	}
+}
+
+func (r *Replica) serveReads() {
+	s := &r.readers
+	ticket, index := r.protocol.ReadIndex()
+	var balances, lookups []*read
+	served := 0
+	for i, q := range s.waiting {
+		if q.ticket > ticket {
+			break
+		}
+		if !q.confirmed {
+			q.confirmed, q.index = true, index
+		}
+		if i > served || q.index > r.applied() || !r.state.Voter {
+			continue
+		}
+		if served++; len(q.Operations) == 0 {
+			balances = append(balances, q)
+		} else {
+			lookups = append(lookups, q)
+		}
+	}
+	s.waiting = slices.Delete(s.waiting, 0, served)
+	r.readOn(work.Read, balances)
+	r.readOn(work.Lookup, lookups)
+}
+
+func (r *Replica) readOn(lane work.Lane, reads []*read) {
+	if len(reads) == 0 {
+		return
+	}
+	r.env.Go(lane, func() func() {
+		for _, q := range reads {
+			if len(q.Accounts) > 0 {
+				q.answer.Accounts, q.answer.AccountsAt = r.store.Accounts(q.Accounts)
+			}
+			if len(q.Operations) > 0 {
+				q.answer.Operations, q.answer.OperationsAt, q.err = r.store.Lookup(q.Operations)
+			}
+		}
+		return func() {
+			for _, q := range reads {
+				r.finishRead(q)
+			}
+		}
+	})
+}
+
+func (r *Replica) finishRead(q *read) {
+	s := &r.readers
+	s.accounts, s.lookups = s.accounts-len(q.Accounts), s.lookups-len(q.Operations)
+	switch {
+	case q.err == nil:
+		r.counters.Reads += int64(len(q.Accounts) + len(q.Operations))
+		q.done(q.answer, nil)
+	case errors.Is(q.err, ErrNotReady):
+		q.done(Answer{}, q.err)
+	default:
+		if !errors.Is(q.err, storage.ErrDamaged) && !errors.Is(q.err, storage.ErrBusy) {
+			r.fail(fmt.Errorf("look up an operation: %w", q.err))
+		}
+		q.done(Answer{}, fmt.Errorf("%w: %w", ErrNotReady, q.err))
+	}
+}
+
+// abandonReads fails the oldest reads, for as long as they are hopeless.
+func (r *Replica) abandonReads(hopeless func(*read) bool) {
+	for s := &r.readers; len(s.waiting) > 0 && hopeless(s.waiting[0]); {
+		q := s.waiting[0]
+		s.waiting, q.err = s.waiting[1:], ErrNotReady
+		r.finishRead(q)
+	}
+}
+
+func (r *Replica) tickReaders() {
+	r.abandonReads(func(q *read) bool { return !r.ready() || r.now-q.arrived > 3*r.tuning.Election })
+}

@@ -1,0 +1,281 @@
+// Package replica joins the protocol, the log, the store and the rebuild agent
+// into one deterministic event loop.
+//
+// It starts no goroutine and touches no socket or clock: all that comes from an
+// [Env], which is a server in package node and an event queue in package sim.
+// A write travels like this:
+//
+//	front.go      takes it from a client, and forwards it to the primary
+//	sequencer.go  on the primary, batches it into an entry and proposes that
+//	execute.go    applies the entry once committed, which yields the receipt
+//
+// and the receipt returns by the same way.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// TickInterval is how often [Replica.Tick] should be called.
+const TickInterval = 10 * time.Millisecond
+
+// An Env is the world around a replica. No method may block.
+type Env interface {
+	work.Runner
+	// Now is a monotonic clock, and Wall the time of day.
+	Now() time.Duration
+	Wall() time.Time
+	// Send and SendBulk send the parts as one frame, or drop it.
+	Send(to vsr.Slot, parts ...[]byte)
+	SendBulk(to vsr.Slot, parts ...[]byte)
+	// Pace limits the rate of bulk frames to a peer; zero lifts the limit.
+	Pace(to vsr.Slot, bytesPerSecond int64)
+}
+
+// Config says which replica to be. Zero tuning fields take their defaults.
+type Config struct {
+	Cluster string
+	Slot    vsr.Slot
+	Sites   []string // by slot; its length is the size of the cluster
+	FS      vfs.FS
+	Rand    *rand.Rand        // must differ in every process
+	Logger  *slog.Logger      // may be nil
+	Probe   func(name string) // told when a rare path is taken; may be nil
+
+	Protocol vsr.Tuning
+	Log      wal.Options
+	Store    storage.Options
+	Rebuild  rebuild.Config // but for Self and Sites
+
+	// ScrubBytesPerSecond is how fast stored data is reread in search of rot, and
+	// ScrubPause the rest between rounds: 8 MiB/s and 10 s.
+	ScrubBytesPerSecond int64
+	ScrubPause          time.Duration
+}
+
+// A Replica is one process's whole state. All its methods belong to one loop,
+// which calls [Replica.Flush] after any others and after a job's continuation.
+type Replica struct {
+	config Config
+	tuning vsr.Tuning
+	env    Env
+	logger *slog.Logger
+	probe  func(string)
+
+	claim    io.Closer
+	log      *wal.Log
+	store    *storage.Store
+	protocol *vsr.Replica
+	agent    *rebuild.Agent
+
+	now   time.Duration
+	state vsr.State // as of the last Flush
+
+	front     front
+	sequencer sequencer
+	readers   readers
+	executor  executor
+	upkeep    upkeep
+	gossip    gossip
+	replies   []reply
+	counters  status.Counters
+	events    []status.Event
+	lastView  vsr.View // the last in which a primary was heard
+
+	stopping bool
+	err      error
+}
+
+// Open starts a replica on whatever its directory holds, which may be nothing.
+func Open(config Config, env Env) (_ *Replica, err error) {
+	if n := len(config.Sites); n != 3 && n != 5 && n != 7 || int(config.Slot) >= n {
+		return nil, fmt.Errorf("slot %d of %d replicas: a cluster has 3, 5 or 7, numbered from 0", config.Slot, n)
+	}
+	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
+	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
+	r := &Replica{
+		config: config, tuning: config.Protocol.WithDefaults(), env: env,
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
+	}
+	if r.probe == nil {
+		r.probe = func(string) {}
+	}
+	disk, err := r.openDisk()
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+
+	r.now = env.Now()
+	r.protocol = vsr.New(vsr.Config{
+		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
+	}, disk, r.now)
+	r.state = r.protocol.State()
+	r.front.session = config.Rand.Uint64()
+	r.front.lastContact = r.now
+	r.executor.stored = r.store.State()
+	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
+
+	config.Rebuild.Self, config.Rebuild.Sites = config.Slot, config.Sites
+	r.agent = rebuild.New(config.Rebuild, host{r}, r.store, r.log)
+	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History)
+	return r, nil
+}
+
+func (r *Replica) openDisk() (disk vsr.Disk, err error) {
+	config := r.config
+	if r.claim, err = datadir.Claim(config.FS, config.Cluster, config.Slot); err != nil {
+		return disk, err
+	}
+	config.Store.Probe = r.probe
+	if r.store, err = storage.Open(config.FS, config.Store); err != nil {
+		return disk, fmt.Errorf("open the store: %w", err)
+	}
+	if r.log, disk, err = wal.Open(config.FS, r.store.State().Applied, config.Log); err != nil {
+		return disk, fmt.Errorf("open the log: %w", err)
+	}
+	if lost := r.log.Stranded(); lost > 0 {
+		r.logger.Warn("the log is torn or damaged; what follows the damage will be fetched from peers", "entries", lost)
+	}
+	return disk, nil
+}
+
+// Close fails whatever is pending and releases the directory. No job may be running.
+func (r *Replica) Close() error {
+	var errs []error
+	if r.agent != nil {
+		r.stopping = true
+		r.abandonWrites(func(*batch) bool { return true })
+		r.abandonReads(func(*read) bool { return true })
+		r.agent.Close()
+	}
+	if r.log != nil {
+		errs = append(errs, r.log.Close())
+	}
+	if r.store != nil {
+		errs = append(errs, r.store.Close())
+	}
+	if r.claim != nil {
+		errs = append(errs, r.claim.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// readClock brings the time up to date before an input is handled.
+func (r *Replica) readClock() {
+	r.now = r.env.Now()
+	r.protocol.SetTime(r.now, r.env.Wall().UnixNano())
+}
+
+// Tick runs the timers.
+func (r *Replica) Tick() {
+	r.readClock()
+	r.protocol.Tick()
+	r.agent.Tick(r.now, r.local())
+	r.front.worstLatency = 0
+	r.tickFront()
+	r.tickReaders()
+	r.tickExecutor()
+	r.tickUpkeep()
+	r.tickGossip()
+}
+
+// PeerDown reports that a peer's connection was closed or refused.
+func (r *Replica) PeerDown(slot vsr.Slot) {
+	r.readClock()
+	r.protocol.PeerDown(slot)
+}
+
+// Flush acts on everything that has happened since the last call. Handling
+// several inputs before each call is what makes batches grow with load.
+func (r *Replica) Flush() {
+	if r.Err() != nil {
+		return
+	}
+	r.readClock()
+	r.protocol.Settle()
+	r.observe()
+	r.forward()
+	r.sequence()
+
+	sends, write := r.protocol.Drain()
+	if write != nil {
+		r.env.Go(work.Log, func() func() { return r.then("write the log", r.log.Write(*write), r.protocol.Written) })
+	}
+	for _, send := range sends {
+		r.dispatch(send)
+	}
+	r.replies = r.replies[:0]
+
+	r.observe()
+	r.execute()
+	r.serveReads()
+}
+
+// then returns a job's continuation: next if it succeeded, and otherwise the end
+// of the process. After a failed write or sync nobody knows what the disk holds,
+// so it is never tried again.
+func (r *Replica) then(what string, err error, next func()) func() {
+	return func() {
+		if r.readClock(); err != nil {
+			r.fail(fmt.Errorf("%s: %w", what, err))
+		} else {
+			next()
+		}
+	}
+}
+
+func (r *Replica) fail(err error) { r.err = cmp.Or(r.err, err) }
+
+// Err returns why the process must stop, once it must. From then on the replica
+// does nothing more.
+func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }
+
+// Found founds the cluster, and calls done when it has or cannot.
+func (r *Replica) Found(settings storage.Settings, done func(vsr.LogID, error)) {
+	if err := settings.Validate(); err != nil {
+		done(vsr.LogID{}, err)
+		return
+	}
+	r.readClock()
+	r.protocol.Found(settings.Encode(), func(err error) { done(r.protocol.Self().Log, err) })
+}
+
+// Stop begins an orderly exit: no new requests, and a primary hands over.
+func (r *Replica) Stop() {
+	r.readClock()
+	r.stopping = true
+	r.protocol.SetRank(4 * vsr.MaxSlots)
+	r.protocol.HandOver(r.bestSuccessor())
+}
+
+// Stopped reports whether nobody is waiting on this replica any longer.
+func (r *Replica) Stopped() bool {
+	// A primary that has just resigned stays to vote for its successor.
+	electing := r.state.Voter && !r.state.InTouch && r.ready()
+	return r.stopping && !r.state.Leading && !electing &&
+		len(r.front.batches) == 0 && len(r.sequencer.proposed) == 0 && len(r.readers.waiting) == 0
+}
+
+// SetRebuildCeiling limits bulk copying at this end; zero lifts the limit.
+func (r *Replica) SetRebuildCeiling(bytesPerSecond int64) { r.agent.SetCeiling(bytesPerSecond) }
+
+// Store returns the store, whose read methods may be called from any goroutine.
+func (r *Replica) Store() *storage.Store { return r.store }
+
+// Protocol returns the protocol's state machine, for inspection.
+func (r *Replica) Protocol() *vsr.Replica { return r.protocol }

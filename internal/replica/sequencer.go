@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	entryBytes    = 256 << 10 // an entry is full at about this size
+	pipelineBytes = 8 << 20   // proposed and not yet executed
+	queueBytes    = 64 << 20  // waiting to be proposed
+	backlogBytes  = 32 << 20  // of the log not yet on this replica's own disk
+
+	// diskWait is how long proposals wait for the primary's own write to finish.
+	diskWait = time.Millisecond
+)
+
+// sequencer turns forwarded batches into entries on the primary, and answers
+// them once they are executed.
+type sequencer struct {
+	queue    []proposal
+	queued   int
+	proposed []proposedEntry // in log order
+	inFlight int
+	lastCut  time.Duration
+	sessions []Attempt // the latest from each process heard lately
+}
+
+type proposal struct {
+	origin vsr.Slot
+	Forward
+}
+
+type proposedEntry struct {
+	point     vsr.Point
+	bytes     int
+	proposals []proposal
+}
+
+func (r *Replica) onForward(origin vsr.Slot, m Forward) {
+	s := &r.sequencer
+	if m.To != r.protocol.Self().Incarnation || !s.firstSight(m.Attempt) {
+		return
+	}
+	if p := (proposal{origin, m}); s.queued > queueBytes {
+		r.answer(p, Overloaded, nil)
+	} else {
+		s.queue, s.queued = append(s.queue, p), s.queued+len(m.Body)
+	}
+}
+
+// firstSight drops an attempt that the network has repeated. Otherwise one copy
+// could be refused, "certainly not committed", and the other commit.
+func (s *sequencer) firstSight(a Attempt) bool {
+	const maxSessions = 1024
+	for i, last := range slices.Backward(s.sessions) {
+		if last.Session == a.Session {
+			s.sessions[i].Serial = max(last.Serial, a.Serial)
+			return a.Serial > last.Serial
+		}
+	}
+	s.sessions = append(s.sessions[max(0, len(s.sessions)-maxSessions):], a)
+	return true
+}
+
+func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
+	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts}
+	if p.origin == r.config.Slot {
+		r.onResult(m)
+	} else {
+		r.env.Send(p.origin, m.append(header(resultChannel, r.state.Sender)))
+	}
+}
+
+// sequence proposes what is queued. There is no linger: an entry is cut whenever
+// the log's last write has finished, so the disk sets the pace, and batches are
+// as small as the load allows.
+func (r *Replica) sequence() {
+	s := &r.sequencer
+	if !r.state.Leading {
+		for _, p := range s.queue {
+			r.answer(p, NotPrimary, nil)
+		}
+		s.queue, s.queued = nil, 0
+		return
+	}
+	due := r.state.UnwrittenBytes == 0 || r.now-s.lastCut >= diskWait
+	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
+		r.protocol.Accepting() && s.inFlight < pipelineBytes && r.state.UnwrittenBytes < backlogBytes {
+		r.cut()
+	}
+}
+
+func (r *Replica) cut() {
+	s := &r.sequencer
+	kind, size := s.queue[0].Kind, 0
+	var parts [][]byte
+	for _, p := range s.queue {
+		if len(parts) > 0 && (kind != vsr.KindOperations || p.Kind != kind || size+len(p.Body) > entryBytes) {
+			break
+		}
+		parts, size = append(parts, p.Body), size+len(p.Body)
+	}
+	entry := r.protocol.Propose(kind, parts...)
+	proposals := slices.Clone(s.queue[:len(parts)])
+	for i := range proposals {
+		proposals[i].Body = nil
+	}
+	s.queue, s.queued = slices.Delete(s.queue, 0, len(parts)), s.queued-size
+
+	// Whatever this replica proposed here in an earlier view has been replaced.
+	for n := len(s.proposed); n > 0 && s.proposed[n-1].point.Index >= entry.Index; n-- {
+		s.proposed, s.inFlight = s.proposed[:n-1], s.inFlight-s.proposed[n-1].bytes
+	}
+	s.proposed, s.inFlight = append(s.proposed, proposedEntry{entry.Point, size, proposals}), s.inFlight+size
+	s.lastCut = r.now
+}
+
+// executed answers the proposals in an entry. One that another primary's entry
+// has replaced gets no answer: its origin has sent it to that primary.
+func (r *Replica) executed(point vsr.Point, receipts []ledger.Receipt) {
+	s := &r.sequencer
+	for len(s.proposed) > 0 && s.proposed[0].point.Index <= point.Index {
+		e := s.proposed[0]
+		s.proposed[0] = proposedEntry{}
+		s.proposed, s.inFlight = s.proposed[1:], s.inFlight-e.bytes
+		if e.point != point {
+			continue
+		}
+		for _, p := range e.proposals {
+			r.answer(p, Committed, receipts[:p.Count:p.Count])
+			receipts = receipts[p.Count:]
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const keptEvents = 32
+
+func (r *Replica) role() status.Role { return roleOf(&r.state) }
+
+func roleOf(s *vsr.State) status.Role {
+	switch {
+	case s.Voter && s.Leading:
+		return status.Primary
+	case s.Voter && s.InTouch:
+		return status.Follower
+	case s.Voter:
+		return status.Electing
+	case s.RollCall:
+		return status.RollCall
+	case s.Log == vsr.LogID{} && s.Head.Index == 0:
+		return status.Blank
+	default:
+		return status.Recovering
+	}
+}
+
+// observe takes in the protocol's state, and records each change of role, view
+// or roster.
+func (r *Replica) observe() {
+	was := r.state
+	r.state = r.protocol.State()
+	s := &r.state
+	if s.InTouch {
+		r.front.lastContact = r.now
+	}
+	if s.Incarnation != was.Incarnation {
+		r.record("new incarnation", "incarnation", s.Incarnation)
+	}
+	if s.InTouch && s.View != r.lastView {
+		if r.lastView != 0 {
+			r.counters.ViewChanges++
+		}
+		r.lastView, r.front.unsent = s.View, true
+		r.record("new view", "view", s.View, "primary", s.Primary)
+	}
+	if s.Roster != was.Roster {
+		r.record("new roster", "seated", r.seated())
+	}
+	if role := r.role(); role != roleOf(&was) {
+		r.record("new role", "role", role, "view", s.View)
+	}
+}
+
+func (r *Replica) seated() []int {
+	slots := []int{}
+	for slot, incarnation := range r.state.Roster.Seats {
+		if incarnation != 0 {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// record logs an event, given with slog's key-value pairs, and keeps it for status.
+func (r *Replica) record(what string, pairs ...any) {
+	r.logger.Info(what, pairs...)
+	var details []string
+	for pair := range slices.Chunk(pairs, 2) {
+		details = append(details, fmt.Sprintf("%v %v", pair[0], pair[1]))
+	}
+	event := status.Event{Time: r.env.Wall(), Text: what + ": " + strings.Join(details, ", ")}
+	r.events = append(r.events[max(0, len(r.events)-keptEvents+1):], event)
+}
+
+// Ready reports whether this replica serves clients.
+func (r *Replica) Ready() bool { return r.ready() && !r.stopping }
+
+// Status describes the replica.
+func (r *Replica) Status() status.Replica {
+	s, stored := &r.state, &r.executor.stored
+	out := status.Replica{
+		Cluster: r.config.Cluster, Slot: int(s.Slot), Site: r.config.Sites[s.Slot], Incarnation: s.Incarnation.String(),
+		Role: r.role(), Ready: r.Ready(), History: s.History, View: uint64(s.View), Primary: -1,
+		Head: uint64(s.Head.Index), Commit: uint64(s.Commit.Index), Applied: uint64(r.applied()),
+		Position: uint64(stored.Position), Oldest: uint64(stored.Oldest), StateHash: fmt.Sprintf("%016x", stored.Hash),
+		Accounts: stored.Accounts, RetainedBytes: stored.RetainedBytes, CheckpointBytes: stored.Checkpoint.Bytes,
+		RetainBytes: stored.Settings.RetainBytes, RetainAge: stored.Settings.RetainAge, Damaged: stored.Damaged,
+		Counters: r.counters, Rebuild: r.agent.Progress(), Events: slices.Clone(r.events),
+		Roster: make([]string, len(r.config.Sites)),
+	}
+	out.Counters.LogBytes = s.AppendedBytes
+	if s.Log != (vsr.LogID{}) {
+		out.LogID = s.Log.String()
+	}
+	if s.InTouch {
+		out.Primary = int(s.Primary)
+	}
+	for slot := range r.config.Sites {
+		if seat := s.Roster.Seats[slot]; seat != 0 {
+			out.Roster[slot] = seat.String()
+		}
+		out.Peers = append(out.Peers, r.describePeer(slot))
+	}
+	out.Awaiting, out.Notice = r.diagnose(out.Peers)
+	return out
+}
+
+func (r *Replica) describePeer(slot int) status.Peer {
+	out, p := status.Peer{Slot: slot, Site: r.config.Sites[slot]}, &r.gossip.peers[slot]
+	switch {
+	case vsr.Slot(slot) == r.config.Slot:
+		out.Reachable, out.Role, out.Position = true, r.role(), uint64(r.Position())
+	case r.reachable(p):
+		out.Reachable, out.Role, out.Position = true, p.Role, uint64(p.Position)
+		if p.samples > 0 {
+			out.RoundTrip = p.roundTrip()
+		}
+	}
+	return out
+}
+
+// diagnose says whom a stalled cluster awaits, and what an operator can do.
+func (r *Replica) diagnose(peers []status.Peer) (awaiting []int, notice string) {
+	s := &r.state
+	if s.Taken {
+		return nil, "another live process seems to hold this slot; this one will give up unless that one goes silent"
+	}
+	if s.InTouch {
+		return nil, ""
+	}
+	voters, blank, reachable := 0, 0, 0
+	for _, p := range peers {
+		switch {
+		case !p.Reachable:
+			if !s.History || r.protocol.Listed(vsr.Slot(p.Slot)) {
+				awaiting = append(awaiting, p.Slot)
+			}
+			continue
+		case p.Role.Votes():
+			voters++
+		case p.Role == status.Blank:
+			blank++
+		}
+		reachable++
+	}
+	quorum := len(peers)/2 + 1
+	switch {
+	case voters >= quorum:
+		return nil, ""
+	case blank == len(peers):
+		return nil, "every replica is blank: if this is a new cluster, run `ledgerlog init`"
+	case len(awaiting) > 0:
+		return awaiting, fmt.Sprintf("too few voters, and no word from replicas %d: start them, on empty directories "+
+			"if their disks are gone, and the cluster will resume by itself", awaiting)
+	case s.Commit.Index == 0 && s.Head.Index > 0:
+		return nil, "founding was interrupted: run `ledgerlog init` again"
+	case reachable-blank < quorum:
+		return nil, "too few replicas have a disk with history to restart safely: bring back one that has its data"
+	default:
+		return nil, "too few voters: restarting by roll call"
+	}
+}
