@@ -102,3 +102,6 @@ func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 		return replica.ErrUnknown
 	}
 }
+
+// Settings returns the cluster's settings, as far as this replica has executed.
+func (n *Node) Settings() storage.Settings { return n.replica.Store().State().Settings }
