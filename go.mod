@@ -12,4 +12,7 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require github.com/klauspost/cpuid/v2 v2.2.10 // indirect
+require (
+	github.com/anishathalye/porcupine v1.3.1 // indirect
+	github.com/klauspost/cpuid/v2 v2.2.10 // indirect
+)

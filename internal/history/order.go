@@ -1,0 +1,102 @@
+package history
+
+// judgeCalls holds every call against what the whole history shows.
+func (c *checker) judgeCalls() error {
+	err := each(c, c.blocks(callsBlock), func(w *worker, b block) error {
+		seenBefore := c.seenBefore(b.trace.Machine)
+		skew := c.skew(b.trace.Machine, c.journal.machine)
+		return w.calls(b, func(call *Call) {
+			c.judgeDuringOutage(w, call, skew)
+			if call.Kind == Write {
+				c.judgeWrite(w, call, seenBefore(call.Sent))
+			} else if call.Status == Answered {
+				c.judgeRead(w, call.Sent, call.ReadAt, seenBefore(call.Sent))
+				if call.Kind == Lookup && !call.Found {
+					c.judgeAbsence(call)
+				}
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return c.eachCell(c.judgeOrigin)
+}
+
+// judgeWrite marks the positions that this call can account for.
+func (c *checker) judgeWrite(w *worker, call *Call, seen uint64) {
+	switch {
+	case call.Status == Refused:
+		return
+	case call.Status == Answered && call.Outcome == IDConflict:
+		c.judgeConflict(w, call)
+	case call.Status == Answered && !call.Duplicate && call.Position <= seen:
+		c.fail(writesInRealTime, "%s was sent at %s, after position %d was seen, and took position %d", c.name(call.Subject), c.when(call.Sent), seen, call.Position)
+	}
+	// Even an answered call may have run elsewhere too: a copy that the client
+	// gave up on can arrive after the id has expired.
+	c.eachPosition(call.Subject, func(position uint64) {
+		held := cell(c.cells.load(position))
+		if held == 0 || held.body() != call.Body {
+			return
+		}
+		flags := sent
+		if position > seen {
+			flags |= sentInTime
+		}
+		c.cells.at(position).Or(uint64(flags))
+	})
+}
+
+// judgeConflict checks that the id really was first used with another body.
+func (c *checker) judgeConflict(w *worker, call *Call) {
+	w.checked[receiptsMatch]++
+	first := call.record()
+	first.Body = Original + Changed - call.Body
+	held := cell(c.cells.load(call.Position))
+	first.Outcome = max(held.outcome(), Applied)
+	if held == 0 && c.possible(first) && call.Position <= c.meta.Preloaded {
+		return
+	}
+	if (held^cellOf(first))&(facts|known) != 0 {
+		c.fail(receiptsMatch, "a conflict at %s implies that %v", c.when(call.Done), contradiction{c, call.Position, cellOf(first), held})
+	}
+}
+
+func (c *checker) judgeRead(w *worker, sent int64, at, seen uint64) {
+	w.checked[readsInRealTime]++
+	if at < seen {
+		c.fail(readsInRealTime, "a read sent at %s, after position %d was seen, was answered as of %d", c.when(sent), seen, at)
+	}
+}
+
+func (c *checker) judgeAbsence(call *Call) {
+	c.eachPosition(call.Subject, func(position uint64) {
+		// Retention may have moved on while the answer was being prepared.
+		if position <= call.ReadAt && !c.mayHaveExpired(position, max(call.ReadAt, c.seenBy(call.Done))) {
+			c.fail(lookupsMatch, "a look-up as of position %d, at %s, missed %s at %d", call.ReadAt, c.when(call.Done), c.name(call.Subject), position)
+		}
+	})
+}
+
+// seenBy is the highest position that anyone may have seen by a time on any clock.
+func (c *checker) seenBy(time int64) (highest uint64) {
+	for _, f := range c.frontiers {
+		highest = max(highest, f.before(time+int64(c.meta.Skew)))
+	}
+	return highest
+}
+
+// judgeOrigin checks that some call accounts for a position.
+func (c *checker) judgeOrigin(w *worker, position uint64, held cell) {
+	if position <= c.meta.Preloaded || held.body() == Foreign && c.meta.Shared {
+		return
+	}
+	w.checked[recordsWereSent]++
+	w.checked[writesInRealTime]++
+	if held&sent == 0 {
+		c.fail(recordsWereSent, "position %d holds %s, which was refused or never sent", position, c.describe(held))
+	} else if held&sentInTime == 0 {
+		c.fail(writesInRealTime, "position %d holds %s, which was sent only after that position or a later one was seen", position, c.describe(held))
+	}
+}

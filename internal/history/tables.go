@@ -1,0 +1,116 @@
+package history
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+// A table is a vast array of words, zero until written, that any number of
+// goroutines may use. Only the pages that are written take memory.
+type table struct {
+	pages []atomic.Pointer[[pageWords]atomic.Uint64]
+}
+
+const (
+	pageWords   = 1 << 18
+	maxPosition = 1 << operationBits
+)
+
+func newTable() table {
+	return table{make([]atomic.Pointer[[pageWords]atomic.Uint64], maxPosition/pageWords)}
+}
+
+func (t table) load(i uint64) uint64 {
+	if i < maxPosition {
+		if page := t.pages[i/pageWords].Load(); page != nil {
+			return page[i%pageWords].Load()
+		}
+	}
+	return 0
+}
+
+func (t table) at(i uint64) *atomic.Uint64 {
+	page := &t.pages[i/pageWords]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([pageWords]atomic.Uint64))
+	}
+	return &page.Load()[i%pageWords]
+}
+
+// A cell is all that the checker keeps about one position: the operation's
+// number, its body, its outcome, a fingerprint of its timestamp, and flags.
+type cell uint64
+
+const (
+	bodyShift    = operationBits
+	outcomeShift = bodyShift + 2
+	timeShift    = outcomeShift + 4
+	timeBits     = 16
+
+	facts cell = 1<<(timeShift+timeBits) - 1
+)
+
+const (
+	known      cell = 1 << (timeShift + timeBits + iota)
+	firstTime       // a writer was told that it was no duplicate
+	sent            // a call that was not refused carried it
+	sentInTime      // and began before anyone had seen this position or a later one
+)
+
+func cellOf(r Record) cell {
+	fingerprint := uint64(r.Time) * multiplier >> (64 - timeBits)
+	return known | cell(r.Operation|uint64(r.Body)<<bodyShift|uint64(min(r.Outcome, 15))<<outcomeShift|fingerprint<<timeShift)
+}
+
+func (c cell) operation() uint64 { return uint64(c) & (1<<operationBits - 1) }
+func (c cell) body() Body        { return Body(c >> bodyShift & 3) }
+func (c cell) outcome() Outcome  { return Outcome(c >> outcomeShift & 15) }
+
+// A frontier tells, for any moment, the highest position that some witness on
+// one machine had seen by then. It stands in for comparing all pairs of calls.
+//
+// Time is cut into a fixed number of slices, and a sighting counts from the end
+// of its slice, so rounding never accuses. In a run of a minute a slice is 16 µs,
+// far less than the round trip and the fsync that a commit takes.
+type frontier struct {
+	origin  int64
+	shift   int
+	highest []atomic.Uint64
+}
+
+func newFrontier(earliest, latest int64, slices int) *frontier {
+	f := &frontier{origin: earliest}
+	span := uint64(max(latest-earliest, 0))
+	for span>>f.shift >= uint64(slices) {
+		f.shift++
+	}
+	f.highest = make([]atomic.Uint64, span>>f.shift+2)
+	return f
+}
+
+func (f *frontier) slice(time int64) int64 {
+	return min(max(time-f.origin, 0)>>f.shift, int64(len(f.highest)-1))
+}
+
+func (f *frontier) see(time int64, position uint64) {
+	if next := f.slice(time) + 1; next < int64(len(f.highest)) {
+		raise(&f.highest[next], position)
+	}
+}
+
+// seal ends the calls of see, and allows those of before.
+func (f *frontier) seal() {
+	for i := 1; i < len(f.highest); i++ {
+		raise(&f.highest[i], f.highest[i-1].Load())
+	}
+}
+
+func (f *frontier) before(time int64) uint64 { return f.highest[f.slice(time)].Load() }
+
+func raise(word *atomic.Uint64, to uint64) {
+	for old := word.Load(); old < to && !word.CompareAndSwap(old, to); {
+		old = word.Load()
+	}
+}
+
+const forever = math.MaxInt64
