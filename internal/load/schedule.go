@@ -1,0 +1,120 @@
+package load
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+// A schedule is the one sequence of calls that a workload makes. Every pacer, in
+// every process, walks all of it and sends only the calls of its own
+// connections. Skipping a call costs a few nanoseconds, and in return the draws
+// don't depend on how the work is divided.
+//
+// Calls are numbered on from the preloaded operations, and a first-time transfer
+// is the script's operation of the same number.
+type schedule struct {
+	script      *history.Script
+	connections uint64
+	key         uint64
+	gaps        *rand.Rand
+
+	current Step
+	ahead   []Step
+	calls   float64 // a transfer, in the current mix
+	// Calls whose draw is at least this are transfers in every mix so far.
+	surelyTransfer float64
+
+	number uint64  // of the current call
+	due    float64 // nanoseconds from the start
+}
+
+func newSchedule(w Workload, script *history.Script, preloaded uint64) *schedule {
+	s := &schedule{
+		script:      script,
+		connections: uint64(w.Connections),
+		key:         history.Hash(w.Seed, 4),
+		gaps:        rand.New(rand.NewPCG(w.Seed, 5)), //nolint:gosec // it must be repeatable
+		ahead:       w.allSteps(),
+		number:      max(preloaded, w.Accounts) - 1,
+	}
+	s.takeSteps()
+	return s
+}
+
+// change adds a step that the workload didn't list.
+func (s *schedule) change(step Step) {
+	i := 0
+	for previous := s.current; ; i++ {
+		if i == len(s.ahead) || s.ahead[i].At.Duration > step.At.Duration {
+			s.ahead = slices.Insert(s.ahead, i, step.after(previous))
+			return
+		}
+		previous = s.ahead[i]
+	}
+}
+
+func (s *schedule) takeSteps() {
+	for len(s.ahead) > 0 && float64(s.ahead[0].At.Duration) <= s.due {
+		s.current, s.ahead = s.ahead[0], s.ahead[1:]
+		s.calls = s.current.Mix.calls()
+		s.surelyTransfer = max(s.surelyTransfer, 1-1/s.calls)
+	}
+}
+
+// advance moves to the next call, and returns its time and connection.
+func (s *schedule) advance() (due time.Duration, connection int) {
+	s.takeSteps()
+	rate := s.current.Rate
+	if len(s.ahead) > 0 && s.ahead[0].Ramp {
+		from, to := float64(s.current.At.Duration), float64(s.ahead[0].At.Duration)
+		rate += (s.ahead[0].Rate - rate) * (s.due - from) / (to - from)
+	}
+	s.due += s.gaps.ExpFloat64() * 1e9 / (rate * s.calls)
+	s.number++
+	session := history.Below(history.Hash(s.key+1, s.number), s.script.Shape.Sessions)
+	return time.Duration(s.due), int(uint32(session) % uint32(s.connections))
+}
+
+func (s *schedule) draw(number uint64) float64 {
+	return float64(history.Hash(s.key, number)>>11) / (1 << 53)
+}
+
+// call returns what the current call asks for.
+func (s *schedule) call() history.Call {
+	mix, draw := s.current.Mix, s.draw(s.number)*s.calls
+	within := func(share float64) bool { draw -= share; return draw < 0 }
+	pick := history.Hash(s.key+2, s.number)
+	switch {
+	case within(mix.Retries):
+		return history.Call{Kind: history.Write, Subject: s.earlier(pick), Retry: true}
+	case within(mix.ChangedRetries):
+		subject := s.earlier(pick)
+		if subject < s.script.Shape.Accounts { // only a transfer has another body
+			return history.Call{Kind: history.Write, Subject: subject, Retry: true}
+		}
+		return history.Call{Kind: history.Write, Subject: subject, Retry: true, Body: history.Changed}
+	case within(mix.BalanceReads):
+		return history.Call{Kind: history.ReadBalance, Subject: s.script.PickAccount(pick)}
+	case within(mix.Lookups):
+		return history.Call{Kind: history.Lookup, Subject: s.earlier(pick)}
+	case within(mix.AbsentLookups):
+		return history.Call{Kind: history.Lookup, Subject: history.Unsent + history.Below(pick, s.number)}
+	}
+	return history.Call{Kind: history.Write, Subject: s.number}
+}
+
+// earlier picks an operation that was sent before the current call.
+func (s *schedule) earlier(pick uint64) uint64 {
+	octave := history.Below(pick, uint64(bits.Len64(s.number)))
+	nearest := uint64(1) << octave
+	distance := nearest + history.Below(pick<<16, min(nearest, s.number-nearest+1))
+	number := s.number - distance
+	for number >= s.script.Shape.Accounts && s.draw(number) < s.surelyTransfer {
+		number--
+	}
+	return number
+}

@@ -1,0 +1,210 @@
+package load
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+// Grain is the finest at which [Stats] can be cut into phases.
+const Grain = 100 * time.Millisecond
+
+// Stats are a run's measurements, by client site and time since it began.
+type Stats struct {
+	Length time.Duration // for which calls were offered
+	Slices map[string][]Slice
+}
+
+// A Slice covers one [Grain] for one site.
+type Slice struct {
+	// These are about the calls that were due in it, however they ended.
+	Writes, Reads Histogram
+	Failures      Histogram // the writes that were refused or unknown, once more
+	Lateness      Histogram // how long after it was due the generator sent each
+	Offered       int64     // first-time transfers
+	Refused       int64     // writes
+	Unknown       int64
+	FailedReads   int64
+
+	// These are about the answers that came in it.
+	Committed int64     // first-time transfers
+	Answered  [2]uint64 // a bit for each millisecond in which a write was acknowledged
+}
+
+func (s *Stats) slice(site string, at time.Duration) *Slice {
+	held := s.Slices[site]
+	if missing := int(at/Grain) + 1 - len(held); missing > 0 {
+		held = append(held, make([]Slice, missing)...)
+		s.Slices[site] = held
+	}
+	return &held[at/Grain]
+}
+
+// add counts a finished call. Its times are given since the run began.
+func (s *Stats) add(site string, call *history.Call, due, sent, done time.Duration) {
+	slice := s.slice(site, due)
+	slice.Lateness.add(sent - due)
+	if call.Kind != history.Write {
+		slice.Reads.add(done - due)
+		if call.Status != history.Answered {
+			slice.FailedReads++
+		}
+		return
+	}
+	slice.Writes.add(done - due)
+	if !call.Retry {
+		slice.Offered++
+	}
+	switch call.Status {
+	case history.Refused:
+		slice.Refused++
+		slice.Failures.add(done - due)
+	case history.Unknown:
+		slice.Unknown++
+		slice.Failures.add(done - due)
+	case history.Answered:
+		slice = s.slice(site, done)
+		millisecond := done % Grain / time.Millisecond
+		slice.Answered[millisecond/64] |= 1 << (millisecond % 64)
+		if !call.Retry {
+			slice.Committed++
+		}
+	}
+}
+
+func (s *Slice) merge(other *Slice) {
+	s.Writes.merge(other.Writes)
+	s.Reads.merge(other.Reads)
+	s.Failures.merge(other.Failures)
+	s.Lateness.merge(other.Lateness)
+	s.Offered += other.Offered
+	s.Refused += other.Refused
+	s.Unknown += other.Unknown
+	s.FailedReads += other.FailedReads
+	s.Committed += other.Committed
+	s.Answered[0] |= other.Answered[0]
+	s.Answered[1] |= other.Answered[1]
+}
+
+func newStats() *Stats { return &Stats{Slices: map[string][]Slice{}} }
+
+// Merge adds the measurements of another part of the same run.
+func (s *Stats) Merge(other *Stats) {
+	s.Length = max(s.Length, other.Length)
+	for site, held := range other.Slices {
+		for i := range held {
+			s.slice(site, time.Duration(i)*Grain).merge(&held[i])
+		}
+	}
+}
+
+// Sites lists the sites that had clients.
+func (s *Stats) Sites() []string { return slices.Sorted(maps.Keys(s.Slices)) }
+
+// A Summary describes a stretch of a run. Latencies are those of all the writes
+// that were due in it, including the ones that failed.
+type Summary struct {
+	Seconds float64 `json:"seconds"`
+	Offered float64 `json:"offered"` // first-time transfers a second that were due
+	Rate    float64 `json:"rate"`    // and that were acknowledged
+
+	P50Ms            float64 `json:"p50_ms"`
+	P99Ms            float64 `json:"p99_ms"`
+	P999Ms           float64 `json:"p999_ms"`
+	MaxMs            float64 `json:"max_ms"`
+	WorstSecondP99Ms float64 `json:"worst_second_p99_ms"`
+	LongestGapMs     float64 `json:"longest_gap_ms"` // without an acknowledgement
+
+	Refused      int64   `json:"refused"`
+	Unknown      int64   `json:"unknown"`
+	FailureP99Ms float64 `json:"failure_p99_ms"` // how long those took
+
+	ReadP50Ms   float64 `json:"read_p50_ms"`
+	ReadP99Ms   float64 `json:"read_p99_ms"`
+	FailedReads int64   `json:"failed_reads"`
+
+	// LatenessP99Ms is the generator's own part in the latencies.
+	LatenessP99Ms float64 `json:"generator_lateness_p99_ms"`
+}
+
+// Summary describes the time from from to to, each rounded to the [Grain], for
+// one site, or for all if site is empty. It ends where the load did.
+func (s *Stats) Summary(from, to time.Duration, site string) Summary {
+	first := int(max(from, 0).Round(Grain) / Grain)
+	end := int(min(min(to, s.Length).Round(Grain), s.Length.Truncate(Grain)) / Grain)
+	if end <= first {
+		return Summary{}
+	}
+	const perSecond = int(time.Second / Grain)
+	var summary Summary
+	var all Slice
+	var second Histogram
+	var gap float64
+	for i := first; i < end; i++ {
+		slice := s.across(site, i)
+		all.merge(&slice)
+		second.merge(slice.Writes)
+		// What is left over at the end joins the last whole second.
+		if i+1 == end || (i+1-first)%perSecond == 0 && end-(i+1) >= perSecond {
+			summary.WorstSecondP99Ms = max(summary.WorstSecondP99Ms, second.milliseconds(0.99))
+			second = Histogram{}
+		}
+		for millisecond := range Grain / time.Millisecond {
+			if gap++; slice.Answered[millisecond/64]>>(millisecond%64)&1 == 1 {
+				gap = 0
+			}
+			summary.LongestGapMs = max(summary.LongestGapMs, gap)
+		}
+	}
+	summary.Seconds = float64(end-first) / float64(perSecond)
+	summary.Offered, summary.Rate = float64(all.Offered)/summary.Seconds, float64(all.Committed)/summary.Seconds
+	summary.P50Ms, summary.P99Ms = all.Writes.milliseconds(0.5), all.Writes.milliseconds(0.99)
+	summary.P999Ms, summary.MaxMs = all.Writes.milliseconds(0.999), all.Writes.milliseconds(1)
+	summary.Refused, summary.Unknown, summary.FailureP99Ms = all.Refused, all.Unknown, all.Failures.milliseconds(0.99)
+	summary.ReadP50Ms, summary.ReadP99Ms = all.Reads.milliseconds(0.5), all.Reads.milliseconds(0.99)
+	summary.FailedReads, summary.LatenessP99Ms = all.FailedReads, all.Lateness.milliseconds(0.99)
+	return summary
+}
+
+// across joins the i-th slices of one site or all.
+func (s *Stats) across(site string, i int) (joined Slice) {
+	for name, held := range s.Slices {
+		if (site == "" || site == name) && i < len(held) {
+			joined.merge(&held[i])
+		}
+	}
+	return joined
+}
+
+// Totals count the calls that have ended so far.
+type Totals struct {
+	Acknowledged int64 `json:"acknowledged"` // writes
+	Refused      int64 `json:"refused"`
+	Unknown      int64 `json:"unknown"`
+	Reads        int64 `json:"reads"`  // answered
+	Tailed       int64 `json:"tailed"` // records, over all readers
+}
+
+func (t *Totals) count(call *history.Call) {
+	switch {
+	case call.Kind != history.Write && call.Status == history.Answered:
+		t.Reads++
+	case call.Kind != history.Write:
+	case call.Status == history.Answered:
+		t.Acknowledged++
+	case call.Status == history.Refused:
+		t.Refused++
+	default:
+		t.Unknown++
+	}
+}
+
+func (t *Totals) add(other Totals) {
+	t.Acknowledged += other.Acknowledged
+	t.Refused += other.Refused
+	t.Unknown += other.Unknown
+	t.Reads += other.Reads
+	t.Tailed += other.Tailed
+}
