@@ -6,13 +6,12 @@ require (
 	connectrpc.com/connect v1.21.1
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/alecthomas/kong v1.17.0
+	github.com/anishathalye/porcupine v1.3.1
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/zeebo/xxh3 v1.1.0
+	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.30.0
 	google.golang.org/protobuf v1.36.12
 )
 
-require (
-	github.com/anishathalye/porcupine v1.3.1 // indirect
-	github.com/klauspost/cpuid/v2 v2.2.10 // indirect
-)
+require github.com/klauspost/cpuid/v2 v2.2.10 // indirect

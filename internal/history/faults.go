@@ -57,8 +57,10 @@ func (c *checker) judgeFinalLogs(w *worker) {
 	for _, final := range c.finals {
 		w.checked[logsReachTheEnd]++
 		answered.set(final.trace.Slot&(maxReplicas-1), true)
-		if seen := c.seenBefore(final.trace.Machine)(final.began); final.last.Load() < seen {
-			c.fail(logsReachTheEnd, "the log of replica %d ends at position %d, though %d had been seen", final.trace.Slot, final.last.Load(), seen)
+		if seen := c.seenBefore(final.trace.Machine)(final.began); final.last < seen {
+			c.fail(logsReachTheEnd, "the log of replica %d ends at position %d, though %d had been seen", final.trace.Slot, final.last, seen)
+		} else if final.first+final.covered <= final.last {
+			c.fail(logsReachTheEnd, "replica %d gave only %d of the positions from %d to %d", final.trace.Slot, final.covered, final.first, final.last)
 		}
 	}
 	end := c.outages.eras[len(c.outages.eras)-1]

@@ -4,14 +4,22 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // A finalLog is the extent of what one replica held at the end.
 type finalLog struct {
 	trace *trace
 	began int64
-	last  atomic.Uint64
+
+	mutex       sync.Mutex
+	first, last uint64
+	covered     uint64 // positions that were read, or said to have expired
+}
+
+func (f *finalLog) cover(first, last uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.first, f.last, f.covered = min(f.first, first), max(f.last, last), f.covered+last+1-first
 }
 
 // A contradiction says why a claim can't be true. It is formatted only if it is
@@ -72,7 +80,7 @@ func (c *checker) gatherLogs() error {
 	finals := map[*trace]*finalLog{}
 	for _, t := range c.traces {
 		if t.Final {
-			finals[t] = &finalLog{trace: t, began: forever}
+			finals[t] = &finalLog{trace: t, began: forever, first: maxPosition}
 			for _, b := range t.blocks {
 				finals[t].began = min(finals[t].began, b.earliest)
 			}
@@ -87,7 +95,7 @@ func (c *checker) gatherLogs() error {
 		return w.pages(b, func(p *Page) {
 			last := c.gatherPage(w, b.trace, p)
 			if final := finals[b.trace]; final != nil {
-				raise(&final.last, last)
+				final.cover(p.From, last)
 			}
 			if p.Oldest > 0 {
 				raise(&c.oldest, p.Oldest)
@@ -99,7 +107,7 @@ func (c *checker) gatherLogs() error {
 	})
 	c.expiries = expiries.pages
 	for _, final := range c.finals {
-		c.reached = max(c.reached, final.last.Load())
+		c.reached = max(c.reached, final.last)
 	}
 	return err
 }

@@ -1,0 +1,192 @@
+package load
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+)
+
+// An order goes from a run to a child process. The first holds the plan.
+type order struct {
+	Plan        *Plan
+	Part, Parts int
+
+	Begin  int64
+	Change *Step
+	Stop   bool
+	StopAt time.Duration
+}
+
+// An update comes back. The first says that the child is ready.
+type update struct {
+	Totals Totals
+	Final  bool
+	Stats  *Stats
+	Error  string
+}
+
+const updateEvery = 50 * time.Millisecond
+
+// Child is the whole life of one of a load's processes. It takes its orders from
+// in and reports to out. If in ends, so does the load.
+func Child(in io.Reader, out io.Writer) error {
+	defer CollectRarely()()
+	orders, updates := gob.NewDecoder(in), gob.NewEncoder(out)
+	var first order
+	if err := orders.Decode(&first); err != nil || first.Plan == nil {
+		return errors.New("this command is started by a run, which sends it a plan")
+	}
+	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
+	if err != nil {
+		return updates.Encode(update{Final: true, Error: err.Error()})
+	}
+	if err := updates.Encode(update{}); err != nil {
+		return g.close(err)
+	}
+	last := make(chan update, 1)
+	go obey(g, orders, last)
+	ticker := time.NewTicker(updateEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case final := <-last:
+			return updates.Encode(final)
+		case <-ticker.C:
+			_ = updates.Encode(update{Totals: g.progress()}) // if the run is gone, obey sees that
+		}
+	}
+}
+
+func obey(g *generator, orders *gob.Decoder, last chan<- update) {
+	var once sync.Once
+	begin := func(at int64) {
+		once.Do(func() {
+			g.begin(context.Background(), at)
+			go func() {
+				stats, err := g.wait()
+				final := update{Totals: g.progress(), Final: true, Stats: stats}
+				if err != nil {
+					final.Error = err.Error()
+				}
+				last <- final
+			}()
+		})
+	}
+	for {
+		var o order
+		switch err := orders.Decode(&o); {
+		case err != nil:
+			g.stop(0)
+			begin(0)
+			return
+		case o.Stop:
+			g.stop(o.StopAt)
+		case o.Change != nil:
+			g.change(*o.Change)
+		default:
+			begin(o.Begin)
+		}
+	}
+}
+
+// CollectRarely tunes the garbage collector of a process that does nothing but
+// generate load, until undo is called. Its live heap is so small that by default
+// it would collect many times a second, and add its own pauses to the latencies.
+func CollectRarely() (undo func()) {
+	ballast := make([]byte, 128<<20) // never touched, so it takes no memory
+	percent := debug.SetGCPercent(200)
+	return func() {
+		runtime.KeepAlive(ballast)
+		debug.SetGCPercent(percent)
+	}
+}
+
+// A child is a part of a run that lives in another process.
+type child struct {
+	process *exec.Cmd
+	done    chan struct{}
+
+	sending sync.Mutex
+	orders  *gob.Encoder
+
+	mutex  sync.Mutex
+	latest update
+}
+
+func startChild(ctx context.Context, command []string, first order) (part, error) {
+	c := &child{process: exec.Command(command[0], command[1:]...), done: make(chan struct{})} //nolint:gosec // our own program
+	c.process.Stderr = os.Stderr
+	in, err := c.process.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	out, err := c.process.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.process.Start(); err != nil {
+		return nil, err
+	}
+	c.orders = gob.NewEncoder(in)
+	c.send(first)
+	updates := gob.NewDecoder(out)
+	forget := context.AfterFunc(ctx, func() { _ = c.process.Process.Kill() }) // it has recorded nothing yet
+	ready := c.receive(updates)
+	forget()
+	go func() {
+		defer close(c.done)
+		for more := ready; more; {
+			more = c.receive(updates)
+		}
+	}()
+	if !ready {
+		_, err := c.wait()
+		return nil, err
+	}
+	return c, nil
+}
+
+// receive reports whether more is to come.
+func (c *child) receive(updates *gob.Decoder) bool {
+	var u update
+	if err := updates.Decode(&u); err != nil {
+		u = update{Totals: c.progress(), Final: true, Error: fmt.Sprintf("a load process ended without a report: %v", err)}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latest = u
+	return !u.Final
+}
+
+func (c *child) send(o order) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	_ = c.orders.Encode(o) // a child that has ended needs no orders; wait says how it ended
+}
+
+func (c *child) begin(_ context.Context, at int64) { c.send(order{Begin: at}) }
+func (c *child) change(step Step)                  { c.send(order{Change: &step}) }
+func (c *child) stop(at time.Duration)             { c.send(order{Stop: true, StopAt: at}) }
+
+func (c *child) progress() Totals {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.latest.Totals
+}
+
+func (c *child) wait() (*Stats, error) {
+	<-c.done
+	err := c.process.Wait()
+	if c.latest.Error != "" {
+		err = errors.Join(errors.New(c.latest.Error), err)
+	}
+	return c.latest.Stats, err
+}

@@ -1,0 +1,154 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+// DumpOptions limit what [Dump] reads. The zero value reads everything.
+type DumpOptions struct {
+	From     uint64        // the first position
+	Accounts uint64        // how many balances
+	Patience time.Duration // with a replica that answers nothing; the default is 30 s
+}
+
+// dumpStreams is how many requests a dump keeps going at once.
+const dumpStreams = 4
+
+// Dump records one replica's balances and its whole log, for the checker. It
+// reads them through the public API at address, and from no other replica. Call
+// it after the load has ended.
+func Dump(ctx context.Context, plan Plan, slot int, address string, options DumpOptions) error {
+	dialer, err := newDialer(plan)
+	if err != nil {
+		return err
+	}
+	if plan.History == "" {
+		return errors.New("a dump needs a history to be recorded in")
+	}
+	d := &dump{plan: plan, slot: slot, script: plan.Workload.Script(), patience: cmp.Or(options.Patience, 30*time.Second)}
+	if d.client, err = dialer.dial(address); err != nil {
+		return err
+	}
+	defer d.client.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	d.watchdog = time.AfterFunc(d.patience, func() { cancel(fmt.Errorf("no answer for %v", d.patience)) })
+	defer d.watchdog.Stop()
+
+	if err := d.run(ctx, options); err != nil {
+		return fmt.Errorf("reading replica %d at %s: %w", slot, address, errors.Join(err, context.Cause(ctx)))
+	}
+	return nil
+}
+
+type dump struct {
+	plan     Plan
+	slot     int
+	script   *history.Script
+	client   *client.Client
+	patience time.Duration
+
+	mutex    sync.Mutex
+	witness  witness
+	watchdog *time.Timer
+}
+
+func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
+	// A replica that never answers leaves no trace, which the checker reports.
+	if _, err := position(ctx, d.client, d.script); err != nil {
+		return err
+	}
+	if d.witness, err = d.plan.witness(history.Witness{Name: fmt.Sprintf("replica-%d", d.slot), Final: true, Slot: d.slot}); err != nil {
+		return err
+	}
+	defer func() { err = d.witness.close(err) }()
+	accounts := d.script.Shape.Accounts
+	if err := d.balances(ctx, min(cmp.Or(options.Accounts, accounts), accounts)); err != nil {
+		return err
+	}
+	// The end is found last: a write that nobody awaits any more may still commit,
+	// and the log must reach every position at which a balance was read.
+	last, err := position(ctx, d.client, d.script)
+	if err != nil {
+		return err
+	}
+	return d.log(ctx, max(min(options.From, last), 1), last)
+}
+
+func (d *dump) record(write func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.watchdog.Reset(d.patience)
+	write()
+}
+
+func (d *dump) balances(ctx context.Context, accounts uint64) error {
+	var taken atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for range 8 * dumpStreams { // each waits for a quorum round
+		group.Go(func() (err error) {
+			for err == nil {
+				first := taken.Add(client.MaxRead) - client.MaxRead
+				if first >= accounts {
+					break
+				}
+				err = d.statement(ctx, first, min(first+client.MaxRead, accounts))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (d *dump) statement(ctx context.Context, first, end uint64) error {
+	ids := make([]client.ID, 0, end-first)
+	for n := first; n < end; n++ {
+		ids = append(ids, d.script.ID(n))
+	}
+	for {
+		sent := history.Now()
+		accounts, at, err := d.client.Balances(ctx, ids)
+		if err == nil {
+			s := history.Statement{Sent: sent, Done: history.Now(), ReadAt: at, First: first, Holdings: make([]history.Holding, len(ids))}
+			for i, account := range accounts {
+				s.Holdings[i] = toHolding(d.script, first+uint64(i), account)
+			}
+			d.record(func() { d.witness.Statement(&s) })
+			return nil
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("reading balances: %w", err)
+		}
+		pause(ctx)
+	}
+}
+
+func (d *dump) log(ctx context.Context, first, last uint64) error {
+	// Reading one position first skips what has expired, so that the streams get
+	// equal shares of the rest.
+	deliver := func(page *history.Page) { d.record(func() { d.witness.page(page) }) }
+	err := follow(ctx, d.client, d.script, first, min(first, last), func(page *history.Page) {
+		first = max(page.Oldest, page.From+uint64(len(page.Records)))
+		deliver(page)
+	})
+	if err != nil || first > last {
+		return err
+	}
+	share := (last-first)/dumpStreams + 1
+	group, ctx := errgroup.WithContext(ctx)
+	for from := first; from <= last; from += share {
+		group.Go(func() error { return follow(ctx, d.client, d.script, from, min(from+share-1, last), deliver) })
+	}
+	return group.Wait()
+}

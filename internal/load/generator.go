@@ -1,0 +1,167 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+const (
+	callsPerPacer  = 250_000 // a second; it then uses about a third of a core
+	connectTimeout = time.Minute
+	maxChanges     = 64 // that a pacer has yet to see
+)
+
+// A generator is one process's part of a load.
+type generator struct {
+	dialer
+	script      *history.Script
+	part, parts int
+	connections []*connection
+	pacers      []*pacer
+
+	end     atomic.Int64
+	began   int64
+	tailed  atomic.Int64
+	senders sync.WaitGroup
+	readers errgroup.Group
+	hangUp  context.CancelFunc // on the readers
+}
+
+// newGenerator returns once all its connections are ready.
+func newGenerator(ctx context.Context, plan Plan, part, parts int) (*generator, error) {
+	d, err := newDialer(plan)
+	if err != nil {
+		return nil, err
+	}
+	g := &generator{dialer: d, script: plan.Workload.Script(), part: part, parts: parts}
+	g.end.Store(int64(cmp.Or(plan.Workload.Duration.Duration, math.MaxInt64)))
+	if err = g.connect(ctx); err == nil {
+		err = g.makePacers()
+	}
+	if err != nil {
+		return nil, g.close(err)
+	}
+	return g, nil
+}
+
+func (g *generator) connect(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(128) // below the backlog of a listening socket
+	total := g.plan.Workload.Connections
+	for i := g.part; i < total; i += g.parts {
+		c, site, err := g.dialNth(i, total)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		g.connections = append(g.connections, &connection{c, site})
+		group.Go(func() error { return c.Connect(ctx) })
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("connecting the load's clients: %w", err)
+	}
+	return nil
+}
+
+func (g *generator) makePacers() error {
+	w := g.plan.Workload
+	var busiest float64
+	for _, step := range w.allSteps() {
+		busiest = max(busiest, step.Rate*step.Mix.calls())
+	}
+	count := min(int(math.Ceil(busiest/float64(g.parts)/callsPerPacer)), len(g.connections))
+	for i := range count {
+		witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
+		if err != nil {
+			return err
+		}
+		g.pacers = append(g.pacers, &pacer{
+			script:      g.script,
+			schedule:    newSchedule(w, g.script, g.plan.Preloaded),
+			connections: make([]*connection, w.Connections),
+			deadline:    w.Deadline.Duration,
+			changes:     make(chan Step, maxChanges),
+			end:         &g.end,
+			ended:       make(chan struct{}),
+			witness:     witness,
+			stats:       newStats(),
+		})
+	}
+	for i, c := range g.connections {
+		g.pacers[i%count].connections[g.part+i*g.parts] = c
+	}
+	return nil
+}
+
+// begin starts the schedule at a time on the history's clock.
+func (g *generator) begin(ctx context.Context, at int64) {
+	g.began = at
+	for _, p := range g.pacers {
+		p.began, p.beganAt = time.Now().Add(time.Duration(at-history.Now())), at
+		g.senders.Go(func() { p.send(ctx) })
+		g.senders.Go(p.collect)
+	}
+	ctx, g.hangUp = context.WithCancel(ctx)
+	w := g.plan.Workload
+	for i := g.part; i < w.Readers+w.StuckReaders; i += g.parts {
+		g.readers.Go(func() error { return g.read(ctx, i) })
+	}
+}
+
+func (g *generator) change(step Step) {
+	for _, p := range g.pacers {
+		select {
+		case p.changes <- step:
+		case <-p.ended:
+		}
+	}
+}
+
+func (g *generator) stop(at time.Duration) {
+	for end := g.end.Load(); int64(at) < end && !g.end.CompareAndSwap(end, int64(at)); {
+		end = g.end.Load()
+	}
+}
+
+func (g *generator) progress() Totals {
+	totals := Totals{Tailed: g.tailed.Load()}
+	for _, p := range g.pacers {
+		p.mutex.Lock()
+		totals.add(p.totals)
+		p.mutex.Unlock()
+	}
+	return totals
+}
+
+// wait returns once the load has ended and every call has its answer.
+func (g *generator) wait() (*Stats, error) {
+	g.senders.Wait()
+	g.hangUp()
+	stats := newStats()
+	stats.Length = time.Duration(min(g.end.Load(), history.Now()-g.began+int64(Grain)))
+	for _, p := range g.pacers {
+		stats.Merge(p.stats)
+	}
+	return stats, g.close(g.readers.Wait())
+}
+
+func (g *generator) close(err error) error {
+	for _, c := range g.connections {
+		c.client.Close()
+	}
+	for _, p := range g.pacers {
+		err = p.witness.close(err)
+	}
+	return err
+}

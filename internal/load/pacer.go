@@ -1,0 +1,206 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+const (
+	// A pacer sleeps at least this long, and then sends all that has come due.
+	// Waking for each call would cost more than sending it.
+	shortestSleep = 30 * time.Microsecond
+	longestSleep  = 10 * time.Millisecond // between looks at its orders
+
+	collectEvery = 2 * time.Millisecond
+)
+
+// A connection is a client and the site that it speaks from.
+type connection struct {
+	client *client.Client
+	site   string
+}
+
+// A flight is a call that awaits its answer. Flights are reused, callbacks and
+// all, so that the generator makes no garbage and causes no pauses of its own.
+type flight struct {
+	pacer *pacer
+	next  *flight
+	call  history.Call
+	due   time.Duration
+	site  string
+
+	onReceipts func([]client.Receipt, error)
+	onAccounts func([]*client.Account, uint64, error)
+	onRecords  func([]*client.Record, uint64, error)
+}
+
+// A pile is a list of flights that any goroutine may add to, and one takes whole.
+type pile struct{ top atomic.Pointer[flight] }
+
+func (p *pile) push(first, last *flight) {
+	for last.next = p.top.Load(); !p.top.CompareAndSwap(last.next, first); {
+		last.next = p.top.Load()
+	}
+}
+
+func (p *pile) take() *flight { return p.top.Swap(nil) }
+
+// A pacer sends the calls of some connections, each when it is due. A flight goes
+// round three goroutines, so that none waits for another: the pacer's sends it,
+// a client's notes its answer, and a collector counts and records it.
+type pacer struct {
+	script      *history.Script
+	schedule    *schedule
+	connections []*connection // nil where another pacer sends
+	deadline    time.Duration
+	began       time.Time
+	beganAt     int64 // the same, by history.Now
+	changes     chan Step
+	end         *atomic.Int64 // the time.Duration at which to stop
+
+	// The sender's.
+	free  *flight
+	op    history.Op
+	ops   [1]client.Op
+	ids   [1]client.ID
+	sent  int64
+	ended chan struct{}
+
+	answered, collected pile
+
+	// The collector's.
+	witness witness
+	stats   *Stats
+	mutex   sync.Mutex
+	totals  Totals
+}
+
+// send runs until the end of the load.
+func (p *pacer) send(ctx context.Context) {
+	defer close(p.ended)
+	defer sleepPrecisely()()
+	for {
+		due, connection := p.schedule.advance()
+		if due >= time.Duration(p.end.Load()) {
+			return
+		}
+		if p.connections[connection] == nil {
+			continue
+		}
+		now := history.Now()
+		for wait := due - time.Duration(now-p.beganAt); wait > 0 || p.sent%256 == 0; wait = due - time.Duration(now-p.beganAt) {
+			select {
+			case step := <-p.changes:
+				p.schedule.change(step)
+			default:
+			}
+			// A pacer that has fallen behind stops on time too, not when it catches up.
+			if ctx.Err() != nil || max(due, time.Duration(now-p.beganAt)-p.deadline) >= time.Duration(p.end.Load()) {
+				return
+			}
+			if wait <= 0 {
+				break
+			}
+			sleep(min(max(wait, shortestSleep), longestSleep))
+			now = history.Now()
+		}
+		p.launch(p.connections[connection], due, now)
+	}
+}
+
+func (p *pacer) launch(c *connection, due time.Duration, now int64) {
+	if p.free == nil {
+		p.free = p.collected.take()
+	}
+	f := p.free
+	if f == nil {
+		f = &flight{pacer: p}
+		f.onReceipts, f.onAccounts, f.onRecords = f.receipts, f.accounts, f.records
+	}
+	p.free = f.next
+	p.sent++
+	f.call, f.due, f.site = p.schedule.call(), due, c.site
+	f.call.Sent = now
+	deadline := p.began.Add(due + p.deadline)
+	switch f.call.Kind {
+	case history.Write:
+		p.script.Operation(f.call.Subject, f.call.Body, &p.op)
+		p.ops[0] = toClient(&p.op)
+		c.client.SubmitAsync(deadline, p.ops[:], f.onReceipts)
+	case history.ReadBalance:
+		p.ids[0] = p.script.ID(f.call.Subject)
+		c.client.BalancesAsync(deadline, p.ids[:], f.onAccounts)
+	case history.Lookup:
+		p.ids[0] = p.script.ID(f.call.Subject)
+		c.client.LookupsAsync(deadline, p.ids[:], f.onRecords)
+	}
+}
+
+func (f *flight) receipts(receipts []client.Receipt, err error) {
+	if err == nil {
+		setReceipt(&f.call, receipts[0])
+	}
+	f.land(err)
+}
+
+func (f *flight) accounts(accounts []*client.Account, at uint64, err error) {
+	if err == nil {
+		holding := toHolding(f.pacer.script, f.call.Subject, accounts[0])
+		f.call.ReadAt, f.call.Found, f.call.Body, f.call.Balance = at, holding.Found, holding.Body, holding.Balance
+	}
+	f.land(err)
+}
+
+func (f *flight) records(records []*client.Record, at uint64, err error) {
+	if f.call.ReadAt = at; err == nil && records[0] != nil {
+		setFound(&f.call, toRecord(f.pacer.script, records[0]))
+	}
+	f.land(err)
+}
+
+func (f *flight) land(err error) {
+	f.call.Done, f.call.Status = history.Now(), toStatus(err)
+	f.pacer.answered.push(f, f)
+}
+
+// collect runs until every call that was sent has its answer.
+func (p *pacer) collect() {
+	ticker := time.NewTicker(collectEvery)
+	defer ticker.Stop()
+	var collected int64
+	for range ticker.C {
+		collected += p.collectPile()
+		select {
+		case <-p.ended:
+			if collected == p.sent {
+				return
+			}
+		default:
+		}
+	}
+}
+
+func (p *pacer) collectPile() (count int64) {
+	first := p.answered.take()
+	if first == nil {
+		return 0
+	}
+	var totals Totals
+	last := first
+	for f := first; f != nil; last, f = f, f.next {
+		p.witness.call(&f.call)
+		p.stats.add(f.site, &f.call, f.due, time.Duration(f.call.Sent-p.beganAt), time.Duration(f.call.Done-p.beganAt))
+		totals.count(&f.call)
+		count++
+	}
+	p.collected.push(first, last)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.totals.add(totals)
+	return count
+}

@@ -1,0 +1,153 @@
+package load
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+// A Plan is a workload and the cluster to send it to.
+type Plan struct {
+	Workload Workload
+	// Preloaded is how many of the script's operations the log holds already:
+	// none, or at least those that open the accounts.
+	Preloaded uint64
+
+	// Routes gives, for each site that has clients, every replica's address as
+	// reached from there, by slot.
+	Routes       map[string][]string
+	ReplicaSites []string // by slot
+	Certificates string   // a directory with the "write" certificate; empty for plain text
+
+	History string // where to record; empty records nothing
+}
+
+func (p Plan) validate() error {
+	if err := p.Workload.Validate(); err != nil {
+		return err
+	}
+	if p.Preloaded > 0 && p.Preloaded < p.Workload.Accounts {
+		return errors.New("a preload must open all the accounts")
+	}
+	if len(p.ReplicaSites) == 0 {
+		return errors.New("there are no replicas to send to")
+	}
+	for site := range p.weights() {
+		if len(p.Routes[site]) != len(p.ReplicaSites) {
+			return fmt.Errorf("clients in site %q have no route to the replicas; is it misspelt?", site)
+		}
+	}
+	return nil
+}
+
+func (p Plan) weights() map[string]float64 {
+	if len(p.Workload.Sites) > 0 {
+		return p.Workload.Sites
+	}
+	weights := map[string]float64{}
+	for _, site := range p.ReplicaSites {
+		weights[site]++
+	}
+	return weights
+}
+
+// siteOf places the i-th of n connections.
+func (p Plan) siteOf(i, n int) string {
+	weights := p.weights()
+	sites := slices.Sorted(maps.Keys(weights))
+	var total float64
+	for _, site := range sites {
+		total += weights[site]
+	}
+	point := total * (float64(i) + 0.5) / float64(n)
+	for _, site := range sites {
+		if point -= weights[site]; point < 0 {
+			return site
+		}
+	}
+	return sites[len(sites)-1]
+}
+
+// addresses lists the replicas as a site's i-th connection prefers them: the
+// site's own first, and in turn, so that connections spread over them.
+func (p Plan) addresses(site string, i int) []string {
+	var near, far []string
+	for slot, address := range p.Routes[site] {
+		if p.ReplicaSites[slot] == site {
+			near = append(near, address)
+		} else {
+			far = append(far, address)
+		}
+	}
+	rotate := func(list []string) []string {
+		by := i % max(len(list), 1)
+		return slices.Concat(list[by:], list[:by])
+	}
+	return append(rotate(near), rotate(far)...)
+}
+
+// A dialer makes a plan's clients.
+type dialer struct {
+	plan Plan
+	tls  *tls.Config
+}
+
+func newDialer(plan Plan) (dialer, error) {
+	if err := plan.validate(); err != nil || plan.Certificates == "" {
+		return dialer{plan: plan}, err
+	}
+	credentials, err := pki.Load(plan.Certificates, "write")
+	if err != nil {
+		return dialer{}, err
+	}
+	return dialer{plan, credentials.ClientConfig()}, nil
+}
+
+func (d dialer) dial(addresses ...string) (*client.Client, error) {
+	return client.New(client.Options{Addresses: addresses, InOrder: true, TLS: d.tls, AllowPlaintext: d.tls == nil})
+}
+
+// dialNth makes the i-th of n clients that are spread over the sites.
+func (d dialer) dialNth(i, n int) (c *client.Client, site string, err error) {
+	site = d.plan.siteOf(i, n)
+	c, err = d.dial(d.plan.addresses(site, i)...)
+	return c, site, err
+}
+
+// A witness is a recorder that may be switched off.
+type witness struct{ *history.Recorder }
+
+func (p Plan) witness(w history.Witness) (witness, error) {
+	if p.History == "" {
+		return witness{}, nil
+	}
+	recorder, err := history.NewRecorder(p.History, w)
+	return witness{recorder}, err
+}
+
+func (w witness) call(c *history.Call) {
+	if w.Recorder != nil {
+		w.Call(c)
+	}
+}
+
+func (w witness) page(p *history.Page) {
+	if w.Recorder != nil {
+		w.Page(p)
+	}
+}
+
+// close returns err, or else what went wrong with the recording.
+func (w witness) close(err error) error {
+	if w.Recorder != nil {
+		return cmp.Or(err, w.Close())
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+// retryPause follows an error that the client did not overcome by itself.
+const retryPause = 100 * time.Millisecond
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryPause):
+	}
+}
+
+// read is the life of the i-th log reader. It starts where the load's writes do.
+func (g *generator) read(ctx context.Context, i int) error {
+	w := g.plan.Workload
+	c, _, err := g.dialNth(i, w.Readers+w.StuckReaders)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	head, err := position(ctx, c, g.script)
+	if err != nil {
+		return nil //nolint:nilerr // the load ended first
+	}
+	if i >= w.Readers {
+		_ = c.Tail(ctx, head+1, func([]client.Record) error { <-ctx.Done(); return nil }) // whatever becomes of it is fine
+		return nil
+	}
+	witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("tail-%d", i)})
+	if err != nil {
+		return err
+	}
+	_ = follow(ctx, c, g.script, head+1, math.MaxUint64, func(page *history.Page) { // it ends only with ctx
+		g.tailed.Add(int64(len(page.Records)))
+		witness.page(page)
+	})
+	return witness.close(nil)
+}
+
+// position returns the end of the log, trying until ctx ends.
+func position(ctx context.Context, c *client.Client, script *history.Script) (uint64, error) {
+	for {
+		_, at, err := c.Balance(ctx, script.ID(0))
+		if err == nil || ctx.Err() != nil {
+			return at, err
+		}
+		pause(ctx)
+	}
+}
+
+var errEnough = errors.New("the reader has all that it wants")
+
+// follow reads the log from first through last, skipping what has expired and
+// trying again after any other error, until ctx ends. It hands each page on as
+// it came: gaps and repeats are for the checker to find.
+func follow(ctx context.Context, c *client.Client, script *history.Script, first, last uint64, deliver func(*history.Page)) error {
+	page, next := history.Page{}, first
+	for next <= last {
+		err := c.Tail(ctx, next, func(records []client.Record) error {
+			page = history.Page{From: next, Done: history.Now(), Records: page.Records[:0]}
+			for i := 0; i < len(records) && next <= last; i++ {
+				page.Records = append(page.Records, toRecord(script, &records[i]))
+				next = records[i].Position + 1
+			}
+			if deliver(&page); next > last {
+				return errEnough
+			}
+			return nil
+		})
+		var expired *client.ExpiredError
+		switch {
+		case next > last:
+		case errors.As(err, &expired):
+			deliver(&history.Page{From: next, Oldest: expired.Oldest, Done: history.Now()})
+			next = max(expired.Oldest, next+1)
+		case ctx.Err() != nil:
+			return fmt.Errorf("reading the log at position %d: %w", next, errors.Join(context.Cause(ctx), err))
+		default:
+			pause(ctx)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+)
+
+// notice is how far ahead a start or a change is set, so that every process has
+// heard of it by then.
+const notice = 20 * time.Millisecond
+
+// A part is a generator, in this process or another.
+type part interface {
+	begin(ctx context.Context, at int64)
+	change(Step)
+	stop(at time.Duration)
+	progress() Totals
+	wait() (*Stats, error)
+}
+
+// A Run is a load in progress. It is safe for concurrent use.
+type Run struct {
+	Began time.Time // the time from which steps and [Stats] count
+
+	parts []part
+	wait  func() (*Stats, error)
+}
+
+// Start connects the plan's clients and begins the load. The accounts must be
+// open. Ending ctx stops the load, as [Run.Stop] does.
+//
+// If command is empty the load runs in this process. Otherwise it is shared by
+// processes of that command, each of which must call [Child].
+func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
+	if err := plan.validate(); err != nil {
+		return nil, err
+	}
+	r := &Run{parts: make([]part, 1)}
+	if len(command) > 0 {
+		r.parts = make([]part, plan.Workload.processes())
+	}
+	var group errgroup.Group
+	for i := range r.parts {
+		group.Go(func() (err error) {
+			r.parts[i], err = newPart(ctx, plan, command, i, len(r.parts))
+			return err
+		})
+	}
+	err := group.Wait()
+
+	at := history.Now() + int64(notice)
+	r.Began = time.Now().Add(notice)
+	for _, p := range r.parts {
+		if p != nil {
+			if err != nil {
+				p.stop(0)
+			}
+			p.begin(ctx, at)
+		}
+	}
+	forget := context.AfterFunc(ctx, r.Stop)
+	r.wait = sync.OnceValues(func() (*Stats, error) {
+		defer forget()
+		return r.gather()
+	})
+	if err != nil {
+		_, _ = r.wait() // the first error is the one that matters
+		return nil, err
+	}
+	return r, nil
+}
+
+func newPart(ctx context.Context, plan Plan, command []string, i, parts int) (part, error) {
+	if len(command) > 0 {
+		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts})
+	}
+	g, err := newGenerator(ctx, plan, i, parts)
+	if err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+func (r *Run) each(do func(part)) {
+	for _, p := range r.parts {
+		if p != nil {
+			do(p)
+		}
+	}
+}
+
+func (r *Run) gather() (*Stats, error) {
+	all := newStats()
+	var failure error
+	r.each(func(p part) {
+		stats, err := p.wait()
+		if failure = errors.Join(failure, err); stats != nil {
+			all.Merge(stats)
+		}
+	})
+	return all, failure
+}
+
+// Change takes a step now, whatever its At says.
+func (r *Run) Change(step Step) {
+	step.At.Duration, step.Ramp = time.Since(r.Began)+notice, false
+	r.each(func(p part) { p.change(step) })
+}
+
+// Stop ends the load. Calls in flight go on until their answers or deadlines.
+func (r *Run) Stop() {
+	at := max(time.Since(r.Began), 0)
+	r.each(func(p part) { p.stop(at) })
+}
+
+// Progress counts the calls that have ended, up to a moment ago.
+func (r *Run) Progress() (totals Totals) {
+	r.each(func(p part) { totals.add(p.progress()) })
+	return totals
+}
+
+// Wait returns once the load has ended, and every call is answered and recorded.
+func (r *Run) Wait() (*Stats, error) { return r.wait() }
