@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+var sender = vsr.Sender{Slot: 2, Incarnation: 77, Voter: true, Log: vsr.LogID{9}}
+
+func encodeFrame(from vsr.Sender, message any) []byte {
+	switch m := message.(type) {
+	case Forward:
+		return append(m.append(header(forwardChannel, from)), m.Body...)
+	case Result:
+		return m.append(header(resultChannel, from))
+	case Beacon:
+		return m.append(header(beaconChannel, from))
+	case Rebuild:
+		return append(header(rebuildChannel, from), m...)
+	default:
+		return bytes.Join(vsr.Encode(header(protocolChannel, from), m.(vsr.Message)), nil)
+	}
+}
+
+func sampleMessages() []any {
+	op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 5}
+	point := vsr.Point{Index: 7, View: 3, Hash: vsr.Hash{4}}
+	entry := vsr.Entry{
+		Point: vsr.Point{Index: 8, View: 3}, Parent: point.Hash, Kind: vsr.KindSeat, Commit: 6, Time: 11,
+		Roster: &vsr.Roster{Log: sender.Log, Seats: [vsr.MaxSlots]vsr.Incarnation{1, 0, 77}},
+	}.Seal([]byte("body"))
+	progress := vsr.Progress{View: 3, Head: entry.Point, Durable: point, Commit: point, Sent: 5, Gap: 2, Pulling: true}
+	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
+	return []any{
+		Forward{Attempt{1, 2, 3}, 4, vsr.KindOperations, 1, op.Append(nil)},
+		Result{Attempt{1, 2, 3}, Committed, []ledger.Receipt{
+			{Position: 9, Time: 100, Outcome: ledger.Applied},
+			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
+		}},
+		Beacon{Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, Reach: 3, Position: 4, Mark: Mark{32, 6}},
+		Rebuild("opaque"),
+		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
+		progress,
+		vsr.PrepareOK{Progress: progress, Round: 4},
+		vsr.Resign{View: 3, Commit: point, Successor: 1},
+		vsr.ReadRequest{Ticket: 5},
+		vsr.ReadReply{Asker: 77, Ticket: 5, Commit: point},
+		vsr.Poll{Nonce: 1, View: 3},
+		report,
+		vsr.StartViewChange{View: 7, Head: point},
+		vsr.DoViewChange{View: 7, Head: entry.Point, Commit: point},
+		vsr.SeatRequest{View: 3},
+		vsr.RollCall{View: 7, Founding: true},
+		vsr.RollAnswer{Caller: 5, Report: report},
+	}
+}
+
+func TestFramesRoundTrip(t *testing.T) {
+	for _, want := range sampleMessages() {
+		from, got, err := DecodeFrame(sender.Slot, encodeFrame(sender, want))
+		if err != nil || from != sender || !reflect.DeepEqual(got, want) {
+			t.Errorf("sent %#v, received %#v from %+v: %v", want, got, from, err)
+		}
+	}
+}
+
+func FuzzDecodeFrame(f *testing.F) {
+	for _, m := range sampleMessages() {
+		f.Add(encodeFrame(sender, m))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		from, message, err := DecodeFrame(sender.Slot, frame)
+		if err != nil {
+			return
+		}
+		if _, again, err := DecodeFrame(sender.Slot, encodeFrame(from, message)); err != nil || !reflect.DeepEqual(again, message) {
+			t.Fatalf("%#v came back as %#v: %v", message, again, err)
+		}
+	})
+}
