@@ -1,0 +1,305 @@
+package history
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const storyCalls = 600
+
+func failed(report *Report, r rule) bool { return report.Coverage[r].Failed > 0 }
+
+func printed(report *Report) string {
+	var text strings.Builder
+	report.Print(&text)
+	return text.String()
+}
+
+// stall adds three seconds in which every write goes unanswered.
+func stall(s *story) (from, to int64) {
+	from, to = s.postpone(3 * time.Second)
+	for now := from + beat; now < to-beat; now += beat {
+		s.calls = append(s.calls, Call{Subject: uint64(len(s.calls)), Sent: now, Done: now + beat, Status: Refused})
+	}
+	return from, to
+}
+
+// retryExpired runs the first account's opening again, at the end of the log.
+func retryExpired(s *story) {
+	s.calls = append(s.calls, Call{Retry: true, Sent: at(storyCalls), Done: at(storyCalls + 1), Status: Unknown})
+	s.extend(Record{Outcome: AccountExists})
+}
+
+// moveElsewhere gives the second half of the calls to a machine whose clock is ahead.
+func moveElsewhere(s *story, ahead time.Duration) {
+	s.calls, s.elsewhere = s.calls[:storyCalls/2], s.calls[storyCalls/2:]
+	for i := range s.elsewhere {
+		s.elsewhere[i].Sent += int64(ahead)
+		s.elsewhere[i].Done += int64(ahead)
+	}
+}
+
+func cut(s *story, from, to int64, senders, receivers []int) {
+	for _, a := range senders {
+		for _, b := range receivers {
+			s.events = append(s.events, Event{from, Cut, a, b}, Event{to, Joined, a, b})
+		}
+	}
+}
+
+func sample(s *story, slot int, incarnation string, voter bool, times ...int64) {
+	for _, time := range times {
+		s.samples = append(s.samples, Sample{Sent: time, Done: time + 1, Slot: slot, Incarnation: incarnation, Voter: voter})
+	}
+}
+
+func TestAcceptsSoundHistories(t *testing.T) {
+	for name, change := range map[string]func(*story){
+		"plain":            func(*story) {},
+		"two replicas die": func(s *story) { s.during(at(100), at(300), Down, Up, 0, 1) },
+		"a quorum talks through a third": func(s *story) {
+			s.during(at(100), at(300), Down, Up, 3, 4)
+			cut(s, at(100), at(300), []int{0, 1}, []int{0, 1})
+		},
+		"a stall without a quorum": func(s *story) {
+			from, to := stall(s)
+			s.during(from, to, Down, Up, 0, 1, 2)
+		},
+		"an expired id runs again": func(s *story) {
+			s.meta.Retention.Bytes = 10_000
+			retryExpired(s)
+			s.expire(100)
+		},
+		"a preloaded log": func(s *story) {
+			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
+		},
+		"clocks within the skew": func(s *story) {
+			s.meta.Skew = time.Second
+			moveElsewhere(s, time.Second)
+		},
+		"a stranger on a shared cluster": func(s *story) {
+			s.meta.Shared = true
+			s.extend(Record{Body: Foreign, Outcome: Applied})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(storyCalls)
+			change(s)
+			if report := s.check(t); len(report.Violations) > 0 || report.Lost > 0 || report.Acknowledged == 0 {
+				t.Errorf("rejected:\n%s", printed(report))
+			}
+		})
+	}
+}
+
+func TestModelAgreesOnEveryOutcome(t *testing.T) {
+	s := tell(200_000)
+	if report := s.check(t); len(report.Violations) > 0 {
+		t.Errorf("rejected:\n%s", printed(report))
+	}
+	for _, outcome := range []Outcome{Applied, InsufficientFunds, UnknownDebitAccount, UnknownCreditAccount, Overflow, SameAccount} {
+		if !slices.ContainsFunc(s.log, func(r Record) bool { return r.Outcome == outcome }) {
+			t.Errorf("the script never leads to %v", outcome)
+		}
+	}
+}
+
+func TestPorcupineSeesSmallHistories(t *testing.T) {
+	if report := tell(storyCalls).check(t); report.Coverage[linearizable].Checked == 0 {
+		t.Errorf("Porcupine gave no verdict:\n%s", printed(report))
+	}
+}
+
+// doctorings each break one promise, and name the rules that must notice.
+var doctorings = map[string]struct {
+	rules  []rule
+	doctor func(*story)
+}{
+	"P1: all replicas lose the last writes": {[]rule{receiptsMatch, logsReachTheEnd}, func(s *story) {
+		for _, pages := range s.finals {
+			pages[0].Records = pages[0].Records[:len(s.log)-5]
+		}
+	}},
+	"P1: one replica loses the last write": {[]rule{logsReachTheEnd}, func(s *story) {
+		s.finals[3][0].Records = s.finals[3][0].Records[:len(s.log)-1]
+	}},
+	"P1: a replica withholds the middle of its log": {[]rule{logsReachTheEnd}, func(s *story) {
+		done := s.finals[3][0].Done
+		s.finals[3] = []Page{{From: 1, Records: s.log[:10], Done: done}, {From: 12, Records: s.log[11:], Done: done}}
+	}},
+	"P1: another write takes an acknowledged position": {[]rule{receiptsMatch}, func(s *story) {
+		s.rewrite(s.find(isNew).Position, func(r *Record) { r.Operation = storyCalls + 1 })
+	}},
+	"P1: a retry gets another outcome": {[]rule{receiptsMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Duplicate }).Outcome = Overflow
+	}},
+	"P1: a receipt has another timestamp": {[]rule{receiptsMatch}, func(s *story) { s.find(isNew).Time++ }},
+	"P1: a changed body is taken for a duplicate": {[]rule{receiptsMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Duplicate }).Body ^= Changed
+	}},
+	"P1: an honest retry is told of a conflict": {[]rule{receiptsMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Duplicate }).Outcome = IDConflict
+	}},
+	"P1: history goes without retention": {[]rule{expiryIsJustified}, func(s *story) { s.expire(2) }},
+	"P1: history goes before its size is reached": {[]rule{expiryIsJustified}, func(s *story) {
+		s.meta.Retention.Bytes = 1 << 20
+		s.expire(100)
+	}},
+	"P1: history goes before its age is reached": {[]rule{expiryIsJustified}, func(s *story) {
+		s.meta.Retention.Age = time.Hour
+		s.expire(100)
+	}},
+
+	"P2: one replica has two writes swapped": {[]rule{logsAgree}, func(s *story) {
+		records := s.finals[2][0].Records
+		records[50].Operation, records[51].Operation = records[51].Operation, records[50].Operation
+	}},
+	"P2: a memo rots":  {[]rule{logsAgree}, func(s *story) { s.tail[5].Records[0].Body = Garbled }},
+	"P2: a tail skips": {[]rule{tailsHaveNoGaps}, func(s *story) { s.tail[5].Records = slices.Delete(s.tail[5].Records, 3, 4) }},
+	"P2: a retained id runs again": {[]rule{exactlyOnce}, func(s *story) {
+		s.meta.Retention.Bytes = 10_000
+		retryExpired(s)
+	}},
+	"P2: two callers are each told that they were first": {[]rule{exactlyOnce}, func(s *story) {
+		s.calls = append(s.calls, *s.find(isNew))
+	}},
+	"P2: a refused write commits": {[]rule{recordsWereSent, linearizable}, func(s *story) { s.find(isNew).Status = Refused }},
+	"P2: the log invents a write": {[]rule{recordsWereSent}, func(s *story) { s.extend(Record{Body: Foreign, Outcome: Applied}) }},
+	"P2: a write jumps the queue": {[]rule{writesInRealTime, linearizable}, func(s *story) {
+		call := s.find(isNew)
+		call.Sent, call.Done = call.Sent+10*beat, call.Done+10*beat
+	}},
+	"P2: a write of unknown outcome commits before it is sent": {[]rule{writesInRealTime, linearizable}, func(s *story) {
+		call := s.find(isNew)
+		call.Sent, call.Done, call.Status = call.Sent+10*beat, call.Done+10*beat, Unknown
+	}},
+	"P2: a read is stale": {[]rule{readsInRealTime, linearizable}, func(s *story) {
+		call := s.find(func(c *Call) bool { return c.Kind == ReadBalance })
+		call.Sent, call.Done = call.Sent+10*beat, call.Done+10*beat
+	}},
+	"P2: a read comes from the future": {[]rule{writesInRealTime, linearizable}, func(s *story) {
+		call := s.find(func(c *Call) bool { return c.Kind == ReadBalance })
+		call.Sent, call.Done = call.Sent-10*beat, call.Done-10*beat
+	}},
+	"P2: clocks are further apart than the skew": {[]rule{writesInRealTime}, func(s *story) {
+		s.meta.Skew = time.Second / 2
+		moveElsewhere(s, time.Second)
+	}},
+	"P2: a look-up misses": {[]rule{lookupsMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Kind == Lookup && c.Found }).Found = false
+	}},
+	"P2: a look-up finds another position": {[]rule{lookupsMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Kind == Lookup && c.Found }).Position--
+	}},
+	"P2: all agree on a wrong outcome": {[]rule{outcomesMatch, linearizable}, func(s *story) {
+		call := s.find(isNew)
+		call.Outcome = Applied + InsufficientFunds - call.Outcome
+		s.rewrite(call.Position, func(r *Record) { r.Outcome = call.Outcome })
+	}},
+	"P2: a balance is a cent out": {[]rule{balancesMatch, linearizable}, func(s *story) {
+		s.find(func(c *Call) bool { return c.Kind == ReadBalance }).Balance++
+	}},
+	"P2: a final balance is a cent out": {[]rule{balancesMatch}, func(s *story) { s.ending.Holdings[17].Balance-- }},
+	"P2: a replica's state diverges":    {[]rule{statesAgree}, func(s *story) { s.samples[3].Hash = "other" }},
+
+	"P3: a non-voter leads":        {[]rule{onlyVotersLead}, func(s *story) { s.samples[0].Voter = false }},
+	"P3: a view has two primaries": {[]rule{onlyVotersLead}, func(s *story) { s.samples[2].Primary = true }},
+	"P3: a recovering replica is counted": {[]rule{recoveringNotCounted}, func(s *story) {
+		s.during(at(100), at(300), Down, Up, 0, 1)
+		sample(s, 2, "second", false, at(150), at(250))
+	}},
+	"P3: a blank replica votes on the word of two": {[]rule{recoveryNeedsQuorum}, func(s *story) {
+		from, to := stall(s)
+		s.during(from, to, Down, Up, 0, 1)
+		s.during(from+beat, from+2*beat, Wiped, Up, 2)
+		sample(s, 2, "second", true, to-beat)
+	}},
+
+	"P4: two replicas commit": {[]rule{noQuorumNoAnswer}, func(s *story) { s.during(at(100), at(110), Down, Up, 0, 1, 2) }},
+	"P4: replicas commit that cannot hear back": {[]rule{noQuorumNoAnswer}, func(s *story) {
+		s.during(at(100), at(200), Down, Up, 4)
+		cut(s, at(100), at(200), []int{0, 1}, []int{2, 3})
+	}},
+
+	"P5: a healed cluster stalls": {[]rule{writesResume}, func(s *story) {
+		from, _ := stall(s)
+		s.during(from, from+beat, Down, Up, 0, 1, 2)
+	}},
+	"P5: three voters stall": {[]rule{writesResume}, func(s *story) {
+		from, to := stall(s)
+		s.during(from, to, Down, Up, 0, 1)
+		for slot := 2; slot < 5; slot++ {
+			sample(s, slot, "second", true, from, to)
+		}
+	}},
+	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *story) {
+		s.during(at(100), at(110), Wiped, Up, 4)
+		s.finals[4] = nil
+	}},
+
+	"nobody saw a position": {[]rule{recordIsComplete}, func(s *story) {
+		s.meta.Retention.Bytes, s.tail, s.calls = 10_000, nil, s.calls[storyCalls/2:]
+		s.expire(100)
+	}},
+}
+
+func TestRejectsDoctoredHistories(t *testing.T) {
+	var tested [ruleCount]bool
+	for name, doctoring := range doctorings {
+		for _, r := range doctoring.rules {
+			tested[r] = true
+		}
+		t.Run(name, func(t *testing.T) {
+			s := tell(storyCalls)
+			doctoring.doctor(s)
+			report := s.check(t)
+			for _, r := range doctoring.rules {
+				if !failed(report, r) || report.Coverage[r].Checked == 0 {
+					t.Errorf("%q did not notice:\n%s", rules[r].text, printed(report))
+				}
+			}
+		})
+	}
+	for r, ok := range tested {
+		if !ok {
+			t.Errorf("no doctored history shows that %q can fail", rules[r].text)
+		}
+	}
+}
+
+func TestCountsLostWrites(t *testing.T) {
+	s := tell(storyCalls)
+	last := s.find(isNew).Position
+	var want int64
+	for _, call := range s.calls {
+		if call.Kind == Write && call.Position > last && call.Outcome != IDConflict {
+			want++
+		}
+	}
+	for _, pages := range s.finals {
+		pages[0].Records = pages[0].Records[:last]
+	}
+	if report := s.check(t); report.Lost != want {
+		t.Errorf("%d writes are called lost; want %d", report.Lost, want)
+	}
+}
+
+func TestRefusesDamagedTraces(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"cut short":   func(b []byte) []byte { return b[:len(b)-headerBytes] },
+		"flipped bit": func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
+	} {
+		dir := tell(storyCalls).write(t)
+		path := filepath.Join(dir, "calls"+traceSuffix)
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, damage(data), 0o644))
+		if _, err := Check(dir); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+}
