@@ -37,6 +37,7 @@ type model struct {
 	script   *Script
 	accounts []holder
 	nobody   holder // stands for every account that the script never opens
+	fetched  int64
 }
 
 func newModel(script *Script) *model {
@@ -48,6 +49,14 @@ func (m *model) account(n uint64) *holder {
 		return &m.accounts[n]
 	}
 	return &m.nobody
+}
+
+// fetch brings the accounts of some steps into the cache, all at once. Waiting
+// for each in turn would be most of the checker's time.
+func (m *model) fetch(steps []step) {
+	for i := range steps {
+		m.fetched += m.account(steps[i].terms.debit).balance + m.account(steps[i].terms.credit).balance
+	}
 }
 
 // apply executes operation n, whose terms are t if it is a transfer.

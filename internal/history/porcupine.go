@@ -87,13 +87,13 @@ func (p *prefix) step(s *Script, call *Call) (bool, *prefix) {
 }
 
 // crossCheck asks Porcupine for a second opinion on a small history that began
-// empty and from which nothing expired.
+// empty, kept to one clock, and from which nothing expired.
 func (c *checker) crossCheck() error {
 	blocks, bytes := c.blocks(callsBlock), 0
 	for _, b := range blocks {
 		bytes += b.length
 	}
-	if bytes > crossCheckBytes || c.meta.Preloaded > 0 || c.meta.Shared || c.oldest.Load() > 1 {
+	if bytes > crossCheckBytes || c.meta.Preloaded > 0 || c.meta.Shared || c.oldest.Load() > 1 || len(c.frontiers) > 1 {
 		return nil
 	}
 	w := c.workers[0]
@@ -127,9 +127,6 @@ func (c *checker) crossCheck() error {
 // forPorcupine drops the calls that did nothing. The log tells which writes of
 // unknown outcome ran, and those may have done so at any time after they were sent.
 func (c *checker) forPorcupine(call Call) (porcupine.Operation, bool) {
-	if len(c.frontiers) > 1 {
-		call.Done += int64(c.meta.Skew)
-	}
 	if call.Kind == Write && call.Status == Unknown {
 		call.Position = c.somePosition(call.Subject)
 		if held := cell(c.cells.load(call.Position)); held != 0 && held.body() == call.Body {

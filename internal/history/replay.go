@@ -26,7 +26,10 @@ type step struct {
 	terms terms
 }
 
-const stepsPerStretch = 1 << 14
+const (
+	stepsPerStretch = 1 << 14
+	stepsPerFetch   = 128
+)
 
 // replay executes the whole log in the model.
 func (c *checker) replay() error {
@@ -53,7 +56,10 @@ func (c *checker) replay() error {
 
 	position := c.meta.Before
 	for steps := range c.stretches(position+1, c.last) {
-		for _, s := range steps {
+		for i, s := range steps {
+			if i%stepsPerFetch == 0 {
+				model.fetch(steps[i:min(i+stepsPerFetch, len(steps))])
+			}
 			if len(reads) > 0 && reads[0].at <= position || len(stops) > 0 && stops[0].at <= position {
 				if err := compare(position); err != nil {
 					return err
