@@ -167,17 +167,17 @@ func (a *Agent) onLogRequest(from vsr.Slot, m logRequest) {
 	_, last := a.servable()
 	last = min(last, m.Last)
 	a.serve(from, m.ticket, func() (header, data []byte, err error) {
-		data, err = a.readEntries(m.First, last)
+		data, err = a.readEntries(m.First, last, int(m.Bytes))
 		return m.encode(kindLogReply), data, err
 	})
 }
 
 // readEntries runs on the Serve lane. It returns a prefix of the range, joined.
-func (a *Agent) readEntries(first, last vsr.Index) (joined []byte, err error) {
+func (a *Agent) readEntries(first, last vsr.Index, maxBytes int) (joined []byte, err error) {
 	if first > last {
 		return nil, nil
 	}
-	entries, err := a.log.Read(first, maxSpanBytes)
+	entries, err := a.log.Read(first, maxBytes)
 	if err != nil {
 		return nil, err
 	}

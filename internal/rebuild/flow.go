@@ -12,6 +12,8 @@ const (
 	maxRequests    = 128
 	// meterTime is the shortest span over which a flow's delivery is measured.
 	meterTime = 300 * time.Millisecond
+	// slowTime is how long a donor that fell short is taken for slow.
+	slowTime = 8 * time.Second
 )
 
 // A flow is the requests that one donor has yet to answer. The donor spaces its
@@ -29,8 +31,8 @@ type flow struct {
 
 	meterAt    time.Duration // zero unless the window has been full ever since
 	meterBytes int
-	meterRate  float64 // the throttle's, at meterAt
-	slowDonor  bool    // it has sent much less than it was asked to
+	meterRate  float64       // the throttle's, at meterAt
+	slowUntil  time.Duration // the donor has lately sent much less than it was asked to
 }
 
 type request struct {
@@ -84,7 +86,8 @@ func (f *flow) meter(now time.Duration, bytes int) {
 			return
 		}
 		delivered := float64(f.meterBytes) / (now - f.meterAt).Seconds()
-		if f.slowDonor = delivered < 0.7*min(f.meterRate, f.throttle.rate); f.slowDonor {
+		if delivered < 0.7*min(f.meterRate, f.throttle.rate) {
+			f.slowUntil = now + slowTime
 			f.throttle.cut(now, 1.4*delivered/f.throttle.rate)
 		}
 	}

@@ -63,10 +63,11 @@ type pieceReply struct {
 	Data []byte
 }
 
-// A logRequest asks for the entries from First to Last, or as many as fit a reply.
+// A logRequest asks for the entries from First to Last, or as many as fit in Bytes.
 type logRequest struct {
 	ticket
 	First, Last vsr.Index
+	Bytes       int64
 }
 
 type logReply struct {
@@ -134,12 +135,12 @@ func readPieceRequest(r *wire.Reader) pieceRequest {
 func (m pieceReply) header() []byte { return wire.AppendBool(m.encode(kindPieceReply), m.Held) }
 
 func (m logRequest) encode(kind byte) []byte {
-	return appendNumbers(m.ticket.encode(kind), m.First, m.Last)
+	return appendNumbers(appendNumbers(m.ticket.encode(kind), m.First, m.Last), m.Bytes)
 }
 
 func readLogRequest(r *wire.Reader) logRequest {
-	m := logRequest{ticket: readTicket(r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r)}
-	r.Require(0 < m.First && m.First <= m.Last)
+	m := logRequest{ticket: readTicket(r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r), Bytes: readNumber[int64](r)}
+	r.Require(0 < m.First && m.First <= m.Last && m.Bytes <= 2*maxSpanBytes)
 	return m
 }
 

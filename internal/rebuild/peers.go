@@ -157,7 +157,8 @@ func (s *peers) reserved(now time.Duration, p *peer) bool {
 
 // leads reports whether q is a near follower in good form, to which far ones yield.
 func (s *peers) leads(now time.Duration, q *peer) bool {
-	return q.near && q.engaged && q.fresh(now) && !q.flow.slowDonor && s.class(now, q) == follower
+	capped := q.offer.Ceiling > 0 && q.flow.throttle.rate >= float64(q.offer.Ceiling)
+	return q.near && q.engaged && q.fresh(now) && now >= q.flow.slowUntil && !capped && s.class(now, q) == follower
 }
 
 func (s *peers) yielding(now time.Duration, p *peer) bool {
@@ -236,18 +237,27 @@ func (s *peers) rate() (sum float64) {
 }
 
 // engage gives p's flow a rate, if it has none. The first donor gets enough to
-// gain on the log at once. Later ones start small, as the link may be full.
+// gain on the log at once. The link may be full by the time of a later one, which
+// therefore takes an equal part of the others' rates, or starts small if it yields.
 func (s *peers) engage(now time.Duration, config Config, p *peer) {
 	if p.engaged {
 		return
 	}
-	t := &p.flow.throttle
-	if others := s.rate(); others > 0 {
-		t.rate = max(others/32, leastRate)
-	} else {
-		t.rate = startRate + s.live(now)
+	rate := s.rate()
+	switch {
+	case rate == 0:
+		rate = startRate + s.live(now)
+	case s.yielding(now, p):
+		rate /= 32
+	default:
+		engaged := slices.DeleteFunc(slices.Clone(s.all), func(q *peer) bool { return !q.engaged })
+		parts := float64(len(engaged) + 1)
+		for _, q := range engaged {
+			q.flow.throttle.scale(1 - 1/parts)
+		}
+		rate /= parts
 	}
-	t.knee, p.engaged, p.flow.slowDonor = 0, true, false
+	p.flow.throttle.rate, p.flow.throttle.knee, p.engaged = rate, 0, true
 	s.share(now, config)
 }
 

@@ -118,7 +118,7 @@ func (a *Agent) requestEntries(p *peer) bool {
 	if r == nil {
 		return false
 	}
-	request := logRequest{First: r.first, Last: r.last}
+	request := logRequest{First: r.first, Last: r.last, Bytes: int64(min(r.bytes*3/2, 2*maxSpanBytes))}
 	request.ticket, r.claim = a.ask(p, r.bytes)
 	a.host.Send(p.slot, request.encode(kindLogRequest))
 	return true

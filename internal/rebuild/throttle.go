@@ -39,6 +39,7 @@ type throttle struct {
 	bases  [2]time.Duration // the shortest in this period and in the last
 	baseAt time.Duration
 	jitter time.Duration // the usual step from one round trip to the next
+	steps  int           // how many it is the mean of
 
 	knee     float64 // the rate at the last cut; zero if there has been none
 	cutAt    time.Duration
@@ -52,7 +53,10 @@ func (t *throttle) base() time.Duration { return min(t.bases[0], t.bases[1]) }
 // more about a scheduler than about the link.
 func (t *throttle) queue() time.Duration { return max(slices.Min(t.trips[:])-t.base(), 0) }
 
-func (t *throttle) full() bool { return t.queue() > queueTarget+2*t.jitter }
+// excess returns how much of that delay is more than the target and the noise.
+func (t *throttle) excess() time.Duration { return t.queue() - queueTarget - 2*t.jitter }
+
+func (t *throttle) full() bool { return t.excess() > 0 }
 
 // observe takes a probe's round trip.
 func (t *throttle) observe(now, trip time.Duration) {
@@ -68,8 +72,9 @@ func (t *throttle) observe(now, trip time.Duration) {
 	// A queue of our making changes smoothly, and noise doesn't. Each step counts
 	// for little, so that one stall can't blind the throttle.
 	if t.trips[0] != 0 && !t.full() {
-		step := min((trip - t.trips[0]).Abs(), queueTarget/2+2*t.jitter)
-		t.jitter += (step - t.jitter) / 16
+		step := min((trip - t.trips[0]).Abs(), queueTarget+2*t.jitter)
+		t.steps = min(t.steps+1, 32)
+		t.jitter += (step - t.jitter) / time.Duration(t.steps)
 	}
 	copy(t.trips[1:], t.trips[:])
 	t.trips[0] = trip
@@ -96,7 +101,7 @@ func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
 		if yielding {
 			factor = yieldingBackOff
 		}
-		t.cut(now, max(deepestBackOff, factor-10*(queue-queueTarget).Seconds()))
+		t.cut(now, max(deepestBackOff, factor-10*t.excess().Seconds()))
 	}
 	t.cutAt, t.cutQueue = now, queue
 }
@@ -105,6 +110,8 @@ func (t *throttle) cut(now time.Duration, factor float64) {
 	t.knee, t.cutAt = t.rate, now
 	t.rate = max(t.rate*factor, leastRate)
 }
+
+func (t *throttle) scale(factor float64) { t.rate, t.knee = t.rate*factor, t.knee*factor }
 
 func (t *throttle) searching() bool { return t.knee == 0 }
 

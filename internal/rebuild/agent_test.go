@@ -1,0 +1,215 @@
+package rebuild
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// usual has a live log of about 50 kB/s, a checkpoint a second, and 1.7 MB retained.
+var usual = shape{entryBytes: 400, segmentEntries: 100, retained: 40, stateParts: 12, linkRate: 500_000}
+
+const usualBytes = 40*40_000 + 12*partBytes
+
+func (n *node) awaitBytes(bytes int) {
+	n.Helper()
+	n.runUntil("progress", time.Minute, func() bool { return n.received() >= bytes })
+}
+
+func (n *node) receivedAtMost(bytes int) {
+	n.Helper()
+	if n.received() > bytes {
+		n.Errorf("slot %d was sent %d bytes, want at most %d", n.slot, n.received(), bytes)
+	}
+}
+
+func TestAWipedReplicaCopiesEachByteOnceAndSparesThePrimary(t *testing.T) {
+	for slot := 1; slot < len(sites); slot++ {
+		w := newWorld(t, 1, usual, 50)
+		n := w.nodes[slot]
+		n.wipe()
+		n.rejoin(5 * time.Second)
+		n.receivedAtMost(usualBytes * 12 / 10)
+		if sent := w.nodes[0].servedTo[slot]; sent > 0 {
+			t.Errorf("the primary sent %d bytes to slot %d", sent, slot)
+		}
+		w.runFor(time.Second)
+		if p := n.agent.Progress(); p.Phase != status.Idle || p.BytesDone != int64(n.received()) {
+			t.Errorf("after %d bytes, progress is %+v", n.received(), p)
+		}
+		for _, donor := range w.nodes {
+			w.runUntil("end of the lease", 11*time.Second, func() bool { return donor.pinned == noCheckpoint })
+		}
+	}
+}
+
+func TestAReplicaALittleBehindIsBackInTensOfMilliseconds(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	w.linkRate = 125e6
+	n := w.nodes[4]
+	n.down = true
+	w.runFor(time.Second)
+	n.down, n.behind = false, true
+	n.rejoin(30 * time.Millisecond)
+	if n.commit+3 < w.head() {
+		t.Errorf("it stopped at %d of %d", n.commit, w.head())
+	}
+}
+
+func TestACopyEndsOnALinkBarelyFasterThanTheLog(t *testing.T) {
+	// The state takes as long to copy as ten checkpoints take to pass.
+	s := shape{entryBytes: 1000, segmentEntries: 50, retained: 20, stateParts: 24, linkRate: 145_000}
+	w := newWorld(t, 1, s, 25)
+	n := w.nodes[2]
+	n.wipe()
+	n.rejoin(time.Minute)
+	if w.probes["rebuild: staged the log on disk"] == 0 || w.probes["rebuild: installed a checkpoint"] != 1 {
+		t.Errorf("reached %v", w.probes)
+	}
+}
+
+func TestALinkSlowerThanTheLogIsReportedAndOutlasted(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	w.linkRate = 30_000
+	n := w.nodes[2]
+	n.wipe()
+	w.runUntil("report", 30*time.Second, func() bool { return n.agent.Progress().Outrun })
+	w.linkRate = usual.linkRate
+	n.rejoin(30 * time.Second)
+}
+
+func TestProgressSurvivesPowerCuts(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	n := w.nodes[3]
+	n.wipe()
+	for i := 1; i <= 3; i++ {
+		n.awaitBytes(i * usualBytes / 4)
+		n.restart()
+	}
+	n.rejoin(5 * time.Second)
+	n.receivedAtMost(usualBytes * 16 / 10)
+}
+
+func TestBadDonorsAreWorkedAround(t *testing.T) {
+	for name, spoil := range map[string]func(*node){
+		"dead":     func(n *node) { n.down = true },
+		"lying":    func(n *node) { n.lying = true },
+		"crawling": func(n *node) { n.sendRate = 2000 },
+		"hung":     func(n *node) { n.sendRate = 1 },
+	} {
+		for _, spoiled := range [][]int{{2}, {1, 2, 4}} { // the near follower, or all but the primary
+			t.Run(fmt.Sprint(name, spoiled), func(t *testing.T) {
+				w := newWorld(t, 1, usual, 50)
+				n := w.nodes[3]
+				n.wipe()
+				n.awaitBytes(usualBytes / 4)
+				for _, slot := range spoiled {
+					spoil(w.nodes[slot])
+				}
+				t.Log(n.rejoin(20 * time.Second))
+			})
+		}
+	}
+}
+
+func TestACopyNeedsNoPrimaryAndNoTraffic(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	w.entryBytes, w.nodes[0].down = 0, true
+	w.nodes[1].wipe()
+	w.nodes[1].rejoin(6 * time.Second)
+}
+
+func TestTheCeilingBindsAtEitherEndAndCanBeLifted(t *testing.T) {
+	for _, capped := range [][]int{{3}, {0, 1, 2, 4}} {
+		w := newWorld(t, 1, usual, 50)
+		w.linkRate = 125e6
+		n := w.nodes[3]
+		n.wipe()
+		for _, slot := range capped {
+			w.nodes[slot].agent.SetCeiling(120_000 / int64(len(capped)))
+		}
+		w.runFor(5 * time.Second)
+		if done := n.agent.Progress().BytesDone; done > 5*120_000 || done < 5*60_000 {
+			t.Errorf("with slots %v capped, %d bytes came in 5 s", capped, done)
+		}
+		for _, slot := range capped {
+			w.nodes[slot].agent.SetCeiling(0)
+		}
+		n.rejoin(8 * time.Second)
+	}
+}
+
+func TestReplicasWithDifferentRotMendEachOther(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	ref := w.plans[w.nodes[0].checkpoint.Manifest].Segments[0]
+	for slot, n := range w.nodes {
+		n.rot(ref, slot)
+	}
+	for _, n := range w.nodes {
+		w.runUntil("repair", 3*time.Second, func() bool { return n.blobs.Has(ref) })
+		_, err := n.blobs.ReadAll(ref)
+		w.must(err)
+		n.receivedAtMost(3 * chunkBytes) // the table and the one chunk
+	}
+}
+
+func TestDamageThatNobodyCanMendIsLeftBehind(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	n := w.nodes[2]
+	state := w.plans[n.checkpoint.Manifest].State
+	n.blocked, n.down = true, true
+	w.runFor(3 * time.Second)
+	n.rot(state[len(state)-1], 0)
+	n.down = false
+	w.runUntil("install", 5*time.Second, func() bool { return !n.blocked })
+}
+
+func TestTwoRebuildsEndOnALossyNetwork(t *testing.T) {
+	for seed := range uint64(20) {
+		s := usual
+		s.retained, s.loss = 10, 0.05
+		w := newWorld(t, seed, s, 12)
+		first, second := w.nodes[1+seed%2], w.nodes[3+seed/2%2]
+		first.wipe()
+		w.runFor(time.Duration(1+seed) * 50 * time.Millisecond)
+		second.wipe()
+		first.rejoin(30 * time.Second)
+		second.rejoin(30 * time.Second)
+	}
+}
+
+func TestOnlyStoredEntriesAreServed(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	w.entryBytes = 0
+	donor := w.nodes[1]
+	local := donor.local()
+	local.Stored -= 3
+	request := logRequest{First: local.Stored, Last: local.Commit, Bytes: maxSpanBytes}
+	w.must(donor.agent.Receive(w.now, local, 2, request.encode(kindLogRequest)))
+	w.runFor(tick)
+	if want := len(w.entries[local.Stored-1].Encoded()); donor.servedTo[2] != want {
+		t.Errorf("it served %d bytes, want one entry of %d", donor.servedTo[2], want)
+	}
+}
+
+// FuzzReceive gives any message to a donor and to a replica in mid-copy.
+func FuzzReceive(f *testing.F) {
+	f.Add(probe{Sent: 1, Rate: 2}.encode())
+	f.Add(offer{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, First: 1, Last: 1 << 61, Live: 1 << 61}.encode())
+	f.Add(pieceRequest{Piece: tablePiece}.encode(kindPieceRequest))
+	f.Add(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}.header())
+	f.Add(logRequest{First: 1, Last: 1 << 61}.encode(kindLogRequest))
+	f.Add(append(logRequest{First: 1, Last: 1}.encode(kindLogReply), vsr.Entry{Point: vsr.Point{Index: 1}, Kind: vsr.KindNoop}.Seal().Encoded()...))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		w := newWorld(t, 1, shape{entryBytes: 100, segmentEntries: 50, retained: 3, stateParts: 2, linkRate: 200_000}, 3)
+		w.nodes[1].wipe()
+		w.runFor(3 * tick)
+		for _, n := range w.nodes[:2] {
+			_ = n.agent.Receive(w.now, n.local(), 2, payload)
+		}
+		w.nodes[1].rejoin(30 * time.Second)
+	})
+}

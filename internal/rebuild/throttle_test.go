@@ -1,0 +1,197 @@
+package rebuild
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A path is a fluid model of donors that send to slot 3 through one shared queue.
+// It drives peers, flows and throttles as the Agent does, with no data.
+type path struct {
+	capacity float64 // bytes a second
+	live     float64
+	jitter   time.Duration
+	limits   map[vsr.Slot]float64 // what a donor can send at most
+	strained bool
+	config   Config
+
+	peers   peers
+	rng     *rand.Rand
+	now     time.Duration
+	queue   float64 // bytes
+	asked   [vsr.MaxSlots][]ticket
+	credit  [vsr.MaxSlots]float64
+	arrives map[time.Duration][]func()
+}
+
+const (
+	step      = 100 * time.Microsecond
+	gigabit   = 125e6
+	pathChunk = 256 << 10
+)
+
+var oneWay = []time.Duration{10 * step, 10 * step, step, 0, 60 * step}
+
+func newPath(capacity float64, donors ...vsr.Slot) *path {
+	p := &path{capacity: capacity, live: capacity / 10, limits: map[vsr.Slot]float64{}, now: time.Second}
+	p.config = Config{Self: 3, Sites: sites, Floor: int64(capacity / 30)}.withDefaults()
+	p.peers, p.rng, p.arrives = newPeers(p.config), rand.New(rand.NewPCG(1, 2)), map[time.Duration][]func(){}
+	p.peers.setSurveying(p.now, true)
+	for _, slot := range donors {
+		p.limits[slot] = unlimitedRate
+	}
+	return p
+}
+
+type pathResult struct {
+	use        float64 // of the capacity
+	p99, worst time.Duration
+	bySlot     [vsr.MaxSlots]float64 // share of the bytes
+}
+
+func (p *path) run(d time.Duration) (r pathResult) {
+	var delays []time.Duration
+	var total float64
+	for end := p.now + d; p.now < end; p.now += step {
+		for _, arrive := range p.arrives[p.now] {
+			arrive()
+		}
+		delete(p.arrives, p.now)
+		if p.now%tick == 0 {
+			p.peers.tick(p.now, p.config, p.strained)
+		}
+		delay := time.Duration(p.queue / p.capacity * 1e9)
+		for _, donor := range p.peers.all {
+			if p.limits[donor.slot] > 0 {
+				sent := p.drive(donor, delay)
+				p.queue, total, r.bySlot[donor.slot] = p.queue+sent, total+sent, r.bySlot[donor.slot]+sent
+			}
+		}
+		p.queue = max(p.queue-p.capacity*step.Seconds(), 0)
+		delays = append(delays, delay)
+	}
+	slices.Sort(delays)
+	r.use, r.p99, r.worst = total/d.Seconds()/p.capacity, delays[len(delays)*99/100], delays[len(delays)-1]
+	for slot := range r.bySlot {
+		r.bySlot[slot] /= total
+	}
+	return r
+}
+
+// drive probes one donor, asks it for chunks, and returns what it sends in one step.
+func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
+	slot := donor.slot
+	arrival := p.now + (2*oneWay[slot] + delay + time.Duration(p.rng.Int64N(int64(p.jitter)+1))).Truncate(step)
+	if o := (offer{Sent: p.now, Live: int64(p.live)}); p.now%tick == 0 {
+		p.arrives[arrival] = append(p.arrives[arrival], func() { p.peers.hear(p.now, donor, o) })
+	}
+	for donor.fresh(p.now) && !p.peers.reserved(p.now, donor) && donor.flow.hasRoom() {
+		p.peers.engage(p.now, p.config, donor)
+		t, _ := donor.flow.ask(p.now, pathChunk, p.config.Timeout)
+		p.asked[slot] = append(p.asked[slot], t)
+	}
+	if len(p.asked[slot]) == 0 {
+		return 0
+	}
+	sent = min(donor.flow.throttle.rate, p.limits[slot], 10*p.capacity) * step.Seconds()
+	if p.credit[slot] += sent; p.credit[slot] >= pathChunk {
+		t := p.asked[slot][0]
+		p.asked[slot], p.credit[slot] = p.asked[slot][1:], p.credit[slot]-pathChunk
+		p.arrives[arrival] = append(p.arrives[arrival], func() { donor.flow.answered(p.now, t, pathChunk, p.config.Timeout) })
+	}
+	return sent
+}
+
+func (r pathResult) expect(t *testing.T, leastUse float64, p99 time.Duration) {
+	t.Helper()
+	t.Logf("used %.1f%%; queue p99 %v, worst %v; shares %.2f", 100*r.use, r.p99, r.worst, r.bySlot[:len(sites)])
+	if r.use < leastUse || r.p99 > p99 {
+		t.Errorf("want at least %.0f%% at a p99 of at most %v", 100*leastUse, p99)
+	}
+}
+
+func TestTheThrottleFillsALinkWithoutAQueue(t *testing.T) {
+	for _, donors := range [][]vsr.Slot{{2}, {1}, {4}, {0, 1, 4}, {1, 2, 4}} {
+		newPath(gigabit, donors...).run(40*time.Second).expect(t, 0.88, time.Millisecond)
+	}
+}
+
+func TestTheThrottleFindsSlowAndFastLinks(t *testing.T) {
+	for _, capacity := range []float64{gigabit / 20, gigabit * 4} {
+		p := newPath(capacity, 1, 4)
+		p.run(8 * time.Second)
+		p.run(30*time.Second).expect(t, 0.88, 2*time.Millisecond)
+	}
+}
+
+func TestJitterIsNotTakenForAQueue(t *testing.T) {
+	p := newPath(gigabit, 4)
+	p.jitter = 3 * time.Millisecond
+	p.run(40*time.Second).expect(t, 0.8, 5*time.Millisecond)
+}
+
+func TestTheThrottleFollowsTheCapacity(t *testing.T) {
+	p := newPath(gigabit, 1)
+	p.run(5 * time.Second)
+	p.capacity /= 3
+	p.run(time.Second)
+	p.run(10*time.Second).expect(t, 0.85, 2*time.Millisecond)
+	p.capacity *= 3
+	p.run(8 * time.Second)
+	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
+}
+
+func TestFarDonorsYieldToANearOneUnlessItCrawls(t *testing.T) {
+	p := newPath(gigabit, 1, 2, 4)
+	if r := p.run(30 * time.Second); r.bySlot[2] < 0.9 {
+		t.Errorf("the near donor sent only %.2f", r.bySlot[2])
+	}
+	p.limits[2] = gigabit / 10
+	p.run(10 * time.Second)
+	p.run(20*time.Second).expect(t, 0.85, 2*time.Millisecond)
+}
+
+func TestStrainSlowsACopyToItsFloorAndNoFurther(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	p.run(5 * time.Second)
+	p.strained = true
+	p.run(5 * time.Second)
+	floor := (p.live + float64(p.config.Floor)) / gigabit
+	if r := p.run(5 * time.Second); r.use < 0.98*floor || r.use > 1.05*floor {
+		t.Errorf("it used %.3f of the link, want %.3f", r.use, floor)
+	}
+}
+
+func TestWithTheThrottleOffTheQueueFills(t *testing.T) {
+	p := newPath(gigabit, 1)
+	p.config.Unthrottled = true
+	if r := p.run(5 * time.Second); r.use < 0.99 || r.p99 < 10*time.Millisecond {
+		t.Errorf("it used %.2f with a queue of %v", r.use, r.p99)
+	}
+}
+
+func TestStrainBlamesTheCopyOnlyWhileItIsHard(t *testing.T) {
+	var s strain
+	for _, period := range []struct {
+		latency        time.Duration
+		hard, strained bool
+	}{
+		{3 * time.Millisecond, false, false},
+		{3500 * time.Microsecond, true, false},
+		{6 * time.Millisecond, true, true},
+		{0, true, false},                     // no commits
+		{6 * time.Millisecond, false, false}, // it stays slow without the copy
+		{6 * time.Millisecond, true, false},
+	} {
+		for range 10 * strainTicks {
+			s.observe(period.latency, period.hard)
+		}
+		if s.strained != period.strained {
+			t.Errorf("after %+v, strained is %v", period, s.strained)
+		}
+	}
+}

@@ -1,0 +1,393 @@
+package rebuild
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A world is five Agents on a modelled network, over real blob stores. In place
+// of the protocol it has one growing history, which sound nodes follow, and in
+// place of the ledger a state that is half constant and half new each time.
+type world struct {
+	*testing.T
+	shape
+	rng    *rand.Rand
+	now    time.Duration
+	events []event // soonest last
+	nodes  []*node
+	probes map[string]int
+
+	entries     []*vsr.Entry // entry i is at i-1
+	checkpoints []storage.Checkpoint
+	plans       map[blob.Ref]storage.Plan // by manifest
+	contents    map[blob.Ref][]byte
+}
+
+type shape struct {
+	entryBytes     int // one is appended at each tick; 0 stops the log
+	segmentEntries int // each segment is followed by a checkpoint
+	retained       int // segments
+	stateParts     int
+	linkRate       int64 // into each node
+	loss           float64
+}
+
+const (
+	tick       = 10 * time.Millisecond
+	chunkBytes = 1024
+	partBytes  = 8 << 10
+)
+
+var sites = []string{"a", "a", "b", "b", "c"}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+// newWorld starts with a history of some segments. Slot 0 leads.
+func newWorld(t *testing.T, seed uint64, s shape, segments int) *world {
+	w := &world{
+		T: t, shape: s, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Minute,
+		probes: map[string]int{}, plans: map[blob.Ref]storage.Plan{}, contents: map[blob.Ref][]byte{},
+	}
+	for slot := range sites {
+		n := &node{world: w, slot: vsr.Slot(slot), leading: slot == 0}
+		w.nodes = append(w.nodes, n)
+		n.wipe()
+		n.behind = false
+	}
+	for range segments * s.segmentEntries {
+		w.appendEntry()
+	}
+	for _, n := range w.nodes {
+		n.follow()
+	}
+	w.tick()
+	w.runFor(2 * time.Second)
+	return w
+}
+
+func (w *world) after(delay time.Duration, run func()) {
+	e := event{w.now + delay, run}
+	i, _ := slices.BinarySearchFunc(w.events, e, func(a, b event) int { return int(b.at - a.at) })
+	w.events = slices.Insert(w.events, i, e)
+}
+
+func (w *world) runUntil(what string, limit time.Duration, done func() bool) (took time.Duration) {
+	w.Helper()
+	start := w.now
+	for !done() {
+		if w.now-start > limit {
+			w.Fatalf("no %s within %v; reached %v", what, limit, w.probes)
+		}
+		e := w.events[len(w.events)-1]
+		w.events, w.now = w.events[:len(w.events)-1], e.at
+		e.run()
+	}
+	return w.now - start
+}
+
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	w.runUntil("end", 2*d, func() bool { return w.now >= end })
+}
+
+func (w *world) tick() {
+	if w.entryBytes > 0 {
+		w.appendEntry()
+	}
+	for _, n := range w.nodes {
+		if !n.down {
+			n.follow()
+			n.agent.Tick(w.now, n.local())
+		}
+	}
+	w.after(tick, w.tick)
+}
+
+func (w *world) appendEntry() {
+	e := vsr.Entry{Point: vsr.Point{Index: w.head() + 1}, Kind: vsr.KindOperations}
+	if len(w.entries) > 0 {
+		e.Parent = w.entries[len(w.entries)-1].Hash
+	}
+	w.entries = append(w.entries, e.Seal(make([]byte, w.entryBytes/2+w.rng.IntN(w.entryBytes))))
+	if len(w.entries)%w.segmentEntries != 0 {
+		return
+	}
+	plan := storage.Plan{Segments: []blob.Ref{w.invent(w.segmentEntries * w.entryBytes)}}
+	var last storage.Plan
+	if n := len(w.checkpoints); n > 0 {
+		last = w.plans[w.checkpoints[n-1].Manifest]
+	}
+	plan.Segments = append(plan.Segments, last.Segments[:min(len(last.Segments), w.retained-1)]...)
+	for plan.State = slices.Clone(last.State[:len(last.State)/2]); len(plan.State) < w.stateParts; {
+		plan.State = append(plan.State, w.invent(partBytes))
+	}
+	c := storage.Checkpoint{Base: vsr.Base{Point: w.entries[len(w.entries)-1].Point}, Manifest: w.invent(100)}
+	w.checkpoints, w.plans[c.Manifest] = append(w.checkpoints, c), plan
+}
+
+func (w *world) invent(size int) blob.Ref {
+	var data []byte
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64())
+	}
+	ref := blob.Sum(data, chunkBytes)
+	w.contents[ref] = data
+	return ref
+}
+
+func (w *world) head() vsr.Index { return vsr.Index(len(w.entries)) }
+
+func (w *world) refs(c storage.Checkpoint) []blob.Ref {
+	if c == noCheckpoint {
+		return nil
+	}
+	return slices.Concat([]blob.Ref{c.Manifest}, w.plans[c.Manifest].State, w.plans[c.Manifest].Segments)
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+// A node is the Host, Store and Log of one Agent.
+type node struct {
+	*world
+	slot  vsr.Slot
+	agent *Agent
+	fs    *memfs.FS
+	blobs *blob.Store
+	life  int
+
+	leading, down, behind, blocked bool
+	lying                          bool
+	sendRate                       int64 // if set, all that it can send
+
+	first, commit           vsr.Index
+	checkpoint, aim, pinned storage.Checkpoint
+
+	pace, sentUntil [vsr.MaxSlots]int64
+	inboundUntil    time.Duration
+	servedTo        [vsr.MaxSlots]int
+}
+
+func (n *node) wipe() {
+	n.fs, n.first, n.commit, n.checkpoint, n.aim = memfs.New(), 1, 0, noCheckpoint, noCheckpoint
+	n.restart()
+}
+
+func (n *node) restart() {
+	var err error
+	n.fs = n.fs.Crash(n.rng)
+	n.blobs, err = blob.Open(n.fs)
+	n.must(err)
+	n.life, n.down, n.behind, n.pinned = n.life+1, false, true, noCheckpoint
+	n.agent = New(Config{Self: n.slot, Sites: sites, Floor: 10 << 10, StageMemoryBytes: 16 << 10}, n, n, n)
+}
+
+func (n *node) local() Local {
+	return Local{
+		Log: vsr.LogID{1}, Commit: n.commit, Stored: n.commit, Behind: n.behind, Blocked: n.blocked, Room: true,
+		Leading: n.leading, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+	}
+}
+
+// follow takes the live log, makes the checkpoint that is due, and trims to the one before.
+func (n *node) follow() {
+	if !n.behind {
+		n.commit = n.head()
+	}
+	due := int(n.commit)/n.segmentEntries - 1
+	if due < 0 || n.blocked || n.checkpoints[due].Base.Index <= n.checkpoint.Base.Index {
+		return
+	}
+	old := n.refs(n.checkpoint)
+	n.checkpoint, n.first = n.checkpoints[due], max(n.first, vsr.Index(due*n.segmentEntries+1))
+	for _, ref := range n.refs(n.checkpoint) {
+		if !slices.Contains(old, ref) {
+			_, err := n.blobs.Put(n.contents[ref], chunkBytes)
+			n.must(err)
+		}
+	}
+	n.collect()
+}
+
+func (n *node) collect() {
+	keep := slices.Concat(n.refs(n.checkpoint), n.refs(n.aim))
+	if n.pinned != noCheckpoint {
+		keep = append(keep, n.refs(n.pinned)[:1+n.stateParts]...)
+	}
+	n.must(n.blobs.Collect(func(h blob.Hash) bool {
+		return slices.ContainsFunc(keep, func(ref blob.Ref) bool { return ref.Hash == h })
+	}))
+}
+
+// later runs f unless the process has ended by then.
+func (n *node) later(delay time.Duration, f func()) {
+	life := n.life
+	n.after(delay, func() {
+		if n.life == life && !n.down {
+			f()
+		}
+	})
+}
+
+func (n *node) Go(_ work.Lane, job work.Job) {
+	n.later(200*time.Microsecond, func() {
+		if then := job(); then != nil {
+			n.later(50*time.Microsecond, then)
+		}
+	})
+}
+
+func (n *node) Send(to vsr.Slot, parts ...[]byte) {
+	payload, peer := bytes.Join(parts, nil), n.nodes[to]
+	if n.rng.Float64() < n.loss {
+		return
+	}
+	delay := 100 * time.Microsecond
+	if sites[to] != sites[n.slot] {
+		delay = 2 * time.Millisecond
+	}
+	if len(parts) > 1 { // small messages take no time, so that only data fills a link
+		peer.inboundUntil = max(peer.inboundUntil, n.now) + time.Duration(int64(len(payload))*1e9/n.linkRate)
+		delay += peer.inboundUntil - n.now
+	}
+	deliver := func() {
+		if !peer.down {
+			n.must(peer.agent.Receive(n.now, peer.local(), n.slot, payload))
+		}
+	}
+	if n.after(delay, deliver); n.rng.Float64() < n.loss {
+		n.after(delay+time.Duration(n.rng.Int64N(int64(2*time.Second))), deliver)
+	}
+}
+
+func (n *node) SendBulk(to vsr.Slot, parts ...[]byte) {
+	data := bytes.Clone(parts[1])
+	if n.servedTo[to] += len(data); n.lying {
+		data[n.rng.IntN(len(data))]++
+	}
+	n.sentUntil[to] = max(n.sentUntil[to], int64(n.now))
+	if n.sendRate > 0 {
+		n.sentUntil[to] += int64(len(data)) * 1e9 / n.sendRate
+	} else if n.pace[to] > 0 {
+		n.sentUntil[to] += int64(len(data)) * 1e9 / n.pace[to]
+	}
+	n.later(time.Duration(n.sentUntil[to])-n.now, func() { n.Send(to, parts[0], data) })
+}
+
+func (n *node) Pace(to vsr.Slot, rate int64) { n.pace[to] = rate }
+func (n *node) Fail(err error)               { n.Fatal(err) }
+func (n *node) Probe(name string)            { n.probes[name]++ }
+
+func (n *node) Learn(committed []*vsr.Entry) {
+	for _, e := range committed {
+		if e.Index > n.commit+1 || e.Hash != n.entries[e.Index-1].Hash {
+			n.Fatalf("slot %d at %d was given the wrong entry %v", n.slot, n.commit, e.Point)
+		}
+		n.commit = max(n.commit, e.Index)
+	}
+}
+
+// CaughtUp succeeds if the primary still has the rest in memory.
+func (n *node) CaughtUp() { n.behind = n.behind && n.commit+vsr.Index(n.segmentEntries) < n.head() }
+
+func (n *node) Install(c storage.Checkpoint, done func(error)) {
+	n.later(50*time.Millisecond, func() {
+		for _, ref := range n.refs(c) {
+			if data, err := n.blobs.ReadAll(ref); err != nil || !bytes.Equal(data, n.contents[ref]) {
+				n.Fatalf("slot %d installs without %v: %v", n.slot, ref, err)
+			}
+		}
+		if n.checkpoint, n.aim, n.blocked = c, noCheckpoint, false; n.commit < c.Base.Index {
+			n.first, n.commit = c.Base.Index+1, c.Base.Index
+		}
+		done(nil)
+	})
+}
+
+func (n *node) State() storage.State {
+	return storage.State{Applied: n.checkpoint.Base, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())}
+}
+
+func (n *node) Damaged() []blob.Ref {
+	if n.aim != noCheckpoint && !n.blocked {
+		return nil
+	}
+	return slices.DeleteFunc(n.refs(n.checkpoint), n.blobs.Has)
+}
+
+func (n *node) Pin(c storage.Checkpoint) bool {
+	if n.pinned != noCheckpoint {
+		n.Fatalf("slot %d holds back two checkpoints", n.slot)
+	}
+	if c == n.checkpoint {
+		n.pinned = c
+	}
+	return c == n.checkpoint
+}
+
+func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
+	if !n.blobs.Has(c.Manifest) {
+		return storage.Plan{}, blob.ErrMissing
+	}
+	n.aim = c
+	n.collect()
+	return n.plans[c.Manifest], nil
+}
+
+func (n *node) Blobs() *blob.Store         { return n.blobs }
+func (n *node) Unpin(storage.Checkpoint)   { n.pinned = noCheckpoint }
+func (n *node) IndexCopied() (bool, error) { return false, nil }
+func (n *node) Abandon()                   { n.aim = noCheckpoint }
+func (n *node) First() vsr.Index           { return n.first }
+func (n *node) Last() vsr.Index            { return n.commit }
+
+func (n *node) Read(from vsr.Index, maxBytes int) (entries []*vsr.Entry, err error) {
+	if from < n.first {
+		return nil, wal.ErrTrimmed
+	}
+	for i := from; i <= n.commit && (i == from || maxBytes > 0); i++ {
+		entries = append(entries, n.entries[i-1])
+		maxBytes -= len(n.entries[i-1].Encoded())
+	}
+	return entries, nil
+}
+
+// rejoin waits until the node follows the live log again.
+func (n *node) rejoin(limit time.Duration) time.Duration {
+	n.Helper()
+	return n.runUntil("rejoining", limit, func() bool { return !n.behind })
+}
+
+func (n *node) received() (bytes int) {
+	for _, donor := range n.nodes {
+		bytes += donor.servedTo[n.slot]
+	}
+	return bytes
+}
+
+// rot damages one chunk of a blob, and lets the store find out.
+func (n *node) rot(ref blob.Ref, chunk int) {
+	file, err := n.fs.Open(ref.Path(), 0)
+	n.must(err)
+	_, err = file.WriteAt([]byte("rot"), int64(chunk*chunkBytes))
+	n.must(err)
+	n.blobs.MarkDamaged(ref)
+}
