@@ -215,6 +215,7 @@ func (a *Agent) advance() {
 	a.peers.setSurveying(a.now, needy && a.local.Log != vsr.LogID{})
 	a.steerCopy()
 	a.steerPull()
+	a.progress.mark(a.now, a.phase())
 	a.request()
 }
 

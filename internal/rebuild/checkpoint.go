@@ -25,6 +25,7 @@ type checkpointCopy struct {
 	plan    storage.Plan
 	next    storage.Checkpoint // the next aim, whose manifest is being fetched
 	settled bool
+	slipped bool // next was chosen because the last target could not be had
 
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
@@ -108,6 +109,9 @@ func (a *Agent) steerCopy() {
 		c.held++
 	}
 	a.index()
+	if a.forgotten(c.next.Manifest) || !c.hasSegments() && a.forgotten(c.plan.Segments[c.held]) {
+		a.listWishes()
+	}
 
 	best := a.peers.newest(a.now, a.usefulBeyond())
 	newer := best.Base.Index > c.target().Base.Index
@@ -116,6 +120,7 @@ func (a *Agent) steerCopy() {
 		a.plan()
 	case best != noCheckpoint && best != c.target() && a.slippedAway():
 		a.host.Probe("rebuild: a checkpoint slipped away")
+		c.slipped = true
 		a.choose(best, false)
 	case c.next != noCheckpoint:
 	case c.settled:
@@ -125,6 +130,12 @@ func (a *Agent) steerCopy() {
 	case c.hasSegments():
 		a.settle()
 	}
+}
+
+// forgotten reports whether a blob that was held when the wishlist was drawn up
+// has since rotted or been collected.
+func (a *Agent) forgotten(ref blob.Ref) bool {
+	return ref != blob.Ref{} && !a.blobs.Has(ref) && a.wishes.find(ref) == nil
 }
 
 // slippedAway reports whether the target, or the log after it, can't be had.
@@ -172,13 +183,13 @@ func (a *Agent) plan() {
 				return
 			}
 			// If only segments that are new since the last aim are left, this is as
-			// close as roaming gets.
-			if len(c.plan.Segments) > 0 {
+			// close as roaming gets. But an aim that slipped away is too old to judge by.
+			if len(c.plan.Segments) > 0 && !c.slipped {
 				a.host.Probe("rebuild: moved to a newer checkpoint")
 				old := slices.Index(plan.Segments, c.plan.Segments[0])
 				c.settled = c.settled || old < 0 || a.holdsAll(plan.Segments[old:])
 			}
-			c.aim, c.plan, c.next, c.held, c.unindexed = next, plan, noCheckpoint, 0, true
+			c.aim, c.plan, c.next, c.held, c.unindexed, c.slipped = next, plan, noCheckpoint, 0, true, false
 			if c.settled {
 				a.settle()
 			} else {

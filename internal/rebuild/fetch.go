@@ -64,7 +64,7 @@ func (a *Agent) requestPiece(p *peer) bool {
 
 func (a *Agent) onPiece(p *peer, m pieceReply) {
 	p.flow.answered(a.now, m.ticket, len(m.Data), a.config.Timeout)
-	a.progress.received(p.slot, len(m.Data))
+	a.progress.received(a.now, p.slot, len(m.Data))
 	w := a.wishes.find(m.Blob)
 	if w == nil {
 		return

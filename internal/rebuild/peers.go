@@ -14,6 +14,9 @@ const (
 	startRate = 24 << 20
 	// unlimitedRate stands for the rate of a flow with the throttle off.
 	unlimitedRate = 1 << 40
+	// leastShare of the total is what a flow keeps however often it yields, so that
+	// the pieces that it has been given don't take for ever.
+	leastShare = 64
 	// restTime without a request takes a donor out of the sharing of rates.
 	restTime = time.Second
 	// freshTimeouts is for how many timeouts an offer is believed, and
@@ -161,8 +164,12 @@ func (s *peers) leads(now time.Duration, q *peer) bool {
 	return q.near && q.engaged && q.fresh(now) && now >= q.flow.slowUntil && !capped && s.class(now, q) == follower
 }
 
+// yielding reports whether p is to leave the link to a near follower. It still
+// takes what that one leaves unused, which is how a crawling one is found out.
 func (s *peers) yielding(now time.Duration, p *peer) bool {
-	return !p.near && slices.ContainsFunc(s.all, func(q *peer) bool { return s.leads(now, q) })
+	return !p.near && slices.ContainsFunc(s.all, func(q *peer) bool {
+		return s.leads(now, q) && (!p.engaged || q.flow.throttle.rate > p.flow.throttle.rate)
+	})
 }
 
 // any reports whether some peer that has answered lately is able.
@@ -308,13 +315,20 @@ func (s *peers) share(now time.Duration, config Config) {
 		}
 	}
 	sum := s.rate()
-	total := max(sum, s.floor(now, config))
+	least, total := sum/leastShare, max(sum, s.floor(now, config))
 	if config.Ceiling > 0 {
 		total = min(total, float64(config.Ceiling))
 	}
+	sum = 0
 	for _, p := range s.all {
 		if t := &p.flow.throttle; p.engaged {
-			t.rate = max(t.rate*total/sum, total/1024)
+			t.rate = max(t.rate, least)
+			sum += t.rate
+		}
+	}
+	for _, p := range s.all {
+		if t := &p.flow.throttle; p.engaged {
+			t.rate *= total / sum
 			t.rate = min(t.rate, float64(cmp.Or(p.offer.Ceiling, unlimitedRate)))
 		}
 	}

@@ -20,10 +20,10 @@ const (
 
 // progress keeps the figures of the current copy, or of the last.
 type progress struct {
-	byDonor  [vsr.MaxSlots]int64
-	counting bool
-	restAt   time.Duration // since when it has not been
-	repaired int64
+	byDonor    [vsr.MaxSlots]int64
+	rebuilding bool
+	activeAt   time.Duration // when it last was
+	repaired   int64
 
 	rate        float64
 	periodAt    time.Duration
@@ -31,8 +31,19 @@ type progress struct {
 	losing      int // periods in a row
 }
 
-func (p *progress) received(from vsr.Slot, bytes int) {
-	if p.periodBytes += int64(bytes); p.counting {
+// mark notes the present phase. Repairs are not part of any rebuild's totals.
+func (p *progress) mark(now time.Duration, phase status.Phase) {
+	if p.rebuilding = phase != status.Idle && phase != status.Repair; !p.rebuilding {
+		return
+	}
+	if now-p.activeAt > episodeGap {
+		p.byDonor = [vsr.MaxSlots]int64{}
+	}
+	p.activeAt = now
+}
+
+func (p *progress) received(now time.Duration, from vsr.Slot, bytes int) {
+	if p.periodBytes += int64(bytes); p.activeAt != 0 && now-p.activeAt < restTime {
 		p.byDonor[from] += int64(bytes)
 	}
 }
@@ -56,15 +67,7 @@ func (a *Agent) phase() status.Phase {
 }
 
 func (a *Agent) tickProgress() {
-	p, phase := &a.progress, a.phase()
-	counting := phase != status.Idle && phase != status.Repair
-	if counting && !p.counting && a.now-p.restAt > episodeGap {
-		p.byDonor = [vsr.MaxSlots]int64{}
-	}
-	if p.counting = counting; counting {
-		p.restAt = a.now
-	}
-
+	p := &a.progress
 	elapsed := a.now - p.periodAt
 	if elapsed < rateTime {
 		return
@@ -72,7 +75,7 @@ func (a *Agent) tickProgress() {
 	p.rate = (p.rate + float64(p.periodBytes)/elapsed.Seconds()) / 2
 	p.periodAt, p.periodBytes = a.now, 0
 	wanting := slices.ContainsFunc(a.peers.all, func(p *peer) bool { return p.flow.busy() })
-	if p.losing++; !counting || !wanting || p.rate >= a.peers.live(a.now) {
+	if p.losing++; !p.rebuilding || !wanting || p.rate >= a.peers.live(a.now) {
 		p.losing = 0
 	}
 	if p.losing >= outrunPeriods && (a.config.Ceiling == 0 || float64(a.config.Ceiling) > a.peers.live(a.now)) {

@@ -126,7 +126,7 @@ func (a *Agent) requestEntries(p *peer) bool {
 
 func (a *Agent) onEntries(p *peer, m logReply) {
 	p.flow.answered(a.now, m.ticket, len(m.Entries), a.config.Timeout)
-	a.progress.received(p.slot, len(m.Entries))
+	a.progress.received(a.now, p.slot, len(m.Entries))
 	entries, err := vsr.DecodeEntries(m.Entries)
 	if len(entries) > 0 && entries[0].Index == m.First {
 		a.pull.spans.fill(entries)

@@ -10,7 +10,7 @@ import (
 const (
 	// spanTime sizes a span to its donor's rate, so that a slow donor holds up the
 	// entries behind its span no longer than a fast one.
-	spanTime     = 4 * time.Millisecond
+	spanTime     = 5 * time.Millisecond
 	maxSpanBytes = 512 << 10
 	// These bound what is asked for, or has come out of order.
 	maxSpans      = 512
@@ -84,7 +84,7 @@ func (s *spans) pick(now time.Duration, peers *peers, p *peer) *span {
 	if s.entryBytes == 0 {
 		s.entryBytes = 4 << 10
 	}
-	want := min(max(p.flow.throttle.rate*spanTime.Seconds(), 32<<10), maxSpanBytes)
+	want := min(p.flow.throttle.rate*spanTime.Seconds(), maxSpanBytes)
 	last := min(s.next+vsr.Index(int(want)/s.entryBytes), p.offer.Last)
 	s.list = append(s.list, span{first: s.next, last: last, bytes: int(last-s.next+1) * s.entryBytes})
 	s.next = last + 1
