@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -75,8 +76,11 @@ func (c *Client) openSocket(ctx context.Context, address string) (socket, secure
 // dialError marks the failures that are a matter of certificates.
 func dialError(address string, err error) error {
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if alert, ok := errors.AsType[*net.OpError](err); distrusted || ok && alert.Op == "remote error" {
-		return fmt.Errorf("%w: %s: %w: use certificates that were made for this cluster", ErrDenied, address, err)
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		return fmt.Errorf("%w: %s: %w: use a certificate that was made for this cluster", ErrDenied, address, err)
+	}
+	if distrusted || errors.Is(err, pki.ErrUntrusted) {
+		return fmt.Errorf("%w: %s: %w", ErrDenied, address, err)
 	}
 	return fmt.Errorf("%s: %w", address, err)
 }

@@ -30,6 +30,7 @@ type Cluster struct {
 	Log     Log     `toml:"log,omitempty"`
 	Storage Storage `toml:"storage,omitempty"`
 	Rebuild Rebuild `toml:"rebuild,omitempty"`
+	Protocol Protocol `toml:"protocol,omitempty"`
 	Debug   Debug   `toml:"debug,omitempty"`
 }
 
@@ -58,7 +59,7 @@ const (
 )
 
 // Log holds what all replicas must agree on. It is read once, by `init`, which
-// writes it into the log. Retention can be changed later with `ledgerlog set`.
+// writes it into the log. Retention can be changed later with `ledgerlog set retention`.
 type Log struct {
 	SegmentSize        Size     `toml:"segment_size,omitempty"`
 	CheckpointInterval Size     `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
@@ -79,6 +80,17 @@ type Rebuild struct {
 	Ceiling     Size `toml:"ceiling,omitempty"`
 	Floor       Size `toml:"floor,omitempty"`
 	Unthrottled bool `toml:"unthrottled,omitempty"` // ignore the effect on commit latency
+}
+
+// Protocol holds the timeouts and windows of replication. They decide how soon a
+// failure is noticed, and never whether a write is safe.
+type Protocol struct {
+	Heartbeat Duration `toml:"heartbeat,omitempty"` // between a primary's signs of life
+	Election  Duration `toml:"election,omitempty"`  // of silence, before a primary is given up on
+	Stall     Duration `toml:"stall,omitempty"`     // on one write, before a disk counts as hung
+	Vacate    Duration `toml:"vacate,omitempty"`    // of silence, before a replica loses its seat
+	Window    Size     `toml:"window,omitempty"`    // of the log kept in memory
+	Flight    Size     `toml:"flight,omitempty"`    // sent to one follower and not yet on its disk
 }
 
 // Debug holds aids to diagnosis.

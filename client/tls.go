@@ -1,0 +1,18 @@
+package client
+
+import (
+	"crypto/tls"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+// LoadTLS reads NAME.crt, NAME.key and ca.crt from a directory that `ledgerlog
+// certs` wrote. The result accepts any replica of that cluster, at any address.
+// It follows the files, so a renewed certificate needs no restart.
+func LoadTLS(dir, name string) (*tls.Config, error) {
+	credentials, err := pki.Load(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.ClientConfig(), nil
+}
