@@ -87,7 +87,7 @@ func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection
 		return nil, err
 	}
 	if lane == bulkLane {
-		socket.pacer.rate = &p.bulkRate
+		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}
 	return t.newConnection(socket, secure, p.slot, lane), nil
 }

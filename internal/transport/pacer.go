@@ -20,8 +20,9 @@ const (
 
 // The zero pacer sets no limit.
 type pacer struct {
-	rate *atomic.Int64 // bytes a second
-	due  time.Time     // of the next slice
+	rate  *atomic.Int64 // bytes a second
+	due   time.Time     // of the next slice
+	sleep func(time.Duration)
 }
 
 // take waits for the next slice's turn, and returns how many of n bytes it holds.
@@ -37,7 +38,7 @@ func (p *pacer) take(n int) int {
 	n = min(n, int(min(max(rate/int64(time.Second/sliceInterval), minSliceBytes), maxSliceBytes)))
 	now := time.Now()
 	if wait := p.due.Sub(now); wait > 0 {
-		pause(wait)
+		p.sleep(wait)
 	} else if wait < -maxArrears {
 		p.due = now.Add(-maxArrears)
 	}

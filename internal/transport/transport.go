@@ -48,6 +48,8 @@ type Config struct {
 
 	// Dial, if set, stands in for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	sleep func(time.Duration) // stands in for pause, where a test keeps the clock
 }
 
 // A lane is what a connection is for.
@@ -97,6 +99,9 @@ func New(config Config) (*Transport, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.sleep == nil {
+		config.sleep = pause
 	}
 	t := &Transport{
 		config:    config,

@@ -1,0 +1,87 @@
+package datadir
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const cluster = `harbor "line"`
+
+// claim expects an error that contains want, or none if want is empty.
+func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string) {
+	t.Helper()
+	lock, err := Claim(disk, cluster, slot)
+	if err == nil {
+		_ = lock.Close()
+	}
+	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		t.Fatalf("got %v, want %q", err, want)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	disk := memfs.New()
+	lock, err := Claim(disk, cluster, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	claim(t, disk, cluster, 2, "in use")
+	_ = lock.Close()
+	claim(t, disk, "other", 2, `not "other"`)
+	claim(t, disk, cluster, 3, "belongs to slot 2, not slot 3")
+	claim(t, disk, cluster, 2, "")
+
+	newer := appendChecksum([]byte("ledgerlog data directory\nformat 2\nwho knows what\n"))
+	if err := vfs.WriteFileAtomic(disk, labelNames[1], newer); err != nil {
+		t.Fatal(err)
+	}
+	claim(t, disk, cluster, 2, "format version 2")
+}
+
+func TestRotNeitherLocksOutNorLetsIn(t *testing.T) {
+	rng, disk := rand.New(rand.NewPCG(1, 0)), memfs.New()
+	claim(t, disk, cluster, 2, "")
+	for range 500 {
+		disk.Rot(rng, nil)
+		claim(t, disk, cluster, 3, "belongs to slot 2")
+		claim(t, disk, cluster, 2, "")
+	}
+	for _, name := range labelNames {
+		disk.Rot(rng, func(n string) bool { return n == name })
+	}
+	if _, err := Read(disk); !errors.Is(err, ErrNoLabel) {
+		t.Fatalf("two rotten labels gave %v", err)
+	}
+	claim(t, disk, cluster, 2, "")
+}
+
+func TestCrashWhileLabelling(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for calls := range 20 {
+		disk := memfs.New()
+		disk.FailAfter(calls, syscall.EIO)
+		_, _ = Claim(disk, cluster, 2)
+		for range 20 {
+			claim(t, disk.Crash(rng), cluster, 2, "")
+		}
+	}
+}
+
+func FuzzLabel(f *testing.F) {
+	f.Add([]byte("ledgerlog data directory\nformat 1\ncluster \"c\"\nslot 2\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		_, _ = decodeLabel(text)
+		if l, err := decodeLabel(appendChecksum(text)); err == nil && l.Format == Format {
+			if again, err := decodeLabel(l.encode()); err != nil || again != l {
+				t.Fatalf("%+v came back as %+v, %v", l, again, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,250 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, disk vfs.FS, base vsr.Base, fileBytes int64) (*Log, vsr.Disk) {
+	t.Helper()
+	l, found, err := Open(disk, base, Options{FileBytes: fileBytes})
+	check(t, err)
+	return l, found
+}
+
+// chain returns n entries that follow a point, each committing the one before.
+func chain(after vsr.Point, n, bodyBytes int) (entries []*vsr.Entry) {
+	body := bytes.Repeat([]byte("x"), bodyBytes)
+	for range n {
+		e := vsr.Entry{Point: vsr.Point{Index: after.Index + 1, View: after.View}, Parent: after.Hash, Kind: vsr.KindOperations, Commit: after.Index}.Seal(body)
+		entries, after = append(entries, e), e.Point
+	}
+	return entries
+}
+
+func prepare(t testing.TB, l *Log) {
+	for l.Due() {
+		check(t, l.Prepare())
+	}
+}
+
+func flip(t *testing.T, disk vfs.FS, name string, offset int64) {
+	file, err := disk.Open(name, vfs.Cached)
+	check(t, err)
+	b := make([]byte, 1)
+	_, err = file.ReadAt(b, offset)
+	check(t, err)
+	_, err = file.WriteAt([]byte{b[0] ^ 0x10}, offset)
+	check(t, err)
+}
+
+// Every byte of one write is damaged in turn, with the checkpoint in its middle.
+func TestDamageCostsOnlyWhatItMust(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{View: 1}, 6, 7)
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	check(t, l.Write(vsr.Write{Entries: entries}))
+	for i, p := range l.places {
+		for offset := p.offset; offset < p.offset+int64(frameHeaderBytes+p.size); offset++ {
+			damaged := disk.Clone()
+			flip(t, damaged, p.file.name, offset)
+			again, found := open(t, damaged, baseOf(entries[:3]), 0)
+			first, last, stranded := vsr.Index(i+2), vsr.Index(6), 0
+			if i >= 3 {
+				first, last, stranded = 1, vsr.Index(i), 5-i
+			}
+			if again.First() != first || found.Head().Index != last || again.Stranded() != stranded {
+				t.Fatalf("byte %d, in entry %d: found [%d, %v] and %d stranded", offset, i+1, again.First(), found.Head(), again.Stranded())
+			}
+		}
+	}
+}
+
+// A replica may leave a branch, and then be given a checkpoint that is on it.
+func TestCheckpointDoesNotReviveReplacedEntries(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	first := chain(vsr.Point{View: 1}, 1, 0)
+	second := vsr.Entry{Point: vsr.Point{Index: 2, View: 1}, Parent: first[0].Hash, Kind: vsr.KindNoop}.Seal()
+	check(t, l.Write(vsr.Write{Entries: append(first, second)}))
+	check(t, l.Write(vsr.Write{Entries: chain(vsr.Point{View: 2}, 1, 0)}))
+	if _, found := open(t, disk.Clone(), baseOf(first), 0); found.Head() != first[0].Point {
+		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
+func TestResetIsFinalEvenIfTheOldLogWouldJoin(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{}, 5, 0)
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	check(t, l.Write(vsr.Write{Entries: entries}))
+	check(t, l.Write(vsr.Write{Reset: &entries[2].Point}))
+	if _, found := open(t, disk.Clone(), baseOf(entries[:3]), 0); found.Head() != entries[2].Point {
+		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
+// A free file that takes a new number still holds intact frames.
+func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{}, 5, 0)
+	l, _ := open(t, disk, vsr.Base{}, 4096)
+	check(t, l.Write(vsr.Write{Entries: entries}))
+	check(t, l.Write(vsr.Write{Reset: &entries[2].Point}))
+	prepare(t, l)
+	if data, _ := vfs.ReadFile(disk, l.spare.name); !bytes.Contains(data, entries[3].Encoded()) {
+		t.Fatal("the file was not reused")
+	}
+	if _, found := open(t, disk.Clone(), baseOf(entries[:3]), 4096); found.Head() != entries[2].Point {
+		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
+func TestLostPromiseMeansNoHistory(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 9, History: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
+	check(t, disk.Remove(controlName))
+	if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.Promise != (vsr.Promise{View: 7}) || len(found.Tail) != 1 {
+		t.Fatalf("found %+v", found)
+	}
+}
+
+func TestWriteRefusesAndStaysFailed(t *testing.T) {
+	entries := chain(vsr.Point{}, 4, 0)
+	for name, bad := range map[string][]*vsr.Entry{
+		"gap": entries[2:], "inner gap": {entries[1], entries[3]}, "other parent": chain(vsr.Point{Index: 1}, 1, 0), "full disk": entries[1:],
+	} {
+		disk := memfs.New()
+		l, _ := open(t, disk, vsr.Base{}, 0)
+		check(t, l.Write(vsr.Write{Entries: entries[:1]}))
+		if name == "full disk" {
+			disk.SetCapacity(disk.Bytes())
+		}
+		if err := l.Write(vsr.Write{Entries: bad}); err == nil || errors.Is(err, syscall.ENOSPC) != (name == "full disk") {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if disk.SetCapacity(0); l.Write(vsr.Write{Entries: entries[1:]}) == nil || l.Last() != 1 {
+			t.Errorf("%s: the log went on after a failure", name)
+		}
+	}
+}
+
+func TestSteadyWritesCostTwoCallsAndBoundedSpace(t *testing.T) {
+	disk, head := memfs.New(), vsr.Point{}
+	l, _ := open(t, disk, vsr.Base{}, 64<<10)
+	const window = 100
+	for i := range 20 * window {
+		prepare(t, l)
+		entries, calls, size := chain(head, 3, 1000), disk.Calls(), disk.Bytes()
+		check(t, l.Write(vsr.Write{Entries: entries}))
+		if head = entries[2].Point; disk.Calls() != calls+2 || disk.Bytes() != size {
+			t.Fatalf("write %d made %d calls and took %d new bytes", i, disk.Calls()-calls, disk.Bytes()-size)
+		}
+		if i%window == 0 && i > 0 {
+			check(t, l.Trim(head.Index-3*window))
+		}
+		if disk.Bytes() > 3*window*vfs.BlockSize {
+			t.Fatalf("%d bytes on disk after write %d", disk.Bytes(), i)
+		}
+	}
+}
+
+func TestInspectChangesNothing(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{}, 5, 0)
+	if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Files != 0 {
+		t.Fatalf("a blank disk gave %+v, %v", report, err)
+	}
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 1}, Entries: entries}))
+	flip(t, disk, l.current.name, l.places[2].offset)
+	for range 2 {
+		if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Disk.Head().Index != 2 || report.Stranded != 2 || report.PromiseCopies != 2 {
+			t.Fatalf("got %+v, %v", report, err)
+		}
+	}
+}
+
+// On a real disk, with readers at the very edge of what is being reused.
+func TestLanesSideBySide(t *testing.T) {
+	disk, err := vfs.OS(t.TempDir())
+	check(t, err)
+	l, _ := open(t, disk, vsr.Base{}, 32<<10)
+	entries := chain(vsr.Point{}, 600, 3000)
+	var done atomic.Bool
+	var lanes sync.WaitGroup
+	beside := func(step func() error) {
+		lanes.Go(func() {
+			for !done.Load() {
+				if err := step(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	beside(func() error { return errors.Join(l.Trim(max(l.Last(), 20)-20), l.Prepare()) })
+	beside(func() error {
+		from := l.First() + vsr.Index(rand.IntN(3))
+		got, err := l.Read(from, 50_000)
+		for i, e := range got {
+			if e.Point != entries[int(from)+i-1].Point {
+				return errors.New("read the wrong entry")
+			}
+		}
+		if errors.Is(err, ErrTrimmed) {
+			return nil
+		}
+		return err
+	})
+	for i := 0; i < len(entries) && err == nil; i += 2 {
+		err = l.Write(vsr.Write{Entries: entries[i : i+2]})
+	}
+	done.Store(true)
+	lanes.Wait()
+	check(t, errors.Join(err, l.Close()))
+
+	l, found := open(t, disk, baseOf(entries[:580]), 32<<10)
+	if check(t, l.Close()); found.Head() != entries[599].Point {
+		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
+// FuzzOpen gives Open any two files. It must succeed, and leave a log that reads
+// back whole and can be added to.
+func FuzzOpen(f *testing.F) {
+	disk := memfs.New()
+	l, _ := open(f, disk, vsr.Base{}, 0)
+	check(f, l.Write(vsr.Write{Promise: vsr.Promise{View: 3}, Entries: chain(vsr.Point{}, 3, 9)}))
+	name := l.current.name
+	log, _ := vfs.ReadFile(disk, name)
+	control, _ := vfs.ReadFile(disk, controlName)
+	f.Add(log[:400], control[vfs.BlockSize:][:controlBytes])
+
+	f.Fuzz(func(t *testing.T, log, control []byte) {
+		disk := memfs.New()
+		check(t, errors.Join(disk.MkdirAll(dir), vfs.WriteFileAtomic(disk, name, log), vfs.WriteFileAtomic(disk, controlName, control)))
+		l, found := open(t, disk, vsr.Base{}, 4096)
+		if got, err := l.Read(1, 1<<30); err != nil || len(got) != int(found.Head().Index) {
+			t.Fatalf("read %d entries of %v: %v", len(got), found.Head(), err)
+		}
+		more := chain(found.Head(), 1, 0)
+		check(t, l.Write(vsr.Write{Promise: found.Promise, Entries: more}))
+		if _, found = open(t, disk.Clone(), vsr.Base{}, 4096); found.Head() != more[0].Point {
+			t.Fatalf("the log ends at %v", found.Head())
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestMistakesAreExplainedAtBothEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		slot              vsr.Slot // of the replica at "b", which slot 0 dials as slot 1
+		edit              func(n *network, c *Config)
+		dialler, listener string
+	}{
+		"cluster": {1, func(n *network, c *Config) {
+			c.Credentials = load(n.t, generate(n.t, "other"), pki.ReplicaName(1))
+		}, `replica 1 of cluster \"other\" was not signed`, "the other end refused us"},
+		"slot": {2, func(*network, *Config) {}, "slot 1's address is answered by replica 2", "slot 0 dialled slot 1 and reached slot 2"},
+		"twin": {0, func(*network, *Config) {}, "slot 1's address is answered by replica 0", "slot 0 dialled slot 1 and reached slot 0"},
+		"size": {1, func(_ *network, c *Config) {
+			c.Addresses = make([]string, 5)
+		}, "slot 0 has 3 replicas in its cluster file, and slot 1 has 5", "slot 0 has 3 replicas"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNetwork(t, func(t *testing.T, n *network) {
+				a := n.start(0, func(c *Config) { c.Addresses = []string{"a", "b", "nowhere"} })
+				b := n.start(test.slot, func(c *Config) {
+					c.Addresses, c.Listener = make([]string, 3), n.listen("b")
+					test.edit(n, c)
+				})
+				pass(25 * time.Second)
+				a.Send(1, []byte("secret"))
+				if a.complaints(test.dialler) != 3 || b.complaints(test.listener) != 3 || b.heard() != "" {
+					t.Fatalf("want one line each in ten seconds, and no frame:\n%s\n%s", &a.logged, &b.logged)
+				}
+			})
+		})
+	}
+}
+
+// intrude dials "a" by hand, sends these bytes over TLS, and returns the answer.
+func (n *network) intrude(name string, data []byte) (version uint8, reason string) {
+	raw, err := n.dial(n.t.Context(), "a")
+	check(n.t, err)
+	defer raw.Close()
+	secure := tls.Client(raw, load(n.t, n.certs, name).ClientConfig())
+	_, _ = secure.Write(data)
+	version, reason, err = readAnswer(secure)
+	check(n.t, err)
+	return version, reason
+}
+
+func TestHello(t *testing.T) {
+	good := hello{oldest: 1, newest: 1, size: 2}
+	for name, test := range map[string]struct {
+		holder string
+		hello  []byte
+		reason string
+	}{
+		"a replica":        {"replica-1", good.encode(), ""},
+		"the next release": {"replica-1", hello{oldest: 1, newest: 2, size: 2}.encode(), ""},
+		"a far release":    {"replica-1", hello{oldest: 2, newest: 3, size: 2}.encode(), "slot 1 speaks protocol versions 2 to 3"},
+		"an unknown lane":  {"replica-1", hello{oldest: 1, newest: 1, size: 2, lane: lanes}.encode(), "speaks protocol versions"},
+		"a slot too many":  {"replica-2", good.encode(), "give them the same file"},
+		"HTTP":             {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
+		"a reader":         {"read", good.encode(), "is not a replica"},
+		"a writer":         {"write", good.encode(), "is not a replica"},
+		"an admin":         {"admin", good.encode(), "is not a replica"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNetwork(t, func(t *testing.T, n *network) {
+				a := n.start(0)
+				version, reason := n.intrude(test.holder, append(test.hello, 4, 0, 0, 0, 'v', 'o', 't', 'e'))
+				heard := a.heard()
+				if test.reason == "" && (version != 1 || heard != "1:vote") ||
+					test.reason != "" && (version != 0 || heard != "" || !strings.Contains(reason, test.reason) || a.complaints(test.reason) != 1) {
+					t.Fatalf("answered %d, %q; heard %q; logged:\n%s", version, reason, heard, &a.logged)
+				}
+			})
+		})
+	}
+}
+
+func TestWrongOwnCertificate(t *testing.T) {
+	dir := generate(t, "test")
+	for _, name := range []string{"admin", "replica-1"} {
+		_, err := New(Config{Addresses: make([]string, 3), Credentials: load(t, dir, name)})
+		expect(t, name+" is refused as slot 0", err != nil && strings.Contains(err.Error(), "give it replica-0.crt"), true)
+	}
+}
+
+func TestHostileStrangersCannotKeepAPeerOut(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a := n.start(0)
+		for i := range 3 * maxStrangers {
+			raw, err := n.dial(t.Context(), "a")
+			check(t, err)
+			go func() { _, _ = io.Copy(io.Discard, raw); _ = raw.Close() }()
+			if i%3 == 0 {
+				_, _ = raw.Write([]byte("GET / HTTP/1.1\r\n\r\n"))
+				continue
+			}
+			go func() { // the start of a long record, a byte at a time
+				for _, err := raw.Write([]byte{22, 3, 1, 60, 0}); err == nil; _, err = raw.Write([]byte{1}) {
+					time.Sleep(time.Second)
+				}
+			}()
+		}
+		waiting := func() int {
+			a.strangers.mu.Lock()
+			defer a.strangers.mu.Unlock()
+			return len(a.strangers.sockets)
+		}
+		pass(time.Millisecond)
+		expect(t, "a bounded crowd", waiting() > 0 && waiting() <= maxStrangers, true)
+		b := n.start(1)
+		pass(time.Millisecond)
+		b.Send(0, []byte("hello"))
+		expect(t, "the peer", a.heard(), "1:hello")
+
+		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 1, newest: 1, size: 2}.encode(), MaxFrameBytes+1))
+		pass(handshakeTimeout)
+		expect(t, "strangers left", waiting(), 0)
+		expect(t, "lines about noise", a.complaints("does not speak TLS"), 1)
+		expect(t, "lines about the huge frame", a.complaints("a frame is larger"), 1)
+	})
+}
+
+func FuzzHandshake(f *testing.F) {
+	f.Add(hello{oldest: 1, newest: 1, size: 3}.encode(), uint8(1), true)
+	f.Add([]byte{0, 2, 'n', 'o'}, uint8(0), false)
+	f.Fuzz(func(t *testing.T, data []byte, slot uint8, replica bool) {
+		_, _, _ = readAnswer(bytes.NewReader(data))
+		id := pki.Identity{Role: pki.RoleAdmin, Slot: vsr.Slot(slot)}
+		if replica {
+			id.Role = pki.RoleReplica
+		}
+		var b [helloBytes]byte
+		copy(b[:], data)
+		h, err := (&Transport{peers: make([]*peer, 3)}).admit(id, b)
+		if err == nil && (!replica || slot == 0 || slot > 2 || h.lane >= lanes || !bytes.Equal(h.encode(), b[:])) {
+			t.Fatalf("admitted %v with %+v", id, h)
+		}
+	})
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 0, 2, 0, 0, 0, 'h', 'i', 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		rest := data
+		_ = readFrames(bytes.NewReader(data), func(frame []byte) {
+			var found bool
+			if _, rest, found = bytes.Cut(rest, append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...)); !found {
+				t.Fatalf("the frame %q was never sent", frame)
+			}
+		})
+	})
+}
+
+// echoPair connects two replicas by TCP and by host name. Slot 1 replies to each
+// frame with its first byte.
+func echoPair(t testing.TB) (sender *Transport, echoes <-chan byte) {
+	certs, replies := generate(t, "test"), make(chan byte, 1<<16)
+	var listeners []net.Listener
+	var addresses []string
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		listeners, addresses = append(listeners, listener), append(addresses, strings.Replace(listener.Addr().String(), "127.0.0.1", "localhost", 1))
+	}
+	for _, slot := range []vsr.Slot{1, 0} {
+		transport, err := New(Config{
+			Self: slot, Addresses: addresses, Listener: listeners[slot], Credentials: load(t, certs, pki.ReplicaName(slot)),
+			Deliver: func(from vsr.Slot, frame []byte, reply func(...[]byte)) {
+				if from == 0 {
+					reply(frame[:1])
+				} else {
+					replies <- frame[0]
+				}
+			},
+		})
+		check(t, err)
+		t.Cleanup(func() { _ = transport.Close() })
+		sender = transport
+	}
+	for poll := time.Tick(time.Millisecond); !sender.Connected(1); {
+		<-poll
+	}
+	return sender, replies
+}
+
+func TestRealSockets(t *testing.T) {
+	sender, echoes := echoPair(t)
+	sender.Send(1, []byte("a"), make([]byte, 1<<20))
+	expect(t, "echo", <-echoes, 'a')
+	sender.Pace(1, 100e6)
+	sender.SendBulk(1, []byte("b"), make([]byte, 1<<20))
+	expect(t, "bulk echo", <-echoes, 'b')
+}
