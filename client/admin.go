@@ -102,7 +102,7 @@ func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, i int
 func (c *Client) askAny(ctx context.Context, ask func(context.Context, ledgerlogv1connect.AdminServiceClient) error) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	obstacle, obstacleReason := errors.New("no replica has answered"), pb.Reason_REASON_UNSPECIFIED
+	obstacle, explained := errors.New("no replica has answered"), false
 	for round := 0; ctx.Err() == nil; round++ {
 		for _, address := range c.options.Addresses {
 			attempt, cancel := context.WithTimeout(ctx, 2*dialTimeout)
@@ -115,9 +115,9 @@ func (c *Client) askAny(ctx context.Context, ask func(context.Context, ledgerlog
 				return err
 			}
 			// A replica's own reason says more than a failure to reach another.
-			telling := reason == pb.Reason_REASON_NOT_READY || obstacleReason != pb.Reason_REASON_NOT_READY
-			if ctx.Err() == nil && telling {
-				obstacle, obstacleReason = err, reason
+			explains := reason != pb.Reason_REASON_UNSPECIFIED && reason != pb.Reason_REASON_WRONG_FOUNDER
+			if ctx.Err() == nil && (explains || !explained) {
+				obstacle, explained = err, explains
 			}
 		}
 		sleep(ctx, backoff(round, firstDialDelay, maxDialDelay))

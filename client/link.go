@@ -169,7 +169,7 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 // note records what a replica says of itself.
 func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	ours := bytes.Equal(standing.GetLogId(), c.logID)
-	ready := ours && c.usable(standing)
+	ready := ours && usable(standing)
 	l.away = !ours || standing.GetReadiness() != pb.Readiness_READINESS_WAITING
 	if ready == l.ready {
 		return

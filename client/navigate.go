@@ -147,7 +147,7 @@ func (c *Client) dialReady(ctx context.Context, r *replica, stumble func(error))
 		if err = c.checkLog(r.address, standing); err != nil {
 			break
 		}
-		if c.usable(standing) && stop() {
+		if usable(standing) && stop() {
 			return conn, nil
 		}
 		stumble(notReady(r.address, standing))
@@ -156,11 +156,8 @@ func (c *Client) dialReady(ctx context.Context, r *replica, stumble func(error))
 	return nil, err
 }
 
-// usable reports whether a replica of our log is worth sending requests to. One
-// who reads the log of one named replica wants whatever it holds, quorum or not.
-func (c *Client) usable(standing *pb.Standing) bool {
-	return len(standing.GetLogId()) > 0 &&
-		(standing.GetReadiness() == pb.Readiness_READINESS_READY || c.options.tailing && len(c.replicas) == 1)
+func usable(standing *pb.Standing) bool {
+	return standing.GetReadiness() == pb.Readiness_READINESS_READY && len(standing.GetLogId()) > 0
 }
 
 func notReady(address string, standing *pb.Standing) error {
@@ -178,7 +175,7 @@ func (c *Client) checkLog(address string, standing *pb.Standing) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	theirs := standing.GetLogId()
-	if len(c.logID) == 0 && c.usable(standing) {
+	if len(c.logID) == 0 && usable(standing) {
 		c.logID = theirs
 	}
 	if len(c.logID) == 0 || len(theirs) == 0 || bytes.Equal(theirs, c.logID) {

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"io"
+	"mime"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// Anyone is the role that needs no certificate.
+const Anyone pki.Role = ""
+
+// procedures gives the role that each call needs. One that is missing needs admin.
+var procedures = map[string]struct {
+	role   pki.Role
+	stream bool // its request has no end
+}{
+	rpc.LedgerServiceGetBalanceProcedure:  {role: pki.RoleRead},
+	rpc.LedgerServiceLookupProcedure:      {role: pki.RoleRead},
+	rpc.LedgerServiceReadLogProcedure:     {role: pki.RoleRead},
+	rpc.LedgerServiceTailProcedure:        {role: pki.RoleRead},
+	rpc.LedgerServiceExchangeProcedure:    {role: pki.RoleRead, stream: true}, // and each write is checked
+	rpc.LedgerServiceOpenAccountProcedure: {role: pki.RoleWrite},
+	rpc.LedgerServiceTransferProcedure:    {role: pki.RoleWrite},
+	rpc.LedgerServiceSubmitProcedure:      {role: pki.RoleWrite},
+	rpc.AdminServiceGetStatusProcedure:    {role: pki.RoleRead},
+}
+
+// Handle serves another page or service on the client port, to callers whose
+// role allows it. It must be called before [Server.Serve].
+func (s *Server) Handle(pattern string, needed pki.Role, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if _, f := s.authorize(r, needed); f != nil {
+			http.Error(w, f.GetMessage(), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// A caller is what a remote call's handler knows of its HTTP request.
+type caller struct {
+	role    pki.Role
+	control *http.ResponseController
+}
+
+type callerKey struct{}
+
+func (s *Server) handleService(prefix string, handler http.Handler) {
+	errors := connect.NewErrorWriter()
+	s.mux.HandleFunc(prefix, func(w http.ResponseWriter, r *http.Request) {
+		procedure, ok := procedures[r.URL.Path]
+		if !ok {
+			procedure.role = pki.RoleAdmin
+		}
+		role, f := s.authorize(r, procedure.role)
+		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); f == nil && kind == "application/x-www-form-urlencoded" {
+			f = failf(pb.Reason_REASON_INVALID, "send JSON with Content-Type: application/json; in curl, use --json in place of -d")
+		}
+		if f != nil {
+			errors.Write(w, r, rpcError(f)) //nolint:errcheck // the client has gone
+			return
+		}
+		control := http.NewResponseController(w)
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{role, control}))
+		if !procedure.stream {
+			body := &meteredBody{ReadCloser: r.Body, server: s, control: control}
+			defer func() { s.bodyBytes.Add(-body.charged) }()
+			control.SetReadDeadline(time.Now().Add(greetingTimeout))
+			r.Body = body
+		}
+		if !procedure.stream && r.URL.Path != rpc.LedgerServiceTailProcedure {
+			control.SetWriteDeadline(time.Now().Add(stuckLimit))
+			defer control.SetWriteDeadline(time.Time{})
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// authorize returns the caller's role, or why it is not enough.
+func (s *Server) authorize(r *http.Request, needed pki.Role) (pki.Role, *pb.Failure) {
+	denied := func(format string, args ...any) (pki.Role, *pb.Failure) {
+		return Anyone, failf(pb.Reason_REASON_DENIED, format, args...)
+	}
+	switch {
+	case needed == Anyone:
+		return Anyone, nil
+	case r.TLS == nil && s.options.Plaintext:
+		return pki.RoleAdmin, nil
+	case r.TLS == nil:
+		return denied("this replica does not take plain text: connect with TLS and a client certificate from `ledgerlog certs`")
+	case len(r.TLS.PeerCertificates) == 0:
+		return denied("present a client certificate from `ledgerlog certs`, with the %v role", needed)
+	}
+	identity, err := pki.Identify(r.TLS.PeerCertificates[0]) // the handshake verified it
+	if err != nil {
+		return denied("%v", err)
+	}
+	if !identity.Role.Allows(needed) {
+		return Anyone, needs(needed, identity.Role)
+	}
+	return identity.Role, nil
+}
+
+func needs(needed, held pki.Role) *pb.Failure {
+	return failf(pb.Reason_REASON_DENIED, "this needs a certificate with the %s role, and yours has the %s role", needed, held)
+}
+
+const (
+	// maxBodyBytes bounds the single requests that are under way, taken together.
+	maxBodyBytes = 256 << 20
+	// smallBodyBytes is a request that is let in even beyond that bound, so that
+	// large ones cannot shut out the rest.
+	smallBodyBytes = 4 << 10
+)
+
+// A meteredBody counts a request against the server's memory as it arrives.
+type meteredBody struct {
+	io.ReadCloser
+	server  *Server
+	control *http.ResponseController
+	charged int64
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.charged += int64(n)
+	if b.server.bodyBytes.Add(int64(n)) > maxBodyBytes && b.charged > smallBodyBytes {
+		return n, rpcError(failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly"))
+	}
+	if err == io.EOF {
+		b.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}

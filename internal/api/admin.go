@@ -1,0 +1,63 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// adminService serves operators.
+type adminService struct{ *Server }
+
+func (s adminService) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	report := s.backend.Status()
+	report.Ready = report.Ready && s.leaving.Err() == nil
+	text, err := json.Marshal(report)
+	shown := new(structpb.Struct)
+	return respond(&pb.GetStatusResponse{Status: shown}, errors.Join(err, shown.UnmarshalJSON(text)))
+}
+
+func (s adminService) Init(ctx context.Context, _ *connect.Request[pb.InitRequest]) (*connect.Response[pb.InitResponse], error) {
+	logID, err := s.backend.Found(ctx, s.options.Settings)
+	switch wrong, ok := errors.AsType[*replica.WrongFounderError](err); {
+	case ok:
+		return nil, rpcError(&pb.Failure{Reason: pb.Reason_REASON_WRONG_FOUNDER, Message: err.Error(), Slot: uint32(wrong.Slot)})
+	case errors.Is(err, replica.ErrFounded):
+		return nil, rpcError(failf(pb.Reason_REASON_ALREADY_FOUNDED, "%v", err))
+	case err != nil:
+		return nil, rpcError(writeFailure(err))
+	}
+	s.options.Logger.Info("founded the cluster", "log", logID)
+	return respond(&pb.InitResponse{LogId: logID.String()}, nil)
+}
+
+func (s adminService) SetRetention(ctx context.Context, r *connect.Request[pb.SetRetentionRequest]) (*connect.Response[pb.SetRetentionResponse], error) {
+	if !s.Ready() {
+		return nil, rpcError(writeFailure(replica.ErrNotReady))
+	}
+	settings := s.backend.Settings()
+	settings.RetainBytes, settings.RetainAge = r.Msg.GetRetainBytes(), r.Msg.GetRetainAge().AsDuration()
+	if err := settings.Validate(); err != nil {
+		return nil, invalid(err)
+	}
+	if err := s.backend.Configure(ctx, settings); err != nil {
+		return nil, rpcError(writeFailure(err))
+	}
+	s.options.Logger.Info("changed retention", "bytes", settings.RetainBytes, "age", settings.RetainAge)
+	return respond(&pb.SetRetentionResponse{}, nil)
+}
+
+func (s adminService) SetRebuildCeiling(_ context.Context, r *connect.Request[pb.SetRebuildCeilingRequest]) (*connect.Response[pb.SetRebuildCeilingResponse], error) {
+	if r.Msg.GetBytesPerSecond() < 0 {
+		return nil, invalid(errors.New("the ceiling is negative: give bytes a second, or 0 for none"))
+	}
+	s.backend.SetRebuildCeiling(r.Msg.GetBytesPerSecond())
+	s.options.Logger.Info("changed the rebuild ceiling", "bytes_per_second", r.Msg.GetBytesPerSecond())
+	return respond(&pb.SetRebuildCeilingResponse{}, nil)
+}

@@ -1,0 +1,174 @@
+// Package api is a replica's front door. It serves the schema in proto/ on one
+// port, as gRPC, as JSON over HTTP, and in the exchange's own lean framing, and
+// turns all of them into calls on a [Backend].
+//
+// It decides nothing about the ledger. Its work is to check who is calling and
+// what they sent, to keep any one client from costing the others anything, and
+// to say exactly what a failure means for the write that met it.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A Backend is the replica behind the door.
+//
+// Submit and Read never block. They call done once, within a few seconds, and
+// give it ownership of the answer; done must not block. [replica.ErrNotReady] and
+// [replica.ErrOverloaded] are refusals. After any other error a write may commit.
+type Backend interface {
+	// Submit takes count valid operations, joined.
+	Submit(ops []byte, count int, done func([]ledger.Receipt, error))
+	Read(query replica.Query, done func(replica.Answer, error))
+	// Tail waits for at least one record.
+	Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error)
+
+	// These three are cheap. The settings are those now in force.
+	Status() status.Replica
+	LogID() vsr.LogID
+	Settings() storage.Settings
+
+	Found(ctx context.Context, settings storage.Settings) (vsr.LogID, error)
+	Configure(ctx context.Context, settings storage.Settings) error
+	SetRebuildCeiling(bytesPerSecond int64)
+}
+
+// Options configure a [Server].
+type Options struct {
+	Backend Backend
+	Logger  *slog.Logger
+	// Credentials are the replica's own. Clients of its cluster are admitted.
+	Credentials *pki.Credentials
+	// Plaintext admits clients without TLS, in every role.
+	Plaintext bool
+	// MaxConnections bounds the open connections. Zero means 16,384.
+	MaxConnections int
+	// Settings are those with which Init founds the cluster.
+	Settings storage.Settings
+}
+
+const (
+	// standingPeriod is how often the server looks for a change of readiness.
+	standingPeriod = 10 * time.Millisecond
+	// greetingTimeout bounds a handshake, and the arrival of a single request.
+	greetingTimeout = 10 * time.Second
+)
+
+// A Server serves one replica's clients.
+type Server struct {
+	options Options
+	backend Backend
+	mux     *http.ServeMux
+	http    *http.Server
+
+	// Streams without an end of their own stop when leaving ends.
+	leaving context.Context
+	leave   context.CancelFunc
+	closed  context.Context
+	close   context.CancelFunc
+
+	standing   atomic.Pointer[pb.Standing]
+	bodyBytes  atomic.Int64 // of the single requests that are under way
+	logReaders atomic.Int64
+
+	mu       sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// New returns a server that is ready for [Server.Serve].
+func New(options Options) *Server {
+	options.MaxConnections = cmp.Or(options.MaxConnections, 1<<14)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
+	s.closed, s.close = context.WithCancel(context.Background())
+	s.leaving, s.leave = context.WithCancel(s.closed)
+	s.refresh()
+
+	handling := connect.WithHandlerOptions(append(codecs(),
+		connect.WithReadMaxBytes(maxMessageBytes),
+		connect.WithCompression("gzip", nil, nil), // ids don't compress, and bombs do
+	)...)
+	s.handleService(rpc.NewLedgerServiceHandler(ledgerService{s}, handling))
+	s.handleService(rpc.NewAdminServiceHandler(adminService{s}, handling))
+	s.Handle("GET "+exchange.UpgradePath, pki.RoleRead, http.HandlerFunc(s.upgrade))
+
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s.http = &http.Server{
+		Handler:           s.mux,
+		Protocols:         &protocols,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: stuckLimit},
+		ReadHeaderTimeout: greetingTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve accepts clients until [Server.Drain] or [Server.Close], and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	go s.patrol()
+	err := s.http.Serve(newDoor(listener, s.options))
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Drain asks clients to move to another replica, and serves them until they have,
+// or until ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	s.leave()
+	s.refresh()
+	s.http.Shutdown(ctx) //nolint:errcheck // whoever lingers is cut off by Close
+	s.awaitSessions(ctx, func(*session) bool { return false })
+}
+
+// Close sends the answers that are due, until ctx ends, and then cuts every client off.
+func (s *Server) Close(ctx context.Context) {
+	s.leave()
+	s.http.Shutdown(ctx) //nolint:errcheck // as above
+	s.awaitSessions(ctx, (*session).idle)
+	s.close()
+	s.http.Close()
+	for _, session := range s.listSessions() {
+		session.abort()
+	}
+}
+
+// awaitSessions waits until every session has ended or is settled.
+func (s *Server) awaitSessions(ctx context.Context, settled func(*session) bool) {
+	for _, session := range s.listSessions() {
+		for !settled(session) && !session.ended.Load() && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// Ready reports whether clients should use this replica.
+func (s *Server) Ready() bool {
+	return s.standing.Load().GetReadiness() == pb.Readiness_READINESS_READY
+}

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A door is a listener that bounds the number of connections, and takes TLS and
+// plain text on one port. Plain text is always understood, if only so that its
+// refusal can be put in words.
+type door struct {
+	net.Listener
+	options  Options
+	tls      *tls.Config
+	open     atomic.Int64
+	arrivals chan net.Conn
+	shut     chan struct{} // closed after err is set
+	err      error
+}
+
+func newDoor(listener net.Listener, options Options) *door {
+	d := &door{Listener: listener, options: options, arrivals: make(chan net.Conn), shut: make(chan struct{})}
+	d.tls = options.Credentials.ServerConfig()
+	d.tls.NextProtos = []string{"h2", "http/1.1"}
+	d.tls.ClientAuth = tls.RequestClientCert // health checks have none
+	go d.admit()
+	return d
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.arrivals:
+		return conn, nil
+	case <-d.shut:
+		return nil, d.err
+	}
+}
+
+func (d *door) admit() {
+	var warned time.Time
+	warn := func(why error) {
+		if time.Since(warned) > 10*time.Second {
+			warned = time.Now()
+			d.options.Logger.Warn("turning clients away", "error", why)
+		}
+	}
+	for {
+		conn, err := d.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			d.err = err
+			close(d.shut)
+			return
+		case err != nil: // most likely out of file descriptors, for the moment
+			warn(err)
+			time.Sleep(50 * time.Millisecond)
+		case d.open.Load() >= int64(d.options.MaxConnections):
+			warn(errFull)
+			turnAway(conn)
+		default:
+			d.open.Add(1)
+			go d.greet(&guest{Conn: conn, door: d})
+		}
+	}
+}
+
+var errFull = errors.New("this replica has all the connections that clients.max_connections allows: use another, or share connections")
+
+// turnAway cannot block: the words fit in a new socket's buffer.
+func turnAway(conn net.Conn) {
+	fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%v\n", len(errFull.Error())+1, errFull)
+	conn.Close()
+}
+
+// greet tells TLS from plain text by the first byte.
+func (d *door) greet(g *guest) {
+	const handshakeRecord = 0x16
+	g.SetReadDeadline(time.Now().Add(greetingTimeout))
+	if n, _ := g.Conn.Read(g.first[:]); n == 0 {
+		g.Close()
+		return
+	}
+	g.SetReadDeadline(time.Time{})
+	var conn net.Conn = g
+	if g.first[0] == handshakeRecord {
+		conn = tls.Server(g, d.tls)
+	}
+	select {
+	case d.arrivals <- conn:
+	case <-d.shut:
+		g.Close()
+	}
+}
+
+// A guest is a connection that is counted, and whose first byte has been looked at.
+type guest struct {
+	net.Conn
+	door     *door
+	first    [1]byte
+	replayed bool
+	left     sync.Once
+}
+
+func (g *guest) Read(p []byte) (int, error) {
+	if g.replayed || len(p) == 0 {
+		return g.Conn.Read(p)
+	}
+	g.replayed = true
+	return copy(p, g.first[:]), nil
+}
+
+func (g *guest) Close() error {
+	g.left.Do(func() { g.door.open.Add(-1) })
+	return g.Conn.Close()
+}
+
+// CloseWrite lets the HTTP server deliver an error to a client that is still sending.
+func (g *guest) CloseWrite() error {
+	if tcp, ok := g.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+func failf(reason pb.Reason, format string, args ...any) *pb.Failure {
+	return &pb.Failure{Reason: reason, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
+}
+
+// writeFailure classifies the backend's answer to a write. Only an error that is
+// known to be a refusal is called one.
+func writeFailure(err error) *pb.Failure {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrNotReady):
+		return failf(pb.Reason_REASON_NOT_READY, "%v", err)
+	case errors.Is(err, replica.ErrOverloaded):
+		return failf(pb.Reason_REASON_OVERLOADED, "%v", err)
+	}
+	return failf(pb.Reason_REASON_OUTCOME_UNKNOWN, "%v", err)
+}
+
+// readFailure classifies the backend's answer to a read. Whatever is wrong here,
+// such as a damaged file, another replica may not suffer from.
+func readFailure(err error) *pb.Failure {
+	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
+		return &pb.Failure{Reason: pb.Reason_REASON_EXPIRED, Message: err.Error(), Oldest: uint64(expired.Oldest)}
+	}
+	f := writeFailure(err)
+	if f.GetReason() == pb.Reason_REASON_OUTCOME_UNKNOWN {
+		f.Reason = pb.Reason_REASON_NOT_READY
+	}
+	return f
+}
+
+var codes = map[pb.Reason]connect.Code{
+	pb.Reason_REASON_OUTCOME_UNKNOWN: connect.CodeDeadlineExceeded,
+	pb.Reason_REASON_NOT_READY:       connect.CodeUnavailable,
+	pb.Reason_REASON_OVERLOADED:      connect.CodeResourceExhausted,
+	pb.Reason_REASON_INVALID:         connect.CodeInvalidArgument,
+	pb.Reason_REASON_DENIED:          connect.CodePermissionDenied,
+	pb.Reason_REASON_WRONG_LOG:       connect.CodeFailedPrecondition,
+	pb.Reason_REASON_EXPIRED:         connect.CodeOutOfRange,
+	pb.Reason_REASON_ID_CONFLICT:     connect.CodeAlreadyExists,
+	pb.Reason_REASON_ALREADY_FOUNDED: connect.CodeAlreadyExists,
+	pb.Reason_REASON_WRONG_FOUNDER:   connect.CodeFailedPrecondition,
+}
+
+// rpcError carries a failure as the error of a remote call.
+func rpcError(f *pb.Failure) error {
+	err := connect.NewError(codes[f.GetReason()], errors.New(f.GetMessage()))
+	if detail, detailErr := connect.NewErrorDetail(f); detailErr == nil {
+		err.AddDetail(detail)
+	}
+	return err
+}
+
+func invalid(err error) error { return rpcError(failf(pb.Reason_REASON_INVALID, "%v", err)) }

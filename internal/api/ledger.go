@@ -1,0 +1,175 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	// A packed page is large, for readers that follow a million operations a
+	// second. A page of messages swells tenfold, and must fit gRPC's usual 4 MiB.
+	packedPageBytes  = 512 << 10
+	messagePageBytes = 64 << 10
+	// pageWait is how long a reader at the end of the log waits for more.
+	pageWait = time.Second
+	// maxLogReaders bounds the pages that are being read or waited for.
+	maxLogReaders = 1024
+)
+
+// ledgerService serves the calls that are written out as ordinary messages.
+type ledgerService struct{ *Server }
+
+func (s ledgerService) OpenAccount(ctx context.Context, r *connect.Request[pb.OpenAccountRequest]) (*connect.Response[pb.OpenAccountResponse], error) {
+	receipt, err := s.submitOne(ctx, openAccountOperation(r.Msg))
+	return respond(&pb.OpenAccountResponse{Receipt: receipt}, err)
+}
+
+func (s ledgerService) Transfer(ctx context.Context, r *connect.Request[pb.TransferRequest]) (*connect.Response[pb.TransferResponse], error) {
+	receipt, err := s.submitOne(ctx, transferOperation(r.Msg))
+	return respond(&pb.TransferResponse{Receipt: receipt}, err)
+}
+
+func (s ledgerService) Submit(ctx context.Context, r *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
+	receipts, err := s.submit(ctx, r.Msg.GetOperations())
+	return respond(&pb.SubmitResponse{Receipts: receipts}, err)
+}
+
+func (s ledgerService) submitOne(ctx context.Context, operation *pb.Operation) (*pb.Receipt, error) {
+	receipts, err := s.submit(ctx, []*pb.Operation{operation})
+	if err != nil {
+		return nil, err
+	}
+	if receipts[0].GetOutcome() == pb.Outcome_OUTCOME_ID_CONFLICT {
+		return nil, rpcError(failf(pb.Reason_REASON_ID_CONFLICT,
+			"the id was already used with another body, at position %d, and nothing has moved: choose a new id", receipts[0].GetPosition()))
+	}
+	return receipts[0], nil
+}
+
+func (s ledgerService) submit(ctx context.Context, operations []*pb.Operation) ([]*pb.Receipt, error) {
+	ops, err := encodeOps(operations)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	receipts, err := await(ctx, func(done func([]ledger.Receipt, error)) { s.backend.Submit(ops, len(operations), done) })
+	if err != nil {
+		return nil, rpcError(writeFailure(err))
+	}
+	shown := make([]*pb.Receipt, len(receipts))
+	for i, receipt := range receipts {
+		shown[i] = showReceipt(receipt)
+	}
+	return shown, nil
+}
+
+func (s ledgerService) GetBalance(ctx context.Context, r *connect.Request[pb.GetBalanceRequest]) (*connect.Response[pb.GetBalanceResponse], error) {
+	query := replica.Query{Accounts: make([]ledger.ID, 1)}
+	if err := parseID(&query.Accounts[0], "id", r.Msg.GetId()); err != nil {
+		return nil, invalid(err)
+	}
+	answer, err := await(ctx, func(done func(replica.Answer, error)) { s.backend.Read(query, done) })
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	return respond(&pb.GetBalanceResponse{Account: showAccount(answer.Accounts[0]), Position: uint64(answer.AccountsAt)}, nil)
+}
+
+func (s ledgerService) Lookup(ctx context.Context, r *connect.Request[pb.LookupRequest]) (*connect.Response[pb.LookupResponse], error) {
+	query := replica.Query{Operations: make([]ledger.ID, 1)}
+	if err := parseID(&query.Operations[0], "id", r.Msg.GetId()); err != nil {
+		return nil, invalid(err)
+	}
+	answer, err := await(ctx, func(done func(replica.Answer, error)) { s.backend.Read(query, done) })
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	return respond(&pb.LookupResponse{Record: showRecord(answer.Operations[0]), Position: uint64(answer.OperationsAt)}, nil)
+}
+
+func (s ledgerService) ReadLog(ctx context.Context, r *connect.Request[pb.ReadLogRequest]) (*connect.Response[pb.ReadLogResponse], error) {
+	records, err := s.readPage(ctx, ledger.Position(r.Msg.GetFrom()), messagePageBytes)
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	if limit := r.Msg.GetLimit(); limit > 0 {
+		records = records[:min(uint32(len(records)), limit)]
+	}
+	return respond(&pb.ReadLogResponse{Records: showRecords(records)}, nil)
+}
+
+// Tail reads a page only when the last has been sent, so a stuck reader holds one
+// page and nothing else. If retention passes it meanwhile, it is told so.
+func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailRequest], stream *connect.ServerStream[pb.TailResponse]) error {
+	for from := ledger.Position(r.Msg.GetFrom()); s.leaving.Err() == nil; {
+		records, err := s.readPage(ctx, from, messagePageBytes)
+		if err == nil && len(records) == 0 && !s.Ready() {
+			break // the log may be growing elsewhere
+		}
+		if err != nil {
+			return rpcError(readFailure(err))
+		}
+		if len(records) == 0 {
+			continue
+		}
+		if err := stream.Send(&pb.TailResponse{Records: showRecords(records)}); err != nil {
+			return err
+		}
+		from = records[len(records)-1].Position + 1
+	}
+	return rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica is stopping or out of touch: resume at another"))
+}
+
+// readPage returns the next records, or none if there are none for a while.
+func (s *Server) readPage(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	defer s.logReaders.Add(-1)
+	if s.logReaders.Add(1) > maxLogReaders {
+		return nil, replica.ErrOverloaded
+	}
+	wait, cancel := context.WithTimeout(ctx, pageWait)
+	defer cancel()
+	defer context.AfterFunc(s.leaving, cancel)()
+	for next := max(from, 1); ; {
+		records, err := s.backend.Tail(wait, next, maxBytes)
+		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
+		case ok && from == 0 && expired.Oldest > next:
+			next = expired.Oldest
+		case err != nil && errors.Is(err, wait.Err()) && s.leaving.Err() != nil:
+			return nil, replica.ErrNotReady
+		case err != nil && errors.Is(err, wait.Err()):
+			return nil, ctx.Err()
+		default:
+			return records, err
+		}
+	}
+}
+
+// await turns a call with a callback into one that blocks.
+func await[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	start(func(value T, err error) { results <- result{value, err} })
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return *new(T), ctx.Err()
+	}
+}
+
+func respond[T any](message *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(message), nil
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	// stuckLimit is how long a client may leave its answers unread.
+	stuckLimit = 30 * time.Second
+	// stuckBytes is how much all such clients may hold between them, before they
+	// are cut off sooner.
+	stuckBytes = 256 << 20
+)
+
+// patrol tells clients when the replica's standing changes, and removes those
+// that have stopped reading. Doing both from here costs the hot path nothing: it
+// sets no deadlines and starts no timers.
+func (s *Server) patrol() {
+	often, seldom := time.NewTicker(standingPeriod), time.NewTicker(time.Second)
+	defer often.Stop()
+	defer seldom.Stop()
+	for {
+		select {
+		case <-often.C:
+			s.refresh()
+		case <-seldom.C:
+			s.evictStuck()
+		case <-s.closed.Done():
+			return
+		}
+	}
+}
+
+// refresh brings the standing up to date, and announces it if it has changed.
+func (s *Server) refresh() *pb.Standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	report, id := s.backend.Status(), s.backend.LogID()
+	var logID []byte
+	if id != (vsr.LogID{}) {
+		logID = id[:]
+	}
+	readiness := pb.Readiness_READINESS_AWAY
+	switch {
+	case s.leaving.Err() != nil:
+	case report.Ready:
+		readiness = pb.Readiness_READINESS_READY
+	case report.Role.Votes():
+		readiness = pb.Readiness_READINESS_WAITING
+	}
+	if old := s.standing.Load(); old.GetReadiness() == readiness && bytes.Equal(old.GetLogId(), logID) {
+		return old
+	}
+	standing := &pb.Standing{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot)}
+	s.standing.Store(standing)
+	for session := range s.sessions {
+		session.announce()
+	}
+	return standing
+}
+
+func (s *Server) evictStuck() {
+	var stuck []*session
+	total := 0
+	for _, session := range s.listSessions() {
+		switch rounds, held := session.stuck(); {
+		case time.Duration(rounds)*time.Second >= stuckLimit:
+			session.abort()
+		case rounds > 0:
+			stuck, total = append(stuck, session), total+held
+		}
+	}
+	if total > stuckBytes {
+		s.options.Logger.Warn("cutting off clients that do not read their answers", "clients", len(stuck), "bytes", total)
+		for _, session := range stuck {
+			session.abort()
+		}
+	}
+}
+
+func (s *Server) listSessions() []*session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.sessions))
+}
+
+// enlist returns false if the server has closed.
+func (s *Server) enlist(session *session) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sessions[session] = struct{}{}
+	return s.closed.Err() == nil
+}
+
+func (s *Server) delist(session *session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sessions, session)
+}

@@ -1,0 +1,335 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// What a session is charged for a request, from when it is read until its answer
+// has been sent: about the most memory that it can take in that time.
+const (
+	sessionBytes = 32 << 20
+	requestCost  = 512
+	accountCost  = 128
+	recordCost   = 256 + ledger.MaxOpBytes
+	pageCost     = 4 * packedPageBytes
+)
+
+// A session is one exchange with one client.
+//
+// One goroutine reads requests and hands them to the backend. Answers come back
+// on the backend's goroutines, which must not wait for a client, so they only go
+// into the outbox. A writer exists while that is not empty, and sends all that it
+// finds there at once. An idle session thus costs one goroutine and one small
+// buffer. A client that stops reading stops its own reader, at sessionBytes, and
+// nobody else's.
+type session struct {
+	server  *Server
+	carrier carrier
+	role    pki.Role
+	ended   atomic.Bool
+
+	mu        sync.Mutex
+	settled   sync.Cond // held has fallen, or the writer has gone
+	outbox    []reply
+	spare     []reply
+	held      int
+	writing   bool
+	announced bool // a change of standing is in the outbox
+	dead      bool // the carrier must not be used any more
+	rounds    int  // of the patrol, since the writer last advanced
+}
+
+// A reply is an answer that has not been encoded yet. That is left to the writer,
+// so that the backend spends no time on it.
+type reply struct {
+	tag      uint64
+	verb     pb.Verb
+	cost     int
+	receipts []ledger.Receipt
+	answer   *replica.Answer
+	records  []ledger.Record
+	err      error       // from the backend
+	failure  *pb.Failure // from the session
+}
+
+// serve runs a session until the client ends it or is cut off.
+func (s *Server) serve(carrier carrier, role pki.Role) {
+	session := &session{server: s, carrier: carrier, role: role}
+	session.settled.L = &session.mu
+	defer s.delist(session)
+	defer session.finish()
+	if !s.enlist(session) {
+		return
+	}
+	var request pb.ExchangeRequest
+	for {
+		if failure, ok := carrier.receive(&request); !ok {
+			if failure != nil {
+				session.post(reply{failure: failure})
+			}
+			return
+		}
+		session.handle(&request)
+		request.Payload = nil
+	}
+}
+
+func (s *session) handle(request *pb.ExchangeRequest) {
+	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
+	payload := request.GetPayload()
+	if r.failure = s.check(request); r.failure == nil {
+		switch r.verb {
+		case pb.Verb_VERB_PING:
+		case pb.Verb_VERB_SUBMIT:
+			r.failure = s.submit(r.tag, payload)
+		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
+			r.failure = s.read(r.tag, r.verb, payload)
+		case pb.Verb_VERB_READ_LOG:
+			r.failure = s.readLog(r.tag, payload)
+		default:
+			r.failure = failf(pb.Reason_REASON_INVALID, "this release does not know verb %d", r.verb)
+		}
+	}
+	if (r.failure != nil || r.verb == pb.Verb_VERB_PING) && s.charge(r.cost) {
+		s.post(r)
+	}
+}
+
+func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
+	ours, theirs := s.server.standing.Load().GetLogId(), request.GetLogId()
+	switch {
+	case len(request.GetPayload()) > exchange.MaxPayloadBytes:
+		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", exchange.MaxPayloadBytes)
+	case request.GetVerb() == pb.Verb_VERB_SUBMIT && !s.role.Allows(pki.RoleWrite):
+		return needs(pki.RoleWrite, s.role)
+	case request.GetVerb() == pb.Verb_VERB_PING, len(theirs) == 0, bytes.Equal(ours, theirs):
+		return nil
+	case len(ours) == 0:
+		return writeFailure(replica.ErrNotReady)
+	}
+	return failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %x, not %.16x", ours, theirs)
+}
+
+// submit passes the client's own bytes on: they are already in the log's format.
+func (s *session) submit(tag uint64, ops []byte) *pb.Failure {
+	count, err := ledger.CountOps(ops)
+	if err != nil {
+		return failf(pb.Reason_REASON_INVALID, "%v: see exchange.proto for the format", err)
+	}
+	if count == 0 || count > exchange.MaxOps {
+		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", exchange.MaxOps, count)
+	}
+	if cost := requestCost + len(ops); s.charge(cost) {
+		s.server.backend.Submit(ops, count, func(receipts []ledger.Receipt, err error) {
+			s.post(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err})
+		})
+	}
+	return nil
+}
+
+func (s *session) read(tag uint64, verb pb.Verb, payload []byte) *pb.Failure {
+	const idBytes = len(ledger.ID{})
+	count := len(payload) / idBytes
+	if count == 0 || count > exchange.MaxIDs || len(payload)%idBytes != 0 {
+		return failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", exchange.MaxIDs, idBytes, len(payload))
+	}
+	ids := make([]ledger.ID, count)
+	for i := range ids {
+		ids[i] = ledger.ID(payload[i*idBytes:])
+	}
+	query, each := replica.Query{Accounts: ids}, accountCost
+	if verb == pb.Verb_VERB_LOOKUPS {
+		query, each = replica.Query{Operations: ids}, recordCost
+	}
+	if cost := requestCost + count*each; s.charge(cost) {
+		s.server.backend.Read(query, func(answer replica.Answer, err error) {
+			s.post(reply{tag: tag, verb: verb, cost: cost, answer: &answer, err: err})
+		})
+	}
+	return nil
+}
+
+func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
+	from, n := binary.Uvarint(payload)
+	if n <= 0 || n != len(payload) {
+		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
+	}
+	if s.charge(pageCost) {
+		go func() {
+			records, err := s.server.readPage(s.server.closed, ledger.Position(from), packedPageBytes)
+			s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, records: records, err: err})
+		}()
+	}
+	return nil
+}
+
+// charge waits for room, and returns false if the session has died.
+func (s *session) charge(cost int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.held+cost > sessionBytes && !s.dead {
+		s.settled.Wait()
+	}
+	s.held += cost
+	return !s.dead
+}
+
+// post never blocks.
+func (s *session) post(r reply) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.postLocked(r)
+}
+
+func (s *session) postLocked(r reply) {
+	if s.dead {
+		return
+	}
+	if s.outbox = append(s.outbox, r); !s.writing {
+		s.writing = true
+		go s.write()
+	}
+}
+
+// announce sends the replica's standing, as it will be at the time of sending.
+func (s *session) announce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.announced {
+		s.announced = true
+		s.postLocked(reply{verb: pb.Verb_VERB_PING})
+	}
+}
+
+// write sends the outbox until it finds it empty.
+func (s *session) write() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.outbox) > 0 && !s.dead {
+		replies := s.outbox
+		s.outbox, s.spare, s.announced = s.spare, nil, false
+		s.mu.Unlock()
+		cost, err := s.send(replies)
+		clear(replies)
+		s.mu.Lock()
+		if s.held, s.rounds = s.held-cost, 0; cap(replies) <= 256 {
+			s.spare = replies[:0]
+		}
+		if err != nil {
+			s.abortLocked()
+		}
+		s.settled.Broadcast()
+	}
+	s.writing = false
+	s.settled.Broadcast()
+}
+
+// An encoder is the writer's scratch space.
+type encoder struct {
+	response pb.ExchangeResponse
+	payload  []byte
+}
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+func (s *session) send(replies []reply) (cost int, err error) {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	for i := range replies {
+		s.encode(e, &replies[i])
+		if err := s.carrier.send(&e.response, i == len(replies)-1); err != nil {
+			return 0, err
+		}
+		cost += replies[i].cost
+	}
+	return cost, nil
+}
+
+func (s *session) encode(e *encoder, r *reply) {
+	out := &e.response
+	out.Tag, out.Position, out.Failure, out.Standing = r.tag, 0, r.failure, nil
+	list := exchange.Packer{Bytes: e.payload[:0]}
+	switch {
+	case r.failure != nil:
+	case r.verb == pb.Verb_VERB_PING:
+		out.Standing = s.server.standing.Load()
+	case r.verb == pb.Verb_VERB_SUBMIT:
+		out.Failure = writeFailure(r.err)
+		for _, receipt := range r.receipts {
+			list.Receipt(receipt)
+		}
+	case r.err != nil:
+		out.Failure = readFailure(r.err)
+	case r.verb == pb.Verb_VERB_BALANCES:
+		out.Position = uint64(r.answer.AccountsAt)
+		for _, account := range r.answer.Accounts {
+			list.Account(account)
+		}
+	case r.verb == pb.Verb_VERB_LOOKUPS:
+		out.Position = uint64(r.answer.OperationsAt)
+		for _, record := range r.answer.Operations {
+			list.Record(record)
+		}
+	default:
+		for i := range r.records {
+			list.Record(&r.records[i])
+		}
+	}
+	if reason := out.GetFailure().GetReason(); reason == pb.Reason_REASON_NOT_READY || reason == pb.Reason_REASON_WRONG_LOG {
+		out.Standing = s.server.refresh() // so that the client knows whether to wait or to move
+	}
+	out.Payload, e.payload = list.Bytes, list.Bytes
+}
+
+// finish answers what has been asked, for a client that has only stopped sending.
+func (s *session) finish() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.writing || s.held > 0 && !s.dead {
+		s.settled.Wait()
+	}
+	s.dead = true
+	s.ended.Store(true)
+}
+
+// abort cuts the client off.
+func (s *session) abort() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.abortLocked()
+}
+
+func (s *session) abortLocked() {
+	if !s.dead {
+		s.dead, s.outbox = true, nil
+		s.carrier.abort()
+		s.settled.Broadcast()
+	}
+}
+
+func (s *session) idle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held == 0 && !s.writing
+}
+
+// stuck counts a round of the patrol, and returns how many whole ones the
+// current write has lasted.
+func (s *session) stuck() (rounds, held int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.writing {
+		return 0, s.held
+	}
+	s.rounds++
+	return s.rounds - 1, s.held
+}
