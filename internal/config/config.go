@@ -16,6 +16,9 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Cluster is the whole file.
@@ -26,12 +29,12 @@ type Cluster struct {
 	Certs    string    `toml:"certs"`
 	Replicas []Replica `toml:"replica"` // by slot
 
-	Clients Clients `toml:"clients,omitempty"`
-	Log     Log     `toml:"log,omitempty"`
-	Storage Storage `toml:"storage,omitempty"`
-	Rebuild Rebuild `toml:"rebuild,omitempty"`
+	Clients  Clients  `toml:"clients,omitempty"`
+	Log      Log      `toml:"log,omitempty"`
+	Storage  Storage  `toml:"storage,omitempty"`
+	Rebuild  Rebuild  `toml:"rebuild,omitempty"`
 	Protocol Protocol `toml:"protocol,omitempty"`
-	Debug   Debug   `toml:"debug,omitempty"`
+	Debug    Debug    `toml:"debug,omitempty"`
 }
 
 // A Replica says where one slot's process runs.
@@ -166,6 +169,23 @@ func (c *Cluster) PeerAddresses() []string {
 // ClientAddresses returns each slot's address for clients.
 func (c *Cluster) ClientAddresses() []string {
 	return c.column(func(r Replica) string { return r.Client })
+}
+
+// Hosts returns the names that each slot's certificate should bear.
+func (c *Cluster) Hosts() []pki.Host {
+	hosts := make([]pki.Host, len(c.Replicas))
+	for slot, r := range c.Replicas {
+		hosts[slot].Names = []string{r.Client, r.Peer}
+	}
+	return hosts
+}
+
+// CheckSlot fails unless the cluster has such a slot.
+func (c *Cluster) CheckSlot(slot vsr.Slot) error {
+	if int(slot) >= len(c.Replicas) {
+		return fmt.Errorf("there is no slot %d: the configuration lists slots 0 to %d", slot, len(c.Replicas)-1)
+	}
+	return nil
 }
 
 func (c *Cluster) column(field func(Replica) string) []string {

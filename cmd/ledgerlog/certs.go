@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+type certsVerb struct {
+	Config string `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description, which names the directory to write."`
+
+	Create  certsCreateVerb  `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
+	Client  certsClientVerb  `cmd:"" help:"Make or renew one client's certificate."`
+	Replica certsReplicaVerb `cmd:"" help:"Renew one replica's certificate. It needs no restart."`
+}
+
+type certsCreateVerb struct{}
+
+func (certsCreateVerb) Run(parent *certsVerb) error {
+	cluster, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	if err := pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()); err != nil {
+		return err
+	}
+	fmt.Printf(`Wrote the certificates of cluster %q to %s. Hand them out like this:
+
+  replica N    ca.crt, replica-N.crt and replica-N.key, kept off its data disk
+  a client     ca.crt, and the .crt and .key of read, write or admin
+  nobody       ca.key: lock it away until you need to make or renew another
+`, cluster.Name, cluster.Certs)
+	return nil
+}
+
+type certsClientVerb struct {
+	Name string   `arg:"" help:"Names the files, and the client in --as."`
+	Role pki.Role `required:"" enum:"read,write,admin" help:"One of read, write and admin. Each includes those before it."`
+}
+
+func (v *certsClientVerb) Run(parent *certsVerb) error {
+	cluster, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	if err := pki.IssueClient(cluster.Certs, v.Name, v.Role); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s.crt and %[1]s.key to %s, with the %s role.\n", v.Name, cluster.Certs, v.Role)
+	return nil
+}
+
+type certsReplicaVerb struct {
+	Slot vsr.Slot `arg:"" help:"The replica's slot, from 0."`
+}
+
+func (v *certsReplicaVerb) Run(parent *certsVerb) error {
+	cluster, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	if err := cluster.CheckSlot(v.Slot); err != nil {
+		return err
+	}
+	if err := pki.IssueReplica(cluster.Certs, v.Slot, cluster.Hosts()[v.Slot]); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(v.Slot), cluster.Certs)
+	return nil
+}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/dev"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+type devVerb struct {
+	Dir string `default:"${dev_dir}" help:"Where the cluster keeps its description, certificates, data and logs."`
+
+	Up   devUpVerb   `cmd:"" default:"withargs" help:"Start the replicas, found the cluster if it is new, and restart any that dies. This is the default."`
+	Wipe devWipeVerb `cmd:"" help:"Kill one replica, destroy its disk, and watch it rebuild."`
+}
+
+func (v *devVerb) connect() (*client.Client, error) {
+	t := target{Config: filepath.Join(v.Dir, dev.ConfigName), Timeout: time.Minute}
+	return t.connect(pki.RoleAdmin)
+}
+
+type devUpVerb struct {
+	Replicas int `default:"5" enum:"3,5,7" help:"How many replicas a new cluster has."`
+	Port     int `default:"7400" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
+}
+
+func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {
+	cluster, err := dev.Start(dev.Options{Dir: parent.Dir, Replicas: v.Replicas, Port: v.Port, Out: os.Stdout})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	c, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	err = cluster.AwaitReady(ctx, c)
+	if c.Close(); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	welcome(cluster, parent.Dir)
+	<-ctx.Done()
+	fmt.Println("\nStopping. The data stays in", parent.Dir)
+	return nil
+}
+
+func welcome(cluster *dev.Cluster, dir string) {
+	fmt.Printf("%d replicas are running, with their data and logs in %s:\n\n", len(cluster.Config.Replicas), dir)
+	for slot, r := range cluster.Config.Replicas {
+		fmt.Printf("  replica %d  %-5s  http://%s\n", slot, r.Site, r.Client)
+	}
+	program, wipeFlags := os.Args[0], ""
+	if strings.Contains(program, "go-build") {
+		program = "go run ./cmd/ledgerlog"
+	}
+	fmt.Print("\nIn another terminal, try:\n\n")
+	if dir != devDir {
+		wipeFlags = " --dir " + dir
+		fmt.Printf("  export LEDGERLOG_CONFIG=%s\n", filepath.Join(dir, dev.ConfigName))
+	}
+	fmt.Printf(`  %[1]s account open bank --currency EUR --overdraft unlimited
+  %[1]s account open alice --currency EUR
+  %[1]s transfer bank alice 2500 --id wages-1
+  %[1]s dev wipe 2%[2]s
+  %[1]s status
+  curl %[3]s/ledgerlog.v1.LedgerService/GetBalance --json '{"id": "alice"}'
+
+Ready. Ctrl-C stops them all.
+`, program, wipeFlags, cluster.Config.Replicas[2].Client)
+}
+
+type devWipeVerb struct {
+	Slot vsr.Slot `arg:"" help:"The replica to wipe, from 0."`
+}
+
+func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
+	c, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	reports := c.Status(ctx)
+	if int(v.Slot) >= len(reports) {
+		return fmt.Errorf("there is no replica %d: choose one from 0 to %d", v.Slot, len(reports)-1)
+	}
+	others := summarize(append(reports[:v.Slot:v.Slot], reports[v.Slot+1:]...))
+	if others.Voters <= len(reports)/2 {
+		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others.Voters)
+	}
+	if err := dev.Wipe(ctx, parent.Dir, v.Slot); err != nil {
+		return err
+	}
+	fmt.Printf("Killed replica %d and destroyed its disk. It starts again, blank.\n", v.Slot)
+	for start, shown := time.Now(), ""; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		r := c.Status(ctx)[v.Slot].Status
+		if r == nil {
+			continue
+		}
+		if r.Ready && r.Role.Votes() {
+			fmt.Printf("Replica %d votes again after %.1f s, at position %d.\n", v.Slot, time.Since(start).Seconds(), r.Position)
+			return nil
+		}
+		if line := strings.TrimSpace(fmt.Sprint(r.Role, " ", remark(r))); line != shown {
+			shown = line
+			fmt.Printf("  %5.1f s  %s\n", time.Since(start).Seconds(), line)
+		}
+	}
+	return ctx.Err()
+}

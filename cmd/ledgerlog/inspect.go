@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+)
+
+type inspectVerb struct {
+	Dir string `arg:"" type:"existingdir" help:"The data directory. Nothing in it is changed."`
+}
+
+func (v *inspectVerb) Run() error {
+	_, err := examine(v.Dir, storage.Inspect)
+	return err
+}
+
+// examine prints what a stopped replica's directory holds, and counts its problems.
+func examine(dir string, read func(vfs.FS) (storage.Report, error)) (problems int, err error) {
+	disk, err := vfs.OS(dir)
+	if err != nil {
+		return 0, err
+	}
+	lock, err := disk.Lock()
+	if errors.Is(err, vfs.ErrLocked) {
+		return 0, fmt.Errorf("%s is in use: stop its replica first, or see `ledgerlog status`", dir)
+	} else if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+
+	label, err := datadir.Read(disk)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", dir, err)
+	}
+	if label.Format != datadir.Format {
+		return 0, fmt.Errorf("%s has format %d, and this release reads %d: use the release that wrote it", dir, label.Format, datadir.Format)
+	}
+	fmt.Printf("replica     %d of cluster %q, in format %d\n", label.Slot, label.Cluster, label.Format)
+	stored, err := read(disk)
+	if err != nil {
+		return 0, err
+	}
+	if err := stored.Print(os.Stdout); err != nil {
+		return 0, err
+	}
+	log, err := wal.Inspect(disk, stored.Checkpoint.Base)
+	if err != nil {
+		return 0, err
+	}
+	return len(stored.Problems) + printLog(log), nil
+}
+
+func printLog(log wal.Report) (problems int) {
+	fmt.Printf("log         entries %d to %d, known committed through %d, in %d files of %s in all\n",
+		log.First, log.Disk.Head().Index, log.Disk.Base.Index, log.Files, showBytes(log.Bytes))
+	fmt.Printf("promise     view %d; seated since it was blank: %t\n", log.Disk.View, log.Disk.History)
+	if log.Stranded > 0 {
+		problems++
+		fmt.Printf("PROBLEM     %d entries of the log lie past a hole: a power cut tore its last write, or the disk has rotted\n", log.Stranded)
+	}
+	if log.PromiseCopies < 2 && (log.PromiseCopies == 1 || log.Disk.Head().Index > 0) {
+		problems++
+		fmt.Printf("PROBLEM     %d of the promise's two copies are intact\n", log.PromiseCopies)
+	}
+	return problems
+}

@@ -1,0 +1,68 @@
+// Command ledgerlog runs a replica, and is the operator's and the client's tool.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// verbs lists the commands. Each has a file of its own.
+type verbs struct {
+	Dev devVerb `cmd:"" group:"Try it:" help:"Run a whole cluster on this machine."`
+
+	Account  accountVerb  `cmd:"" group:"Use a cluster:" help:"Manage accounts."`
+	Transfer transferVerb `cmd:"" group:"Use a cluster:" help:"Move money, exactly once."`
+	Balance  balanceVerb  `cmd:"" group:"Use a cluster:" help:"Read accounts."`
+	Lookup   lookupVerb   `cmd:"" group:"Use a cluster:" help:"Find an operation by its id."`
+	Tail     tailVerb     `cmd:"" group:"Use a cluster:" help:"Print the log."`
+
+	Certs   certsVerb   `cmd:"" group:"Run a cluster:" help:"Make and renew certificates."`
+	Start   startVerb   `cmd:"" group:"Run a cluster:" help:"Run one replica: the same for a first start, a restart and a blank disk."`
+	Init    initVerb    `cmd:"" group:"Run a cluster:" help:"Found a new cluster, once all of its replicas are running."`
+	Status  statusVerb  `cmd:"" group:"Run a cluster:" help:"Show every replica, and how many more may fail. Needs no quorum."`
+	Set     setVerb     `cmd:"" group:"Run a cluster:" help:"Change a setting while the cluster runs."`
+	Verify  verifyVerb  `cmd:"" group:"Run a cluster:" help:"Check every byte in a stopped replica's directory."`
+	Inspect inspectVerb `cmd:"" group:"Run a cluster:" help:"Describe a stopped replica's directory."`
+}
+
+// Exit codes, by which a script tells what became of a write.
+const (
+	exitDeclined = 2 // the ledger gave a final answer, and it is no
+	exitUnknown  = 3 // run it again with the same id
+)
+
+const description = `A replicated ledger that commits each transfer exactly once, and rebuilds a lost disk by itself.
+
+Exit codes: 0 done; 1 failed, and nothing was committed; 2 the ledger declined or found nothing; 3 outcome unknown: repeat the command with the same id.`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command := kong.Parse(&verbs{},
+		kong.Name("ledgerlog"),
+		kong.Description(description),
+		kong.ShortUsageOnError(),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"dev_dir": devDir},
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	err := command.Run()
+	if errors.Is(err, client.ErrUnknown) {
+		err = exitError{err, exitUnknown}
+	}
+	command.FatalIfErrorf(err)
+}
+
+// An exitError ends the program with a code of its own.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) ExitCode() int { return e.code }

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+	"unicode/utf8"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// A format is the flag that chooses between words and JSON.
+type format struct {
+	JSON bool `name:"json" help:"Print JSON, one object a line."`
+}
+
+// print writes a value that is also its own JSON.
+func (f format) print(w io.Writer, value fmt.Stringer) error {
+	if f.JSON {
+		return json.NewEncoder(w).Encode(value)
+	}
+	_, err := fmt.Fprintln(w, value)
+	return err
+}
+
+// An entry is an operation and what came of it, as the verbs show it.
+type entry struct {
+	Position  uint64    `json:"position"`
+	Time      time.Time `json:"time"`
+	Outcome   string    `json:"outcome"`
+	Duplicate bool      `json:"duplicate,omitempty"`
+	Kind      string    `json:"kind"`
+	ID        client.ID `json:"id"`
+	Debit     client.ID `json:"debit,omitzero"`
+	Credit    client.ID `json:"credit,omitzero"`
+	Amount    int64     `json:"amount,omitempty"`
+	Memo      string    `json:"memo,omitempty"`
+	MemoBytes []byte    `json:"memo_bytes,omitempty"` // in place of a memo that is not UTF-8
+	Currency  string    `json:"currency,omitempty"`
+	Overdraft *int64    `json:"overdraft,omitempty"`
+}
+
+func entryOf(r *client.Record) entry {
+	e := entry{
+		Position: r.Position, Time: time.Unix(0, r.Time).UTC(), Outcome: r.Outcome.String(),
+		Kind: r.Op.Kind.String(), ID: r.Op.ID, Debit: r.Op.Debit, Credit: r.Op.Credit, Amount: r.Op.Amount,
+	}
+	switch {
+	case r.Op.Kind == client.KindOpenAccount:
+		e.Currency, e.Overdraft = r.Op.Currency.String(), &r.Op.Overdraft
+	case utf8.Valid(r.Op.Memo):
+		e.Memo = string(r.Op.Memo)
+	default:
+		e.MemoBytes = r.Op.Memo
+	}
+	return e
+}
+
+func (e entry) String() string {
+	text := fmt.Sprintf("#%d %s %s: ", e.Position, e.Time.Format("2006-01-02T15:04:05.000Z"), e.Outcome)
+	if e.Overdraft != nil {
+		text += fmt.Sprintf("open %v in %s, %s", e.ID, e.Currency, overdraft(*e.Overdraft).describe())
+	} else {
+		text += fmt.Sprintf("%d from %v to %v, id %v", e.Amount, e.Debit, e.Credit, e.ID)
+	}
+	if memo := e.Memo + string(e.MemoBytes); memo != "" {
+		text += fmt.Sprintf(", memo %q", memo)
+	}
+	if e.Duplicate {
+		text += " (already committed)"
+	}
+	return text
+}
+
+// printReceipt shows what came of a write, and fails unless it was applied.
+func (f format) printReceipt(op client.Op, receipt client.Receipt) error {
+	if receipt.Outcome == client.IDConflict {
+		return exitError{fmt.Errorf("id %v was already used with another body, at position %d, and nothing has moved: choose a new id",
+			op.ID, receipt.Position), exitDeclined}
+	}
+	e := entryOf(&client.Record{Position: receipt.Position, Time: receipt.Time, Outcome: receipt.Outcome, Op: op})
+	e.Duplicate = receipt.Duplicate
+	if err := f.print(os.Stdout, e); err != nil {
+		return fmt.Errorf("%w: the receipt could not be printed: %w", client.ErrUnknown, err)
+	}
+	if receipt.Outcome != client.Applied {
+		return exitError{fmt.Errorf("the ledger declined: %v", receipt.Outcome), exitDeclined}
+	}
+	return nil
+}
+
+// showBytes rounds a size for a reader.
+func showBytes(n int64) string {
+	value, unit := float64(n), "B"
+	for _, next := range []string{"KiB", "MiB", "GiB", "TiB"} {
+		if value >= 1000 {
+			value, unit = value/1024, next
+		}
+	}
+	return fmt.Sprintf("%.3g %s", value, unit)
+}

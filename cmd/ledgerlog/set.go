@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+type setVerb struct {
+	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. A retry is recognised only while its first operation is kept."`
+	RebuildCeiling ceilingVerb   `cmd:"" help:"Limit the rate of rebuilding, on each replica until it restarts."`
+}
+
+// Both limits are required, so that changing one never silently lifts the other.
+type retentionVerb struct {
+	Size config.Size     `required:"" placeholder:"SIZE" help:"Such as 2TB; 0 for no limit."`
+	Age  config.Duration `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`
+	target
+}
+
+func (v *retentionVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SetRetention(ctx, int64(v.Size), v.Age.Duration); err != nil {
+		return err
+	}
+	var limits []string
+	if v.Size != 0 {
+		limits = append(limits, "beyond the newest "+v.Size.String())
+	}
+	if v.Age.Duration != 0 {
+		limits = append(limits, "older than "+v.Age.String())
+	}
+	if len(limits) == 0 {
+		fmt.Println("History is now kept for ever.")
+	} else {
+		fmt.Printf("History now expires when it is %s.\n", strings.Join(limits, " or "))
+	}
+	return nil
+}
+
+type ceilingVerb struct {
+	Rate config.Size `arg:"" help:"Bytes a second, such as 50MB; 0 for no limit."`
+	target
+}
+
+func (v *ceilingVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SetRebuildCeiling(ctx, int64(v.Rate)); err != nil {
+		return fmt.Errorf("the ceiling is set on every replica but these:\n%w", err)
+	}
+	if v.Rate == 0 {
+		fmt.Println("Rebuilds now have no ceiling.")
+	} else {
+		fmt.Printf("Rebuilds now copy at most %v a second. To make that last, set rebuild.ceiling in the configuration.\n", v.Rate)
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"os"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+type tailVerb struct {
+	From   uint64 `placeholder:"POSITION" help:"Where to start. By default, at the oldest that is retained."`
+	Follow bool   `short:"f" help:"Go on printing operations as they commit."`
+	Limit  uint64 `short:"n" placeholder:"N" help:"Stop after this many."`
+	format
+	target
+}
+
+var errEnough = errors.New("printed all that was asked for")
+
+func (v *tailVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleRead)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// Any read tells where the log ends, and that there is a cluster to follow.
+	_, end, err := c.Balance(ctx, client.NewID())
+	if err != nil || !v.Follow && end < max(v.From, 1) {
+		return err
+	}
+	out, printed := bufio.NewWriter(os.Stdout), uint64(0)
+	err = c.Tail(ctx, v.From, func(records []client.Record) error {
+		for i := range records {
+			if err := v.print(out, entryOf(&records[i])); err != nil {
+				return err
+			}
+			if printed++; printed == v.Limit || !v.Follow && records[i].Position >= end {
+				return errEnough
+			}
+		}
+		return out.Flush()
+	})
+	if errors.Is(err, errEnough) || v.Follow && ctx.Err() != nil {
+		return out.Flush()
+	}
+	return err
+}

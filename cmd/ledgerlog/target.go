@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/dev"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+const devDir = ".ledgerlog-dev"
+
+// A target is the flags by which a verb finds its cluster.
+type target struct {
+	Config         string        `group:"Which cluster:" short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml, or else that of the dev cluster in ./${dev_dir}."`
+	Address        []string      `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
+	Certs          string        `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
+	As             string        `group:"Which cluster:" env:"LEDGERLOG_AS" placeholder:"NAME" help:"The certificate to use. By default the least of read, write and admin that is there and will do."`
+	AllowPlaintext bool          `group:"Which cluster:" help:"Use no TLS, even beyond this machine."`
+	LogID          string        `group:"Which cluster:" name:"log-id" env:"LEDGERLOG_LOG_ID" placeholder:"ID" help:"Refuse a cluster that holds any other log."`
+	Timeout        time.Duration `group:"Which cluster:" default:"10s" help:"How long to keep trying."`
+}
+
+// connect returns a client whose certificate allows what the role does.
+func (t *target) connect(role pki.Role) (*client.Client, error) {
+	options, err := t.options(role)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(options)
+}
+
+func (t *target) options(role pki.Role) (options client.Options, err error) {
+	options = client.Options{Addresses: t.Address, AllowPlaintext: t.AllowPlaintext, LogID: t.LogID, Timeout: t.Timeout}
+	certs := t.Certs
+	if t.Config != "" || len(t.Address) == 0 {
+		cluster, err := findCluster(t.Config)
+		if err != nil {
+			return options, err
+		}
+		if certs = cmp.Or(certs, cluster.Certs); len(t.Address) == 0 {
+			options.Addresses = cluster.ClientAddresses()
+		}
+	}
+	if certs != "" && !t.AllowPlaintext {
+		options.TLS, err = client.LoadTLS(certs, cmp.Or(t.As, leastCertificate(certs, role)))
+	}
+	return options, err
+}
+
+func findCluster(path string) (*config.Cluster, error) {
+	if path != "" {
+		return config.Load(path)
+	}
+	for _, dir := range []string{".", devDir} {
+		if path := filepath.Join(dir, dev.ConfigName); exists(path) {
+			return config.Load(path)
+		}
+	}
+	return nil, errors.New("no cluster is named: give --config FILE, or start one here with `ledgerlog dev`")
+}
+
+func leastCertificate(dir string, needed pki.Role) string {
+	for _, role := range []pki.Role{pki.RoleRead, pki.RoleWrite, pki.RoleAdmin} {
+		if role.Allows(needed) && exists(filepath.Join(dir, string(role)+".key")) {
+			return string(role)
+		}
+	}
+	return string(needed)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+type transferVerb struct {
+	From   client.ID `arg:"" help:"The account that pays."`
+	To     client.ID `arg:"" help:"The account that is paid."`
+	Amount int64     `arg:"" help:"In minor units, such as cents."`
+	ID     client.ID `help:"A UUID or a short name. With the same id, the command can be repeated and the money moves once. By default a new UUID."`
+	Memo   string    `help:"Up to 1,024 bytes, kept with the transfer."`
+	format
+	target
+}
+
+func (v *transferVerb) Run(ctx context.Context) error {
+	transfer := client.Transfer{ID: v.ID, Debit: v.From, Credit: v.To, Amount: v.Amount, Memo: []byte(v.Memo)}
+	return submit(ctx, &v.target, v.format, transfer.Op())
+}
+
+// submit commits one operation, and prints what came of it.
+func submit(ctx context.Context, t *target, f format, op client.Op) error {
+	c, err := t.connect(pki.RoleWrite)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	op.ID = cmp.Or(op.ID, client.NewID())
+	receipts, err := c.Submit(ctx, []client.Op{op})
+	if errors.Is(err, client.ErrUnknown) {
+		return fmt.Errorf("%w; the id is %v", err, op.ID)
+	}
+	if err != nil {
+		return err
+	}
+	return f.printReceipt(op, receipts[0])
+}

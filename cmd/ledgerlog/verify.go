@@ -1,0 +1,23 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+type verifyVerb struct {
+	Dir string `arg:"" type:"existingdir" help:"The data directory. Nothing in it is changed."`
+}
+
+func (v *verifyVerb) Run() error {
+	problems, err := examine(v.Dir, storage.Verify)
+	if err != nil {
+		return err
+	}
+	if problems > 0 {
+		return fmt.Errorf("found %d problems: start the replica, and it will repair damaged files from its peers", problems)
+	}
+	fmt.Println("\nNo problem found.")
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package dev runs a whole cluster on one machine, for trying things out. Each
+// replica is an ordinary `ledgerlog start` in a process of its own. The directory
+// holds everything:
+//
+//	cluster.toml  certs/
+//	replica-N/       its data
+//	replica-N.log    its output
+//	replica-N.pid    its process
+//	replica-N.wipe   a request to wipe it, removed when that is done
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// ConfigName is the description's name in the directory.
+const ConfigName = "cluster.toml"
+
+// Options say where a cluster lives, and what it is like if it is new.
+type Options struct {
+	Dir      string
+	Replicas int
+	Port     int       // the first of a run of ports; 0 for any
+	Out      io.Writer // is told when a replica dies or is wiped
+}
+
+// A Cluster is a set of supervised processes.
+type Cluster struct {
+	Config *config.Cluster
+
+	options     Options
+	lock        io.Closer
+	stop        context.CancelFunc
+	supervisors sync.WaitGroup
+	failures    chan error // a replica has ended
+}
+
+// Start prepares the directory if it is new, and starts every replica.
+func Start(options Options) (*Cluster, error) {
+	dir, err := vfs.OS(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: options, failures: make(chan error, 1)}
+	if c.lock, err = dir.Lock(); errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("another `ledgerlog dev` is running in %s: use that one, or give another --dir", options.Dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if c.Config, err = prepare(options); err != nil {
+		return nil, errors.Join(err, c.lock.Close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	for slot := range c.Config.Replicas {
+		c.supervisors.Go(func() { c.supervise(ctx, vsr.Slot(slot)) })
+	}
+	return c, nil
+}
+
+// Stop ends every replica, and waits for them.
+func (c *Cluster) Stop() {
+	c.stop()
+	c.supervisors.Wait()
+	c.lock.Close()
+}
+
+// AwaitReady founds the cluster if it is new, and waits until every replica serves.
+func (c *Cluster) AwaitReady(ctx context.Context, admin *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for {
+		ready, empty := 0, 0
+		for _, report := range admin.Status(ctx) {
+			if r := report.Status; r != nil && r.Ready {
+				ready++
+			} else if r != nil && r.Commit == 0 && r.Head <= 1 { // blank, or an init that was cut short
+				empty++
+			}
+		}
+		switch len(c.Config.Replicas) {
+		case ready:
+			return nil
+		case empty:
+			if _, err := admin.Init(ctx); err != nil && !errors.Is(err, client.ErrFounded) {
+				return err
+			}
+		}
+		select {
+		case err := <-c.failures:
+			return err
+		case <-ctx.Done():
+			return fmt.Errorf("only %d replicas became ready: see the logs in %s", ready, c.options.Dir)
+		case <-time.After(pollPeriod):
+		}
+	}
+}
+
+func prepare(options Options) (*config.Cluster, error) {
+	path := filepath.Join(options.Dir, ConfigName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		cluster, err := describe(options)
+		if err != nil {
+			return nil, err
+		}
+		if err := cluster.Save(path); err != nil {
+			return nil, err
+		}
+	}
+	cluster, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// describe lays out a new cluster, with sizes that suit a laptop.
+func describe(options Options) (*config.Cluster, error) {
+	n := options.Replicas
+	addresses, err := reserve(options.Port, 2*n)
+	if err != nil {
+		addresses, err = reserve(0, 2*n)
+	}
+	if err != nil {
+		return nil, err
+	}
+	cluster := &config.Cluster{
+		Name: "dev", Certs: "certs",
+		Log:     config.Log{SegmentSize: 16 << 20, CheckpointInterval: 64 << 20},
+		Storage: config.Storage{Memory: 64 << 20, IndexMemory: 256 << 20, WALFileSize: 16 << 20},
+	}
+	for slot := range n {
+		site := []string{"east", "west", "north"}[slot*3/n]
+		cluster.Replicas = append(cluster.Replicas, config.Replica{Site: site, Client: addresses[slot], Peer: addresses[n+slot]})
+	}
+	return cluster, nil
+}
+
+// reserve finds count free ports: those from first on, or any if that is 0.
+func reserve(first, count int) (addresses []string, err error) {
+	for i := range count {
+		port := 0
+		if first != 0 {
+			port = first + i
+		}
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}

@@ -1,0 +1,126 @@
+package dev
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	pollPeriod = 50 * time.Millisecond
+	// restartDelay is long enough to see in `status` that a replica is gone.
+	restartDelay = time.Second
+	stopTimeout  = 5 * time.Second
+)
+
+func pathOf(dir string, slot vsr.Slot, suffix string) string {
+	return filepath.Join(dir, pki.ReplicaName(slot)+suffix)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// Wipe asks the cluster that runs in dir to kill a replica and destroy its data,
+// and waits until it has.
+func Wipe(ctx context.Context, dir string, slot vsr.Slot) error {
+	request := pathOf(dir, slot, ".wipe")
+	if err := os.WriteFile(request, nil, 0o644); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(time.Minute); exists(request); time.Sleep(pollPeriod) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return errors.Join(fmt.Errorf("no `ledgerlog dev` in %s has wiped the replica", dir), os.Remove(request))
+		}
+	}
+	return nil
+}
+
+// supervise keeps one replica running until ctx ends.
+func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
+	dir, request := c.options.Dir, pathOf(c.options.Dir, slot, ".wipe")
+	os.Remove(request) // one left over must not strike now
+	for ctx.Err() == nil {
+		err := c.run(ctx, slot, request)
+		if exists(request) && ctx.Err() == nil {
+			if err = os.RemoveAll(pathOf(dir, slot, "")); err == nil {
+				fmt.Fprintf(c.options.Out, "Wiped replica %d, and started it again.\n", slot)
+				os.Remove(request)
+				continue
+			}
+		}
+		// Ctrl-C reaches the replicas as well, and perhaps first.
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(restartDelay):
+		}
+		if err == nil {
+			err = errors.New("it was told to stop")
+		}
+		err = fmt.Errorf("replica %d ended (%w). The last line of %s is:\n  %s", slot, err, pathOf(dir, slot, ".log"), lastLine(pathOf(dir, slot, ".log")))
+		fmt.Fprintf(c.options.Out, "Restarting: %v\n", err)
+		select {
+		case c.failures <- err:
+		default:
+		}
+	}
+}
+
+// run starts a replica and waits for its end, which it brings about if ctx ends
+// or a wipe is requested.
+func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error {
+	dir := c.options.Dir
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(pathOf(dir, slot, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	child := exec.CommandContext(ctx, program, "start", "--config", filepath.Join(dir, ConfigName),
+		"--slot", strconv.Itoa(int(slot)), "--dir", pathOf(dir, slot, ""), "--stop-with-stdin")
+	child.Stdout, child.Stderr, child.WaitDelay = log, log, stopTimeout
+	lifeline, err := child.StdinPipe()
+	if err != nil {
+		return err
+	}
+	child.Cancel = lifeline.Close
+	if err := child.Start(); err != nil {
+		return err
+	}
+	pid := pathOf(dir, slot, ".pid")
+	os.WriteFile(pid, fmt.Appendln(nil, child.Process.Pid), 0o644) //nolint:errcheck // only a convenience
+	defer os.Remove(pid)
+
+	ended := make(chan error, 1)
+	go func() { ended <- child.Wait() }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(pollPeriod):
+			if exists(request) {
+				child.Process.Kill() //nolint:errcheck // it may have ended already
+			}
+		}
+	}
+}
+
+func lastLine(path string) []byte {
+	text, _ := os.ReadFile(path)
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
+}

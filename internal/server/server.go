@@ -1,0 +1,225 @@
+// Package server is one replica's process, from its configuration to its exit:
+// all of `ledgerlog start`. It joins a node to its front door and stops them in
+// the order that costs clients nothing.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/node"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Options say which replica to run.
+type Options struct {
+	Config *config.Cluster
+	Slot   vsr.Slot
+	Dir    string // made if it is missing
+
+	// ListenPeer and ListenClient replace the slot's addresses as the ones to bind,
+	// for a replica that others reach through a proxy or a translated address.
+	ListenPeer, ListenClient string
+
+	// Logger defaults to text on standard error, at the configured level.
+	Logger *slog.Logger
+	// WrapFS, if set, stands between the replica and its directory.
+	WrapFS func(vfs.FS) vfs.FS
+}
+
+// How long each step of stopping may take.
+const (
+	drainTimeout    = time.Second
+	shutdownTimeout = 10 * time.Second
+	closeTimeout    = 500 * time.Millisecond
+)
+
+// Run serves until ctx ends, and then stops gracefully and returns nil. Any other
+// return is a failure to start, or a fault after which the replica must not go on.
+func Run(ctx context.Context, o Options) error {
+	if err := o.Config.CheckSlot(o.Slot); err != nil {
+		return err
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
+	}
+	settings, err := foundingSettings(o.Config)
+	if err != nil {
+		return err
+	}
+	credentials, err := o.credentials()
+	if err != nil {
+		return err
+	}
+	ports, err := o.listen()
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+	replica, err := o.startNode(credentials, ports.peer)
+	if err != nil {
+		return err
+	}
+	door := api.New(api.Options{
+		Backend: replica, Logger: o.Logger, Credentials: credentials, Settings: settings,
+		Plaintext:      allowsPlaintext(o.Config.Clients.Plaintext, ports.client),
+		MaxConnections: o.Config.Clients.MaxConnections,
+	})
+	o.Logger.Info("listening", "cluster", o.Config.Name, "slot", o.Slot, "dir", o.Dir,
+		"peers", ports.peer.Addr(), "clients", ports.client.Addr())
+
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() { end(door.Serve(ports.client)) }()
+	go watchCertificates(life, credentials, o.Logger)
+	if ports.profiles != nil {
+		go serveProfiles(ports.profiles, o.Logger)
+	}
+	select {
+	case <-replica.Done():
+		within(closeTimeout, door.Close)
+		return replica.Err()
+	case <-life.Done():
+	}
+	if err := stop(replica, door, o.Logger); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("the client port failed: %w", context.Cause(life))
+}
+
+// stop sends the clients away while the replica still serves them, so that none
+// is refused, and only then has the replica hand over and leave.
+func stop(replica *node.Node, door *api.Server, logger *slog.Logger) (err error) {
+	logger.Info("stopping: moving clients to other replicas")
+	within(drainTimeout, door.Drain)
+	within(shutdownTimeout, func(ctx context.Context) { err = replica.Shutdown(ctx) })
+	within(closeTimeout, door.Close)
+	logger.Info("stopped")
+	return err
+}
+
+func within(timeout time.Duration, step func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	step(ctx)
+}
+
+func (o *Options) credentials() (*pki.Credentials, error) {
+	credentials, err := pki.Load(o.Config.Certs, pki.ReplicaName(o.Slot))
+	if err != nil {
+		return nil, err
+	}
+	if id := credentials.Identity(); id.Cluster != o.Config.Name || id.Role != pki.RoleReplica || id.Slot != o.Slot {
+		return nil, fmt.Errorf("the certificate in %s is that of %v, but this is replica %d of cluster %q: check --slot, the configuration and the certificates",
+			o.Config.Certs, id, o.Slot, o.Config.Name)
+	}
+	return credentials, nil
+}
+
+func (o *Options) startNode(credentials *pki.Credentials, peers net.Listener) (*node.Node, error) {
+	disk, err := vfs.OS(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if o.WrapFS != nil {
+		disk = o.WrapFS(disk)
+	}
+	replica := replicaConfig(o.Config, o.Slot)
+	replica.FS, replica.Logger = disk, o.Logger
+	started, err := node.Start(node.Config{
+		Replica: replica, PeerAddresses: o.Config.PeerAddresses(), PeerListener: peers, Credentials: credentials,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", o.Dir, err)
+	}
+	return started, nil
+}
+
+type ports struct{ peer, client, profiles net.Listener }
+
+func (o *Options) listen() (*ports, error) {
+	self, p := o.Config.Replicas[o.Slot], new(ports)
+	for _, port := range []struct {
+		listener         *net.Listener
+		purpose, address string
+	}{
+		{&p.peer, "replicas", cmp.Or(o.ListenPeer, self.Peer)},
+		{&p.client, "clients", cmp.Or(o.ListenClient, self.Client)},
+		{&p.profiles, "profiles", o.Config.Debug.Pprof},
+	} {
+		if port.address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", port.address)
+		if err != nil {
+			p.close()
+			return nil, fmt.Errorf("cannot listen for %s: %w; check that replica %d is not already running, and that the address is this machine's",
+				port.purpose, err, o.Slot)
+		}
+		*port.listener = listener
+	}
+	return p, nil
+}
+
+func (p *ports) close() {
+	for _, listener := range []net.Listener{p.peer, p.client, p.profiles} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// allowsPlaintext looks at where the port is bound, not at where a client comes
+// from: on a public port, a local proxy would make every client look local.
+func allowsPlaintext(policy config.Plaintext, port net.Listener) bool {
+	return policy == config.PlaintextAnywhere || policy != config.PlaintextNever && config.Loopback(port.Addr().String())
+}
+
+// watchCertificates speaks up when the files on disk cannot be used, or run out
+// soon. Handshakes pick up good ones by themselves.
+func watchCertificates(ctx context.Context, credentials *pki.Credentials, logger *slog.Logger) {
+	const notice = 30 * 24 * time.Hour
+	var known, warned time.Time
+	for known = credentials.Expires(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(10 * time.Second):
+		}
+		if err := credentials.Reload(); err != nil {
+			logger.Warn("keeping the old certificate", "error", err)
+		}
+		if expires := credentials.Expires(); !expires.Equal(known) {
+			known = expires
+			logger.Info("reloaded the certificate", "expires", known)
+		}
+		if time.Until(known) < notice && time.Since(warned) > time.Hour {
+			warned = time.Now()
+			logger.Warn("the certificate runs out soon: renew it with `ledgerlog certs replica`", "expires", known)
+		}
+	}
+}
+
+func serveProfiles(listener net.Listener, logger *slog.Logger) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	logger.Info("serving profiles", "url", fmt.Sprintf("http://%v/debug/pprof/", listener.Addr()))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
+		logger.Warn("no longer serving profiles", "error", err)
+	}
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// foundingSettings returns what `init` would write into the log.
+func foundingSettings(c *config.Cluster) (storage.Settings, error) {
+	s := storage.DefaultSettings()
+	s.SegmentBytes = cmp.Or(int64(c.Log.SegmentSize), s.SegmentBytes)
+	s.CheckpointBytes = cmp.Or(int64(c.Log.CheckpointInterval), s.CheckpointBytes)
+	s.ChunkBytes = cmp.Or(int64(c.Log.ChunkSize), s.ChunkBytes)
+	s.RetainBytes, s.RetainAge = int64(c.Log.RetainSize), c.Log.RetainAge.Duration
+	if err := s.Validate(); err != nil {
+		return s, fmt.Errorf("in the configuration's [log] table, %w", err)
+	}
+	return s, nil
+}
+
+// replicaConfig maps the file's keys to options. Zero is the default in both.
+func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
+	return replica.Config{
+		Cluster: c.Name, Slot: slot, Sites: c.Sites(),
+		Protocol: vsr.Tuning{
+			Heartbeat: c.Protocol.Heartbeat.Duration, Election: c.Protocol.Election.Duration,
+			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
+			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
+		},
+		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize)},
+		Store: storage.Options{
+			MemoryBytes: int64(c.Storage.Memory),
+			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory)},
+		},
+		Rebuild: rebuild.Config{
+			Ceiling: int64(c.Rebuild.Ceiling), Floor: int64(c.Rebuild.Floor), Unthrottled: c.Rebuild.Unthrottled,
+		},
+	}
+}
