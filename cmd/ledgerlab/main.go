@@ -15,6 +15,7 @@ import (
 // verbs lists the commands. Each has a file of its own, and a Run method that
 // may ask for a context, which ends on an interrupt.
 type verbs struct {
+	labVerbs
 	Check checkVerb `cmd:"" help:"Check a recorded history against the promises."`
 }
 

@@ -1,0 +1,82 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/lab"
+	"github.com/ledgerlog/ledgerlog/internal/load"
+)
+
+// labVerbs are `run`, and the processes that it starts.
+type labVerbs struct {
+	Run     runVerb           `cmd:"" help:"Run a scenario on real processes, and check it against the promises."`
+	Links   linksVerb         `cmd:"" hidden:""`
+	Load    loadVerb          `cmd:"" hidden:""`
+	Replica lab.FaultyReplica `cmd:"" hidden:""`
+}
+
+type (
+	linksVerb struct{}
+	loadVerb  struct{}
+)
+
+func (linksVerb) Run() error { return lab.ServeLinks() }
+func (loadVerb) Run() error  { return load.Child(os.Stdin, os.Stdout) }
+
+type runVerb struct {
+	Scenario string   `arg:"" type:"existingfile" help:"A scenario's file, such as scenarios/rebuild.toml."`
+	Set      []string `sep:"none" placeholder:"KEY=VALUE" help:"Override one of its keys, such as load.rate=50000 or step.2.after=10s."`
+	Small    bool     `help:"Shrink it to a few seconds on two cores."`
+	JSON     bool     `help:"Print the report as one JSON object, on the last line."`
+	Quiet    bool     `help:"Show no progress."`
+
+	Out       string   `type:"path" placeholder:"DIR" help:"Where the reports and logs go. The default is a new directory in lab-runs/."`
+	WorkDir   string   `type:"path" placeholder:"DIR" env:"LEDGERLAB_WORK_DIR" help:"Where replicas keep their data, and preloads are cached. The default is in the temporary directory."`
+	Binary    string   `type:"existingfile" placeholder:"FILE" help:"The ledgerlog to run. The default is to build it from this source tree."`
+	Keep      bool     `help:"Keep the history and the replicas' directories, beside the reports."`
+	Profile   []string `placeholder:"PHASE" help:"Take each replica's CPU and heap profiles in this phase."`
+	Unchecked bool     `help:"Record and check nothing, for a quick look at the figures."`
+}
+
+func (v *runVerb) Run(ctx context.Context) error {
+	scenario, err := lab.ReadScenario(v.Scenario, v.Set...)
+	if err != nil {
+		return err
+	}
+	if v.Small {
+		scenario.Shrink()
+	}
+	options := lab.Options{
+		Binary: v.Binary, Keep: v.Keep, Profile: v.Profile, Unchecked: v.Unchecked,
+		WorkDir: cmp.Or(v.WorkDir, filepath.Join(os.TempDir(), fmt.Sprintf("ledgerlab-%d", os.Getuid()))),
+		OutDir:  cmp.Or(v.Out, filepath.Join("lab-runs", scenario.Name+time.Now().Format("-0102-150405"))),
+	}
+	if options.Self, err = os.Executable(); err != nil {
+		return err
+	}
+	if !v.Quiet {
+		options.Progress = os.Stderr
+	}
+	report, err := lab.Run(ctx, scenario, options)
+	if report == nil {
+		return err
+	}
+	report.Print(os.Stdout)
+	fmt.Println("Plots:", filepath.Join(options.OutDir, "report.html"))
+	if v.JSON {
+		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
+	}
+	if !report.Passed {
+		err = errors.Join(err, errors.New("the scenario failed"))
+	}
+	return err
+}

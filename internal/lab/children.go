@@ -1,0 +1,136 @@
+//go:build linux
+
+package lab
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// ServeLinks is the process that emulates the links. It is a process of its own
+// so that nobody else's garbage collector can pause a packet.
+func ServeLinks() error { return serveControl("Links", &linkService{}) }
+
+// A linkService offers a [link.Network] in the form that net/rpc wants.
+type linkService struct{ network *link.Network }
+
+// These are exported only because net/rpc insists.
+type (
+	// LinksOrder starts the network.
+	LinksOrder struct {
+		Links []link.Link
+		Seed  uint64
+	}
+	// LimitOrder shapes one node's own link.
+	LimitOrder struct {
+		Node  string
+		Shape link.Shape
+	}
+	// PowerOrder cuts a disk's power.
+	PowerOrder struct {
+		Tear bool
+		Seed uint64
+	}
+)
+
+func (s *linkService) Start(order LinksOrder, _ *bool) (err error) {
+	s.network, err = link.New(order.Links, order.Seed)
+	return err
+}
+
+func (s *linkService) Add(route link.Route, address *string) (err error) {
+	*address, err = s.network.Add(route)
+	return err
+}
+
+func (s *linkService) Move(addresses [2]string, _ *bool) error {
+	s.network.Move(addresses[0], addresses[1])
+	return nil
+}
+
+func (s *linkService) Cut(paths []link.Path, _ *bool) error {
+	s.network.Cut(paths)
+	return nil
+}
+
+func (s *linkService) Limit(order LimitOrder, _ *bool) error {
+	s.network.Limit(order.Node, order.Shape)
+	return nil
+}
+
+func (s *linkService) Hold(node string, _ *bool) error {
+	s.network.Hold(node)
+	return nil
+}
+
+func (s *linkService) Release(node string, bytes *int64) error {
+	*bytes = s.network.Release(node)
+	return nil
+}
+
+func (s *linkService) Drop(paths []link.Path, connections *int) error {
+	*connections = s.network.Drop(paths)
+	return nil
+}
+
+func (s *linkService) Stats(_ bool, stats *link.Stats) error {
+	*stats = s.network.Stats()
+	return nil
+}
+
+// A FaultyReplica is `ledgerlog start` on a disk that the lab can make fail.
+type FaultyReplica struct {
+	Config       string `required:""`
+	Slot         uint8  `required:""`
+	Dir          string `required:""`
+	ListenPeer   string
+	ListenClient string
+	Volatile     bool `help:"Remember unsynced changes, so that the disk can lose power."`
+}
+
+// Run runs the replica until the context ends.
+func (r *FaultyReplica) Run(ctx context.Context) error {
+	cluster, err := config.Load(r.Config)
+	if err != nil {
+		return err
+	}
+	real, err := vfs.OS(r.Dir)
+	if err != nil {
+		return err
+	}
+	disk := faultfs.Wrap(real)
+	if r.Volatile {
+		if err := disk.Volatile(r.Dir, r.Dir+".unsynced"); err != nil {
+			return err
+		}
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	go func() { stop(serveControl("Disk", diskService{disk})) }()
+	return server.Run(ctx, server.Options{
+		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
+		WrapFS: func(vfs.FS) vfs.FS { return disk },
+	})
+}
+
+type diskService struct{ disk *faultfs.FS }
+
+func (s diskService) Set(condition faultfs.Condition, _ *bool) error {
+	s.disk.Set(condition)
+	return nil
+}
+
+func (s diskService) LosePower(order PowerOrder, loss *faultfs.Loss) (err error) {
+	var tear *rand.Rand
+	if order.Tear {
+		tear = rand.New(rand.NewPCG(order.Seed, 0))
+	}
+	*loss, err = s.disk.LosePower(tear)
+	return err
+}

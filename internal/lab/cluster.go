@@ -1,0 +1,293 @@
+//go:build linux
+
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+const clusterName = "lab"
+
+// A cluster is the replicas' processes and the links between them.
+type cluster struct {
+	scenario  *Scenario
+	options   Options
+	workspace *workspace
+	journal   *history.Journal
+	links     *process            // nil if no route needs emulating
+	routes    map[string][]string // by clients' site, then by slot
+	watchers  sync.WaitGroup
+
+	// The mutex guards the rest, and the members. Only the goroutine that takes
+	// the steps changes what is done to a member; watchers add what they see.
+	mutex    sync.Mutex
+	members  []*member
+	lives    []*life
+	random   *rand.Rand
+	names    map[string][]*member
+	previous []*member // whom the last step that chose any was on
+	cuts     map[link.Path]bool
+	views    []time.Time // when each new primary was first seen
+	lastView uint64
+	rebuilds []*Rebuild
+	failures []string
+}
+
+// A member is one slot, and what has been done to it.
+type member struct {
+	slot   int
+	site   string
+	dir    string
+	routed config.Replica // where the routes to it were first aimed
+	listen config.Replica // where its process listens now
+	pprof  string
+
+	life *life // the latest
+	twin *life // one that was replaced while it lived
+
+	blank        bool // its disk has not voted since it was wiped
+	wipedAgain   bool // since its latest life began
+	faultyDisk   bool // it runs as `ledgerlab replica`
+	disk         faultfs.Condition
+	limit        Shape
+	dark         bool // it has no power, so not even its kernel answers
+	held         bool // the emulator keeps back what it, or a former life, sent
+	altered      bool // its disk is no longer the preloaded one plus what it wrote itself
+	touched      bool // by a step, since all faults were last undone
+	markedUnwell bool // as the journal has it
+}
+
+func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
+
+func clientsOf(site string) link.Node { return link.Node{Name: "clients-" + site, Site: site} }
+
+func (m *member) running() bool { return m.life.alive() && !m.life.paused }
+
+// role returns what the member last said, or "" if it cannot say.
+func (m *member) role() status.Role {
+	if !m.running() {
+		return ""
+	}
+	return m.life.status.Role
+}
+
+// primary returns the running primary of the latest view, or nil.
+func (c *cluster) primary() (primary *member) {
+	for _, m := range c.members {
+		if m.role() == status.Primary && (primary == nil || m.life.status.View > primary.life.status.View) {
+			primary = m
+		}
+	}
+	return primary
+}
+
+// layOut chooses every address, starts the emulator, and writes each replica's file.
+func (c *cluster) layOut() error {
+	s := c.scenario
+	hosts := make([]pki.Host, len(s.Sites))
+	for slot, site := range s.Sites {
+		m := &member{slot: slot, site: site, dir: c.workspace.path("%s", slotWord(slot))}
+		// Unless the scenario says which disks will fail, any may.
+		m.faultyDisk = s.needs(faultyDisk) && !s.needs(chosenDisks)
+		if err := c.chooseAddresses(m); err != nil {
+			return err
+		}
+		m.routed, hosts[slot] = m.listen, pki.Host{Names: []string{c.workspace.host}}
+		c.members = append(c.members, m)
+	}
+	if err := pki.Generate(c.workspace.path("certs"), clusterName, hosts); err != nil {
+		return err
+	}
+	if err := c.startLinks(); err != nil {
+		return err
+	}
+	for _, site := range s.clientSites() {
+		for _, to := range c.members {
+			address, err := c.route(clientsOf(site), to, to.routed.Client)
+			if err != nil {
+				return err
+			}
+			c.routes[site] = append(c.routes[site], address)
+		}
+	}
+	for _, m := range c.members {
+		if err := c.writeConfig(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) chooseAddresses(m *member) error {
+	var errs [3]error
+	m.listen.Site = m.site
+	m.listen.Peer, errs[0] = c.workspace.freeAddress()
+	m.listen.Client, errs[1] = c.workspace.freeAddress()
+	m.pprof, errs[2] = c.workspace.freeAddress()
+	return errors.Join(errs[:]...)
+}
+
+func (c *cluster) startLinks() (err error) {
+	order := LinksOrder{Seed: c.scenario.Seed}
+	for _, l := range c.scenario.Links {
+		order.Links = append(order.Links, link.Link{Sites: l.Between, Shape: l.emulated()})
+	}
+	if len(order.Links) == 0 && !c.scenario.needs(emulator) {
+		return nil
+	}
+	if c.links, err = spawn(c.logPath("links"), c.options.Self, "links"); err != nil {
+		return err
+	}
+	return c.links.control.Call("Links.Start", order, nil)
+}
+
+// route returns the address at which one node reaches a replica. A route that
+// has no delay and no cap, and that no step could touch, bypasses the emulator.
+func (c *cluster) route(from link.Node, to *member, target string) (address string, err error) {
+	plain := c.scenario.shape(from.Site, to.site) == Shape{} && !c.scenario.needs(emulator)
+	if plain || from == to.node() {
+		return target, nil
+	}
+	if address, err = c.workspace.freeAddress(); err != nil {
+		return "", err
+	}
+	err = c.links.control.Call("Links.Add", link.Route{From: from, To: to.node(), Listen: address, Target: target}, &address)
+	return address, err
+}
+
+func (c *cluster) writeConfig(m *member) error {
+	settings := c.scenario.Replica
+	file := config.Cluster{
+		Name: clusterName, Certs: c.workspace.path("certs"), Clients: settings.Clients,
+		Protocol: settings.Protocol, Log: settings.Log, Storage: settings.Storage, Rebuild: settings.Rebuild, Debug: settings.Debug,
+	}
+	if len(c.options.Profile) > 0 {
+		file.Debug.Pprof = m.pprof
+	}
+	for _, to := range c.members {
+		peer, err := c.route(m.node(), to, to.routed.Peer)
+		if err != nil {
+			return err
+		}
+		file.Replicas = append(file.Replicas, config.Replica{Site: to.site, Peer: peer, Client: to.routed.Client})
+	}
+	return file.Save(c.configPath(m))
+}
+
+func (c *cluster) configPath(m *member) string { return c.workspace.path("%s.toml", slotWord(m.slot)) }
+
+func (c *cluster) logPath(name string) string { return filepath.Join(c.options.OutDir, name+".log") }
+
+// start runs a member's process, with the ordinary command whatever its disk holds.
+func (c *cluster) start(m *member) error {
+	if m.life != nil && m.life != m.twin && m.life.alive() {
+		return errors.New("it is already running")
+	}
+	argv := []string{c.options.Binary, "start"}
+	if m.faultyDisk {
+		argv = []string{c.options.Self, "replica", "--volatile=" + strconv.FormatBool(c.scenario.needs(volatileDisk))}
+	}
+	argv = append(argv, "--config", c.configPath(m), "--slot", strconv.Itoa(m.slot), "--dir", m.dir,
+		"--listen-peer", m.listen.Peer, "--listen-client", m.listen.Client)
+	if err := c.restorePower(m); err != nil {
+		return err
+	}
+	c.note(history.Up, m)
+	p, err := spawn(c.logPath(slotWord(m.slot)), argv...)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m.disk = faultfs.Condition{}
+	m.life = c.newLife(m, p)
+	c.noteHealth(m)
+	return nil
+}
+
+func (c *cluster) note(kind history.EventKind, m *member) {
+	c.journal.Event(history.Event{Time: history.Now(), Kind: kind, Slot: m.slot})
+}
+
+// noteHealth tells the checker whether a member has an excuse for not working.
+func (c *cluster) noteHealth(m *member) {
+	unwell := m.disk != faultfs.Condition{} || m.twin != nil || m.life.muffled
+	if unwell && !m.markedUnwell {
+		c.note(history.Impaired, m)
+	} else if !unwell && m.markedUnwell {
+		c.note(history.Mended, m)
+	}
+	m.markedUnwell = unwell
+}
+
+// pathsOf returns every path from or to a member.
+func (c *cluster) pathsOf(m *member) (paths []link.Path) {
+	for _, other := range c.members {
+		paths = append(paths, bothWays(m.node(), other.node())...)
+	}
+	return append(paths, c.clientPathsOf(m)...)
+}
+
+func (c *cluster) clientPathsOf(m *member) (paths []link.Path) {
+	for site := range c.routes {
+		paths = append(paths, bothWays(m.node(), clientsOf(site))...)
+	}
+	return paths
+}
+
+func bothWays(a, b link.Node) []link.Path {
+	return []link.Path{{From: a.Name, To: b.Name}, {From: b.Name, To: a.Name}}
+}
+
+// applyCuts gives the emulator the partitions and the dark machines together.
+func (c *cluster) applyCuts() error {
+	paths := slices.Collect(maps.Keys(c.cuts))
+	for _, m := range c.members {
+		if m.dark {
+			paths = append(paths, c.pathsOf(m)...)
+		}
+	}
+	return c.links.control.Call("Links.Cut", paths, nil)
+}
+
+// restorePower boots a dark machine, whose kernel knows none of the old connections.
+func (c *cluster) restorePower(m *member) error {
+	if !m.dark {
+		return nil
+	}
+	err := c.links.control.Call("Links.Drop", c.pathsOf(m), nil)
+	c.mutex.Lock() // several may boot at once
+	defer c.mutex.Unlock()
+	m.dark = false
+	return errors.Join(err, c.applyCuts())
+}
+
+func (c *cluster) fail(format string, args ...any) {
+	c.failures = append(c.failures, fmt.Sprintf(format, args...))
+}
+
+// close ends every process.
+func (c *cluster) close() {
+	for _, l := range c.lives {
+		c.end(l)
+	}
+	c.watchers.Wait()
+	if c.links != nil {
+		c.links.kill()
+	}
+}

@@ -1,0 +1,164 @@
+//go:build linux
+
+package lab
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+)
+
+// wipe destroys a member's disk, and starts it on a blank one.
+func (d *deed) wipe(m *member) error {
+	d.halt(m)
+	if err := d.discard(m.dir); err != nil {
+		return err
+	}
+	d.note(history.Wiped, m)
+	d.locked(func() { m.blank, m.wipedAgain = true, true })
+	return d.start(m)
+}
+
+// discard moves a directory out of the way at once, and deletes it at leisure.
+func (c *cluster) discard(dir string) error {
+	grave, err := os.MkdirTemp(c.workspace.dir, "discarded-")
+	if err != nil {
+		return err
+	}
+	err = os.Rename(dir, filepath.Join(grave, "data"))
+	c.watchers.Go(func() { _ = os.RemoveAll(grave) }) // what is left goes with the workspace
+	return err
+}
+
+func (c *cluster) imagePath(m *member) string { return c.workspace.path("%s-image", slotWord(m.slot)) }
+
+// saveImage takes a snapshot of a disk, as a hypervisor would: with the machine
+// frozen for a moment.
+func (d *deed) saveImage(m *member) error {
+	if err := os.RemoveAll(d.imagePath(m)); err != nil {
+		return err
+	}
+	if !m.running() {
+		return cloneDir(m.dir, d.imagePath(m))
+	}
+	return errors.Join(d.pause(m), cloneDir(m.dir, d.imagePath(m)), d.resume(m))
+}
+
+// restoreImage puts the snapshot back, and starts the member without a word.
+func (d *deed) restoreImage(m *member) error {
+	if _, err := os.Stat(d.imagePath(m)); err != nil {
+		return errors.New("it has no image; save-image first")
+	}
+	d.halt(m)
+	if err := errors.Join(d.discard(m.dir), cloneDir(d.imagePath(m), m.dir)); err != nil {
+		return err
+	}
+	return d.start(m)
+}
+
+// flipBits damages finished files, behind a running replica's back or not.
+func (d *deed) flipBits(m *member) error {
+	pattern := cmp.Or(d.Files, "blobs/*")
+	random := d.randomFor(m)
+	for flipped, tries := 0, 0; flipped < max(d.Count, 1); tries++ {
+		paths, _ := filepath.Glob(filepath.Join(m.dir, pattern))
+		paths = slices.DeleteFunc(paths, unfinished)
+		if len(paths) == 0 || tries > 100+d.Count {
+			return fmt.Errorf("it has no file with data that matches %q", pattern)
+		}
+		if err := flipBit(paths[random.IntN(len(paths))], random); err == nil {
+			flipped++
+		} else if !errors.Is(err, os.ErrNotExist) { // the replica may delete it first
+			return err
+		}
+	}
+	return nil
+}
+
+// randomFor returns draws that don't depend on the order in which members act.
+func (d *deed) randomFor(m *member) *rand.Rand {
+	return rand.New(rand.NewPCG(d.scenario.Seed, uint64(len(d.taken)<<8|m.slot)))
+}
+
+func flipBit(path string, random *rand.Rand) error {
+	info, err := os.Stat(path)
+	if err != nil || info.IsDir() || info.Size() == 0 {
+		return cmp.Or(err, os.ErrNotExist)
+	}
+	if info.Sys().(*syscall.Stat_t).Nlink > 1 { // rot must not reach the others, or the cache
+		private := filepath.Join(filepath.Dir(filepath.Dir(path)), "unshared")
+		if err := errors.Join(copyFile(path, private), os.Rename(private, path)); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	one, offset := make([]byte, 1), random.Int64N(info.Size())
+	if _, err := file.ReadAt(one, offset); err != nil {
+		return err
+	}
+	one[0] ^= 1 << random.IntN(8)
+	if _, err := file.WriteAt(one, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// instrument restarts a member on a disk that can fail, so that the others can
+// go on as the real binary.
+func (d *deed) instrument(m *member) error {
+	m.faultyDisk = true
+	return d.restart(m)
+}
+
+func (m *member) canFail() error {
+	if !m.running() {
+		return errNotRunning
+	} else if !m.faultyDisk {
+		return errors.New("its disk cannot fail; instrument it first")
+	}
+	return nil
+}
+
+func (d *deed) setDisk(m *member, condition faultfs.Condition) error {
+	if err := m.canFail(); err != nil {
+		return err
+	}
+	d.locked(func() {
+		m.disk, m.life.doomed = condition, m.life.doomed || condition.Full
+		d.noteHealth(m)
+	})
+	return m.life.control.Call("Disk.Set", condition, nil)
+}
+
+// darken silences machines that are about to lose power, so that their peers
+// don't even hear the connections close.
+func (d *deed) darken() error {
+	for _, m := range d.on {
+		m.dark = true
+	}
+	return d.applyCuts()
+}
+
+func (d *deed) losePower(m *member) error {
+	if err := m.canFail(); err != nil {
+		return err
+	}
+	d.doom(m.life)
+	var loss faultfs.Loss
+	err := m.life.control.Call("Disk.LosePower", PowerOrder{d.Tear, d.randomFor(m).Uint64()}, &loss)
+	d.halt(m)
+	d.detail("%s: %d writes and %d names unsynced", slotWord(m.slot), loss.Writes, loss.Names)
+	return err
+}

@@ -1,0 +1,289 @@
+//go:build linux
+
+package lab
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A Preload is the history that a cluster starts with.
+//
+// It is made offline, by handing made-up entries to the real store, and every
+// replica gets the same files by hard link. To the replicas it looks like a
+// power cut, so the run begins with a roll call. The checker is told only how
+// many operations there were, and replays them with its own model.
+type Preload struct {
+	// Size is reached with transfers after all the accounts are open. If it is
+	// zero, the cluster starts blank, and is founded and filled through the API.
+	Size config.Size `toml:"size"`
+}
+
+// Preloaded describes a finished preload.
+type Preloaded struct {
+	Operations   uint64 `json:"operations"`
+	SegmentBytes int64  `json:"segment_bytes"`
+	StateBytes   int64  `json:"state_bytes"` // of one checkpoint, without its segments
+}
+
+// A recipe is everything that a preload's files depend on.
+type recipe struct {
+	Shape       history.Shape
+	Slots       int
+	Bytes       int64
+	Settings    storage.Settings
+	IndexMemory int64
+	Format      string
+}
+
+const (
+	preloadBatch = 8192 // operations an entry, at most
+	cacheBytes   = 30e9
+	cacheAge     = 7 * 24 * time.Hour
+)
+
+// preload puts the scenario's history in each directory, making it first unless
+// the cache holds it.
+func (l *lab) preload(ctx context.Context, dirs []string) (p Preloaded, err error) {
+	s := l.scenario
+	r := recipe{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
+	if r.Format, err = formatFingerprint(ctx, l.workspace.path("fingerprint")); err != nil {
+		return p, err
+	}
+	key, _ := json.Marshal(r)
+	cache := filepath.Join(l.options.WorkDir, "preloads")
+	entry := filepath.Join(cache, fmt.Sprintf("%.8x", sha256.Sum256(key)))
+	if err := os.MkdirAll(entry, 0o755); err != nil {
+		return p, err
+	}
+	lock, err := lockDir(entry, true)
+	if err != nil {
+		return p, err
+	}
+	defer lock.Close()
+
+	data, done := filepath.Join(entry, "data"), filepath.Join(entry, "done.json")
+	if text, err := os.ReadFile(done); err != nil || json.Unmarshal(text, &p) != nil {
+		l.say("preloading %d accounts and %s of history", r.Shape.Accounts, formatBytes(r.Bytes))
+		trimCache(cache, cacheBytes-r.Bytes)
+		if p, err = r.make(ctx, data); err != nil {
+			return p, errors.Join(fmt.Errorf("preloading: %w", err), os.RemoveAll(data))
+		}
+	}
+	text, _ := json.Marshal(p)
+	err = os.WriteFile(done, text, 0o644) // also marks it as recently used
+	for _, dir := range dirs {
+		err = errors.Join(err, cloneDir(data, dir))
+	}
+	return p, err
+}
+
+// trimCache deletes the preloads that were used longest ago, until the rest fit.
+func trimCache(cache string, room int64) {
+	entries, _ := filepath.Glob(filepath.Join(cache, "*"))
+	used := map[string]time.Time{}
+	for _, entry := range entries {
+		if info, err := os.Stat(filepath.Join(entry, "done.json")); err == nil {
+			used[entry] = info.ModTime()
+		}
+	}
+	slices.SortFunc(entries, func(a, b string) int { return used[b].Compare(used[a]) })
+	for _, entry := range entries {
+		if room -= diskBytes(entry); room < 0 || time.Since(used[entry]) > cacheAge {
+			removeUnlessLocked(entry)
+		}
+	}
+}
+
+// formatFingerprint hashes a tiny preload. A change to any format on disk, or
+// to the script, changes it, so the cache needs no version to be kept up by hand.
+func formatFingerprint(ctx context.Context, dir string) (string, error) {
+	tiny := recipe{
+		Shape: history.Shape{Accounts: 2000, Zipf: 1.1, RandomIDs: 0.3, CounterIDs: 0.3, Sessions: 7, MemoBytes: 5},
+		Slots: 3, Bytes: 1 << 19, Settings: storage.Settings{SegmentBytes: 1 << 18, CheckpointBytes: 1 << 30, ChunkBytes: 1 << 16},
+	}
+	if _, err := tiny.make(ctx, dir); err != nil {
+		return "", fmt.Errorf("preloading: %w", err)
+	}
+	hash := sha256.New()
+	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var text []byte
+			text, err = os.ReadFile(filepath.Join(dir, name))
+			fmt.Fprintf(hash, "%s %x", name, sha256.Sum256(text))
+		}
+		return err
+	})
+	return fmt.Sprintf("%x", hash.Sum(nil)), errors.Join(err, os.RemoveAll(dir))
+}
+
+func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
+	if err := os.RemoveAll(dir); err != nil {
+		return p, err
+	}
+	disk, err := vfs.OS(dir)
+	if err != nil {
+		return p, err
+	}
+	store, err := storage.Open(disk, storage.Options{Index: idindex.Options{MemoryBytes: r.IndexMemory}})
+	if err != nil {
+		return p, err
+	}
+	f := startFiller(ctx, store)
+	err = r.fill(f)
+	if err = errors.Join(err, f.finish(), store.Close()); err != nil {
+		return p, err
+	}
+	state := store.State()
+	log, _, err := wal.Open(disk, state.Checkpoint.Base, wal.Options{FileBytes: 1 << 20})
+	if err != nil {
+		return p, err
+	}
+	err = log.Write(vsr.Write{Promise: vsr.Promise{View: state.Applied.View, History: true}})
+	p = Preloaded{uint64(state.Position), state.RetainedBytes, state.Checkpoint.Bytes - state.RetainedBytes}
+	return p, errors.Join(err, log.Close())
+}
+
+func (r recipe) fill(f *filler) error {
+	// View v is slot v mod n's, so the roll call's view is not fixed by this one.
+	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled"))}
+	for slot := range r.Slots {
+		roster.Seats[slot] = vsr.Incarnation(slot + 1)
+	}
+	// Checkpoints on the way would only cost time.
+	filling := r.Settings
+	filling.CheckpointBytes = 1 << 40
+	if err := f.apply(vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, filling.Encode()); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(f.ctx)
+	defer stop()
+	script, full := history.NewScript(r.Shape), r.Bytes
+	if r.Settings.RetainBytes > 0 {
+		full = min(full, r.Settings.RetainBytes)
+	}
+	batch := min(preloadBatch, max(1, uint64(r.Settings.SegmentBytes)/8/uint64(64+r.Shape.MemoBytes)), 2<<20/uint64(64+r.Shape.MemoBytes))
+	for body := range encodeAhead(ctx, script, batch) {
+		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
+			return err
+		}
+		if state := f.store.State(); uint64(state.Position) >= r.Shape.Accounts && state.RetainedBytes >= full {
+			break
+		}
+	}
+	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, r.Settings.Encode()); err != nil {
+		return err
+	}
+	return f.apply(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
+}
+
+// encodeAhead yields the script's batches in order, while it encodes several at once.
+func encodeAhead(ctx context.Context, script *history.Script, batch uint64) <-chan chan []byte {
+	bodies := make(chan chan []byte, 2*runtime.GOMAXPROCS(0))
+	go func() {
+		defer close(bodies)
+		for first := uint64(0); ; first += batch {
+			body := make(chan []byte, 1)
+			select {
+			case bodies <- body:
+				go func() { body <- encode(script, first, batch) }()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return bodies
+}
+
+func encode(script *history.Script, first, count uint64) []byte {
+	body := make([]byte, 0, int(count)*(56+script.Shape.MemoBytes))
+	var from history.Op
+	for n := first; n < first+count; n++ {
+		script.Operation(n, history.Original, &from)
+		op := ledger.Op{
+			Kind: ledger.Transfer, ID: from.ID, Debit: from.Debit, Credit: from.Credit, Amount: from.Amount,
+			Memo: from.Memo, Currency: from.Currency, Overdraft: from.Overdraft,
+		}
+		if from.Opens {
+			op.Kind = ledger.OpenAccount
+		}
+		body = op.Append(body)
+	}
+	return body
+}
+
+// A filler plays the part of a replica's lanes around a store.
+type filler struct {
+	ctx   context.Context
+	store *storage.Store
+	last  vsr.Point
+	done  chan struct{}
+	lanes chan error
+}
+
+func startFiller(ctx context.Context, store *storage.Store) *filler {
+	ctx, fail := context.WithCancelCause(ctx)
+	f := &filler{ctx: ctx, store: store, done: make(chan struct{}), lanes: make(chan error, 2)}
+	lane := func(due func() bool, step func() error) {
+		for finishing := false; ctx.Err() == nil && (!finishing || due()); {
+			if due() {
+				if err := step(); err != nil {
+					fail(err)
+				}
+				continue
+			}
+			select {
+			case <-f.done:
+				finishing = true
+			case <-time.After(time.Millisecond):
+			}
+		}
+		f.lanes <- context.Cause(ctx)
+	}
+	go lane(func() bool { return store.State().FlushDue }, store.Flush)
+	go lane(func() bool { return store.State().CompactDue }, store.Compact)
+	return f
+}
+
+// preloadTime is when the preloaded entries claim to have been appended.
+var preloadTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func (f *filler) apply(e vsr.Entry, body []byte) error {
+	e.Index, e.View, e.Parent, e.Commit = f.last.Index+1, 0, f.last.Hash, f.last.Index
+	e.Time = preloadTime.Add(time.Duration(e.Index) * time.Millisecond).UnixNano()
+	entries := []*vsr.Entry{e.Seal(body)}
+	for f.last = entries[0].Point; f.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if done, _, err := f.store.Apply(entries, false); err != nil || done == 1 {
+			return err
+		}
+	}
+	return context.Cause(f.ctx)
+}
+
+// finish waits until everything is on disk.
+func (f *filler) finish() error {
+	close(f.done)
+	err := errors.Join(<-f.lanes, <-f.lanes)
+	for err == nil && f.store.State().CompactDue { // the last flush may have made more
+		err = f.store.Compact()
+	}
+	return err
+}

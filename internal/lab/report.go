@@ -1,0 +1,265 @@
+//go:build linux
+
+package lab
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/load"
+)
+
+// A Report is everything that a run found. Targets are expressions over its JSON form.
+type Report struct {
+	Scenario string    `json:"scenario"`
+	About    string    `json:"about"`
+	Seed     uint64    `json:"seed"`
+	Date     time.Time `json:"date"`
+	Seconds  float64   `json:"seconds"` // under load
+
+	Checked    bool                `json:"checked"` // against the promises
+	Passed     bool                `json:"passed"`  // no violations and no failures
+	Violations []history.Violation `json:"violations"`
+	Failures   []string            `json:"failures"`
+	Targets    []Outcome           `json:"targets"`
+
+	Acknowledged int64   `json:"acknowledged"`
+	Lost         int64   `json:"lost"`
+	Refused      int64   `json:"refused"`
+	Unknown      int64   `json:"unknown"`
+	LongestGapMs float64 `json:"longest_gap_ms"`
+	ViewChanges  int     `json:"view_changes"`
+
+	Phases   map[string]*Phase `json:"phases"`
+	Rebuilds []*Rebuild        `json:"rebuilds"`
+	Restarts []Restart         `json:"restarts"`
+	Replicas []Replica         `json:"replicas"`
+	Capacity float64           `json:"capacity,omitempty"` // the best rate of a climb
+	Climb    []Rung            `json:"climb,omitempty"`
+
+	Steps    []Taken            `json:"steps"`
+	Coverage []history.Coverage `json:"coverage"`
+	Notes    []string           `json:"notes,omitempty"`
+	Preload  Preloaded          `json:"preload"`
+	Emulator *Emulator          `json:"emulator,omitempty"`
+	Machine  Machine            `json:"machine"`
+
+	order    []*Phase
+	points   []point
+	timeline []moment
+}
+
+// A Phase is the figures for a stretch of the run. A call belongs to the phase
+// in which it was meant to be sent.
+type Phase struct {
+	load.Summary
+	Sites map[string]load.Summary `json:"sites"` // by the clients' site
+
+	At float64 `json:"at_seconds"`
+	// PrimarySite is where the primary was at the phase's end. FloorMs is the
+	// round trip from there to the nearest quorum, plus one sync.
+	PrimarySite string  `json:"primary_site"`
+	FloorMs     float64 `json:"floor_ms"`
+	ViewChanges int     `json:"view_changes"`
+	// NormalAfterSeconds is how far into the phase the last second began whose
+	// p99 was above twice that of the phase called "steady", or that had no answer.
+	NormalAfterSeconds float64 `json:"normal_after_seconds"`
+
+	Cores        []float64 `json:"cores"` // by slot
+	BusiestCores float64   `json:"busiest_cores"`
+	MemoryBytes  int64     `json:"memory_bytes"` // the most that any replica held
+	DiskBytes    int64     `json:"disk_bytes"`   // likewise
+
+	name     string
+	from, to time.Duration
+	primary  int // -1 if none
+}
+
+// A Restart is a start on a disk that was not blank.
+type Restart struct {
+	Slot    int     `json:"slot"`
+	At      float64 `json:"at_seconds"`
+	Voted   bool    `json:"voted"`
+	Seconds float64 `json:"seconds"` // from the process's start until it voted
+}
+
+// A Replica is what one slot's processes used while the load ran.
+type Replica struct {
+	Slot            int     `json:"slot"`
+	Site            string  `json:"site"`
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	Cores           float64 `json:"cores"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
+	PeakDiskBytes   int64   `json:"peak_disk_bytes"`
+	// Instrumented says that it ran on the lab's faulty disk, and so was not the
+	// ledgerlog binary, though it was the same code.
+	Instrumented bool `json:"instrumented"`
+}
+
+// Emulator is the links' own cost: how late they were, on each crossing.
+type Emulator struct {
+	Writes     int64   `json:"writes"`
+	Bytes      int64   `json:"bytes"`
+	Cores      float64 `json:"cores"`
+	LateP50Ms  float64 `json:"late_p50_ms"`
+	LateP99Ms  float64 `json:"late_p99_ms"`
+	LateP999Ms float64 `json:"late_p999_ms"`
+	LatestMs   float64 `json:"latest_ms"`
+}
+
+// Machine is what the figures were measured on.
+type Machine struct {
+	Cores    int     `json:"cores"`
+	SyncMs   float64 `json:"sync_ms"`   // the median, on the idle disk
+	InMemory bool    `json:"in_memory"` // the work directory is not on a disk
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+func (l *lab) describeEmulator() *Emulator {
+	var stats link.Stats
+	if err := l.links.control.Call("Links.Stats", true, &stats); err != nil {
+		l.locked(func() { l.fail("the link emulator stopped: %s", lastWords(l.logPath("links"))) })
+		return nil
+	}
+	e := &Emulator{
+		Writes: stats.Writes, Cores: l.links.usage().cpu.Seconds() / l.report.Seconds,
+		LateP50Ms: milliseconds(stats.LateP50), LateP99Ms: milliseconds(stats.LateP99),
+		LateP999Ms: milliseconds(stats.LateP999), LatestMs: milliseconds(stats.Latest),
+	}
+	for _, bytes := range stats.Bytes {
+		e.Bytes += bytes
+	}
+	return e
+}
+
+// summarize completes the report, once every process has ended.
+func (l *lab) summarize(stats *load.Stats, verdict *history.Report) {
+	r := l.report
+	end := time.Duration(r.Seconds * float64(time.Second))
+	r.Violations = append(verdict.Violations, r.Violations...)
+	r.Acknowledged, r.Lost, r.Refused, r.Unknown = verdict.Acknowledged, verdict.Lost, verdict.Refused, verdict.Unknown
+	r.Coverage, r.Notes, r.Steps, r.timeline = verdict.Coverage, verdict.Notes, l.taken, l.timeline
+	r.LongestGapMs, r.ViewChanges = stats.Summary(0, end, "").LongestGapMs, l.viewChanges(0, end)
+
+	r.Phases, r.order = map[string]*Phase{}, l.phases
+	for _, p := range l.phases {
+		l.summarizePhase(p, stats)
+		r.Phases[p.name] = p
+	}
+	if steady := r.Phases["steady"]; steady != nil {
+		for _, p := range l.phases {
+			p.NormalAfterSeconds = normalAfter(stats, p, 2*steady.P99Ms).Seconds()
+		}
+	}
+	for i := range r.Climb {
+		r.Climb[i].Summary = stats.Summary(r.Climb[i].from, r.Climb[i].to, "")
+	}
+	l.summarizeReplicas()
+	r.points = plotPoints(stats, end)
+
+	r.Failures = append([]string{}, l.failures...)
+	r.judge(l.scenario.Targets)
+	r.Passed = len(r.Violations) == 0 && len(r.Failures) == 0
+}
+
+func (l *lab) viewChanges(from, to time.Duration) (n int) {
+	for _, seen := range l.views {
+		if at := seen.Sub(l.began); at >= from && at < to {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
+	p.At, p.ViewChanges = p.from.Seconds(), l.viewChanges(p.from, p.to)
+	// The tick in which a fault struck belongs to the fault's phase.
+	from, to := p.from.Truncate(load.Grain), p.to.Truncate(load.Grain)
+	p.Summary, p.Sites = stats.Summary(from, to, ""), map[string]load.Summary{}
+	for _, site := range stats.Sites() {
+		p.Sites[site] = stats.Summary(from, to, site)
+	}
+	if p.primary >= 0 {
+		p.PrimarySite = l.scenario.Sites[p.primary]
+		p.FloorMs = milliseconds(l.scenario.quorumRoundTrip(p.primary)) + l.report.Machine.SyncMs
+	}
+	var during []moment
+	for _, m := range l.timeline {
+		if m.at >= p.from && m.at < p.to {
+			during = append(during, m)
+			for _, g := range m.replicas {
+				p.MemoryBytes, p.DiskBytes = max(p.MemoryBytes, g.memory), max(p.DiskBytes, g.disk)
+			}
+		}
+	}
+	p.Cores = cores(during, len(l.members))
+	p.BusiestCores = slices.Max(p.Cores)
+}
+
+// cores returns each slot's average use of CPU over some moments.
+func cores(moments []moment, slots int) []float64 {
+	used := make([]float64, slots)
+	if len(moments) >= 2 {
+		first, last := moments[0], moments[len(moments)-1]
+		for slot := range used {
+			used[slot] = float64(last.replicas[slot].cpu-first.replicas[slot].cpu) / float64(last.at-first.at)
+		}
+	}
+	return used
+}
+
+func normalAfter(stats *load.Stats, p *Phase, normalMs float64) time.Duration {
+	from := p.from.Truncate(load.Grain)
+	for at := p.to.Truncate(load.Grain) - time.Second; at >= from; at -= load.Grain {
+		if second := stats.Summary(at, at+time.Second, ""); second.P99Ms > normalMs || second.Rate == 0 {
+			return at + load.Grain - from
+		}
+	}
+	return 0
+}
+
+func (l *lab) summarizeReplicas() {
+	r := l.report
+	r.Rebuilds, r.Restarts = append([]*Rebuild{}, l.rebuilds...), []Restart{}
+	for _, rebuild := range r.Rebuilds {
+		rebuild.At = rebuild.began.Sub(l.began).Seconds()
+	}
+	for slot, used := range cores(l.timeline, len(l.members)) {
+		m := l.members[slot]
+		replica := Replica{Slot: slot, Site: m.site, Cores: used, CPUSeconds: used * r.Seconds, Instrumented: m.faultyDisk}
+		for _, moment := range l.timeline {
+			replica.PeakDiskBytes = max(replica.PeakDiskBytes, moment.replicas[slot].disk)
+		}
+		r.Replicas = append(r.Replicas, replica)
+	}
+	for _, life := range l.lives {
+		replica := &r.Replicas[life.member.slot]
+		replica.PeakMemoryBytes = max(replica.PeakMemoryBytes, life.peakMemory)
+		if life.rebuild == nil && life.started.After(l.began) {
+			restart := Restart{Slot: replica.Slot, At: life.started.Sub(l.began).Seconds(), Voted: !life.voted.IsZero()}
+			if restart.Voted {
+				restart.Seconds = life.voted.Sub(life.started).Seconds()
+			}
+			r.Restarts = append(r.Restarts, restart)
+		}
+	}
+}
+
+// save writes the report in its three forms.
+func (r *Report) save(dir string) error {
+	var text, page bytes.Buffer
+	r.Print(&text)
+	encoded, err := json.MarshalIndent(r, "", "  ")
+	return errors.Join(err, r.writePage(&page),
+		os.WriteFile(filepath.Join(dir, "report.txt"), text.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(dir, "report.json"), append(encoded, '\n'), 0o644),
+		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
+}

@@ -1,0 +1,370 @@
+//go:build linux
+
+// Package lab runs a real cluster on one machine, under load and faults, and
+// checks what its clients saw against the ledger's promises.
+//
+// A [Scenario] says what to do. [Run] starts the replicas as processes of the
+// real binary, joins their sites by emulated links, starts the load, and takes
+// the scenario's steps in order. Then it undoes every fault, waits for the
+// cluster to recover by itself, collects each replica's log, and hands the
+// record to package history, which shares no logic with the server.
+//
+// A [Report] keeps three verdicts apart. A violation is a broken promise. A
+// failure is an experiment that went wrong: a step never fired, or a replica
+// crashed. A missed target is only a figure that should be better.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// Options say where and how to run a scenario, and change nothing about it.
+type Options struct {
+	Binary  string // ledgerlog; built from the source tree if empty
+	Self    string // ledgerlab, whose hidden verbs are the lab's other processes
+	WorkDir string // holds each run's data while it lasts, and the cache of preloads
+	OutDir  string // receives the reports, logs and profiles
+
+	// Keep leaves the history and the replicas' directories in OutDir. The
+	// history of a run that broke a promise is always kept.
+	Keep bool
+	// Unchecked records no history and checks no promise, for a quick look at the figures.
+	Unchecked bool
+	Profile   []string // phases in which to profile each replica
+	Progress  io.Writer
+}
+
+// A lab is one run.
+type lab struct {
+	*cluster
+	memory   *workspace // for the history
+	plan     load.Plan
+	load     *load.Run
+	rate     float64 // offered now
+	report   *Report
+	profiles sync.WaitGroup
+	saying   sync.Mutex
+
+	began      time.Time // the load
+	lastStep   time.Time
+	lastAction time.Time
+	taken      []Taken
+	phases     []*Phase
+	timeline   []moment // guarded by the cluster's mutex
+}
+
+const (
+	// recoveryTimeout is how long a healed cluster has to make all its replicas
+	// ready, beyond the time that copying its data could take at a crawl.
+	recoveryTimeout = time.Minute
+	crawl           = 10e6 // bytes a second
+)
+
+// Run runs a scenario. An error means that there is no verdict at all.
+func Run(ctx context.Context, s *Scenario, options Options) (report *Report, err error) {
+	l := &lab{
+		report: &Report{Scenario: s.Name, About: s.About, Seed: s.Seed, Date: time.Now().UTC(), Checked: !options.Unchecked},
+		rate:   s.Load.Rate,
+		cluster: &cluster{
+			scenario: s, options: options, random: rand.New(rand.NewPCG(s.Seed, 0)),
+			routes: map[string][]string{}, names: map[string][]*member{}, cuts: map[link.Path]bool{},
+		},
+	}
+	if err := os.MkdirAll(options.OutDir, 0o755); err != nil {
+		return nil, err
+	}
+	if l.workspace, err = openWorkspace(options.WorkDir); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, l.cleanUp(report)) }()
+
+	if l.memory, err = openWorkspace(cmp.Or(memoryDir(), options.WorkDir)); err != nil {
+		return nil, err
+	}
+	if err := l.setUp(ctx); err != nil {
+		return nil, l.explained(err)
+	}
+	stats, err := l.experiment(ctx)
+	if err != nil {
+		return nil, l.explained(err)
+	}
+	l.collect(ctx)
+	l.close()
+	if err := errors.Join(context.Cause(ctx), l.journal.Close()); err != nil {
+		return nil, err
+	}
+	verdict, err := l.check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l.summarize(stats, verdict)
+	return l.report, l.report.save(options.OutDir)
+}
+
+func (l *lab) check(ctx context.Context) (verdict *history.Report, err error) {
+	if l.options.Unchecked {
+		totals := l.load.Progress()
+		return &history.Report{Violations: []history.Violation{}, Acknowledged: totals.Acknowledged, Refused: totals.Refused, Unknown: totals.Unknown}, nil
+	}
+	l.say("checking the history")
+	checked := make(chan struct{})
+	var result *history.Report
+	var failure error
+	go func() { result, failure = history.Check(l.plan.History); close(checked) }()
+	select {
+	case <-checked:
+		return result, failure
+	case <-ctx.Done(): // the checker cannot be interrupted, but need not be awaited
+		return nil, context.Cause(ctx)
+	}
+}
+
+// explained adds the replicas' crashes to an error that they may have caused.
+func (l *lab) explained(err error) error {
+	l.locked(func() {
+		for _, failure := range l.failures {
+			err = errors.Join(err, errors.New(failure))
+		}
+	})
+	return fmt.Errorf("%w\nthe logs are in %s", err, l.options.OutDir)
+}
+
+func (l *lab) say(format string, args ...any) {
+	if l.options.Progress != nil {
+		l.saying.Lock()
+		defer l.saying.Unlock()
+		fmt.Fprintf(l.options.Progress, format+"\n", args...)
+	}
+}
+
+// setUp returns once every replica serves clients and every account is open.
+func (l *lab) setUp(ctx context.Context) error {
+	s := l.scenario
+	if err := l.prepare(ctx); err != nil {
+		return err
+	}
+	l.plan = load.Plan{
+		Workload: s.Load, Preloaded: l.report.Preload.Operations,
+		Routes: l.routes, ReplicaSites: s.Sites,
+	}
+	if s.ClientTLS {
+		l.plan.Certificates = l.workspace.path("certs")
+	}
+	var err error
+	if !l.options.Unchecked {
+		l.plan.History = l.memory.path("history")
+	}
+	l.journal, err = history.Create(l.memory.path("history"), history.Meta{
+		Shape: s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
+		Retention: history.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge},
+	})
+	if err != nil {
+		return err
+	}
+	l.say("starting %d replicas", len(l.members))
+	for _, m := range l.members {
+		if err := l.start(m); err != nil {
+			return err
+		}
+	}
+	if l.plan.Preloaded == 0 {
+		if err := l.found(ctx); err != nil {
+			return err
+		}
+	}
+	if err := l.awaitRecovery(ctx); err != nil {
+		return fmt.Errorf("the cluster did not start: %w", err)
+	}
+	return load.OpenAccounts(ctx, l.plan)
+}
+
+// prepare makes the binary, the links, the files and the preloaded disks.
+func (l *lab) prepare(ctx context.Context) (err error) {
+	if l.options.Binary == "" {
+		if l.options.Binary, err = Build(ctx, "ledgerlog", l.workspace.dir); err != nil {
+			return err
+		}
+	}
+	if l.report.Machine, err = l.workspace.describeMachine(); err != nil {
+		return err
+	}
+	if err := l.layOut(); err != nil || l.scenario.Preload.Size == 0 {
+		return err
+	}
+	var dirs []string
+	for _, m := range l.members {
+		dirs = append(dirs, m.dir)
+	}
+	l.report.Preload, err = l.preload(ctx, dirs)
+	return err
+}
+
+func (l *lab) found(ctx context.Context) error {
+	var addresses []string
+	for _, m := range l.members {
+		addresses = append(addresses, m.listen.Client)
+	}
+	operator, err := l.operator(addresses...)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	err = l.await(ctx, "", defaultTimeout, func() bool {
+		return !slices.ContainsFunc(l.members, func(m *member) bool { return m.role() == "" })
+	})
+	if err == nil {
+		_, err = operator.Init(ctx)
+	}
+	return err
+}
+
+func (l *lab) awaitRecovery(ctx context.Context) error {
+	var bytes int64
+	l.locked(func() {
+		for _, m := range l.members {
+			bytes = max(bytes, m.life.status.CheckpointBytes)
+		}
+	})
+	timeout := recoveryTimeout + time.Duration(bytes/crawl)*time.Second
+	return l.await(ctx, fmt.Sprintf("leader && voters == %d && ready == voters", len(l.members)), timeout, nil)
+}
+
+// experiment takes the steps under load, and then lets the cluster recover.
+func (l *lab) experiment(ctx context.Context) (*load.Stats, error) {
+	var err error
+	if l.load, err = load.Start(ctx, l.plan, []string{l.options.Self, "load"}); err != nil {
+		return nil, err
+	}
+	l.began, l.lastStep = l.load.Began, l.load.Began
+	sampling, stopSampling := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() { l.sample(sampling) })
+
+	for i, step := range l.scenario.Steps {
+		if err := l.take(ctx, step); err != nil {
+			l.locked(func() { l.fail("step %d (%s) did not fire: %v", i+1, cmp.Or(step.Do, step.Phase, step.When), err) })
+			break
+		}
+	}
+	l.beginPhase(ctx, "")
+	if ctx.Err() == nil {
+		l.recover(ctx)
+	}
+	l.report.Seconds = time.Since(l.began).Seconds()
+	l.load.Stop()
+	stopSampling()
+	sampler.Wait()
+	l.profiles.Wait()
+	stats, err := l.load.Wait()
+	return stats, cmp.Or(context.Cause(ctx), err)
+}
+
+// recover ends all faults, and holds the cluster to P5 with the load still on.
+func (l *lab) recover(ctx context.Context) {
+	lives := len(l.lives)
+	if err := (&deed{lab: l, ctx: ctx}).restore(); err != nil {
+		l.locked(func() { l.fail("undoing the faults: %v", err) })
+	}
+	if len(l.lives) > lives {
+		l.taken = append(l.taken, Taken{At: time.Since(l.began).Seconds(), Do: "restore"})
+	}
+	l.lastAction = time.Now()
+	if err := l.awaitRecovery(ctx); err != nil {
+		l.report.Violations = append(l.report.Violations, history.Violation{
+			Promise: "P5", Rule: "every replica regains its vote unaided", Detail: err.Error() + l.notices(),
+		})
+		return
+	}
+	before := l.load.Progress().Acknowledged
+	err := l.await(ctx, "", l.scenario.ResumeWithin.Duration, func() bool { return l.load.Progress().Acknowledged > before })
+	if err != nil {
+		l.report.Violations = append(l.report.Violations, history.Violation{
+			Promise: "P5", Rule: "writes resume once all replicas are ready", Detail: "none was acknowledged" + l.notices(),
+		})
+	}
+}
+
+// notices returns what each replica last said of its state.
+func (c *cluster) notices() (text string) {
+	c.locked(func() {
+		for _, m := range c.members {
+			s := &m.life.status
+			text += fmt.Sprintf("\n  %s: %s in view %d, commit %d of %d, copy %s. %s",
+				slotWord(m.slot), cmp.Or(m.role(), "down"), s.View, s.Commit, s.Head, s.Rebuild.Phase, s.Notice)
+		}
+	})
+	return text
+}
+
+// collect records every replica's final log and balances.
+func (l *lab) collect(ctx context.Context) {
+	if l.links != nil {
+		l.report.Emulator = l.describeEmulator()
+	}
+	l.locked(func() {
+		for _, life := range l.lives {
+			life.measure()
+			life.measured = true
+		}
+	})
+	if l.options.Unchecked {
+		return
+	}
+	l.say("reading the replicas' final logs")
+	var dumps sync.WaitGroup
+	for _, m := range l.members {
+		// The preloaded history is read from whoever had to get it from a peer.
+		var options load.DumpOptions
+		if !m.altered {
+			options.From = l.plan.Preloaded
+		}
+		dumps.Go(func() {
+			if err := load.Dump(ctx, l.plan, m.slot, m.listen.Client, options); err != nil {
+				l.locked(func() { l.fail("reading the final log of %s: %v", slotWord(m.slot), err) })
+			}
+		})
+	}
+	dumps.Wait()
+}
+
+func (l *lab) cleanUp(report *Report) (err error) {
+	l.close()
+	if l.options.Keep {
+		for _, m := range l.members {
+			err = errors.Join(err, moveDir(m.dir, filepath.Join(l.options.OutDir, slotWord(m.slot))))
+		}
+	}
+	if l.plan.History != "" && report != nil && (l.options.Keep || len(report.Violations) > 0) {
+		err = errors.Join(err, moveDir(l.plan.History, filepath.Join(l.options.OutDir, "history")))
+	}
+	if l.memory != nil {
+		err = errors.Join(err, l.memory.close())
+	}
+	return errors.Join(err, l.workspace.close())
+}
+
+// settings returns what `init` would write into the log.
+func (s *Scenario) settings() storage.Settings {
+	log, defaults := s.Replica.Log, storage.DefaultSettings()
+	return storage.Settings{
+		SegmentBytes:    cmp.Or(int64(log.SegmentSize), defaults.SegmentBytes),
+		CheckpointBytes: cmp.Or(int64(log.CheckpointInterval), defaults.CheckpointBytes),
+		ChunkBytes:      cmp.Or(int64(log.ChunkSize), defaults.ChunkBytes),
+		RetainBytes:     int64(log.RetainSize), RetainAge: log.RetainAge.Duration,
+	}
+}

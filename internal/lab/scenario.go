@@ -1,0 +1,280 @@
+//go:build linux
+
+package lab
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/load"
+)
+
+// A Scenario is one experiment: a cluster, a load, what is done to them, and
+// what the figures should be. docs/lab.md describes its file.
+type Scenario struct {
+	Name  string `toml:"-"`
+	About string `toml:"about"`
+	Seed  uint64 `toml:"seed"`
+
+	Sites   []string        `toml:"sites"` // by slot
+	Links   []Link          `toml:"link"`
+	Replica ReplicaSettings `toml:"replica"`
+	Preload Preload         `toml:"preload"`
+	Load    load.Workload   `toml:"load"`
+	// ClientTLS makes clients use TLS too. Replicas always do among themselves.
+	ClientTLS bool `toml:"client_tls"`
+	// ResumeWithin is how long a healthy cluster may take to commit again.
+	ResumeWithin config.Duration `toml:"resume_within"`
+
+	// Names gives selectors a name. Each is resolved when it is first used, and
+	// means the same replicas from then on.
+	Names   map[string]string `toml:"names"`
+	Steps   []Step            `toml:"step"`
+	Targets []Target          `toml:"target"`
+}
+
+// ReplicaSettings are the tables of a cluster's file that a scenario may set.
+type ReplicaSettings struct {
+	Clients  config.Clients  `toml:"clients"`
+	Log      config.Log      `toml:"log"`
+	Storage  config.Storage  `toml:"storage"`
+	Protocol config.Protocol `toml:"protocol"`
+	Rebuild  config.Rebuild  `toml:"rebuild"`
+	Debug    config.Debug    `toml:"debug"`
+}
+
+// A Link joins two sites, or a site to itself.
+type Link struct {
+	Between [2]string `toml:"between"`
+	Shape
+}
+
+// A Shape is what a link is like, each way.
+type Shape struct {
+	RoundTrip config.Duration `toml:"round_trip"`
+	Jitter    config.Duration `toml:"jitter"`
+	Bandwidth Bandwidth       `toml:"bandwidth"`
+	Queue     config.Duration `toml:"queue"` // how long a full queue takes to drain
+}
+
+const defaultQueue = 10 * time.Millisecond
+
+func (s Shape) emulated() link.Shape {
+	if s.Queue.Duration == 0 {
+		s.Queue.Duration = defaultQueue
+	}
+	return link.Shape{
+		RoundTrip: s.RoundTrip.Duration, Jitter: s.Jitter.Duration,
+		BytesPerSecond: int64(s.Bandwidth), Queue: s.Queue.Duration,
+	}
+}
+
+// A Bandwidth is in bytes a second, and is written in bits: "1Gbit", "100Mbit".
+type Bandwidth int64
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (b *Bandwidth) UnmarshalText(text []byte) error {
+	for suffix, bits := range map[string]float64{"Gbit": 1e9, "Mbit": 1e6, "Kbit": 1e3} {
+		if number, ok := strings.CutSuffix(string(text), suffix); ok {
+			if value, err := strconv.ParseFloat(number, 64); err == nil && value >= 0 && value <= 1e6 {
+				*b = Bandwidth(value * bits / 8)
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf(`%q is not a bandwidth; write one such as "1Gbit" or "100Mbit"`, text)
+}
+
+// ReadScenario reads a file and the files that it extends. Each override is
+// KEY=VALUE, with a dotted key such as load.rate or step.2.after.
+func ReadScenario(path string, overrides ...string) (*Scenario, error) {
+	tables, err := readTables(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	s, err := decodeScenario(tables, overrides)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s.Name = strings.TrimSuffix(filepath.Base(path), ".toml")
+	return s, nil
+}
+
+func readTables(path string, depth int) (map[string]any, error) {
+	if depth > 8 {
+		return nil, fmt.Errorf("%s: the files extend each other in a circle", path)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	tables := map[string]any{}
+	if err := toml.Unmarshal(text, &tables); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, explain(err))
+	}
+	// It extends one file, or several, of which the later ones win.
+	parents, _ := tables["extends"].([]any)
+	if parent, ok := tables["extends"].(string); ok {
+		parents = []any{parent}
+	}
+	delete(tables, "extends")
+	base := map[string]any{}
+	for _, parent := range parents {
+		inherited, err := readTables(filepath.Join(filepath.Dir(path), fmt.Sprint(parent)), depth+1)
+		if err != nil {
+			return nil, err
+		}
+		merge(base, inherited)
+	}
+	merge(base, tables)
+	return base, nil
+}
+
+// merge lays one table over another. Tables merge; lists and values replace.
+func merge(base, over map[string]any) {
+	for key, value := range over {
+		inner, isTable := value.(map[string]any)
+		if below, ok := base[key].(map[string]any); ok && isTable {
+			merge(below, inner)
+		} else {
+			base[key] = value
+		}
+	}
+}
+
+func override(tables map[string]any, setting string) error {
+	key, text, ok := strings.Cut(setting, "=")
+	if !ok {
+		return fmt.Errorf("cannot set %q; write KEY=VALUE, such as load.rate=50000", setting)
+	}
+	var parsed struct{ Value any }
+	if toml.Unmarshal([]byte("Value = "+text), &parsed) != nil {
+		parsed.Value = text // a string needs no quotes
+	}
+	for path := strings.Split(key, "."); ; path = path[1:] {
+		if len(path) == 1 {
+			tables[path[0]] = parsed.Value
+			return nil
+		}
+		if tables[path[0]] == nil {
+			tables[path[0]] = map[string]any{}
+		}
+		inner := tables[path[0]]
+		if list, ok := inner.([]any); ok && len(path) > 2 {
+			if number, _ := strconv.Atoi(path[1]); number >= 1 && number <= len(list) {
+				inner, path = list[number-1], path[1:]
+			}
+		}
+		if tables, ok = inner.(map[string]any); !ok {
+			return fmt.Errorf("cannot set %s: there is no table at %s; lists count from 1, as in step.2.after", key, path[0])
+		}
+	}
+}
+
+func decodeScenario(tables map[string]any, overrides []string) (*Scenario, error) {
+	for _, setting := range overrides {
+		if err := override(tables, setting); err != nil {
+			return nil, err
+		}
+	}
+	text, err := toml.Marshal(tables)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Seed: 1, Load: load.Harborline(), ResumeWithin: config.Duration{Duration: 10 * time.Second}}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
+		return nil, explain(err)
+	}
+	s.Load.Seed, s.Load.Duration = s.Seed, config.Duration{} // the load runs until the last step
+	return s, s.validate()
+}
+
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("unknown key %q; docs/lab.md lists the keys", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return fmt.Errorf("cannot read this:\n%s", bad.String())
+	}
+	return err
+}
+
+// validate finds, before a long run begins, whatever would make it fail.
+func (s *Scenario) validate() error {
+	mistakes := []error{s.Load.Validate()}
+	mistake := func(format string, args ...any) { mistakes = append(mistakes, fmt.Errorf(format, args...)) }
+	if !slices.Contains([]int{3, 5, 7}, len(s.Sites)) {
+		mistake("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))
+	}
+	if len(s.Steps) == 0 {
+		mistake("step: a scenario needs at least one, since it ends with the last")
+	}
+	for name, selector := range s.Names {
+		if err := s.checkSelector(selector, 0); err != nil {
+			mistake("names.%s: %w", name, err)
+		}
+	}
+	phases := map[string]bool{}
+	for i, step := range s.Steps {
+		if err := s.checkStep(step); err != nil {
+			mistake("step %d: %w", i+1, err)
+		}
+		if step.Phase != "" && phases[step.Phase] {
+			mistake("step %d: there is already a phase called %q", i+1, step.Phase)
+		}
+		phases[step.Phase] = true
+	}
+	for i, target := range s.Targets {
+		if err := target.check(); err != nil {
+			mistake("target %d: %w", i+1, err)
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+// needs reports whether any step uses an action with this need.
+func (s *Scenario) needs(n need) bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return actions[step.Do].needs&n != 0 })
+}
+
+// clientSites lists the sites that have clients.
+func (s *Scenario) clientSites() []string {
+	if len(s.Load.Sites) > 0 {
+		return slices.Sorted(maps.Keys(s.Load.Sites))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(s.Sites)))
+}
+
+// shape returns the link between two sites; the zero Shape if there is none.
+func (s *Scenario) shape(a, b string) Shape {
+	for _, l := range s.Links {
+		if l.Between == [2]string{a, b} || l.Between == [2]string{b, a} {
+			return l.Shape
+		}
+	}
+	return Shape{}
+}
+
+// quorumRoundTrip returns the round trip from a slot to its nearest quorum.
+func (s *Scenario) quorumRoundTrip(slot int) time.Duration {
+	trips := make([]time.Duration, len(s.Sites))
+	for other, site := range s.Sites {
+		if other != slot {
+			trips[other] = s.shape(s.Sites[slot], site).RoundTrip.Duration
+		}
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2]
+}

@@ -1,0 +1,61 @@
+//go:build linux
+
+package lab
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+)
+
+// How much smaller a small scenario is. Bandwidth shrinks less than the rate,
+// since at a low rate each operation travels in a batch of its own.
+const (
+	shrinkRate      = 300
+	shrinkBytes     = 1000
+	shrinkBandwidth = 100
+	shrinkTime      = 20
+)
+
+// Shrink makes a scenario fit on two cores and take seconds. It keeps the steps,
+// the promises and the required targets. The other targets mean nothing at this
+// size, and are dropped.
+func (s *Scenario) Shrink() {
+	s.Name += "-small"
+	s.Targets = slices.DeleteFunc(s.Targets, func(t Target) bool { return !t.Required })
+
+	s.Load.Rate /= shrinkRate
+	s.Load.Accounts = max(s.Load.Accounts/shrinkBytes, 100)
+	s.Load.HotAccounts = min(s.Load.HotAccounts, s.Load.Accounts)
+	s.Load.Connections, s.Load.Processes = min(s.Load.Connections, 10), min(s.Load.Processes, 2)
+	for i := range s.Load.Steps {
+		s.Load.Steps[i].Rate /= shrinkRate
+		shorten(&s.Load.Steps[i].At)
+	}
+
+	settings := s.settings()
+	s.Preload.Size /= shrinkBytes
+	s.Replica.Log.SegmentSize = config.Size(settings.SegmentBytes / shrinkBytes)
+	s.Replica.Log.CheckpointInterval = config.Size(settings.CheckpointBytes / shrinkBytes)
+	s.Replica.Log.RetainSize /= shrinkBytes
+	s.Replica.Log.ChunkSize, s.Replica.Storage.WALFileSize = 8<<10, 1<<20
+
+	for i := range s.Links {
+		s.Links[i].Bandwidth /= shrinkBandwidth
+	}
+	for i := range s.Steps {
+		step := &s.Steps[i]
+		step.Bandwidth /= shrinkBandwidth
+		step.Load.Rate /= shrinkRate
+		for _, d := range []*config.Duration{&step.At, &step.After, &step.For} {
+			shorten(d)
+		}
+	}
+}
+
+// shorten leaves at least a second of any longer wait, since the cluster's own
+// timeouts don't shrink.
+func shorten(d *config.Duration) {
+	d.Duration = min(d.Duration, max(time.Second, d.Duration/shrinkTime))
+}

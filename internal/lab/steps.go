@@ -1,0 +1,249 @@
+//go:build linux
+
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/expr-lang/expr"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+// A Step waits, and then does one thing, or begins a phase, or both. Steps are
+// taken in order, and the run ends with the last.
+type Step struct {
+	At      config.Duration `toml:"at"`      // not before this long after the load began
+	After   config.Duration `toml:"after"`   // nor this long after the previous step
+	When    string          `toml:"when"`    // then as soon as this condition holds
+	Timeout config.Duration `toml:"timeout"` // for the condition, and for the selectors to match
+
+	Phase string `toml:"phase"` // begins with this step, and lasts until the next one begins
+	Do    string `toml:"do"`
+	On    string `toml:"on"` // a selector
+
+	// The rest are particular actions' arguments.
+	Shape                         // limit, ceiling
+	From          string          `toml:"from"`           // partition: a selector; all others if empty
+	OneWay        string          `toml:"one_way"`        // partition: "deaf" or "mute"
+	Clients       bool            `toml:"clients"`        // partition: also from the clients in From's sites
+	Tear          bool            `toml:"tear"`           // power-loss
+	Factor        float64         `toml:"factor"`         // slow-disk
+	Files         string          `toml:"files"`          // flip-bits: a pattern, such as "wal/*"
+	Count         int             `toml:"count"`          // flip-bits
+	Load          load.Step       `toml:"load"`           // load
+	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
+	For           config.Duration `toml:"for"`            // chaos
+}
+
+const defaultTimeout = time.Minute
+
+// facts are what a condition can ask about.
+type facts struct {
+	Voters     int     `expr:"voters"`     // running replicas that vote
+	Ready      int     `expr:"ready"`      // and those that serve clients
+	Leader     bool    `expr:"leader"`     // some replica is primary, and serves clients
+	Settled    bool    `expr:"settled"`    // and no other slot is nearer to a quorum
+	Down       int     `expr:"down"`       // replicas whose process has ended
+	Rebuilding int     `expr:"rebuilding"` // running replicas that began blank, and don't vote yet
+	Copied     float64 `expr:"copied"`     // the share of its copy that the furthest of them has done
+	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
+}
+
+// facts trusts only what replicas have said since a given time.
+func (c *cluster) facts(since time.Time) (f facts) {
+	for _, m := range c.members {
+		if !m.life.alive() {
+			f.Down++
+		}
+		if !m.running() {
+			continue
+		}
+		if m.life.rebuilding() {
+			f.Rebuilding++
+			f.Copied = max(f.Copied, m.life.copiedShare())
+		}
+		if s := &m.life.status; m.life.asked.After(since) {
+			f.Repaired += s.Rebuild.Repaired
+			if s.Role == status.Primary && s.Ready {
+				f.Leader = true
+				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {
+					return c.scenario.quorumRoundTrip(other.slot) < c.scenario.quorumRoundTrip(m.slot)
+				})
+			}
+			if s.Role.Votes() {
+				f.Voters++
+			}
+			if s.Ready {
+				f.Ready++
+			}
+		}
+	}
+	return f
+}
+
+func (s *Scenario) checkStep(step Step) error {
+	a, known := actions[step.Do]
+	switch {
+	case !known:
+		return fmt.Errorf("there is no action %q; choose from%s", step.Do, strings.Join(slices.Sorted(maps.Keys(actions)), " "))
+	case a.each != nil && step.On == "":
+		return fmt.Errorf(`say whom to %s, such as on = "primary"`, step.Do)
+	case !slices.Contains([]string{"", "deaf", "mute"}, step.OneWay):
+		return fmt.Errorf(`one_way is "deaf" or "mute", not %q`, step.OneWay)
+	case step.Do == "slow-disk" && step.Factor <= 1:
+		return errors.New("say how many times slower, such as factor = 10")
+	}
+	_, err := expr.Compile(cmp.Or(step.When, "true"), expr.Env(facts{}), expr.AsBool())
+	return errors.Join(err, s.checkSelector(step.On, 0), s.checkSelector(step.From, 0))
+}
+
+// A Taken is a step that fired.
+type Taken struct {
+	At     float64 `json:"at_seconds"` // since the load began
+	Do     string  `json:"do,omitempty"`
+	Slots  []int   `json:"slots,omitempty"`
+	Phase  string  `json:"phase,omitempty"`
+	Detail string  `json:"detail,omitempty"`
+}
+
+func (t Taken) String() string {
+	words := []string{t.Do}
+	for _, slot := range t.Slots {
+		words = append(words, slotWord(slot))
+	}
+	if t.Detail != "" {
+		words = append(words, "("+t.Detail+")")
+	}
+	if t.Phase != "" {
+		words = append(words, "["+t.Phase+"]")
+	}
+	return strings.TrimSpace(strings.Join(words, " "))
+}
+
+// await returns once a condition holds, and then whatever else ready demands.
+// It calls ready with the cluster's mutex held.
+func (l *lab) await(ctx context.Context, condition string, timeout time.Duration, ready func() bool) error {
+	program, err := expr.Compile(cmp.Or(condition, "true"), expr.Env(facts{}), expr.AsBool())
+	if err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
+		l.mutex.Lock()
+		now, failed := l.facts(l.lastAction), len(l.failures) > 0
+		holds, err := expr.Run(program, now)
+		done := err == nil && holds.(bool) && (ready == nil || ready())
+		l.mutex.Unlock()
+		switch {
+		case done || err != nil:
+			return err
+		case failed:
+			return errors.New("a replica had stopped")
+		case time.Since(began) > timeout && holds.(bool):
+			return fmt.Errorf("no replica matched within %v", timeout)
+		case time.Since(began) > timeout:
+			return fmt.Errorf("%q did not hold within %v; at the end it was %+v", condition, timeout, now)
+		}
+		if err := sleep(ctx, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// take waits for a step's time and condition, and does it.
+func (l *lab) take(ctx context.Context, step Step) error {
+	wait := max(time.Until(l.began.Add(step.At.Duration)), time.Until(l.lastStep.Add(step.After.Duration)))
+	if err := sleep(ctx, wait); err != nil {
+		return err
+	}
+	d := &deed{lab: l, Step: step, ctx: ctx}
+	if err := l.await(ctx, step.When, cmp.Or(step.Timeout.Duration, defaultTimeout), d.resolve); err != nil {
+		return err
+	}
+	taken := Taken{At: time.Since(l.began).Seconds(), Do: step.Do, Phase: step.Phase}
+	for _, m := range d.on {
+		taken.Slots = append(taken.Slots, m.slot)
+		m.touched, l.previous = true, d.on
+		m.altered = m.altered || actions[step.Do].needs&fullDump != 0
+	}
+	if step.Phase != "" {
+		l.beginPhase(ctx, step.Phase)
+	}
+	index := len(l.taken) // an action may take steps of its own
+	l.taken = append(l.taken, taken)
+	err := d.do()
+	l.taken[index].Detail = strings.Join(d.details, "; ")
+	if l.lastStep = time.Now(); step.Do != "" {
+		l.lastAction = l.lastStep
+	}
+	if text := l.taken[index].String(); text != "" {
+		l.say("%6.1fs  %s", taken.At, text)
+	}
+	return err
+}
+
+// A deed is a step as it is being done.
+type deed struct {
+	*lab
+	Step
+	ctx      context.Context
+	on, from []*member
+	details  []string
+}
+
+func (d *deed) resolve() (ok bool) {
+	if d.On == "" {
+		return true
+	}
+	if d.on, ok = d.pick(d.On); ok {
+		d.from, ok = d.pick(cmp.Or(d.From, "all"))
+	}
+	return ok
+}
+
+// do acts on all the chosen members at once, as a fire would.
+func (d *deed) do() error {
+	a := actions[d.Do]
+	if a.first != nil {
+		if err := a.first(d); err != nil {
+			return err
+		}
+	}
+	if a.each == nil {
+		return nil
+	}
+	results := make(chan error)
+	for _, m := range d.on {
+		go func() {
+			err := a.each(d, m)
+			if err != nil {
+				err = fmt.Errorf("%s %s: %w", d.Do, slotWord(m.slot), err)
+			}
+			results <- err
+		}()
+	}
+	var err error
+	for range d.on {
+		err = errors.Join(err, <-results)
+	}
+	return err
+}
+
+func (d *deed) detail(format string, args ...any) {
+	d.locked(func() { d.details = append(d.details, fmt.Sprintf(format, args...)) })
+}
+
+func (c *cluster) locked(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}

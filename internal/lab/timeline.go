@@ -1,0 +1,150 @@
+//go:build linux
+
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+const (
+	sampleInterval  = 250 * time.Millisecond
+	samplesPerLine  = 8 // of progress
+	profileDuration = 10 * time.Second
+)
+
+// A moment is the replicas as they were at one time since the load began.
+type moment struct {
+	at       time.Duration
+	replicas []glimpse // by slot
+}
+
+type glimpse struct {
+	role   status.Role   // empty if it is down or paused
+	cpu    time.Duration // of all its lives so far
+	memory int64
+	disk   int64
+	copied float64 // the share, while it rebuilds
+}
+
+// sample keeps the timeline, and says how things are going.
+func (l *lab) sample(ctx context.Context) {
+	last, lastAt := l.load.Progress(), time.Now()
+	for n := 1; ctx.Err() == nil; n++ {
+		now := l.takeMoment()
+		if n%samplesPerLine == 0 {
+			totals, seconds := l.load.Progress(), time.Since(lastAt).Seconds()
+			l.say("%6.1fs  %9.0f acknowledged/s  %s", now.at.Seconds(), float64(totals.Acknowledged-last.Acknowledged)/seconds, now)
+			last, lastAt = totals, time.Now()
+		}
+		_ = sleep(ctx, time.Until(l.began.Add(time.Duration(n)*sampleInterval)))
+	}
+}
+
+func (l *lab) takeMoment() moment {
+	now := moment{replicas: make([]glimpse, len(l.members))}
+	for slot, m := range l.members {
+		var dir string
+		l.locked(func() { dir = m.dir })
+		now.replicas[slot].disk = diskBytes(dir)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now.at = time.Since(l.began)
+	for _, life := range l.lives {
+		g, u := &now.replicas[life.member.slot], life.measure()
+		g.cpu, g.memory = g.cpu+u.cpu, max(g.memory, u.memory)
+	}
+	for slot, m := range l.members {
+		g := &now.replicas[slot]
+		if g.role = m.role(); m.life.rebuilding() {
+			g.copied = min(m.life.copiedShare(), 1)
+		}
+		for _, r := range l.rebuilds {
+			if r.underWay() && g.role.Votes() {
+				r.DonorDiskBytes = max(r.DonorDiskBytes, g.disk)
+			}
+		}
+	}
+	l.timeline = append(l.timeline, now)
+	return now
+}
+
+func (m moment) String() string {
+	var roles []string
+	for _, g := range m.replicas {
+		role := string(cmp.Or(g.role, "-"))
+		if g.copied > 0 {
+			role = fmt.Sprintf("copied %.0f%%", 100*g.copied)
+		}
+		roles = append(roles, role)
+	}
+	return strings.Join(roles, ", ")
+}
+
+// beginPhase ends the current phase, and begins another unless the name is empty.
+func (l *lab) beginPhase(ctx context.Context, name string) {
+	now := time.Since(l.began)
+	if len(l.phases) > 0 {
+		last := l.phases[len(l.phases)-1]
+		last.to, last.primary = now, -1
+		l.locked(func() {
+			if m := l.primary(); m != nil {
+				last.primary = m.slot
+			}
+		})
+	}
+	if name == "" {
+		return
+	}
+	l.phases = append(l.phases, &Phase{name: name, from: now})
+	if slices.Contains(l.options.Profile, name) {
+		for _, m := range l.members {
+			l.profiles.Go(func() { l.profile(ctx, m, name) })
+		}
+	}
+}
+
+// profile saves a replica's CPU profile, and then its heap's.
+func (l *lab) profile(ctx context.Context, m *member, phase string) {
+	// Let the step that begins the phase act first: it may restart this replica.
+	if sleep(ctx, time.Second) != nil {
+		return
+	}
+	for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", profileDuration.Seconds())}, {"heap", "heap"}} {
+		path := filepath.Join(l.options.OutDir, fmt.Sprintf("%s-%s-%s.pprof", phase, slotWord(m.slot), kind[0]))
+		if err := download(ctx, "http://"+m.pprof+"/debug/pprof/"+kind[1], path); err != nil {
+			l.say("no profile of %s: %v", slotWord(m.slot), err)
+			return
+		}
+	}
+}
+
+func download(ctx context.Context, url, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*profileDuration)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, body, 0o644)
+}

@@ -1,0 +1,65 @@
+//go:build linux
+
+package lab
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/load"
+)
+
+func (d *deed) changeLoad() error {
+	change := d.Load
+	if d.TimesCapacity > 0 {
+		if d.report.Capacity == 0 {
+			return errors.New("the capacity is not known; climb first")
+		}
+		change.Rate = d.TimesCapacity * d.report.Capacity
+	}
+	d.offer(change)
+	d.detail("%.0f a second", d.rate)
+	return nil
+}
+
+func (l *lab) offer(change load.Step) {
+	l.rate = cmp.Or(change.Rate, l.rate)
+	l.load.Change(change)
+}
+
+// A Rung is one rate of a climb.
+type Rung struct {
+	load.Summary
+
+	from, to time.Duration
+}
+
+const (
+	rungTime   = 3 * time.Second
+	rungFactor = 1.15
+	maxRungs   = 60
+)
+
+// climb finds the cluster's capacity. It raises the rate until the cluster falls
+// short twice in a row, since once may be a hiccup, and then puts the rate back.
+func (d *deed) climb() error {
+	usual, shortfalls := d.rate, 0
+	for rate := usual; shortfalls < 2 && len(d.report.Climb) < maxRungs; rate *= rungFactor {
+		d.offer(load.Step{Rate: rate})
+		from, before := time.Since(d.began), d.load.Progress().Acknowledged
+		if err := sleep(d.ctx, rungTime); err != nil {
+			return err
+		}
+		to := time.Since(d.began)
+		achieved := float64(d.load.Progress().Acknowledged-before) / (to - from).Seconds()
+		d.report.Climb = append(d.report.Climb, Rung{from: from, to: to})
+		d.report.Capacity = max(d.report.Capacity, min(achieved, rate))
+		if shortfalls++; achieved > 0.9*rate {
+			shortfalls = 0
+		}
+	}
+	d.detail("capacity %.0f a second", d.report.Capacity)
+	d.offer(load.Step{Rate: usual})
+	return nil
+}
