@@ -16,6 +16,7 @@ import (
 // may ask for a context, which ends on an interrupt.
 type verbs struct {
 	labVerbs
+	Sim   simVerb   `cmd:"" help:"Simulate clusters under faults, one for each seed."`
 	Check checkVerb `cmd:"" help:"Check a recorded history against the promises."`
 }
 

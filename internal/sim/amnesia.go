@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A disk is a data directory, and what the simulator knows to be wrong with it.
+type disk struct {
+	fs *memfs.FS
+
+	rots       []rot // that may still be there
+	everRotten bool
+	promised   vsr.View // the highest view that a process on it has vouched for
+}
+
+// A rot is a damaged file, as the damage left it.
+type rot struct {
+	name    string
+	content []byte
+}
+
+// inLog reports whether the damage is to the write-ahead log. Its files change
+// all the time, so only a restart is sure to have found it.
+func (r rot) inLog() bool { return strings.HasPrefix(r.name, "wal/") }
+
+// Amnesia is a slot's use of the fault budget. Any number of replicas may crash,
+// but the promises hold only while at most f slots have forgotten something:
+// wiped, put back from an image, rotten, or claimed by two machines.
+//
+// A slot is sound again once an incarnation that began after the fault has won
+// its vote, and any rot is gone.
+type amnesia struct {
+	forgot bool
+	since  int // the number of incarnations that had begun by then
+}
+
+// mayForget reports whether the budget allows a slot to forget.
+func (w *world) mayForget(slot vsr.Slot) bool {
+	others := 0
+	for other := range (w.everyone() &^ only(slot)).each {
+		if w.amnesia[other].forgot || w.machines[other].disk.rotten() {
+			others++
+		}
+	}
+	return others < w.plan.slots/2
+}
+
+func (w *world) forget(slot vsr.Slot) { w.amnesia[slot] = amnesia{forgot: true, since: w.incarnations} }
+
+// remember is called when a process gains its vote.
+func (w *world) remember(p *process) {
+	if a := &w.amnesia[p.slot]; p.incarnation > a.since && w.twins[p.slot] == nil {
+		a.forgot = false
+	}
+}
+
+// rotten looks whether a disk's rot has yet to be repaired or deleted.
+func (d *disk) rotten() bool {
+	if len(d.rots) == 0 {
+		return false
+	}
+	fs := d.fs.Clone()
+	for _, r := range d.rots {
+		if content, _ := vfs.ReadFile(fs, r.name); r.inLog() || bytes.Equal(content, r.content) {
+			return true
+		}
+	}
+	if report, err := storage.Verify(fs); err != nil || len(report.Problems) > 0 {
+		return true
+	}
+	d.rots = nil
+	return false
+}
+
+// mount is called before a process starts. That is when rot turns into
+// forgetting: the process makes do with what it can read.
+func (w *world) mount(m *machine) {
+	if m.disk.rotten() {
+		w.forget(m.slot)
+	}
+}
+
+// wipe gives a machine a blank disk, and leaves it down.
+func (w *world) wipe(m *machine) {
+	w.kill(m, killed)
+	w.note("disk %d is wiped", m.slot)
+	w.probes["sim: wipe"]++
+	w.forget(m.slot)
+	m.disk = &disk{fs: memfs.New()}
+}
+
+// image copies a disk as a snapshot of its block device would.
+func (w *world) image(m *machine) *disk {
+	image := *m.disk
+	image.fs = m.disk.fs.Crash(w.rand)
+	image.fs.SetCapacity(0)
+	return &image
+}
+
+// restore silently puts an old image back, and leaves the machine down.
+func (w *world) restore(m *machine, image *disk) {
+	w.kill(m, killed)
+	w.note("disk %d is put back from an old image", m.slot)
+	w.probes["sim: old image"]++
+	w.forget(m.slot)
+	m.disk = new(*image)
+	m.disk.fs = image.fs.Clone()
+}
+
+// rot damages a sector of a file in a directory, or in any if that is empty.
+func (w *world) rot(m *machine, dir string) bool {
+	name, ok := m.disk.fs.Rot(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
+	if !ok {
+		return false
+	}
+	w.note("disk %d rots in %s", m.slot, name)
+	w.probes["sim: rot"]++
+	content, err := vfs.ReadFile(m.disk.fs.Clone(), name)
+	must(err)
+	m.disk.rots, m.disk.everRotten = append(slices.Clip(m.disk.rots), rot{name, content}), true
+	return true
+}
+
+// twin starts a second machine for a slot, on the given disk. Each peer reaches
+// one of the two.
+func (w *world) twin(slot vsr.Slot, d *disk, reachedBy slotSet) {
+	w.probes["sim: twin"]++
+	w.forget(slot)
+	w.twins[slot] = &machine{slot: slot, disk: d}
+	for from := range w.everyone().each {
+		w.net.links[from][slot].toTwin = reachedBy.has(from)
+	}
+	w.start(w.twins[slot], 0)
+}
+
+// untwin scraps one of a slot's two machines.
+func (w *world) untwin(slot vsr.Slot, keepTwin bool) {
+	if w.twins[slot] == nil {
+		return
+	}
+	if keepTwin {
+		w.note("the twin of %d takes the original's place", slot)
+		w.machines[slot], w.twins[slot] = w.twins[slot], w.machines[slot]
+	}
+	w.kill(w.twins[slot], killed)
+	w.twins[slot] = nil
+	w.forget(slot)
+}

@@ -1,0 +1,301 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// The clients send requests to any process, and hold each answer to the truth.
+type clients struct {
+	accounts []ledger.ID
+	sent     []*operation
+	byBody   map[string]*operation
+	waiting  []*request
+	answered []func() // checks that wait for the oracle to see the step that answered
+	fresh    map[ledger.Position]bool
+}
+
+// An operation is one id with one body, however often it is sent.
+type operation struct {
+	ledger.Op
+	open     int              // attempts that were not refused
+	receipts []ledger.Receipt // one for each time that it is in the committed log
+}
+
+// A request is one attempt at one process.
+type request struct {
+	at       *process
+	ended    bool
+	err      error
+	receipts []ledger.Receipt
+	answer   replica.Answer
+}
+
+var errDied = errors.New("the replica died")
+
+func newClients() clients {
+	return clients{byBody: map[string]*operation{}, fresh: map[ledger.Position]bool{}}
+}
+
+func (w *world) begin(p *process) *request {
+	r := &request{at: p}
+	w.clients.waiting = append(w.clients.waiting, r)
+	return r
+}
+
+func (w *world) end(r *request, err error, check func()) {
+	if r.at.dead {
+		return
+	}
+	if r.ended {
+		violate(exactlyOnce, "%v answered one request twice", r.at)
+	}
+	r.ended, r.err = true, err
+	c := &w.clients
+	c.waiting = slices.DeleteFunc(c.waiting, func(other *request) bool { return other == r })
+	c.answered = append(c.answered, check)
+}
+
+func (w *world) abandonRequests(p *process) {
+	w.clients.waiting = slices.DeleteFunc(w.clients.waiting, func(r *request) bool {
+		if r.at == p {
+			r.ended, r.err = true, errDied
+		}
+		return r.at == p
+	})
+}
+
+func (w *world) checkAnswers() {
+	for c := &w.clients; len(c.answered) > 0; {
+		check := c.answered[0]
+		c.answered = c.answered[1:]
+		check()
+	}
+}
+
+// operation returns the one record of an id with a body.
+func (c *clients) operation(op ledger.Op) *operation {
+	body := string(op.Append(nil))
+	if c.byBody[body] == nil {
+		c.byBody[body] = &operation{Op: op}
+		c.sent = append(c.sent, c.byBody[body])
+	}
+	return c.byBody[body]
+}
+
+// committed is told of each operation in the committed log.
+func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
+	o := w.clients.operation(op)
+	if o.open == 0 {
+		violate(exactlyOnce, "%v is committed, yet it was never sent, or refused each time", op.ID)
+	}
+	if o.receipts = append(o.receipts, receipt); len(o.receipts) > 1 && !receipt.Duplicate && receipt.Outcome != ledger.IDConflict {
+		w.probes["sim: id is used again after it expired"]++
+	}
+}
+
+func (w *world) write(p *process, ops ...*operation) *request {
+	r := w.begin(p)
+	var body []byte
+	for _, o := range ops {
+		body = o.Append(body)
+		o.open++
+	}
+	p.input(func() {
+		p.replica.Submit(body, len(ops), func(receipts []ledger.Receipt, err error) {
+			r.receipts = slices.Clone(receipts)
+			w.end(r, err, func() { w.checkWrite(r, ops) })
+		})
+	})
+	return r
+}
+
+func refusal(err error) bool {
+	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded)
+}
+
+func (w *world) checkWrite(r *request, ops []*operation) {
+	w.traceWrite(r, ops)
+	switch {
+	case refusal(r.err):
+		w.probes["sim: write refused"]++
+		for _, o := range ops {
+			if o.open--; o.open == 0 && len(o.receipts) > 0 {
+				violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
+			}
+		}
+		return
+	case errors.Is(r.err, replica.ErrUnknown):
+		w.probes["sim: write's outcome unknown"]++
+		return
+	case r.err != nil || len(r.receipts) != len(ops):
+		violate(soundness, "%v answered %d operations with %d receipts and %v", r.at, len(ops), len(r.receipts), r.err)
+	}
+	w.probes["sim: write acknowledged"]++
+	for i, receipt := range r.receipts {
+		switch o := ops[i]; {
+		case len(o.receipts) == 0:
+			violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
+		case !slices.Contains(o.receipts, receipt):
+			violate(order, "%v answered %v with %+v, and the log says %+v", r.at, o.ID, receipt, o.receipts)
+		case receipt.Duplicate || receipt.Outcome == ledger.IDConflict:
+			w.probes["sim: retry recognised"]++
+		case w.clients.fresh[receipt.Position]:
+			violate(exactlyOnce, "two requests were each told that they took position %d", receipt.Position)
+		default:
+			w.clients.fresh[receipt.Position] = true
+		}
+	}
+}
+
+// read demands more than P2 does: that the answer reflect all that was committed
+// when the read began, acknowledged or not.
+func (w *world) read(p *process, query replica.Query) *request {
+	r, floor := w.begin(p), w.oracle.truth.position()
+	p.input(func() {
+		p.replica.Read(query, func(answer replica.Answer, err error) {
+			r.answer = answer
+			w.end(r, err, func() { w.checkRead(r, query, floor) })
+		})
+	})
+	return r
+}
+
+func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position) {
+	truth, a := w.oracle.truth, &r.answer
+	if w.traceRead(r); r.err != nil {
+		if !refusal(r.err) && !errors.Is(r.err, storage.ErrDamaged) && !errors.Is(r.err, storage.ErrBusy) {
+			violate(soundness, "%v failed a read: %v", r.at, r.err)
+		}
+		return
+	}
+	w.probes["sim: read answered"]++
+	if !r.at.voted {
+		violate(noEarlyVote, "%v answered a read before it had a vote", r.at)
+	}
+	if len(query.Accounts) > 0 && a.AccountsAt < floor || len(query.Operations) > 0 && a.OperationsAt < floor {
+		violate(order, "%v answered a read at position %d, and %d was committed before it began", r.at, max(a.AccountsAt, a.OperationsAt), floor)
+	}
+	for i, id := range query.Accounts {
+		truth.oldestAt(a.AccountsAt)
+		if got, want := a.Accounts[i], truth.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want {
+			violate(order, "%v read account %v at position %d as %+v, not %+v", r.at, id, a.AccountsAt, got, want)
+		}
+	}
+	for i, id := range query.Operations {
+		least, most := truth.oldestAt(a.OperationsAt)
+		got, want := a.Operations[i], truth.lookup(id, least, a.OperationsAt)
+		if !sameRecord(got, want) && (got != nil || want.Position >= most) {
+			violate(durability, "%v looked up %v at position %d and found %+v, not %+v", r.at, id, a.OperationsAt, got, want)
+		}
+	}
+}
+
+// tail reads history as a tailing client would, and returns the next position.
+func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledger.Position, err error) {
+	store, truth := p.replica.Store(), w.oracle.truth
+	records, err := store.Records(from, maxBytes)
+	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
+		if from >= expired.Oldest || expired.Oldest > truth.oldest() {
+			violate(durability, "%v says that position %d has expired, and %d on are retained", p, from, truth.oldest())
+		}
+		return expired.Oldest, nil
+	}
+	if err == nil && len(records) == 0 && from <= store.State().Position {
+		violate(durability, "%v has nothing at position %d", p, from)
+	}
+	for i := range records {
+		if at := from + ledger.Position(i); at > truth.position() || !sameRecord(&records[i], &truth.records[at-1]) {
+			violate(order, "%v's history has %+v at position %d, which the log does not", p, records[i], at)
+		}
+	}
+	return from + ledger.Position(len(records)), err
+}
+
+// newID returns a random id, or one that is ordered by time as a UUIDv7 is.
+func (w *world) newID() (id ledger.ID) {
+	binary.BigEndian.PutUint64(id[:], w.rand.Uint64())
+	binary.BigEndian.PutUint64(id[8:], w.rand.Uint64()|1)
+	if w.chance(w.plan.timedIDs) {
+		binary.BigEndian.PutUint64(id[:], uint64(epoch.Add(w.now).UnixMilli())<<16|0x7000|uint64(id[7]))
+		id[8] = id[8]&0x3f | 0x80
+	}
+	return id
+}
+
+func (w *world) newAccount() *operation {
+	op := ledger.Op{Kind: ledger.OpenAccount, ID: w.newID(), Currency: ledger.Currency{'E', 'U', 'R'}}
+	if op.Overdraft = pick[int64](w.rand, 0, 500, ledger.Unlimited, ledger.Unlimited); w.chance(0.1) {
+		op.Currency = ledger.Currency{'U', 'S', 'D'}
+	}
+	w.clients.accounts = append(w.clients.accounts, op.ID)
+	return w.clients.operation(op)
+}
+
+// newOperation draws an account, a transfer, a retry or a reused id, such that
+// every outcome comes up.
+func (w *world) newOperation() *operation {
+	c := &w.clients
+	if len(c.accounts) < 3 || w.chance(w.plan.opening) {
+		return w.newAccount()
+	}
+	op := ledger.Op{Kind: ledger.Transfer, ID: w.newID(), Debit: pick(w.rand, c.accounts...), Credit: pick(w.rand, c.accounts...)}
+	switch draw := w.rand.IntN(100); {
+	case draw < 10:
+		return pick(w.rand, c.sent...)
+	case draw < 20:
+		return pick(w.rand, c.sent[max(len(c.sent)-10, 0):]...)
+	case draw < 23:
+		op.ID = pick(w.rand, c.sent...).ID
+	}
+	if op.Amount = 1 + w.rand.Int64N(300); w.chance(0.03) {
+		op.Amount = math.MaxInt64 - op.Amount
+	}
+	if w.chance(0.3) {
+		op.Memo = []byte(op.ID.String()[:1+w.rand.IntN(35)])
+	}
+	return c.operation(op)
+}
+
+// load keeps requests coming.
+func (w *world) load(t *task) {
+	for {
+		t.sleep(w.around(w.plan.requestGap))
+		p := pick(w.rand, w.machines...).process
+		if twin := pick(w.rand, w.twins[:w.plan.slots]...); twin != nil {
+			p = twin.process
+		}
+		if p != nil {
+			w.anyRequest(p)
+		}
+	}
+}
+
+func (w *world) anyRequest(p *process) {
+	c := &w.clients
+	switch draw := w.rand.IntN(100); {
+	case draw < 65 || len(c.sent) == 0:
+		ops := make([]*operation, 1+w.rand.IntN(w.plan.batch))
+		for i := range ops {
+			ops[i] = w.newOperation()
+		}
+		w.write(p, ops...)
+	case draw < 80:
+		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
+	case draw < 95:
+		w.read(p, replica.Query{Operations: []ledger.ID{pick(w.rand, c.sent...).ID, c.sent[len(c.sent)-1].ID}})
+	default:
+		from := ledger.Position(1 + w.rand.Uint64N(uint64(w.oracle.truth.position())+1))
+		p.input(func() {
+			if _, err := w.tail(p, from, 512); err != nil && !errors.Is(err, storage.ErrDamaged) && !p.blown() {
+				violate(soundness, "%v failed to read its history: %v", p, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,347 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A fault is a story that befalls a machine, and mostly ends by undoing itself.
+// Many run at once. One that is still running when the storm ends is cut short,
+// and the healing undoes it.
+type fault struct {
+	name string
+	run  func(*world, *task, *machine)
+}
+
+var faults = []*fault{
+	{"crash", (*world).crash},
+	{"crash in a job", (*world).crashInJob},
+	{"power cut", (*world).powerCut},
+	{"rolling stop", (*world).gracefulStop},
+	{"pause", (*world).freeze},
+	{"partition", (*world).partition},
+	{"one-way cut", (*world).oneWayCut},
+	{"held frames", (*world).holdFrames},
+	{"false alarm", (*world).falseAlarm},
+	{"wipe", (*world).wipeDisk},
+	{"wipe", (*world).wipeDisk},
+	{"old image", (*world).oldImage},
+	{"rot", (*world).rotDisk},
+	{"twin", (*world).twinSlot},
+	{"slow disk", (*world).slowDisk},
+	{"hung disk", (*world).hungDisk},
+	{"full disk", (*world).fullDisk},
+	{"clock jump", (*world).clockJump},
+	{"operator", (*world).meddle},
+	{"ambush", (*world).ambushPhase},
+	{"ambush", (*world).ambushPhase},
+	{"amnesia", (*world).amnesiaTrap},
+	{"rip van winkle", (*world).sleeper},
+	{"stale roll call", (*world).staleRollCall},
+	{"duel", (*world).duel},
+}
+
+// storm strikes until it is stopped.
+func (w *world) storm(t *task) {
+	for {
+		t.sleep(w.around(w.plan.faultGap))
+		if m := pick(w.rand, w.machines...); w.chance(0.5) {
+			m.images = append(m.images, w.image(m))
+		}
+		w.strike(pick(w.rand, w.plan.faults...), w.victim())
+	}
+}
+
+func (w *world) strike(f *fault, m *machine) {
+	w.spawn(func(t *task) { f.run(w, t, m) })
+}
+
+// victim favours the primary, and whoever is recovering.
+func (w *world) victim() *machine {
+	if p := w.primary(); p != nil && w.chance(0.3) {
+		return w.machines[p.slot]
+	}
+	m := pick(w.rand, w.machines...)
+	if w.seated(m.slot) {
+		return pick(w.rand, w.machines...)
+	}
+	return m
+}
+
+// aWhile is how long a fault lasts: less than any timeout, about one, or many.
+func (w *world) aWhile() time.Duration {
+	return w.span(pick(w.rand, election/4, 2*election, 2*election, 8*election))
+}
+
+// some draws this many slots from a set, or all of it.
+func (w *world) some(count int, from slotSet) (chosen slotSet) {
+	for _, slot := range w.rand.Perm(w.plan.slots) {
+		if slot := vsr.Slot(slot); count > 0 && from.has(slot) {
+			chosen, count = chosen|only(slot), count-1
+		}
+	}
+	return chosen
+}
+
+// revive starts a slot's process after a while, and now and then kills it again
+// while it opens its disk.
+func (w *world) revive(t *task, slot vsr.Slot) {
+	t.sleep(w.aWhile())
+	if w.chance(0.15) {
+		w.start(w.machines[slot], 1+w.rand.IntN(40))
+	} else {
+		w.start(w.machines[slot], 0)
+	}
+}
+
+func (w *world) crash(t *task, m *machine) {
+	w.kill(m, pick(w.rand, killed, powerLost))
+	w.revive(t, m.slot)
+}
+
+func (w *world) crashInJob(_ *task, m *machine) {
+	if p := m.process; p != nil {
+		p.doom(w.rand.IntN(pick(w.rand, 4, 40)), pick(w.rand, killed, powerLost, powerLost))
+	}
+}
+
+// powerCut takes most or all of the cluster down, some of it in mid-write.
+func (w *world) powerCut(t *task, _ *machine) {
+	w.probes["sim: power cut"]++
+	struck := w.some(w.plan.slots-pick(w.rand, 0, 0, w.plan.slots/2), w.everyone())
+	for slot := range struck.each {
+		if p := w.machines[slot].process; p != nil && w.chance(0.7) {
+			p.doom(w.rand.IntN(3), powerLost)
+		}
+	}
+	t.sleep(w.span(2 * tick))
+	for slot := range struck.each {
+		w.kill(w.machines[slot], powerLost)
+		if w.chance(0.1) {
+			w.forgetSomehow(w.machines[slot])
+		}
+		w.spawn(func(t *task) { w.revive(t, slot) })
+	}
+}
+
+func (w *world) gracefulStop(t *task, m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	w.note("%v is asked to stop", p)
+	p.stopping = true
+	p.input(p.replica.Stop)
+	if t.await(5*election, func() bool { return p.dead || p.replica.Stopped() }) && !p.dead {
+		w.probes["sim: orderly stop"]++
+	}
+	if !p.dead {
+		w.kill(m, killed)
+		w.revive(t, m.slot)
+	}
+}
+
+func (w *world) freeze(t *task, m *machine) {
+	if p := m.process; p != nil {
+		resume := p.pause()
+		if w.chance(0.3) {
+			p.stopClock() // as when a virtual machine is suspended
+		}
+		t.sleep(w.aWhile())
+		p.startClock()
+		resume()
+	}
+}
+
+func (w *world) partition(t *task, m *machine) {
+	mend := w.isolate(only(m.slot) | w.some(w.rand.IntN(w.plan.slots/2+1), w.everyone()))
+	t.sleep(w.aWhile() + w.aWhile())
+	mend()
+}
+
+func (w *world) oneWayCut(t *task, m *machine) {
+	from, to := only(m.slot), w.some(1+w.rand.IntN(w.plan.slots), w.everyone()&^only(m.slot))
+	if w.chance(0.5) {
+		from, to = to, from
+	}
+	mend := w.cut(from, to)
+	t.sleep(w.aWhile() + w.aWhile())
+	mend()
+}
+
+// holdFrames delays what a machine sends, often until after its disk has gone.
+func (w *world) holdFrames(t *task, m *machine) {
+	to := w.some(1+w.rand.IntN(w.plan.slots), w.everyone())
+	w.note("frames from %d to %v are held", m.slot, to)
+	held := w.intercept(func(p *packet) bool { return p.from.machine == m && to.has(p.to) })
+	t.sleep(w.aWhile())
+	w.lift(held)
+	if w.chance(0.5) && w.forgetSomehow(m) {
+		w.reseat(t, m.slot)
+	}
+	t.sleep(w.aWhile())
+	w.note("frames from %d to %v are released", m.slot, to)
+	w.release(held, nil)
+}
+
+// falseAlarm closes the connections to a process that is alive and well.
+func (w *world) falseAlarm(_ *task, m *machine) {
+	for slot := range w.some(1+w.rand.IntN(w.plan.slots), w.everyone()&^only(m.slot)).each {
+		if p := w.machines[slot].process; p != nil {
+			p.input(func() { p.replica.PeerDown(m.slot) })
+		}
+	}
+}
+
+func (w *world) wipeDisk(t *task, m *machine) {
+	if w.mayForget(m.slot) {
+		w.wipe(m)
+		w.revive(t, m.slot)
+	}
+}
+
+func (w *world) oldImage(t *task, m *machine) {
+	m.images = append(m.images, w.image(m))
+	t.sleep(w.aWhile())
+	if w.mayForget(m.slot) && m == w.machines[m.slot] {
+		w.restore(m, pick(w.rand, m.images...))
+		w.revive(t, m.slot)
+	}
+}
+
+// forgetSomehow wipes a machine or puts an image back, if the budget allows.
+func (w *world) forgetSomehow(m *machine) bool {
+	switch {
+	case !w.mayForget(m.slot):
+		return false
+	case len(m.images) > 0 && w.chance(0.6):
+		w.restore(m, pick(w.rand, m.images...))
+	default:
+		w.wipe(m)
+	}
+	return true
+}
+
+// reseat starts a slot's process, and waits for it to vote.
+func (w *world) reseat(t *task, slot vsr.Slot) bool {
+	w.start(w.machines[slot], 0)
+	return t.await(10*election, func() bool { return w.seated(slot) })
+}
+
+func (w *world) rotDisk(t *task, m *machine) {
+	if !w.mayForget(m.slot) {
+		return
+	}
+	for range pick(w.rand, 1, 1, 2, 6) {
+		w.rot(m, pick(w.rand, "", "", "wal/", "blobs/", "index/"))
+	}
+	if t.sleep(w.aWhile()); w.chance(0.5) {
+		w.crash(t, m)
+	}
+}
+
+func (w *world) twinSlot(t *task, m *machine) {
+	if !w.mayForget(m.slot) || w.twins[m.slot] != nil {
+		return
+	}
+	d := &disk{fs: memfs.New()}
+	if w.chance(0.6) {
+		d = w.image(m)
+	}
+	// Usually the original is thought dead, and is only frozen.
+	resume := func() {}
+	if p := m.process; p != nil && w.chance(0.7) {
+		resume = p.pause()
+	}
+	w.twin(m.slot, d, w.some(w.plan.slots-w.rand.IntN(w.plan.slots), w.everyone()))
+	t.await(w.aWhile()+4*election, func() bool { p := w.twins[m.slot].process; return p != nil && p.state.Voter })
+	resume()
+	for range 3 {
+		for from := range w.everyone().each {
+			w.net.links[from][m.slot].toTwin = w.chance(0.5)
+		}
+		t.sleep(w.aWhile())
+	}
+	w.untwin(m.slot, w.chance(0.5))
+}
+
+func (w *world) someLanes() (lanes []work.Lane) {
+	all := w.chance(0.4)
+	for lane := range work.Lanes {
+		if all || w.chance(0.3) {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
+}
+
+func (w *world) slowDisk(t *task, m *machine) {
+	lanes := w.someLanes()
+	w.note("disk %d is slow on lanes %v", m.slot, lanes)
+	for _, lane := range lanes {
+		m.slowness[lane] = pick(w.rand, tick, election/2)
+	}
+	t.sleep(2 * w.aWhile())
+	clear(m.slowness[:])
+}
+
+func (w *world) hungDisk(t *task, m *machine) {
+	p, lanes := m.process, w.someLanes()
+	if p == nil {
+		return
+	}
+	w.note("disk %d hangs on lanes %v", m.slot, lanes)
+	var frees []func()
+	for _, lane := range lanes {
+		frees = append(frees, p.hang(lane))
+	}
+	t.sleep(w.aWhile() + w.aWhile())
+	w.note("disk %d works again", m.slot)
+	for _, free := range frees {
+		free()
+	}
+}
+
+func (w *world) fullDisk(t *task, m *machine) {
+	w.note("disk %d is nearly full", m.slot)
+	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + 1 + w.rand.Int64N(8<<10))
+	if m.cramped = true; m.process != nil {
+		m.process.cramped = true
+	}
+	t.sleep(w.aWhile())
+	m.disk.fs.SetCapacity(0)
+}
+
+// clockJump moves a wall clock either way, or a monotonic one forward.
+func (w *world) clockJump(_ *task, m *machine) {
+	w.note("the clocks of %d jump", m.slot)
+	jump := w.span(pick(w.rand, election, 20*election, time.Hour))
+	if m.skew = pick(w.rand, jump, -jump, 0); m.process != nil && w.chance(0.5) {
+		m.process.offset += jump
+	}
+}
+
+// meddle does what an operator may do to a running cluster, wisely or not.
+func (w *world) meddle(_ *task, m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	switch w.rand.IntN(4) {
+	case 0:
+		w.found(p)
+	case 1:
+		settings := drawSettings(w.rand)
+		w.note("%v is given the settings %+v", p, settings)
+		p.input(func() { p.replica.Configure(settings, func(error) {}) })
+	case 2:
+		ceiling := pick[int64](w.rand, 0, 16<<10, 64<<10)
+		p.input(func() { p.replica.SetRebuildCeiling(ceiling) })
+	default:
+		successor := pick(w.rand, w.machines...).slot
+		p.input(func() { p.replica.Protocol().HandOver(successor) })
+	}
+}

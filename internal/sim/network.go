@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Weather is how the network treats every frame.
+type weather struct {
+	latency, jitter time.Duration
+	ordered         bool    // frames on one link keep their order, as over TCP
+	loss, duplicate float64 // chances
+	straggle        float64 // the chance of a delay of up to many election timeouts
+	bulkRate        int64   // bytes a second on each link; 0 if unlimited
+}
+
+// A network carries frames between slots. A frame goes to whichever process
+// holds the slot's address when it arrives, so it can outlive both its sender
+// and the process that it was meant for.
+type network struct {
+	weather
+	links [vsr.MaxSlots][vsr.MaxSlots]link // by sender, then receiver
+	rules []*rule
+}
+
+type link struct {
+	cuts     int           // how many faults have it cut
+	toTwin   bool          // this sender reaches the slot's twin, if it has one
+	last     time.Duration // when the latest ordered frame arrives
+	bulkFree time.Duration // when the bulk connection has sent all that it has
+	pace     int64
+}
+
+type packet struct {
+	from    *process
+	to      vsr.Slot
+	target  *process // set for a reply, which goes back the way that the frame came
+	frame   []byte
+	sender  vsr.Sender
+	message any
+}
+
+// A rule takes matching frames off the network. They are lost unless it releases them.
+type rule struct {
+	matches func(*packet) bool
+	held    []*packet
+}
+
+// heldFrames bounds what one rule keeps.
+const heldFrames = 256
+
+func (w *world) intercept(matches func(*packet) bool) *rule {
+	r := &rule{matches: matches}
+	w.net.rules = append(w.net.rules, r)
+	return r
+}
+
+// lift ends a rule. What it holds can still be released.
+func (w *world) lift(r *rule) {
+	w.net.rules = slices.DeleteFunc(w.net.rules, func(other *rule) bool { return other == r })
+}
+
+// release delivers the held frames that match, or all if that is nil, and keeps
+// them: a frame may come twice. No cut stops them, as they were already past it.
+func (w *world) release(r *rule, matches func(*packet) bool) (count int) {
+	for _, p := range r.held {
+		if matches == nil || matches(p) {
+			count++
+			w.after(w.net.latency, func() { w.arrive(p) })
+		}
+	}
+	return count
+}
+
+// send puts a frame on the network, to leave after a delay.
+func (w *world) send(p *packet, delay time.Duration, parts [][]byte) {
+	if p.from.dead || p.from.blown() {
+		return
+	}
+	p.frame = bytes.Join(parts, nil)
+	var err error
+	if p.sender, p.message, err = replica.DecodeFrame(p.from.slot, p.frame); err != nil {
+		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
+	}
+	w.digest.Write(p.frame)
+	w.overhear(p)
+	w.spring(p.from, p.message)
+
+	net, link := &w.net, &w.net.links[p.from.slot][p.to]
+	if link.cuts > 0 || w.chance(net.loss) {
+		w.traceFrame(p, "lost")
+		return
+	}
+	for _, r := range net.rules {
+		if r.matches(p) {
+			if w.traceFrame(p, "held"); len(r.held) < heldFrames {
+				r.held = append(r.held, p)
+			}
+			return
+		}
+	}
+	w.traceFrame(p, "sent")
+	w.after(w.transit(link, delay), func() { w.arrive(p) })
+	if w.chance(net.duplicate) {
+		w.after(w.transit(link, delay)+w.span(election), func() { w.arrive(p) })
+	}
+}
+
+func (w *world) transit(link *link, queued time.Duration) time.Duration {
+	delay := w.net.latency + w.around(w.net.jitter)
+	switch {
+	case w.chance(w.net.straggle):
+		delay += w.span(20 * election)
+	case w.net.ordered && queued == 0:
+		delay = max(delay, link.last-w.now)
+		link.last = w.now + delay
+	}
+	return queued + delay
+}
+
+// sendBulk queues a frame behind the link's other bulk data.
+func (w *world) sendBulk(p *packet, parts [][]byte) {
+	link := &w.net.links[p.from.slot][p.to]
+	link.bulkFree = max(link.bulkFree, w.now)
+	if link.bulkFree-w.now > 10*election {
+		return // the queue is full
+	}
+	rate := w.net.bulkRate
+	if link.pace > 0 && (rate == 0 || link.pace < rate) {
+		rate = link.pace
+	}
+	for _, part := range parts {
+		if rate > 0 {
+			link.bulkFree += time.Duration(len(part)) * time.Second / time.Duration(rate)
+		}
+	}
+	w.send(p, link.bulkFree-w.now, parts)
+}
+
+func (w *world) arrive(p *packet) {
+	target := p.target
+	if target == nil {
+		m := w.machines[p.to]
+		if twin := w.twins[p.to]; twin != nil && w.net.links[p.from.slot][p.to].toTwin {
+			m = twin
+		}
+		if target = m.process; target == nil {
+			return
+		}
+	}
+	if p.from.dead && p.from.machine.disk != p.from.disk {
+		w.probes["sim: frame outlives its sender's disk"]++
+	}
+	target.input(func() {
+		target.replica.Receive(p.from.slot, p.frame, func(parts ...[]byte) {
+			w.send(&packet{from: target, to: p.from.slot, target: p.from}, 0, parts)
+		})
+	})
+}
+
+// A slotSet has a bit for each slot.
+type slotSet uint8
+
+func only(slot vsr.Slot) slotSet         { return 1 << slot }
+func (s slotSet) has(slot vsr.Slot) bool { return s&only(slot) != 0 }
+
+func (s slotSet) each(yield func(vsr.Slot) bool) {
+	for slot := range vsr.Slot(vsr.MaxSlots) {
+		if s.has(slot) && !yield(slot) {
+			return
+		}
+	}
+}
+
+func (s slotSet) String() string {
+	var names []byte
+	for slot := range s.each {
+		names = append(names, ',', '0'+byte(slot))
+	}
+	return string(names[min(1, len(names)):])
+}
+
+func (w *world) everyone() slotSet { return 1<<w.plan.slots - 1 }
+
+// cut loses what one set of slots sends to another, until mend is called.
+func (w *world) cut(from, to slotSet) (mend func()) {
+	change := func(by int) {
+		for a := range from.each {
+			for b := range to.each {
+				w.net.links[a][b].cuts += by
+			}
+		}
+	}
+	w.note("cut %v -> %v", from, to)
+	change(+1)
+	return func() {
+		w.note("mend %v -> %v", from, to)
+		change(-1)
+	}
+}
+
+// isolate cuts a set of slots off from the rest, both ways.
+func (w *world) isolate(side slotSet) (mend func()) {
+	out, in := w.cut(side, w.everyone()&^side), w.cut(w.everyone()&^side, side)
+	return func() { out(); in() }
+}
+
+// mendAll ends every cut.
+func (w *world) mendAll() {
+	for from := range w.net.links {
+		for to := range w.net.links[from] {
+			w.net.links[from][to].cuts = 0
+		}
+	}
+}

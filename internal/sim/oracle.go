@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The oracle sees what no replica can: every frame, every process's state and
+// every disk. It keeps the one committed log, and catches a broken rule when it
+// is broken, which is usually long before, and far more often than, a client
+// would be harmed.
+type oracle struct {
+	entries   map[vsr.Hash]*vsr.Entry // all that any primary has sent
+	log       []*vsr.Entry            // committed; index i is at i-1
+	committed vsr.Base
+	seats     map[vsr.Incarnation]vsr.Index // the first committed entry to seat each
+
+	primaries map[vsr.View]vsr.Incarnation
+	votes     map[ballot]bool
+	acks      map[ballot]vsr.Index
+
+	truth *truth
+	// Checks draw from a source of their own, so that adding one changes no run.
+	rand *rand.Rand
+}
+
+// A ballot is one incarnation's part in one view.
+type ballot struct {
+	voter vsr.Incarnation
+	view  vsr.View
+}
+
+// observed is what the oracle last saw of a process.
+type observed struct {
+	state       vsr.State
+	incarnation int  // numbered among all in the run
+	voted       bool // in this incarnation or an earlier one
+	applied     vsr.Index
+	checkpoint  vsr.Index
+}
+
+func newOracle(p plan) oracle {
+	return oracle{
+		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{},
+		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
+		truth: newTruth(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.storm))),
+	}
+}
+
+// overhear checks a frame as it is sent.
+func (w *world) overhear(packet *packet) {
+	o, p, from := &w.oracle, packet.from, packet.sender
+	if from.Voter && o.seats[from.Incarnation] == 0 {
+		w.observe(p) // it may have committed its own seat in this very step
+	}
+	if from.Voter && o.seats[from.Incarnation] == 0 {
+		violate(noEarlyVote, "%v speaks as a voter, and no committed entry seats it", p)
+	}
+	switch m := packet.message.(type) {
+	case vsr.Prepare:
+		for _, e := range m.Entries {
+			o.entries[e.Hash] = e
+			if !from.Voter && e.View == m.View && e.Kind < vsr.KindRollCall {
+				violate(noEarlyVote, "%v has no vote, and appended the %v entry %v", p, e.Kind, e.Point)
+			}
+		}
+	case vsr.PrepareOK:
+		if e := o.entries[m.Durable.Hash]; !from.Voter && (e == nil || e.Kind < vsr.KindRollCall || !e.Roster.Has(p.slot, from.Incarnation)) {
+			violate(noEarlyVote, "%v has no vote, and acknowledged %v", p, m.Durable)
+		}
+		key := ballot{from.Incarnation, m.View}
+		if m.Durable.Index > o.acks[key] {
+			o.acks[key] = m.Durable.Index
+			if !from.Voter || o.rand.Float64() < w.plan.auditing {
+				w.checkDurable(p, "an acknowledgement", m.View, m.Durable, true)
+			}
+		}
+	case vsr.StartViewChange, vsr.ReadReply:
+		if !from.Voter {
+			violate(noEarlyVote, "%v has no vote, and sent a %T", p, m)
+		}
+	case vsr.DoViewChange:
+		if !from.Voter {
+			violate(noEarlyVote, "%v has no vote, and voted in view %d", p, m.View)
+		}
+		if key := (ballot{from.Incarnation, m.View}); !o.votes[key] {
+			o.votes[key] = true
+			w.checkDurable(p, "a vote", m.View, vsr.Point{}, true)
+		}
+	case vsr.RollAnswer:
+		if m.View > p.disk.promised {
+			w.checkDurable(p, "a roll-call answer", m.View, vsr.Point{}, m.History)
+		}
+	}
+}
+
+// checkDurable cuts the power to a copy of the disk, and looks for what a
+// process has just vouched for.
+func (w *world) checkDurable(p *process, what string, view vsr.View, through vsr.Point, history bool) {
+	p.disk.promised = max(p.disk.promised, view)
+	if p.disk.everRotten {
+		return
+	}
+	w.probes["sim: promise checked against the disk"]++
+	report, err := wal.Inspect(p.fs.Crash(w.oracle.rand), p.replica.Store().State().Checkpoint.Base)
+	if err != nil {
+		violate(durability, "%v sent %s, and its log would not survive a power cut: %v", p, what, err)
+	}
+	found := &report.Disk
+	holds := through.Index <= found.Base.Index ||
+		through.Index <= found.Head().Index && found.Tail[through.Index-found.Base.Index-1].Point == through
+	if !holds || found.View < view || history && !found.History {
+		violate(durability, "%v sent %s for %v in view %d, and a power cut would leave %v in view %d, history %t",
+			p, what, through, view, found.Head(), found.View, found.History)
+	}
+}
+
+// checkStart checks a process that has just opened its disk.
+func (w *world) checkStart(p *process) {
+	state := p.replica.Protocol().State()
+	if state.Voter {
+		violate(noEarlyVote, "%v starts with a vote", p)
+	}
+	if state.View < p.disk.promised && !p.disk.everRotten {
+		violate(durability, "%v starts in view %d, and its disk had promised view %d", p, state.View, p.disk.promised)
+	}
+}
+
+// observe checks whatever has changed in a process.
+func (w *world) observe(p *process) {
+	if before, now := p.state, p.replica.Protocol().State(); now != before {
+		p.state = now
+		w.traceChange(p, before, now)
+		if now.Incarnation != before.Incarnation {
+			w.incarnations++
+			p.incarnation = w.incarnations
+		}
+		if now.View < before.View || now.Commit.Index < before.Commit.Index {
+			violate(durability, "%v fell from view %d and commit %v to view %d and commit %v", p, before.View, before.Commit, now.View, now.Commit)
+		}
+		if now.Leading && (!before.Leading || now.View != before.View) {
+			w.checkElection(p)
+		}
+		if now.Commit != before.Commit {
+			w.checkCommit(p, before)
+		}
+		if now.Voter && (!before.Voter || now.Incarnation != before.Incarnation) {
+			w.checkSeat(p)
+			w.remember(p)
+			p.voted = true
+		}
+	}
+	w.checkStore(p)
+	w.checkAnswers()
+}
+
+func (w *world) checkElection(p *process) {
+	o, state := &w.oracle, &p.state
+	if rival := o.primaries[state.View]; rival != 0 && rival != state.Incarnation && o.committed.Index > 0 {
+		violate(order, "%v leads view %d, which has had a primary before", p, state.View)
+	}
+	if o.primaries[state.View] = state.Incarnation; !state.Voter {
+		return // a roll call or a founding, whose entry needs everyone
+	}
+	votes := 0
+	for _, seat := range state.Roster.Seats {
+		if seat == state.Incarnation || o.votes[ballot{seat, state.View}] {
+			votes++
+		}
+	}
+	if votes <= w.plan.slots/2 {
+		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
+	}
+}
+
+// checkCommit holds a process's commit point against the one committed log, and
+// extends that log if the process is the first to get this far.
+func (w *world) checkCommit(p *process, before vsr.State) {
+	o, commit := &w.oracle, p.state.Commit
+	var fresh []*vsr.Entry
+	for hash := commit.Hash; commit.Index-vsr.Index(len(fresh)) > o.committed.Index; hash = fresh[len(fresh)-1].Parent {
+		if o.entries[hash] == nil {
+			violate(noQuorum, "%v committed %v, which no follower was ever sent", p, commit)
+		}
+		fresh = append(fresh, o.entries[hash])
+	}
+	if len(fresh) == 0 {
+		if known := o.log[commit.Index-1]; known.Point != commit {
+			violate(durability, "%v committed %v in the place of the committed %v entry %v", p, commit, known.Kind, known.Point)
+		}
+		return
+	}
+	if !fresh[len(fresh)-1].Follows(o.committed.Point) {
+		violate(durability, "%v committed %v on a log that lacks the committed %v", p, commit, o.committed.Point)
+	}
+	for i := range fresh {
+		e := fresh[len(fresh)-1-i]
+		o.log = append(o.log, e)
+		if o.committed.Advance(e); e.Kind.SetsRoster() {
+			for _, seat := range e.Roster.Seats {
+				if seat != 0 && o.seats[seat] == 0 {
+					o.seats[seat] = e.Index
+				}
+			}
+		}
+		w.traceCommit(e)
+		w.execute(e)
+	}
+	w.checkQuorum(p, fresh[0], before.Roster)
+}
+
+// checkQuorum counts the acknowledgements behind a new commit point. The primary
+// may have changed its roster in the same step, so any that it had will do.
+func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
+	most := 0
+	for _, roster := range [...]vsr.Roster{earlier, w.oracle.committed.Roster, p.state.Roster} {
+		holders := 0
+		for _, seat := range roster.Seats {
+			if w.oracle.acks[ballot{seat, e.View}] >= e.Index || seat == p.state.Incarnation && p.state.Durable >= e.Index {
+				holders++
+			}
+		}
+		most = max(most, holders)
+	}
+	if most <= w.plan.slots/2 || e.Kind >= vsr.KindRollCall && most < e.Roster.Seated() {
+		violate(noQuorum, "%v committed the %v entry %v, which only %d seated incarnations vouch for", p, e.Kind, e.Point, most)
+	}
+}
+
+// checkSeat checks that a new voter has finished its recovery.
+func (w *world) checkSeat(p *process) {
+	seat := w.oracle.seats[p.state.Incarnation]
+	if seat == 0 || p.state.Commit.Index < seat {
+		violate(noEarlyVote, "%v votes without knowing of a committed entry that seats it", p)
+	}
+	w.checkDurable(p, "its first word as a voter", 0, w.oracle.log[seat-1].Point, true)
+}
+
+// checkStore compares what a process has executed with what it should have.
+func (w *world) checkStore(p *process) {
+	state, truth := p.replica.Store().State(), w.oracle.truth
+	if index := state.Applied.Index; index != p.applied {
+		if p.applied = index; index > w.oracle.committed.Index {
+			violate(order, "%v executed %v, which is not committed", p, state.Applied.Point)
+		}
+		want := truth.after[index]
+		if state.Applied != want.Applied || state.Hash != want.Hash || state.Position != want.Position || state.Oldest != want.Oldest {
+			violate(order, "%v has diverged at %v: positions %d to %d and hash %x, not %d to %d and %x",
+				p, state.Applied.Point, state.Oldest, state.Position, state.Hash, want.Oldest, want.Position, want.Hash)
+		}
+	}
+	if index := state.Checkpoint.Base.Index; index != p.checkpoint {
+		// A manifest lists the hashes of all the rest, so this compares every byte.
+		if p.checkpoint = index; state.Checkpoint != truth.after[index].Checkpoint {
+			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A plan is all that is settled before a run begins. Each seed draws its own, and
+// leaves most kinds of fault out: a run that has them all keeps the cluster so
+// sick that it never gets into the states where the rare bugs are (Groce and
+// others, "Swarm Testing", 2012).
+type plan struct {
+	slots    int
+	replica  replica.Config
+	settings storage.Settings
+
+	weather  weather
+	jobTime  [work.Lanes]time.Duration // the mean
+	steady   bool                      // every job takes exactly that
+	batching float64                   // the chance that an input has no Flush of its own
+	auditing float64                   // the share of acknowledgements that are checked against the disk
+
+	requestGap time.Duration // the mean
+	batch      int           // the most operations in a request
+	opening    float64       // the share of them that open accounts
+	timedIDs   float64
+
+	storm      time.Duration // how long the faults last
+	faultGap   time.Duration // the mean
+	faults     []*fault      // some more than once
+	roughBirth bool          // the faults begin before the founding
+}
+
+// steadyPlan has no faults and no chance, and retains everything.
+func steadyPlan(slots int) plan {
+	p := plan{
+		slots: slots, steady: true, auditing: 1, batch: 1,
+		weather:  weather{latency: time.Millisecond / 2, ordered: true},
+		settings: storage.Settings{SegmentBytes: 512, CheckpointBytes: 16 << 10, ChunkBytes: 256},
+		replica: replica.Config{
+			Cluster: "sim", Sites: make([]string, slots),
+			Protocol: vsr.Tuning{
+				Heartbeat: election / 4, Election: election, Stall: 4 * election, Vacate: 100 * election, Taken: 10 * election,
+			},
+			Log:                 wal.Options{FileBytes: 32 << 10},
+			Store:               storage.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
+			Rebuild:             rebuild.Config{Timeout: election / 2, Survey: election / 4},
+			ScrubBytesPerSecond: 4 << 20, ScrubPause: 5 * election,
+		},
+	}
+	for lane := range p.jobTime {
+		p.jobTime[lane] = time.Millisecond / 5
+	}
+	return p
+}
+
+func drawPlan(r *rand.Rand) plan {
+	p := steadyPlan(pick(r, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7))
+	p.steady, p.batching, p.auditing = false, pick(r, 0, 0.2, 0.7), 0.01
+	p.drawSizes(r)
+	p.weather = weather{
+		latency: pick(r, tick/50, tick/10, tick/2), jitter: pick(r, tick/100, tick/10, tick/2), ordered: r.IntN(2) == 0,
+		loss: pick(r, 0, 0, 0.002, 0.02, 0.1), duplicate: pick(r, 0, 0, 0.01, 0.1), straggle: pick(r, 0, 0, 0.002, 0.02),
+		bulkRate: pick[int64](r, 0, 64<<10, 16<<10),
+	}
+	for lane := range p.jobTime {
+		p.jobTime[lane] = pick(r, tick/100, tick/20, tick/20, tick/4)
+	}
+	p.requestGap, p.batch = pick(r, tick, 2*tick, 3*tick, 10*tick), pick(r, 1, 4, 8)
+	p.opening, p.timedIDs = pick(r, 0.03, 0.1, 0.4), pick(r, 0, 0.5, 1)
+
+	p.storm, p.faultGap = pick(r, 10*election, 20*election, 35*election), pick(r, election/2, 2*election, 4*election)
+	p.roughBirth = r.IntN(6) == 0
+	for range pick(r, 2, 3, 5, 8, 20) {
+		p.faults = append(p.faults, pick(r, faults...))
+	}
+	return p
+}
+
+// drawSizes makes everything so small that a few hundred operations seal
+// segments, expire them, trim the log and overflow every window.
+func (p *plan) drawSizes(r *rand.Rand) {
+	c := &p.replica
+	for slot := range c.Sites {
+		c.Sites[slot] = pick(r, "east", "west", "north")
+	}
+	c.Protocol.Vacate = pick(r, 3*election, 10*election, 100*election)
+	c.Protocol.WindowBytes = pick[int64](r, 1, 2<<10, 8<<10, 1<<20)
+	c.Protocol.FlightBytes = pick[int64](r, 1<<10, 4<<10, 1<<20)
+	c.Protocol.MessageBytes = pick[int64](r, 1, 512, 1<<20)
+	c.Log.FileBytes = pick[int64](r, 8<<10, 16<<10, 64<<10)
+	c.Store.MemoryBytes = pick[int64](r, 256, 2<<10, 1<<20)
+	c.Store.Index.MemoryBytes = pick[int64](r, 4<<10, 16<<10, 64<<10)
+	c.Rebuild.StageMemoryBytes = pick[int64](r, 1, 1<<10, 1<<20)
+	c.Rebuild.Unthrottled = r.IntN(8) == 0
+	p.settings = drawSettings(r)
+}
+
+func drawSettings(r *rand.Rand) storage.Settings {
+	return storage.Settings{
+		SegmentBytes: pick[int64](r, 128, 512, 1<<10), CheckpointBytes: pick[int64](r, 1<<10, 2<<10, 4<<10, 16<<10),
+		ChunkBytes:  pick[int64](r, 128, 256, 4<<10),
+		RetainBytes: pick[int64](r, 0, 256, 1<<10, 1<<10, 4<<10), RetainAge: pick(r, 0, 0, 0, 5*election),
+	}
+}
+
+func (p *plan) String() string {
+	var names []string
+	for _, f := range p.faults {
+		names = append(names, f.name)
+	}
+	return fmt.Sprintf("%d replicas, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v",
+		p.slots, p.storm, p.faultGap, strings.Join(names, ", "), p.weather, p.replica.Protocol, p.settings)
+}

@@ -1,0 +1,359 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A machine is a disk, a clock, and at most one process.
+type machine struct {
+	slot    vsr.Slot
+	disk    *disk
+	images  []*disk  // as a careless operator might have saved them
+	process *process // nil while it is down
+
+	skew     time.Duration // of its wall clock
+	slowness [work.Lanes]time.Duration
+	cramped  bool // its disk has a capacity
+}
+
+// A process is a real replica, and the [replica.Env] that it runs in.
+type process struct {
+	w       *world
+	machine *machine
+	slot    vsr.Slot
+	disk    *disk
+	fs      *memfs.FS
+	replica *replica.Replica
+
+	dead     bool
+	stopping bool     // it has been asked to
+	cramped  bool     // its disk has been full
+	paused   int      // how many faults have it paused
+	backlog  []func() // what arrived meanwhile
+	dirty    bool     // it has had input since its last Flush
+
+	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
+	offset, stoppedAt time.Duration
+
+	lanes [work.Lanes]lane
+	// fuse is the disk call after which it dies, and ending says how. See doom.
+	fuse   int
+	ending ending
+
+	observed
+}
+
+type lane struct {
+	jobs []work.Job // the first is under way
+	hung int        // how many faults have it stuck
+	idle bool       // the first job waits for those to end
+}
+
+// An ending is a way for a process to die.
+type ending uint8
+
+const (
+	killed    ending = iota // what it wrote and didn't sync is still in the page cache
+	powerLost               // and here it is lost, kept or torn
+)
+
+func (e ending) String() string { return [...]string{"is killed", "loses power"}[e] }
+
+var errDoomed = errors.New("the process is about to die")
+
+func (p *process) String() string {
+	if p.machine != p.w.machines[p.slot] {
+		return fmt.Sprintf("twin of %d", p.slot)
+	}
+	return fmt.Sprintf("replica %d", p.slot)
+}
+
+// start runs a process on a machine that has none. If fuse is positive, the
+// process dies after that many disk calls, perhaps before it has opened its files.
+func (w *world) start(m *machine, fuse int) {
+	if m.process != nil {
+		return
+	}
+	w.mount(m)
+	p := &process{
+		w: w, machine: m, slot: m.slot, disk: m.disk, fs: m.disk.fs,
+		cramped: m.cramped, offset: pick(w.rand, -w.now, 0, w.span(time.Hour)),
+	}
+	m.process = p
+	w.note("%v starts", p)
+	if fuse > 0 {
+		p.doom(fuse, pick(w.rand, killed, powerLost))
+	}
+	config := w.plan.replica
+	config.Slot, config.FS, config.Probe = m.slot, p.fs, p.probe
+	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
+	config.Logger = slog.New(slog.DiscardHandler)
+	opened, err := replica.Open(config, p)
+	switch {
+	case p.blown():
+		w.probes["sim: crash while starting"]++
+		w.fell(p, p.ending)
+	case err != nil:
+		w.stopped(p, err)
+	default:
+		p.replica = opened
+		p.disk.rots = slices.DeleteFunc(slices.Clone(p.disk.rots), rot.inLog)
+		w.checkStart(p)
+		p.flush()
+		w.after(w.span(tick), p.tick)
+	}
+}
+
+func (p *process) probe(name string) {
+	p.w.probes[name]++
+	p.w.traceProbe(p, name)
+	p.w.spring(p, name)
+}
+
+func (p *process) tick() {
+	p.input(func() {
+		if p.stoppedAt == 0 {
+			p.replica.Tick()
+		}
+		p.w.after(tick, p.tick)
+	})
+}
+
+// input runs something on the loop. As on a real one, several inputs often share
+// one Flush.
+func (p *process) input(do func()) {
+	switch {
+	case p.dead:
+	case p.paused > 0:
+		p.backlog = append(p.backlog, func() { p.input(do) })
+	default:
+		do()
+		if !p.w.chance(p.w.plan.batching) {
+			p.flush()
+		} else if p.w.observe(p); !p.dirty {
+			p.dirty = true
+			p.w.after(p.w.span(tick/10), func() { p.input(func() { p.dirty = false }) })
+		}
+	}
+}
+
+func (p *process) flush() {
+	p.w.observe(p)
+	if p.replica.Err() == nil {
+		p.replica.Flush()
+		p.w.observe(p)
+	}
+	if p.blown() {
+		p.w.fell(p, p.ending)
+	} else if err := p.replica.Err(); err != nil {
+		p.w.stopped(p, err)
+	}
+}
+
+// Go implements [work.Runner]. A job takes effect at one instant, some time after
+// it is queued and some time before the loop hears of it.
+func (p *process) Go(which work.Lane, job work.Job) {
+	l := &p.lanes[which]
+	if l.jobs = append(l.jobs, job); len(l.jobs) == 1 {
+		p.schedule(which)
+	}
+}
+
+func (p *process) schedule(which work.Lane) {
+	p.w.after(p.delay(which), func() { p.work(which) })
+}
+
+func (p *process) delay(which work.Lane) time.Duration {
+	mean := p.w.plan.jobTime[which] + p.machine.slowness[which]
+	if p.w.plan.steady {
+		return mean
+	}
+	return p.w.around(mean)
+}
+
+func (p *process) work(which work.Lane) {
+	l := &p.lanes[which]
+	switch {
+	case p.dead:
+		return
+	case p.paused > 0:
+		p.backlog = append(p.backlog, func() { p.work(which) })
+		return
+	case l.hung > 0:
+		l.idle = true
+		return
+	}
+	then := l.jobs[0]()
+	if p.blown() {
+		p.w.probes["sim: crash in the middle of a job"]++
+		p.w.fell(p, p.ending)
+		return
+	}
+	// The lane goes on only once the loop has heard, so continuations keep their
+	// order. Yet the next job may run before this one's continuation does.
+	p.w.after(p.delay(which)/4, func() {
+		l.jobs[0], l.jobs = nil, l.jobs[1:]
+		if len(l.jobs) > 0 {
+			p.schedule(which)
+		}
+		if then != nil {
+			p.input(then)
+		}
+	})
+}
+
+// Now implements [replica.Env].
+func (p *process) Now() time.Duration {
+	if p.stoppedAt != 0 {
+		return p.offset + p.stoppedAt
+	}
+	return p.offset + p.w.now
+}
+
+// Wall implements [replica.Env].
+func (p *process) Wall() time.Time { return epoch.Add(p.w.now + p.machine.skew) }
+
+var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Send implements [replica.Env].
+func (p *process) Send(to vsr.Slot, parts ...[]byte) { p.w.send(&packet{from: p, to: to}, 0, parts) }
+
+// SendBulk implements [replica.Env].
+func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
+	p.w.sendBulk(&packet{from: p, to: to}, parts)
+}
+
+// Pace implements [replica.Env].
+func (p *process) Pace(to vsr.Slot, bytesPerSecond int64) {
+	p.w.net.links[p.slot][to].pace = bytesPerSecond
+}
+
+// pause freezes the process, but not its clock.
+func (p *process) pause() (resume func()) {
+	p.w.note("%v is paused", p)
+	p.paused++
+	return func() {
+		if p.paused--; p.paused == 0 {
+			p.resume()
+		}
+	}
+}
+
+func (p *process) resume() {
+	if p.paused = 0; !p.dead {
+		p.w.note("%v resumes", p)
+	}
+	backlog := p.backlog
+	p.backlog = nil
+	// Its timer, its connections and its lanes all wake at once, in no set order.
+	if len(backlog) > 0 && !p.w.plan.steady {
+		first := p.w.rand.IntN(len(backlog))
+		backlog = append(backlog[first:], backlog[:first]...)
+	}
+	for _, do := range backlog {
+		do()
+	}
+}
+
+// stopClock makes the process blind to time, so that it never gives up on anything.
+func (p *process) stopClock() {
+	if p.stoppedAt == 0 {
+		p.w.note("%v's clock stops", p)
+		p.stoppedAt = p.w.now
+	}
+}
+
+func (p *process) startClock() {
+	if p.stoppedAt != 0 && !p.dead {
+		p.w.note("%v's clock runs again", p)
+		p.offset, p.stoppedAt = p.offset-(p.w.now-p.stoppedAt), 0
+	}
+}
+
+// hang keeps a lane's jobs from running.
+func (p *process) hang(which work.Lane) (free func()) {
+	p.lanes[which].hung++
+	return func() {
+		if p.lanes[which].hung--; p.lanes[which].hung == 0 {
+			p.unhang(which)
+		}
+	}
+}
+
+func (p *process) unhang(which work.Lane) {
+	l := &p.lanes[which]
+	if l.hung = 0; l.idle {
+		l.idle = false
+		p.schedule(which)
+	}
+}
+
+// doom lets the process make so many more disk calls. The next is cut short, and
+// nothing that the process does after it is seen.
+func (p *process) doom(calls int, how ending) {
+	if !p.blown() {
+		p.fs.FailAfter(calls, errDoomed)
+		p.fuse, p.ending = p.fs.Calls()+calls+1, how
+	}
+}
+
+func (p *process) blown() bool { return p.fuse > 0 && p.fs.Calls() >= p.fuse }
+
+// kill ends a machine's process, if it has one. A power cut strikes the disk
+// either way.
+func (w *world) kill(m *machine, how ending) {
+	if p := m.process; p != nil {
+		w.note("%v %v", p, how)
+		p.dead, p.backlog, m.process = true, nil, nil
+		w.abandonRequests(p)
+		for peer := range w.running {
+			if how == killed && peer.slot != p.slot && w.net.links[p.slot][peer.slot].cuts == 0 {
+				w.after(w.net.latency, func() { peer.input(func() { peer.replica.PeerDown(p.slot) }) })
+			}
+		}
+	}
+	if how == powerLost {
+		m.disk.fs = m.disk.fs.Crash(w.rand)
+	} else {
+		m.disk.fs = m.disk.fs.Clone()
+	}
+}
+
+// fell handles a death that no fault is waiting to undo.
+func (w *world) fell(p *process, how ending) {
+	w.kill(p.machine, how)
+	if w.tended {
+		w.after(w.span(2*election), func() {
+			if m := p.machine; m == w.machines[m.slot] || m == w.twins[m.slot] {
+				w.start(m, 0)
+			}
+		})
+	}
+}
+
+// stopped handles a process that gave up, which it must have had cause to do.
+func (w *world) stopped(p *process, err error) {
+	switch {
+	case errors.Is(err, syscall.ENOSPC) && p.cramped:
+		w.probes["sim: full disk stops a process"]++
+	case errors.Is(err, wal.ErrDamaged) && p.disk.everRotten:
+		w.probes["sim: rotten log stops a process"]++
+	case errors.Is(err, vsr.ErrSlotTaken) && !w.calm:
+	default:
+		violate(soundness, "%v stopped: %v", p, err)
+	}
+	w.note("%v gives up: %v", p, err)
+	w.fell(p, killed)
+}

@@ -1,0 +1,116 @@
+// Package sim runs a whole cluster of real replicas on a simulated network, clock
+// and disk, does its worst to them, and checks every promise.
+//
+// One seed gives one run. The seed draws a plan (the size of the cluster, its
+// settings, and which faults to use), and then every delay and fault within it.
+// A run founds a cluster, loads it, storms at it, ends all faults, and demands
+// that it recover unaided.
+//
+//	queue.go, world.go       time, and one run
+//	process.go, network.go   what a replica runs on
+//	plan.go                  what a seed settles in advance
+//	faults.go, traps.go      what goes wrong
+//	amnesia.go               the limit within which the promises hold
+//	clients.go, model.go     the promises as a client sees them
+//	oracle.go, truth.go      and as only the simulator can
+//	heal.go                  P5
+//
+// The scripts in testdata tell particular stories in the same world.
+//
+// A job on a lane runs at one instant, though it can be cut short at any disk
+// call. So races within two jobs are not explored here, nor are sockets and TLS.
+// The race detector and the fault lab cover those.
+package sim
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Result is what came of one seed.
+type Result struct {
+	Seed      uint64
+	Replicas  int
+	Violation *Violation     // nil if every promise held
+	Probes    map[string]int // how often each rare path was reached
+	Simulated time.Duration
+	Digest    uint64 // of every frame that was sent
+}
+
+// Run simulates one seed. If trace is not nil, it tells what happens.
+func Run(seed uint64, trace io.Writer, detail Detail) Result {
+	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
+	w := newWorld(drawPlan(random), random, trace)
+	w.trace.detail = detail
+	w.note("seed %d: %v", seed, &w.plan)
+	violation := w.attempt(w.live)
+	return Result{Seed: seed, Replicas: w.plan.slots, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
+}
+
+func (w *world) live() {
+	w.tended = true
+	for _, m := range w.machines {
+		w.start(m, 0)
+	}
+	w.spawn(w.founder)
+	if w.plan.roughBirth {
+		w.waylay(pick(w.rand, "roll call begins", "RollAnswer", "Prepare", "PrepareOK"), func(p *process) {
+			w.probes["sim: init is interrupted"]++
+			w.spawn(func(t *task) {
+				t.sleep(w.span(4 * w.net.latency))
+				pick(w.rand, ambushers...).run(w, t, pick(w.rand, p.machine, w.victim()))
+			})
+		})
+	} else {
+		w.runUntil(patience, w.founded)
+	}
+	w.spawn(w.load)
+	w.spawn(w.storm)
+	w.runFor(w.plan.storm)
+
+	w.heal()
+	w.spawn(w.founder)
+	if w.chance(0.5) {
+		w.spawn(w.load) // an idle cluster must recover too
+	}
+	w.demandRecovery()
+	if w.chance(0.2) {
+		// Rot may be lurking in logs, but in no more of them than the promise allows.
+		w.note("the power fails once more")
+		for _, m := range w.machines {
+			w.kill(m, powerLost)
+		}
+		w.heal()
+		w.demandRecovery()
+	}
+	w.stopTasks()
+}
+
+// RunMany simulates count seeds from first on, so many at a time, and calls each
+// with one result at a time, in no set order, until it returns false.
+func RunMany(ctx context.Context, first, count uint64, parallel int, each func(Result) bool) {
+	var (
+		taken   atomic.Uint64
+		mu      sync.Mutex
+		workers sync.WaitGroup
+	)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for range parallel {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
+				result := Run(first+n-1, nil, Story)
+				mu.Lock()
+				if ctx.Err() == nil && !each(result) {
+					stop()
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}

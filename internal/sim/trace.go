@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A Detail says how much a trace tells.
+type Detail int
+
+// Each includes the ones before.
+const (
+	Story    Detail = iota // faults, and changes of role and roster
+	Workings               // rare paths, commits and clients' answers
+	Frames                 // every message
+)
+
+type tracer struct {
+	out     io.Writer // nil if there is no trace
+	detail  Detail
+	untimed bool
+}
+
+func (w *world) tracing(detail Detail) bool { return w.trace.out != nil && detail <= w.trace.detail }
+
+func (w *world) note(format string, arguments ...any) {
+	if !w.tracing(Story) {
+		return
+	}
+	line := fmt.Sprintf(format, arguments...)
+	if !w.trace.untimed {
+		line = fmt.Sprintf("%9.3f  %s", w.now.Seconds()*1000, line)
+	}
+	_, _ = fmt.Fprintln(w.trace.out, line)
+}
+
+func role(s *vsr.State) string {
+	switch {
+	case s.Voter && s.Leading:
+		return fmt.Sprintf("leads view %d", s.View)
+	case s.Leading:
+		return fmt.Sprintf("opens view %d by roll call", s.View)
+	case s.Voter && s.InTouch:
+		return fmt.Sprintf("follows view %d", s.View)
+	case s.Voter:
+		return fmt.Sprintf("has no primary in view %d", s.View)
+	case s.RollCall:
+		return fmt.Sprintf("is in the roll call of view %d", s.View)
+	}
+	return "has no vote"
+}
+
+func describe(s *vsr.State) string {
+	return fmt.Sprintf("%s; head %v, commit %d, history %t", role(s), s.Head, s.Commit.Index, s.History)
+}
+
+func (w *world) traceChange(p *process, before, now vsr.State) {
+	switch {
+	case !w.tracing(Story):
+	case w.tracing(Workings):
+		if role(&before) != role(&now) || before.Incarnation != now.Incarnation || before.Behind != now.Behind {
+			w.note("%v (%.4v) %s, behind %t", p, now.Incarnation.String(), describe(&now), now.Behind)
+		}
+	case now.Leading && role(&before) != role(&now):
+		w.note("%v %s", p, role(&now))
+	case before.Leading && !now.Leading:
+		w.note("%v steps down", p)
+	}
+}
+
+func (w *world) traceProbe(p *process, name string) {
+	if w.tracing(Workings) {
+		w.note("%v: %s", p, name)
+	}
+}
+
+func seatsOf(roster *vsr.Roster) (seats slotSet) {
+	for slot, seat := range roster.Seats {
+		if seat != 0 {
+			seats |= only(vsr.Slot(slot))
+		}
+	}
+	return seats
+}
+
+func (w *world) traceCommit(e *vsr.Entry) {
+	switch {
+	case e.Kind.SetsRoster() && w.tracing(Story):
+		w.note("committed: %v, roster %v", e.Kind, seatsOf(e.Roster))
+	case w.tracing(Workings):
+		w.note("committed: %v %v", e.Kind, e.Point)
+	}
+}
+
+func (w *world) traceWrite(r *request, ops []*operation) {
+	if !w.tracing(Workings) {
+		return
+	}
+	var results []string
+	for i, receipt := range r.receipts {
+		results = append(results, fmt.Sprintf("%.8s %v at %d", ops[i].ID.String()[28:], receipt.Outcome, receipt.Position))
+	}
+	if r.err != nil {
+		results = append(results, r.err.Error())
+	}
+	w.note("%v answers a write: %s", r.at, strings.Join(results, ", "))
+}
+
+func (w *world) traceRead(r *request) {
+	switch {
+	case !w.tracing(Workings):
+	case r.err != nil:
+		w.note("%v answers a read: %v", r.at, r.err)
+	default:
+		w.note("%v answers a read at position %d", r.at, max(r.answer.AccountsAt, r.answer.OperationsAt))
+	}
+}
+
+// kindOf names a message's type.
+func kindOf(message any) string {
+	_, name, _ := strings.Cut(fmt.Sprintf("%T", message), ".")
+	return name
+}
+
+func (w *world) traceFrame(p *packet, fate string) {
+	if !w.tracing(Frames) {
+		return
+	}
+	var text string
+	switch m := p.message.(type) {
+	case vsr.Prepare:
+		text = fmt.Sprintf("{View:%d Previous:%v Entries:%d Commit:%d Oldest:%d Stream:%d Round:%d}",
+			m.View, m.Previous, len(m.Entries), m.Commit, m.Oldest, m.Stream, m.Round)
+	case replica.Forward:
+		text = fmt.Sprintf("{Batch:%d Serial:%d Count:%d}", m.Batch, m.Serial, m.Count)
+	case replica.Rebuild:
+		text = fmt.Sprint(m)
+	default:
+		text = fmt.Sprintf("%+v", m)
+	}
+	w.note("    %d -> %d %s: %s %s", p.from.slot, p.to, fate, kindOf(p.message), text)
+}
+
+// describeAll says how every slot stands, for a report of a cluster that is stuck.
+func (w *world) describeAll() string {
+	lines := []string{fmt.Sprintf("committed: %v, roster %v", w.oracle.committed.Point, seatsOf(&w.oracle.committed.Roster))}
+	for _, m := range w.machines {
+		p := m.process
+		if p == nil {
+			lines = append(lines, fmt.Sprintf("replica %d is down", m.slot))
+			continue
+		}
+		s := p.replica.Status()
+		lines = append(lines, fmt.Sprintf("%v %s, behind %t; applied %d, checkpoint %d, %d damaged, rebuild %s. %s",
+			p, describe(&p.state), p.state.Behind, s.Applied, p.checkpoint, s.Damaged, s.Rebuild.Phase, s.Notice))
+	}
+	return strings.Join(lines, "\n  ")
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Faults that fall at random seldom line up as the hard bugs need them to: a
+// model of these rules took a million schedules to show one, and only with steps
+// that did a whole wipe and reseating at once. These faults know where to look.
+// They follow an outline and leave the details to chance.
+
+// An ambush waits for a process to reach a probe, or to send a kind of message.
+type ambush struct {
+	trigger string
+	victim  *process // once it is sprung
+	then    func(*process)
+}
+
+// spring is told of each probe's name and each message.
+func (w *world) spring(p *process, what any) {
+	if len(w.ambushes) == 0 {
+		return
+	}
+	name, ok := what.(string)
+	if !ok {
+		name = kindOf(what)
+	}
+	w.ambushes = slices.DeleteFunc(w.ambushes, func(a *ambush) bool {
+		if a.trigger == name {
+			a.victim = p
+			w.after(0, func() { a.then(p) })
+		}
+		return a.trigger == name
+	})
+}
+
+// waylay calls then on the next process to reach a trigger, before its next input.
+func (w *world) waylay(trigger string, then func(*process)) *ambush {
+	a := &ambush{trigger: trigger, then: func(p *process) {
+		if !p.dead && !w.calm {
+			w.note("ambush at %q", trigger)
+			w.probes["sim: ambush"]++
+			then(p)
+		}
+	}}
+	w.ambushes = append(w.ambushes, a)
+	return a
+}
+
+// phases are the moments at which something is half done, by what brings them about.
+var phases = []struct {
+	cause    *fault
+	triggers []string
+}{
+	{&fault{run: (*world).crash}, []string{"StartViewChange", "DoViewChange", "view change", "vacate", "seat", "SeatRequest"}},
+	{&fault{run: (*world).partition}, []string{"DoViewChange", "view change", "follower replaces uncommitted entries", "Resign"}},
+	{&fault{run: (*world).powerCut}, []string{"roll call begins", "RollAnswer", "roll call closes", "roll call closes"}},
+	{&fault{run: (*world).wipeDisk}, []string{
+		"vacate", "seat", "checkpoint replaces the log", "rebuild: installed a checkpoint", "rebuild: moved to a newer checkpoint",
+	}},
+}
+
+var ambushers = []*fault{
+	{run: (*world).crash}, {run: (*world).crashInJob}, {run: (*world).powerCut}, {run: (*world).freeze},
+	{run: (*world).partition}, {run: (*world).wipeDisk}, {run: (*world).holdFrames}, {run: (*world).hungDisk},
+}
+
+// ambushPhase brings about a change of phase, and strikes in the middle of it.
+func (w *world) ambushPhase(_ *task, m *machine) {
+	phase := pick(w.rand, phases...)
+	w.waylay(pick(w.rand, phase.triggers...), func(p *process) {
+		victim := w.machines[p.slot]
+		if w.chance(0.25) {
+			victim = w.victim()
+		}
+		w.spawn(func(t *task) {
+			t.sleep(w.span(pick(w.rand, 0, 2*w.net.latency, 2*tick)))
+			pick(w.rand, ambushers...).run(w, t, victim)
+		})
+	})
+	w.strike(phase.cause, m)
+}
+
+// awaitWrite sends the primary a write, and waits for a commit.
+func (w *world) awaitWrite(t *task) {
+	if p := w.primary(); p != nil {
+		r := w.write(p, w.newOperation())
+		t.await(2*election, func() bool { return r.ended })
+	}
+}
+
+// amnesiaTrap gets a write onto a bare quorum, makes all but one of those forget
+// it, and has them meet the stragglers while the last holder is out of reach.
+func (w *world) amnesiaTrap(t *task, _ *machine) {
+	primary := w.primary()
+	if primary == nil {
+		return
+	}
+	f := w.plan.slots / 2
+	stragglers := w.some(f, w.everyone()&^only(primary.slot))
+	holders := w.everyone() &^ stragglers
+	mendStragglers := w.isolate(stragglers)
+	for slot := range holders.each {
+		w.machines[slot].images = []*disk{w.image(w.machines[slot])}
+	}
+	w.awaitWrite(t)
+
+	last := w.some(1, holders)
+	mendLast := w.isolate(last)
+	for slot := range (holders &^ last).each {
+		w.forgetSomehow(w.machines[slot])
+		w.start(w.machines[slot], 0)
+	}
+	for slot := range stragglers.each {
+		if w.chance(0.3) {
+			w.kill(w.machines[slot], powerLost)
+			w.start(w.machines[slot], 0)
+		}
+	}
+	mendStragglers()
+	t.sleep(3*election + w.aWhile())
+	mendLast()
+}
+
+// sleeper stops time for a primary or a candidate, replaces its supporters one by
+// one, and then wakes it to all that they had said to it.
+func (w *world) sleeper(t *task, m *machine) {
+	p := w.primary()
+	if w.chance(0.5) {
+		a := w.waylay(pick(w.rand, "StartViewChange", "view change", "seat", "vacate"), func(*process) {})
+		w.strike(&fault{run: (*world).crash}, m)
+		t.await(5*election, func() bool { return a.victim != nil })
+		p = a.victim
+	}
+	if p == nil || p.dead {
+		return
+	}
+	p.stopClock()
+	held := w.intercept(func(packet *packet) bool { return packet.to == p.slot })
+	t.sleep(w.span(tick))
+	mend := w.cut(only(p.slot), w.everyone())
+	t.sleep(2 * election)
+	for slot := range w.some(w.rand.IntN(3), w.everyone()&^only(p.slot)).each {
+		if w.forgetSomehow(w.machines[slot]) {
+			w.reseat(t, slot)
+		}
+	}
+	w.awaitWrite(t)
+	w.lift(held)
+	if !p.dead {
+		w.anyRequest(p)
+	}
+	// Only what was said before the world moved on.
+	w.release(held, func(packet *packet) bool { return packet.from.dead || w.chance(0.1) })
+	t.sleep(w.aWhile())
+	mend()
+	t.sleep(w.span(election))
+	p.startClock()
+}
+
+// staleRollCall holds back a roll call while the cluster recovers without it, and
+// then has it answered by one forgetful disk after another.
+func (w *world) staleRollCall(t *task, _ *machine) {
+	for _, m := range w.machines {
+		m.images = []*disk{w.image(m)}
+	}
+	calls := w.intercept(func(p *packet) bool { return kindOf(p.message) == "RollCall" })
+	a := w.waylay("roll call begins", (*process).stopClock)
+	// Nobody hears a primary or wins an election, so that one of them gives up on both.
+	silence := w.intercept(func(p *packet) bool {
+		kind := kindOf(p.message)
+		return kind == "Prepare" || kind == "StartViewChange"
+	})
+	t.await(15*election, func() bool { return a.victim != nil })
+	t.sleep(tick)
+	w.lift(silence)
+	if caller := a.victim; caller != nil {
+		mend := w.cut(only(caller.slot), w.everyone())
+		deaf := w.intercept(func(p *packet) bool { return p.to == caller.slot && kindOf(p.message) == "Prepare" })
+		t.await(10*election, func() bool { return w.primary() != nil })
+		w.awaitWrite(t)
+		w.answerInTurn(t, caller, calls)
+		mend()
+		t.sleep(w.aWhile())
+		w.lift(deaf)
+		caller.startClock()
+	}
+	w.lift(calls)
+}
+
+func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
+	left := w.everyone() &^ only(caller.slot)
+	for turn := w.plan.slots - 1; turn > 0; turn-- {
+		next := w.some(1, left)
+		left &^= next
+		for slot := range next.each {
+			m := w.machines[slot]
+			if !w.mayForget(slot) {
+				return
+			}
+			if turn > w.plan.slots/2 || len(m.images) == 0 {
+				w.wipe(m)
+			} else {
+				w.restore(m, m.images[0])
+			}
+			w.start(m, 0)
+			w.release(calls, func(p *packet) bool { return p.to == slot })
+			if t.sleep(2 * tick); turn > w.plan.slots/2 && w.mayForget(slot) {
+				w.wipe(m)
+				w.reseat(t, slot)
+			}
+		}
+	}
+}
+
+// duel lets each new primary reach only a few followers before it is cut off, so
+// that uncommitted entries of many views pile up and contend.
+func (w *world) duel(t *task, _ *machine) {
+	for range 2 + w.rand.IntN(4) {
+		if !t.await(5*election, func() bool { return w.primary() != nil }) {
+			return
+		}
+		p := w.primary()
+		few := w.some(w.rand.IntN(w.plan.slots/2+1), w.everyone())
+		muffle := w.intercept(func(packet *packet) bool {
+			_, prepare := packet.message.(vsr.Prepare)
+			return prepare && packet.from == p && (!few.has(packet.to) || w.chance(0.2))
+		})
+		w.write(p, w.newOperation())
+		t.sleep(w.span(3 * tick))
+		mend := w.isolate(only(p.slot))
+		w.lift(muffle)
+		t.await(5*election, func() bool { next := w.primary(); return next != nil && next != p })
+		mend()
+	}
+}

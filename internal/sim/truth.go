@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"sort"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The truth is what the committed log means. Every outcome, position and balance
+// comes from the model. A witness, which is a real store that suffers no fault,
+// adds what depends on the storage format: the state hash, the checkpoints, and
+// where retention falls.
+type truth struct {
+	*model
+	witness *storage.Store
+	after   []storage.State // the witness's, by entry
+}
+
+func newTruth() *truth {
+	witness, err := storage.Open(memfs.New(), storage.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
+	must(err)
+	return &truth{model: newModel(), witness: witness, after: []storage.State{witness.State()}}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (t *truth) oldest() ledger.Position { return t.after[len(t.after)-1].Oldest }
+
+// oldestAt returns the range of the retention point while the last position was at.
+func (t *truth) oldestAt(at ledger.Position) (least, most ledger.Position) {
+	first := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position >= at })
+	end := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position > at })
+	if first == end {
+		violate(order, "a read at position %d saw part of an entry, or what was never committed", at)
+	}
+	return t.after[first].Oldest, t.after[end-1].Oldest
+}
+
+// execute takes the next committed entry.
+func (w *world) execute(e *vsr.Entry) {
+	t := w.oracle.truth
+	for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
+		var op ledger.Op
+		var err error
+		if body, err = ledger.DecodeOp(body, &op); err != nil {
+			violate(soundness, "the committed entry %v is malformed: %v", e.Point, err)
+		}
+		w.committed(op, t.execute(op, e.Time, t.oldest()))
+	}
+	for done := 0; done == 0; {
+		var err error
+		done, _, err = t.witness.Apply([]*vsr.Entry{e}, false)
+		must(err)
+		t.drain()
+	}
+	before, state := t.after[len(t.after)-1], t.witness.State()
+	t.after = append(t.after, state)
+	if state.Position != t.position() {
+		violate(exactlyOnce, "entry %v takes the store to position %d, and the model to %d", e.Point, state.Position, t.position())
+	}
+	if state.Oldest > before.Oldest {
+		s, newest := state.Settings, t.records[state.Oldest-2]
+		if (s.RetainBytes == 0 || state.RetainedBytes < s.RetainBytes) && (s.RetainAge == 0 || e.Time-newest.Time < int64(s.RetainAge)) {
+			violate(durability, "position %d expired at entry %v, though %+v retains it", newest.Position, e.Point, s)
+		}
+	}
+}
+
+func (t *truth) drain() {
+	for state := t.witness.State(); state.FlushDue || state.CompactDue; state = t.witness.State() {
+		if state.FlushDue {
+			must(t.witness.Flush())
+		} else {
+			must(t.witness.Compact())
+		}
+	}
+}
