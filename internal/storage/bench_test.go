@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const benchAccounts = 10_000_000
+
+// A bench is a store on a real disk with ten million accounts, and a load like a
+// clearing house's: skewed accounts, 32-byte memos and 1% retries.
+type bench struct {
+	*Store
+	log    chain
+	rng    *rand.Rand
+	zipf   *rand.Zipf
+	recent [1 << 16]ledger.Op
+	count  uint64
+}
+
+func newBench(b *testing.B) *bench {
+	n := &bench{Store: open(b, must(vfs.OS(b.TempDir())), Options{}), rng: rand.New(rand.NewPCG(1, 2))}
+	n.zipf = rand.NewZipf(n.rng, 1.1, 1, benchAccounts-1)
+	applyAll(b, n.Store, n.log.next(vsr.KindFounding, DefaultSettings().Encode()))
+	ops := make([]ledger.Op, 10_000)
+	for first := 0; first < benchAccounts; first += len(ops) {
+		for i := range ops {
+			ops[i] = opening(uint64(first + i))
+		}
+		applyAll(b, n.Store, n.log.operations(ops...))
+	}
+	return n
+}
+
+func (n *bench) account() uint64 { return n.zipf.Uint64() * 2654435761 % benchAccounts }
+
+func (n *bench) entry(size int, timed bool) *vsr.Entry {
+	ops, memo := make([]ledger.Op, size), make([]byte, 32)
+	for i := range ops {
+		if ops[i] = n.recent[n.rng.IntN(len(n.recent))]; ops[i].Kind != 0 && n.rng.IntN(100) == 0 {
+			continue
+		}
+		op := transfer(n.rng.Uint64N(10_000), n.account(), n.account())
+		binary.BigEndian.PutUint64(op.ID[:], n.rng.Uint64()&^0xf000)
+		binary.BigEndian.PutUint64(op.ID[8:], n.rng.Uint64()>>2|1<<63)
+		if n.count++; timed {
+			binary.BigEndian.PutUint64(op.ID[:], (1.8e12+n.count/1000)<<16|0x7000)
+		}
+		op.Memo = memo
+		ops[i], n.recent[n.count%uint64(len(n.recent))] = op, op
+	}
+	return n.log.operations(ops...)
+}
+
+// BenchmarkApply reports the time in Apply alone, and beside it that of the other
+// lanes, for each operation. Run it with -benchtime=10000000x.
+func BenchmarkApply(b *testing.B) {
+	n := newBench(b)
+	for _, size := range []int{4000, 100, 10} {
+		for _, ids := range []string{"timed", "random"} {
+			b.Run(fmt.Sprintf("batch=%d/ids=%s", size, ids), func(b *testing.B) {
+				var applying, settling time.Duration
+				count := 0
+				for count < b.N {
+					var entries []*vsr.Entry
+					for range 20_000 / size {
+						entries, count = append(entries, n.entry(size, ids == "timed")), count+size
+					}
+					began := time.Now()
+					for i := range entries {
+						if done, _, err := n.Apply(entries[i:i+1], true); done != 1 {
+							b.Fatal("Apply waits: ", err)
+						}
+					}
+					applied := time.Now()
+					settle(b, n.Store)
+					applying, settling = applying+applied.Sub(began), settling+time.Since(applied)
+				}
+				b.ReportMetric(float64(applying)/float64(count), "ns/op")
+				b.ReportMetric(float64(settling)/float64(count), "background-ns/op")
+			})
+		}
+	}
+}
+
+func BenchmarkRestart(b *testing.B) {
+	n := newBench(b)
+	applyAll(b, n.Store, n.log.next(vsr.KindCheckpoint, nil))
+	for b.Loop() {
+		check(b, must(Open(n.fs, Options{})).Close())
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	n := newBench(b)
+	var ids []ledger.ID
+	for range 2000 {
+		applyAll(b, n.Store, n.entry(4000, false))
+		ids = append(ids, n.recent[n.count%uint64(len(n.recent))].ID)
+	}
+	b.Run("lookup", func(b *testing.B) {
+		for b.Loop() {
+			if found, _, err := n.Lookup(ids[n.rng.IntN(len(ids)/2):][:1]); err != nil || found[0] == nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("tail", func(b *testing.B) {
+		for count := 0; count < b.N; {
+			count += len(must(n.Records(ledger.Position(benchAccounts+count%7_000_000), 256<<10)))
+		}
+	})
+}
