@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"strings"
+	"testing"
+)
+
+func numbered(n int) (id ID) {
+	binary.BigEndian.PutUint64(id[8:], uint64(n))
+	return id
+}
+
+func opening(n int, currency Currency, overdraft int64) *Op {
+	return &Op{Kind: OpenAccount, ID: numbered(n), Currency: currency, Overdraft: overdraft}
+}
+
+func transfer(debit, credit int, amount int64) *Op {
+	return &Op{Kind: Transfer, ID: ID{1}, Debit: numbered(debit), Credit: numbered(credit), Amount: amount}
+}
+
+// populated has accounts 1 to count, of which each has paid its number to the next.
+func populated(count int) *Accounts {
+	a := NewAccounts(0)
+	for n := 1; n <= count; n++ {
+		a.Execute(opening(n, euro, Unlimited), new(Parties))
+		a.Execute(transfer(n-1, n, int64(n)), new(Parties))
+	}
+	return a
+}
+
+func TestOutcomes(t *testing.T) {
+	a := NewAccounts(0)
+	for i, step := range []struct {
+		op   *Op
+		want Outcome
+	}{
+		{transfer(1, 1, 1), SameAccount},
+		{transfer(1, 2, 1), UnknownDebitAccount},
+		{opening(1, euro, 100), Applied},
+		{opening(1, euro, 0), AccountExists},
+		{transfer(1, 2, 1), UnknownCreditAccount},
+		{opening(2, euro, Unlimited), Applied},
+		{opening(3, Currency{'U', 'S', 'D'}, 0), Applied},
+		{transfer(3, 1, 1), CurrencyMismatch},
+		{transfer(1, 2, 101), InsufficientFunds},
+		{transfer(1, 2, 100), Applied},
+		{transfer(1, 2, 1), InsufficientFunds},
+		{transfer(1, 2, math.MaxInt64), Overflow},
+		{transfer(2, 1, 100), Applied},
+		{transfer(2, 1, math.MaxInt64), Applied},
+		{transfer(2, 1, 1), Overflow}, // of the credit
+		{opening(4, euro, 0), Applied},
+		{transfer(2, 4, 1), Applied},
+		{transfer(2, 4, 1), Overflow}, // of the debit
+	} {
+		if got := a.Execute(step.op, new(Parties)); got != step.want {
+			t.Fatalf("step %d: got %v, want %v", i, got, step.want)
+		}
+	}
+	if got := a.Get(numbered(2)).Balance; got != math.MinInt64 || a.Audit() != nil {
+		t.Errorf("balance %d, audit %v", got, a.Audit())
+	}
+}
+
+func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
+	const count = 50_000
+	a, ops := populated(count), make([]Op, count+100)
+	for i := range ops {
+		ops[i] = *transfer(i+1, 1, 1)
+	}
+	// A stranger's word in the table, with the very tag of account count+1.
+	a.table.insert(a.hash(&ops[count].Debit), 7)
+	parties, resolved := make([]Parties, len(ops)), 0
+	a.Resolve(ops, parties)
+	for i, p := range parties {
+		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
+			resolved++
+		} else if p != (Parties{}) {
+			t.Fatalf("account %d resolved to %+v", i+1, p)
+		}
+	}
+	if resolved < count-10 || a.Get(ops[count].Debit) != nil {
+		t.Errorf("resolved %d of %d", resolved, count)
+	}
+}
+
+func TestSnapshotsStandStill(t *testing.T) {
+	const count = 3*pageAccounts + 7
+	a := populated(count)
+	churn := func(extra int) {
+		a.Execute(opening(extra, euro, 0), new(Parties))
+		for n := 1; n <= count; n += 100 {
+			a.Execute(transfer(n, extra, 5), new(Parties))
+		}
+	}
+	first := a.Snapshot()
+	terms, balances := first.AppendTerms(nil, 0, count), first.AppendBalances(nil, 0, count)
+	churn(count + 1)
+	second := a.Snapshot()
+	later := second.AppendBalances(nil, 0, count+1)
+	churn(count + 2)
+	if first.Len() != count || !bytes.Equal(first.AppendBalances(nil, 0, count), balances) {
+		t.Error("the first snapshot changed")
+	}
+	first.Release()
+	churn(count + 3)
+	if !bytes.Equal(second.AppendBalances(nil, 0, count+1), later) {
+		t.Error("the second snapshot changed")
+	}
+
+	restored, want := NewAccounts(count), populated(count)
+	if err := restored.Restore(terms, balances); err != nil {
+		t.Fatal(err)
+	}
+	for n := 1; n <= count; n++ {
+		if got := restored.Get(numbered(n)); *got != *want.Get(numbered(n)) {
+			t.Fatalf("restored %+v", got)
+		}
+	}
+	if restored.Restore(terms, balances) == nil {
+		t.Error("accounts were restored twice")
+	}
+}
+
+func TestAuditFindsMoneyFromNowhere(t *testing.T) {
+	a := populated(10)
+	*a.writable(3)++
+	if err := a.Audit(); err == nil || !strings.Contains(err.Error(), "not conserved") {
+		t.Errorf("got %v", err)
+	}
+	*a.writable(3)--
+	a.directory.terms(1).overdraft = 0
+	if err := a.Audit(); err == nil || !strings.Contains(err.Error(), "overdraft") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	s := populated(3).Snapshot()
+	f.Add(s.AppendTerms(nil, 0, 3), s.AppendBalances(nil, 0, 3))
+	f.Fuzz(func(t *testing.T, terms, balances []byte) {
+		a := NewAccounts(0)
+		if a.Restore(terms, balances) != nil {
+			return
+		}
+		for o := Ordinal(1); int(o) <= a.Directory().Len(); o++ {
+			if a.Get(a.Directory().ID(o)).Balance != a.Balance(o) {
+				t.Fatalf("account %d can't be found", o)
+			}
+		}
+	})
+}

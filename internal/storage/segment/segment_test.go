@@ -1,0 +1,118 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+const first = 1000
+
+func randomRecords(rng *rand.Rand, count, memoBits int) []Record {
+	records, time := make([]Record, count), int64(1.8e18)
+	for i := range records {
+		r := &records[i]
+		time += rng.Int64N(2) * rng.Int64N(1e6)
+		r.Position, r.Time, r.Outcome = ledger.Position(first+i), time, ledger.Outcome(1+rng.IntN(8))
+		r.Op = ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1, byte(i), byte(i >> 8)}, Amount: 1 + rng.Int64()>>(1+rng.IntN(62))}
+		if size := 1 << rng.IntN(memoBits) / 2 * 2; size > 0 {
+			r.Op.Memo = bytes.Repeat([]byte{byte(i)}, size)
+		}
+		switch rng.IntN(8) {
+		case 0:
+			r.Op = ledger.Op{Kind: ledger.OpenAccount, ID: r.Op.ID, Currency: ledger.Currency{'E', 'U', 'R'}}
+		case 1:
+			r.Op.Debit, r.Op.Credit = ledger.ID{2}, ledger.ID{3}
+		default:
+			r.Parties = ledger.Parties{Debit: ledger.Ordinal(rng.Uint32() | 1), Credit: ledger.Ordinal(1 + rng.IntN(300))}
+		}
+	}
+	return records
+}
+
+func build(records []Record, after func(*Builder)) (*Builder, []byte) {
+	b := NewBuilder(first)
+	for i := range records {
+		b.Append(&records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time)
+		after(b)
+	}
+	b.Seal()
+	var data []byte
+	for next := b.Drain(); next != nil; next = b.Drain() {
+		data = append(data, next...)
+	}
+	return b, data
+}
+
+func TestEveryReaderGivesBackWhatWasAppended(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, count := range []int{1, blockRecords - 1, blockRecords, blockRecords + 1, 10_000} {
+		want := randomRecords(rng, count, 11)
+		var images []Image // taken on the way, and read when all is done
+		b, data := build(want, func(b *Builder) { images = append(images, b.Image()) })
+		sealed := b.Image()
+		if !b.Span().Plausible() || b.Span().Size != int64(len(data)) {
+			t.Fatalf("%d bytes are described as %+v", len(data), b.Span())
+		}
+		for range 300 {
+			early := rng.IntN(count)
+			for reader, held := range map[Reader]int{&images[early]: early + 1, &sealed: count, new(FileOf(b.Span(), data)): count} {
+				from, limit := rng.IntN(held), 1+rng.IntN(200)
+				got, err := reader.Read(nil, ledger.Position(first+from), limit, rng.IntN(1<<rng.IntN(18)))
+				if err != nil || len(got) == 0 || len(got) > min(limit, held-from) || !reflect.DeepEqual(got, want[from:][:len(got)]) {
+					t.Fatalf("%T gave %d records from %d of %d, %v", reader, len(got), from, held, err)
+				}
+			}
+		}
+		if ids, err := IDs(FileOf(b.Span(), data), b.Span()); err != nil || len(ids) != count || ids[count-1] != want[count-1].Op.ID {
+			t.Fatalf("%d ids of %d, %v", len(ids), count, err)
+		}
+	}
+}
+
+func TestEveryFlippedBitIsFound(t *testing.T) {
+	b, data := build(randomRecords(rand.New(rand.NewPCG(2, 2)), 2*blockRecords+3, 3), func(*Builder) {})
+	for bit := range 8 * len(data) {
+		data[bit/8] ^= 1 << (bit % 8)
+		if _, err := IDs(FileOf(b.Span(), data), b.Span()); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("bit %d: %v", bit, err)
+		}
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestABlockCannotStandInForAnother(t *testing.T) {
+	b, data := build(randomRecords(rand.New(rand.NewPCG(3, 3)), 2*blockRecords, 3), func(*Builder) {})
+	table := data[len(data)-3*offsetBytes:]
+	copy(table, table[offsetBytes:]) // the first block now points at the second, which is sound
+	if _, err := FileOf(b.Span(), data).Read(nil, first, 1, 0); !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func FuzzFile(f *testing.F) {
+	_, data := build(randomRecords(rand.New(rand.NewPCG(4, 4)), 40, 3), func(*Builder) {})
+	f.Add(data, 40)
+	f.Add(data[:binary.LittleEndian.Uint32(data[len(data)-2*offsetBytes:])], blockRecords)
+	f.Fuzz(func(t *testing.T, data []byte, count int) {
+		span := Span{First: first, Count: count, Size: int64(len(data))}
+		if !span.Plausible() {
+			return
+		}
+		if ids, err := IDs(FileOf(span, data), span); err == nil && len(ids) != count {
+			t.Fatalf("%d ids of %d", len(ids), count)
+		}
+		// No fuzzer gets past a checksum, so try the bytes as a bare block too.
+		records, _ := span.decodeBlock(nil, 0, data, first, span.End())
+		for _, r := range records {
+			if r.Op.ID != (ledger.ID{}) && r.Op.Validate() != nil || r.Outcome >= ledger.IDConflict {
+				t.Fatalf("decoded %+v", r)
+			}
+		}
+	})
+}

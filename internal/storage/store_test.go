@@ -1,0 +1,341 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+var small = Settings{SegmentBytes: 512, CheckpointBytes: 4096, ChunkBytes: 128}
+
+// payments returns a founding entry, one that opens accounts 0 and 1, and entries
+// of ten transfers between them. The operation at position p has the id numbered p-1.
+func payments(log *chain, settings Settings, count int) []*vsr.Entry {
+	entries := []*vsr.Entry{log.next(vsr.KindFounding, settings.Encode()), log.operations(opening(0), opening(1))}
+	for i := range uint64(count) {
+		var ops []ledger.Op
+		for j := range uint64(10) {
+			ops = append(ops, transfer(2+10*i+j, 0, 1))
+		}
+		entries = append(entries, log.operations(ops...))
+	}
+	return entries
+}
+
+// TestFormatIsStable fails if stored bytes or the state hash change. Replicas of
+// two releases would then disagree, so such a change needs a new format version.
+func TestFormatIsStable(t *testing.T) {
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	load := &workload{rng: rand.New(rand.NewPCG(1, 1)), accounts: 100}
+	applyAll(t, s, log.next(vsr.KindFounding, small.Encode()))
+	for range 500 {
+		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
+	}
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "a6d1fd9969b6d00265e432ae494718b918b744cb390024812edf650aef76dc39"; got != want {
+		t.Errorf("the manifest's hash is %s, want %s", got, want)
+	}
+}
+
+func TestRetentionByBytes(t *testing.T) {
+	settings := small
+	settings.RetainBytes = 3000
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	for _, e := range payments(log, settings, 100) {
+		applyAll(t, s, e)
+		state := s.State()
+		if state.Oldest > 1 && state.RetainedBytes < settings.RetainBytes || state.RetainedBytes > settings.RetainBytes+settings.CheckpointBytes {
+			t.Fatalf("%d bytes are retained", state.RetainedBytes)
+		}
+	}
+	state := s.State()
+	if _, err := s.Records(state.Oldest-1, 100); err == nil || !strings.Contains(err.Error(), fmt.Sprint(state.Oldest)) {
+		t.Errorf("reading an expired position gave %v", err)
+	}
+	// The window for duplicates is exactly the retained history.
+	got := applyAll(t, s, log.operations(transfer(uint64(state.Oldest-1), 0, 1), transfer(uint64(state.Oldest-2), 0, 1), opening(0)))
+	if !got[0].Duplicate || got[0].Position != state.Oldest || got[1].Duplicate || got[1].Position != state.Position+1 || got[2].Outcome != ledger.AccountExists {
+		t.Errorf("with %d to %d retained, got %+v", state.Oldest, state.Position, got)
+	}
+}
+
+func TestAQuietLogForgetsByAge(t *testing.T) {
+	settings := DefaultSettings()
+	settings.RetainAge = time.Hour
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	applyAll(t, s, payments(log, settings, 1)...)
+	log.head.Time += int64(59 * time.Minute)
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	if state := s.State(); state.Oldest != 1 {
+		t.Fatalf("history expired early: %+v", state)
+	}
+	log.head.Time += int64(time.Hour)
+	applyAll(t, s, log.next(vsr.KindNoop, nil))
+	if state := s.State(); state.Oldest != 13 || state.RetainedBytes != 0 || state.Accounts != 2 {
+		t.Fatalf("history did not expire: %+v", state)
+	}
+}
+
+// TestPowerCutAtEveryCall includes the cuts between a checkpoint and the deletion
+// of what it expires.
+func TestPowerCutAtEveryCall(t *testing.T) {
+	settings := small
+	settings.RetainBytes = 1000
+	entries, rng := payments(&chain{}, settings, 30), rand.New(rand.NewPCG(1, 1))
+	whole := memfs.New()
+	undisturbed := open(t, whole, tiny)
+	applyAll(t, undisturbed, entries...)
+	for calls := range whole.Calls() {
+		fs := memfs.New()
+		fs.FailAfter(calls, errPowerCut)
+		s, err := Open(fs, tiny)
+		durable := vsr.Index(0)
+		for ; err == nil && (s.State().Applied != undisturbed.State().Applied || s.State().FlushDue); durable = s.State().Checkpoint.Base.Index {
+			_, _, err = s.Apply(entries, false)
+			err = errors.Join(err, s.Flush(), s.Compact())
+		}
+		if err != nil && !errors.Is(err, errPowerCut) {
+			t.Fatal(err)
+		}
+		s = open(t, fs.Crash(rng), tiny)
+		if state := s.State(); state.Applied.Index < durable || state.Damaged > 0 {
+			t.Fatalf("cut at call %d, with entry %d durable: %+v", calls, durable, state)
+		}
+		applyAll(t, s, entries...)
+		if settle(t, s); s.State() != undisturbed.State() {
+			t.Fatalf("cut at call %d: ended as %+v", calls, s.State())
+		}
+	}
+}
+
+func TestRotInTheNewestCheckpoint(t *testing.T) {
+	fs, entries := memfs.New(), payments(&chain{}, small, 30)
+	s := open(t, fs, tiny)
+	applyAll(t, s, entries...)
+	want, previous, part := s.State(), s.shelf.previous.Checkpoint, s.shelf.newest.manifest.Parts[0].Balances
+	sound := must(s.blobs.ReadAll(part))
+	spoil(t, fs, part)
+
+	fallen := open(t, fs.Clone(), tiny)
+	if got := fallen.State().Checkpoint; got != previous {
+		t.Errorf("resumed from %+v, want %+v", got, previous)
+	}
+	if applyAll(t, fallen, entries...); fallen.State() != want {
+		t.Errorf("executing again gave %+v", fallen.State())
+	}
+
+	for !must(s.Scrub(100)) {
+	}
+	if got := s.Damaged(); len(got) != 1 || got[0] != part {
+		t.Fatalf("the scrubber found %v", got)
+	}
+	must(s.Blobs().Put(sound, int(part.ChunkBytes)))
+	if s.State() != want || open(t, fs.Clone(), tiny).State().Checkpoint != want.Checkpoint {
+		t.Error("the repair did not take")
+	}
+}
+
+func spoil(t *testing.T, fs vfs.FS, ref blob.Ref) {
+	file := must(fs.Open(ref.Path(), vfs.Cached))
+	must(file.WriteAt([]byte("rot"), 0))
+	check(t, file.Close())
+}
+
+func TestARetryThatNeedsARottenSegmentWaitsForRepair(t *testing.T) {
+	fs, log := memfs.New(), &chain{}
+	s := open(t, fs, tiny)
+	applyAll(t, s, payments(log, small, 30)...)
+	ref := *s.machine.sealed[1].ref.Load() // the first holds only the openings
+	sound := must(s.blobs.ReadAll(ref))
+	spoil(t, fs, ref)
+
+	entries := []*vsr.Entry{log.operations(transfer(900, 0, 1)), log.operations(transfer(901, 0, 1), transfer(2, 0, 1))}
+	if done, _, err := s.Apply(entries, false); done != 1 || !errors.Is(err, ErrDamaged) || s.State().Position != 303 || s.State().Damaged != 1 {
+		t.Fatalf("did %d entries, %v: %+v", done, err, s.State())
+	}
+	if _, _, err := s.Lookup([]ledger.ID{numbered(2)}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("look-up gave %v", err)
+	}
+	must(s.Blobs().Put(sound, int(ref.ChunkBytes)))
+	if got := applyAll(t, s, entries[1]); got[0].Position != 304 || got[1].Position != 3 || !got[1].Duplicate {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAPinOutlastsNewerCheckpoints(t *testing.T) {
+	s, entries := open(t, memfs.New(), tiny), payments(&chain{}, small, 60)
+	applyAll(t, s, entries[:20]...)
+	c := s.State().Checkpoint
+	if !s.Pin(c) || !s.Pin(c) {
+		t.Fatal("the newest checkpoint can't be pinned")
+	}
+	s.Unpin(c)
+	applyAll(t, s, entries[20:]...)
+	must(must(checkpoint.Read(s.blobs, c.Manifest)).ReadAccounts(s.blobs))
+	s.Unpin(c)
+	if settle(t, s); s.blobs.Has(c.Manifest) || s.Pin(c) {
+		t.Error("the checkpoint outlasted its pins")
+	}
+}
+
+func TestACopyOutlastsARestart(t *testing.T) {
+	donor, fs := open(t, memfs.New(), tiny), memfs.New()
+	applyAll(t, donor, payments(&chain{}, small, 30)...)
+	s, c := open(t, fs, tiny), donor.State().Checkpoint
+	fetch := func(refs ...blob.Ref) {
+		for _, ref := range refs {
+			must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+		}
+	}
+	fetch(c.Manifest)
+	plan := must(s.Aim(c))
+	fetch(plan.Segments...)
+
+	s = open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), tiny)
+	check(t, s.collect())
+	for must(s.IndexCopied()) {
+	}
+	if err := s.Install(c); !errors.Is(err, ErrDamaged) || s.State().Position != 0 {
+		t.Fatalf("installing without the accounts gave %v", err)
+	}
+	fetch(plan.State...)
+	check(t, s.Install(c))
+	if found, _, err := s.Lookup([]ledger.ID{numbered(5)}); err != nil || found[0].Position != 6 {
+		t.Errorf("look-up gave %v, %v", found, err)
+	}
+}
+
+func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
+	log := &chain{}
+	s := open(t, memfs.New(), tiny)
+	applyAll(t, s, payments(log, small, 1)...)
+	before := s.State()
+	stranger := chain{head: log.head}
+	stranger.head.Hash[0]++
+	for want, e := range map[string]*vsr.Entry{
+		"does not follow": stranger.next(vsr.KindNoop, nil),
+		"malformed":       (&chain{head: log.head}).next(vsr.KindOperations, append(new(opening(5)).Append(nil), 9)),
+		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{2}),
+	} {
+		if done, _, err := s.Apply([]*vsr.Entry{e}, true); done != 0 || err == nil || !strings.Contains(err.Error(), want) || s.State() != before {
+			t.Errorf("did %d entries, %v; want %q", done, err, want)
+		}
+	}
+}
+
+func TestVerifyFindsRotAndForgery(t *testing.T) {
+	fs, log := memfs.New(), &chain{}
+	s := open(t, fs, tiny)
+	applyAll(t, s, append(payments(log, small, 30), log.next(vsr.KindCheckpoint, nil))...)
+	expect := func(fs vfs.FS, want string) {
+		t.Helper()
+		var text strings.Builder
+		if check(t, must(Verify(fs)).Print(&text)); !strings.Contains(text.String(), want) {
+			t.Errorf("the report lacks %q:\n%s", want, &text)
+		}
+	}
+	expect(memfs.New(), "none")
+	expect(fs, "302 records, all executed again")
+
+	rotten, ref := fs.Clone(), *s.machine.sealed[1].ref.Load()
+	spoil(t, rotten, ref)
+	expect(rotten, "damaged")
+	check(t, rotten.Remove(ref.Path()))
+	expect(rotten, "missing")
+
+	// Money moves, and every checksum is right, but history does not say why.
+	s.machine.accounts.Execute(new(transfer(999, 0, 1)), new(ledger.Parties))
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	expect(fs, "but history gives")
+}
+
+// TestLanesRunSideBySide gives each lane a goroutine, as a server does, while
+// retention deletes what readers are reading. It is of most use with -race.
+func TestLanesRunSideBySide(t *testing.T) {
+	settings := small
+	settings.RetainBytes = 4000
+	s, entries := open(t, memfs.New(), tiny), payments(&chain{}, settings, 1500)
+	var finished atomic.Bool
+	var lanes sync.WaitGroup
+	for _, step := range []func() error{
+		s.Flush, s.Compact,
+		func() error { _, err := s.Scrub(1000); return err },
+		func() error { return readBeside(s) },
+		func() error { return readBeside(s) },
+	} {
+		lanes.Go(func() {
+			for ; !finished.Load(); runtime.Gosched() {
+				if err := step(); err != nil {
+					t.Error(err)
+					finished.Store(true)
+				}
+			}
+		})
+	}
+	for ; len(entries) > 0 && !finished.Load(); runtime.Gosched() {
+		done, _, err := s.Apply(entries[:min(3, len(entries))], false)
+		if entries = entries[done:]; err != nil {
+			t.Error(err)
+			break
+		}
+	}
+	finished.Store(true)
+	lanes.Wait()
+}
+
+func readBeside(s *Store) error {
+	state := s.State()
+	if state.Position < 2 {
+		return nil
+	} else if state.Damaged > 0 || state.Checkpoint.Base.Index > state.Applied.Index {
+		return fmt.Errorf("state is %+v", state)
+	}
+	accounts, at := s.Accounts([]ledger.ID{numbered(0), numbered(1)})
+	if want := int64(at*(at+1)/2 - 3); accounts[1].Balance != want || accounts[0].Balance != -want {
+		return fmt.Errorf("at %d the balances are %d and %d", at, accounts[0].Balance, accounts[1].Balance)
+	}
+	for _, position := range []ledger.Position{state.Oldest, state.Position} {
+		found, _, err := s.Lookup([]ledger.ID{numbered(uint64(position - 1))})
+		if err != nil || found[0] == nil && position >= s.State().Oldest || found[0] != nil && found[0].Position != position {
+			return fmt.Errorf("look-up of position %d gave %v: %w", position, found, err)
+		}
+		records, err := s.Records(position, 1000)
+		if _, expired := errors.AsType[*ExpiredError](err); !expired && (err != nil || records[0].Op.ID != numbered(uint64(position-1))) {
+			return fmt.Errorf("reading from %d gave %v: %w", position, records, err)
+		}
+	}
+	return nil
+}
+
+func FuzzDecodeSettings(f *testing.F) {
+	f.Add(DefaultSettings().Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if s, err := DecodeSettings(b); err == nil && must(DecodeSettings(s.Encode())) != s {
+			t.Fatalf("accepted %+v", s)
+		}
+	})
+}
+
+func FuzzReadCheckpoint(f *testing.F) {
+	f.Add(Checkpoint{}.Append(nil))
+	f.Add(Checkpoint{Manifest: blob.Sum([]byte("x"), 64), Bytes: 9}.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := wire.NewReader(b)
+		if c := ReadCheckpoint(r); r.Finish() == nil && ReadCheckpoint(wire.NewReader(c.Append(nil))) != c {
+			t.Fatalf("accepted %+v", c)
+		}
+	})
+}
