@@ -15,7 +15,8 @@ import (
 
 // verbs lists the commands. Each has a file of its own.
 type verbs struct {
-	Dev devVerb `cmd:"" group:"Try it:" help:"Run a whole cluster on this machine."`
+	Dev   devVerb   `cmd:"" group:"Try it:" help:"Run a whole cluster on this machine."`
+	Bench benchVerb `cmd:"" group:"Try it:" help:"Put a cluster under load, measure it, and perhaps record a history to check."`
 
 	Account  accountVerb  `cmd:"" group:"Use a cluster:" help:"Manage accounts."`
 	Transfer transferVerb `cmd:"" group:"Use a cluster:" help:"Move money, exactly once."`

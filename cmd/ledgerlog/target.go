@@ -36,21 +36,32 @@ func (t *target) connect(role pki.Role) (*client.Client, error) {
 }
 
 func (t *target) options(role pki.Role) (options client.Options, err error) {
+	if err := t.resolve(role); err != nil {
+		return options, err
+	}
 	options = client.Options{Addresses: t.Address, AllowPlaintext: t.AllowPlaintext, LogID: t.LogID, Timeout: t.Timeout}
-	certs := t.Certs
+	if t.Certs != "" {
+		options.TLS, err = client.LoadTLS(t.Certs, t.As)
+	}
+	return options, err
+}
+
+// resolve fills in the addresses and the certificate that the flags left open.
+func (t *target) resolve(role pki.Role) error {
 	if t.Config != "" || len(t.Address) == 0 {
 		cluster, err := findCluster(t.Config)
 		if err != nil {
-			return options, err
+			return err
 		}
-		if certs = cmp.Or(certs, cluster.Certs); len(t.Address) == 0 {
-			options.Addresses = cluster.ClientAddresses()
+		if t.Certs = cmp.Or(t.Certs, cluster.Certs); len(t.Address) == 0 {
+			t.Address = cluster.ClientAddresses()
 		}
 	}
-	if certs != "" && !t.AllowPlaintext {
-		options.TLS, err = client.LoadTLS(certs, cmp.Or(t.As, leastCertificate(certs, role)))
+	if t.AllowPlaintext {
+		t.Certs = ""
 	}
-	return options, err
+	t.As = cmp.Or(t.As, leastCertificate(t.Certs, role))
+	return nil
 }
 
 func findCluster(path string) (*config.Cluster, error) {

@@ -144,10 +144,10 @@ type Meta struct {
 	Replicas int   `json:"replicas"`
 	// Preloaded operations were in the log from the start, number n at position n+1.
 	Preloaded uint64 `json:"preloaded,omitempty"`
-	// Shared says that others use the cluster too, and Before is the last
-	// position that it had when this history began.
-	Shared bool   `json:"shared,omitempty"`
+	// Before is the last position that others had written when this history
+	// began. Shared says that they may go on writing.
 	Before uint64 `json:"before,omitempty"`
+	Shared bool   `json:"shared,omitempty"`
 	// Retention is the tightest that was in force at any time.
 	Retention Retention `json:"retention"`
 	// Skew bounds the difference between the clocks of any two witnesses'

@@ -89,7 +89,7 @@ func (c *checker) seenBy(time int64) (highest uint64) {
 
 // judgeOrigin checks that some call accounts for a position.
 func (c *checker) judgeOrigin(w *worker, position uint64, held cell) {
-	if position <= c.meta.Preloaded || held.body() == Foreign && c.meta.Shared {
+	if position <= max(c.meta.Preloaded, c.meta.Before) || held.body() == Foreign && c.meta.Shared {
 		return
 	}
 	w.checked[recordsWereSent]++

@@ -93,7 +93,7 @@ func (c *checker) crossCheck() error {
 	for _, b := range blocks {
 		bytes += b.length
 	}
-	if bytes > crossCheckBytes || c.meta.Preloaded > 0 || c.meta.Shared || c.oldest.Load() > 1 || len(c.frontiers) > 1 {
+	if bytes > crossCheckBytes || c.meta.Preloaded+c.meta.Before > 0 || c.meta.Shared || c.oldest.Load() > 1 || len(c.frontiers) > 1 {
 		return nil
 	}
 	w := c.workers[0]

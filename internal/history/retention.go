@@ -20,7 +20,7 @@ func (c *checker) retentionAllows(old, now uint64) bool {
 	if keep.Bytes > 0 {
 		// Strangers' memos may be of any size.
 		size := int64(recordBytes + c.meta.Shape.MemoBytes)
-		if c.meta.Shared {
+		if c.meta.Shared || c.meta.Before > 0 {
 			size = recordBytes + maxMemoBytes
 		}
 		if old <= now && now-old >= uint64(keep.Bytes/size) {

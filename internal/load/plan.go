@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
 // A Plan is a workload and the cluster to send it to.
@@ -24,7 +23,10 @@ type Plan struct {
 	// reached from there, by slot.
 	Routes       map[string][]string
 	ReplicaSites []string // by slot
-	Certificates string   // a directory with the "write" certificate; empty for plain text
+	LogID        string   // if set, replicas of any other log are refused
+
+	Certificates    string // a directory; empty for plain text
+	CertificateName string // the default is "write"
 
 	History string // where to record; empty records nothing
 }
@@ -100,18 +102,25 @@ type dialer struct {
 }
 
 func newDialer(plan Plan) (dialer, error) {
-	if err := plan.validate(); err != nil || plan.Certificates == "" {
-		return dialer{plan: plan}, err
-	}
-	credentials, err := pki.Load(plan.Certificates, "write")
-	if err != nil {
+	if err := plan.validate(); err != nil {
 		return dialer{}, err
 	}
-	return dialer{plan, credentials.ClientConfig()}, nil
+	return dialerOf(plan)
+}
+
+// dialerOf also takes a plan whose routes are yet to be learnt.
+func dialerOf(plan Plan) (dialer, error) {
+	if plan.Certificates == "" {
+		return dialer{plan: plan}, nil
+	}
+	credentials, err := client.LoadTLS(plan.Certificates, cmp.Or(plan.CertificateName, "write"))
+	return dialer{plan, credentials}, err
 }
 
 func (d dialer) dial(addresses ...string) (*client.Client, error) {
-	return client.New(client.Options{Addresses: addresses, InOrder: true, TLS: d.tls, AllowPlaintext: d.tls == nil})
+	return client.New(client.Options{
+		Addresses: addresses, InOrder: true, LogID: d.plan.LogID, TLS: d.tls, AllowPlaintext: d.tls == nil,
+	})
 }
 
 // dialNth makes the i-th of n clients that are spread over the sites.
