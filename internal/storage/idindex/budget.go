@@ -9,23 +9,32 @@ import (
 // A budget is the memory that an index may use: an eighth for tables and buffers,
 // and the rest for filters.
 //
-// Short of memory, the index gets slower in two stages and never fails. First, the
-// filters of large runs get fewer bits an id, since a false alarm costs the same
-// read whatever the size of the run. Then whole filters stay on disk, and each of
-// those costs a read for every id that asks its run.
+// Short of memory, the index gets slower by degrees and never fails: the filters
+// that save the fewest reads for their size stay on disk. Those are the later
+// filters of large runs, since a false alarm costs one read whatever the size of
+// the run (Dayan, Athanassoulis and Idreos, "Monkey", 2017).
 type budget int64
 
-func (b budget) backlogBytes() int64       { return int64(b) / 24 }
-func (b budget) filterBytes() int64        { return int64(b) - int64(b)/8 }
-func (b budget) largestFilterBytes() int64 { return int64(b) / 8 }
+func (b budget) backlogBytes() int64 { return int64(b) / 24 }
+func (b budget) filterBytes() int64  { return int64(b) - int64(b)/8 }
+
+// filtersFor says how many filters of a size a new section gets. They are built in
+// memory, of which other unfinished runs have taken some, so it leaves out those
+// that do not fit or would push too many others out.
+func (b budget) filtersFor(filterBytes, taken int64) int64 {
+	if filterBytes == 0 {
+		return 0
+	}
+	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, maxFilters)
+}
 
 // slackBytes must be left over for a filter to be loaded, so that the comings and
 // goings of small runs do not push a large filter in and out.
-func (b budget) slackBytes() int64 { return int64(b) / 16 }
+func (b budget) slackBytes() int64 { return int64(b) / 32 }
 
 // tableIDs is the capacity of the largest table.
 func (b budget) tableIDs() int {
-	ids := min(max(int64(b)/96/tableBytesPerID, minTableIDs), maxTableIDs)
+	ids := min(max(int64(b)/32/tableBytesPerID, minTableIDs), maxTableIDs)
 	return 1 << (bits.Len64(uint64(ids)) - 1)
 }
 
@@ -33,28 +42,48 @@ func (b budget) tableIDs() int {
 // scattered one: only by retries and by clients whose clocks are off.
 const timedDiscount = 16
 
-// A place names one section of one run.
+// A place names one filter of one run.
 type place struct {
-	run   *run
-	class class
+	run    *run
+	class  class
+	number int
 }
 
-func (p place) section() *section  { return &p.run.sections[p.class] }
-func (p place) filterBytes() int64 { return p.section().filterBlocks * int64(p.run.blockBytes) }
+func (p place) filter() *filter { return &p.run.sections[p.class].filters[p.number] }
+func (p place) blocks() int64   { return p.run.sections[p.class].filterBlocks }
+func (p place) bytes() int64    { return p.blocks() * int64(p.run.blockBytes) }
+
+func (p place) firstBlock() int64 {
+	return p.run.firstFilterBlock(p.class) + int64(p.number)*p.blocks()
+}
 
 // price is the memory that a filter takes for each read that it saves.
 func (p place) price() int64 {
-	if p.class == timed {
-		return p.section().ids * timedDiscount
+	price := p.blocks()
+	for range p.number {
+		price *= filterGain
 	}
-	return p.section().ids
+	if p.class == timed {
+		price *= timedDiscount
+	}
+	return price
+}
+
+// places appends the places of all a run's filters, in memory or not.
+func (r *run) places(places []place) []place {
+	for c := range classes {
+		for number := range int(r.sections[c].filterCount) {
+			places = append(places, place{r, c, number})
+		}
+	}
+	return places
 }
 
 // A load is a filter on its way into memory.
 type load struct {
 	place
-	filter filter
-	done   int // bytes
+	partial filter
+	done    int // bytes
 }
 
 // balanceFilters takes one step toward having the most useful filters in memory.
@@ -62,8 +91,8 @@ func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
 	evict, wanted := x.chooseFilters()
 	for _, p := range evict {
 		x.mu.Lock()
-		evicted := p.section().filter
-		p.section().filter = filter{}
+		evicted := *p.filter()
+		*p.filter() = filter{}
 		x.mu.Unlock()
 		evicted.free()
 	}
@@ -73,18 +102,18 @@ func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
 		if len(wanted) == 0 {
 			return false, nil
 		}
-		*l = load{place: wanted[0], filter: newFilter(wanted[0].section(), x.disk.blockBytes)}
+		*l = load{place: wanted[0], partial: newFilter(wanted[0].number, wanted[0].blocks(), x.disk.blockBytes)}
 	}
-	piece := l.filter.bytes[l.done:min(l.done+stepBytes, len(l.filter.bytes))]
-	if err := l.run.read(piece, l.run.firstFilterBlock(l.class)+int64(l.done/x.disk.blockBytes)); err != nil {
+	piece := l.partial.bytes[l.done:min(l.done+stepBytes, len(l.partial.bytes))]
+	if err := l.run.read(piece, l.firstBlock()+int64(l.done/x.disk.blockBytes)); err != nil {
 		if x.dropIfDamaged(l.run, err) {
 			return true, nil
 		}
 		return false, err
 	}
-	if l.done += len(piece); l.done == len(l.filter.bytes) {
+	if l.done += len(piece); l.done == len(l.partial.bytes) {
 		x.mu.Lock()
-		l.section().filter = l.filter
+		*l.filter() = l.partial
 		x.mu.Unlock()
 		*l = load{}
 	}
@@ -92,7 +121,7 @@ func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
 }
 
 func (l *load) abandon() {
-	l.filter.free()
+	l.partial.free()
 	*l = load{}
 }
 
@@ -101,23 +130,14 @@ func (x *Index) chooseFilters() (evict, wanted []place) {
 	var places []place
 	x.mu.RLock()
 	for _, r := range x.runs {
-		for c := range classes {
-			if r.sections[c].filterBlocks > 0 {
-				places = append(places, place{r, c})
-			}
-		}
+		places = r.places(places)
 	}
 	x.mu.RUnlock()
 	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(a.price(), b.price()) })
 
-	room := x.budget.filterBytes()
-	for _, b := range x.chores.merges {
-		for c := range classes {
-			room -= place{b.run, c}.filterBytes()
-		}
-	}
+	room := x.budget.filterBytes() - x.chores.filterBytes()
 	for _, p := range places {
-		switch size, resident := p.filterBytes(), p.section().filter.resident(); {
+		switch size, resident := p.bytes(), p.filter().resident(); {
 		case resident && size <= room:
 			room -= size
 		case resident:

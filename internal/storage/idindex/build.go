@@ -27,7 +27,7 @@ func (x *Index) buildFromList(list *idList) (*builder, error) {
 		b.sources[c].cursors = []cursor{{entries: entries}}
 		ids[c] = int64(len(entries))
 	}
-	return b, x.begin(b, list.span(), ids, list.times)
+	return b, x.begin(b, list.span(), ids, list.times, 0)
 }
 
 // buildFromRuns starts a run that replaces the inputs, which leave no gap.
@@ -46,11 +46,12 @@ func (x *Index) buildFromRuns(inputs []*run) (*builder, error) {
 		times = append(times, r.times...)
 		whole.end = r.span.end
 	}
-	return b, x.begin(b, whole, ids, times)
+	return b, x.begin(b, whole, ids, times, x.chores.filterBytes())
 }
 
 // begin sizes the run for at most the given numbers of ids, and creates its file.
-func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline) (err error) {
+// Taken is the memory that unfinished merges hold.
+func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, taken int64) (err error) {
 	if s.size() > maxRunSpan {
 		return fmt.Errorf("id index: %d ids are too many for one segment", s.size())
 	}
@@ -64,10 +65,15 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline) (e
 	for c := range r.sections {
 		section := &r.sections[c]
 		section.homes = homesFor(ids[c], d.blockBytes)
-		section.filterBlocks, section.probes = filterShape(ids[c], x.budget.largestFilterBytes(), d.blockBytes)
-		section.filter = newFilter(section, d.blockBytes)
+		section.filterBlocks = filterBlocksFor(ids[c], d.blockBytes)
+		filterBytes := section.filterBlocks * int64(d.blockBytes)
+		section.filterCount = x.budget.filtersFor(filterBytes, taken)
+		taken += section.filterCount * filterBytes
+		for i := range int(section.filterCount) {
+			section.filters[i] = newFilter(i, section.filterBlocks, d.blockBytes)
+		}
 		b.sources[c].stepBytes = d.stepBytes
-		blocks += section.homes + section.filterBlocks
+		blocks += section.homes + section.filterBlocks*section.filterCount
 	}
 	b.disk, b.run = d, r
 	b.buffer = buffer(int(min(int64(d.stepBytes), blocks*int64(d.blockBytes))))
@@ -134,8 +140,8 @@ func (b *builder) fill(block []byte) (last bool, err error) {
 	}
 	for c := range classes {
 		s := &b.run.sections[c]
-		if i := b.next - b.run.firstFilterBlock(c); i < s.filterBlocks {
-			copy(block, s.filter.bytes[i*int64(len(block)):])
+		if i := b.next - b.run.firstFilterBlock(c); i < s.filterBlocks*s.filterCount {
+			copy(block, s.filters[i/s.filterBlocks].bytes[i%s.filterBlocks*int64(len(block)):])
 			return false, nil
 		}
 	}
@@ -156,9 +162,14 @@ func (b *builder) fillPage(p page, s *section, source *merger) error {
 			return err
 		}
 		p.set(count, e.hash, e.position-b.run.span.first)
-		s.filter.add(e.hash)
 	}
 	p.setCount(count)
+	for number := range s.filterCount {
+		f := &s.filters[number]
+		for i := range count {
+			f.add(p.hash(i))
+		}
+	}
 	s.ids += int64(count)
 	s.pages++
 	return nil

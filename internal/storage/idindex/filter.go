@@ -1,77 +1,94 @@
 package idindex
 
-import "math/bits"
-
-const (
-	lineBytes = 64
-	maxProbes = 7 // nine bits each, from one 64-bit product
-	// maxFilterBits an id let through about one absent id in 10,000. That is more
-	// than is usual, because a false alarm is a disk read on the serial path, and
-	// costs as much as several thousand probes.
-	maxFilterBits = 24
+import (
+	"encoding/binary"
+	"math/bits"
 )
 
-// A filter is a Bloom filter in which all of a key's bits share a cache line.
-// It is the same in memory as on disk: whole blocks, each giving up its last line
-// to the checksum. Lines are in order of hash, so a merge fills them in one sweep.
+const (
+	// A filter has four bits an id, and lets one absent id in filterGain through.
+	filterBitsPerID = 4
+	filterGain      = 6
+	// maxFilters in a row let through one in 10,000. That is stricter than is usual,
+	// because a false alarm is a disk read on the serial path, and costs as much as
+	// several thousand probes.
+	maxFilters = 5
+)
+
+// A filter is a small Bloom filter: a key sets three bits of one 64-bit word.
+//
+// A section has several, which are independent and asked in turn, rather than one
+// that is five times the size (as in Li et al., "ElasticBF", 2019). Most ids are
+// turned away by the first, so a probe still costs little more than one cache miss.
+// And when memory is short a section can give up some and keep the others, where
+// a single filter would have to go entirely.
+//
+// It is the same in memory as on disk: whole blocks, each giving up its last word
+// to the checksum. Blocks are in order of hash, so a merge fills them in one sweep.
 // The zero filter is one that is not in memory.
 type filter struct {
 	region
-	blockBytes, blocks, linesPerBlock uint64
-	probes                            int
+	blockBytes, blocks uint64
+	salt               uint64 // makes it independent of its section's other filters
 }
 
-// filterShape sizes a filter for a number of ids, within about maxBytes.
-func filterShape(ids, maxBytes int64, blockBytes int) (blocks, probes int64) {
-	if ids == 0 {
-		return 0, 0
-	}
-	bitsPerBlock := int64(blockBytes-lineBytes) * 8
-	blocks = max(min(ceilDivide(ids*maxFilterBits, bitsPerBlock), maxBytes/int64(blockBytes)), 1)
-	best := (blocks*bitsPerBlock*2/3 + ids/2) / ids // a little under ln 2 for each bit an id
-	return blocks, min(max(best, 1), maxProbes)
+// filterBlocksFor sizes a filter for a number of ids.
+func filterBlocksFor(ids int64, blockBytes int) int64 {
+	return ceilDivide(ids*filterBitsPerID, int64(blockBytes-8)*8)
 }
 
 func ceilDivide(a, b int64) int64 { return (a + b - 1) / b }
 
-func newFilter(s *section, blockBytes int) filter {
+func newFilter(number int, blocks int64, blockBytes int) filter {
 	return filter{
-		region:     allocate(int(s.filterBlocks) * blockBytes),
-		blockBytes: uint64(blockBytes), blocks: uint64(s.filterBlocks), linesPerBlock: uint64(blockBytes/lineBytes - 1),
-		probes: int(s.probes),
+		region:     allocate(int(blocks) * blockBytes),
+		blockBytes: uint64(blockBytes), blocks: uint64(blocks),
+		salt: uint64(number+1) * 0xa0761d6478bd642f,
 	}
 }
 
 func (f *filter) resident() bool { return len(f.bytes) > 0 }
 
-func (f *filter) line(hash key) *[lineBytes]byte {
-	block, rest := bits.Mul64(uint64(hash), f.blocks)
-	line, _ := bits.Mul64(rest, f.linesPerBlock)
-	return (*[lineBytes]byte)(f.bytes[block*f.blockBytes+line*lineBytes:])
-}
-
-// pattern stirs a hash into the numbers of its bits within a line. Hashes that
-// share a line differ only in their low bits, which must reach all of the result.
-func pattern(hash key) uint64 {
-	high, low := bits.Mul64(uint64(hash>>16)^0xa0761d6478bd642f, 0x9e3779b97f4a7c15)
-	return (high ^ low) * 0xe7037ed1a0b428db
+// locate returns the offset of a hash's word, and its bits there. Hashes that share
+// a block differ only in their low bits, which are stirred into all the rest.
+func (f *filter) locate(hash key) (offset, mask uint64) {
+	block, _ := bits.Mul64(uint64(hash), f.blocks)
+	high, low := bits.Mul64(uint64(hash>>16)^f.salt, 0x9e3779b97f4a7c15)
+	word, p := bits.Mul64(high^low, f.blockBytes/8-1)
+	return block*f.blockBytes + word*8, 1<<(p>>58) | 1<<(p>>52&63) | 1<<(p>>46&63)
 }
 
 func (f *filter) add(hash key) {
-	line, p := f.line(hash), pattern(hash)
-	for range f.probes {
-		line[p>>58] |= 1 << (p >> 55 & 7)
-		p <<= 9
-	}
+	offset, mask := f.locate(hash)
+	word := f.bytes[offset : offset+8]
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 }
 
-// admits reports whether a line has all the bits of a pattern. It does not stop
-// at the first clear bit, because the processor could not predict where that is.
-func (f *filter) admits(line *[lineBytes]byte, p uint64) bool {
-	all := byte(1)
-	for range f.probes {
-		all &= line[p>>58] >> (p >> 55 & 7)
-		p <<= 9
+// sift appends to passed the questions that the filter cannot rule out. The two
+// slices may start at the same place.
+//
+// Nearly every word is a cache miss, so it works on groups, with no branch that
+// depends on a word until all are loaded. That lets the misses overlap.
+func (f *filter) sift(passed, questions []question) []question {
+	const groupSize = 64
+	var offsets, masks [groupSize]uint64
+	for len(questions) > 0 {
+		group := questions[:min(len(questions), groupSize)]
+		questions = questions[len(group):]
+		for i := range group {
+			offsets[i], masks[i] = f.locate(group[i].hash)
+		}
+		for i := range group {
+			masks[i] &^= binary.LittleEndian.Uint64(f.bytes[offsets[i] : offsets[i]+8])
+		}
+		var admitted uint64
+		for i := range group {
+			_, isZero := bits.Sub64(masks[i], 1, 0)
+			admitted |= isZero << i
+		}
+		for ; admitted != 0; admitted &= admitted - 1 {
+			passed = append(passed, group[bits.TrailingZeros64(admitted)])
+		}
 	}
-	return all != 0
+	return passed
 }

@@ -9,8 +9,6 @@ import (
 const (
 	// pieceIDs is how much of a batch is handled under the lock at once.
 	pieceIDs = 1024
-	// lookahead is how many cache lines are asked for before the first is used.
-	lookahead = 64
 	// maxReaders is the queue depth that one Find puts to the disk.
 	maxReaders = 32
 	// minParallelIDs keeps reads of tiny runs, the simulator's, in a fixed order.
@@ -25,10 +23,9 @@ type candidate struct {
 
 // A question is one id put to the runs of its class.
 type question struct {
-	index   int
-	hash    key
-	pattern uint64
-	tick    tick
+	index int
+	hash  key
+	tick  tick
 }
 
 // A read is a look on disk that no filter could rule out.
@@ -44,7 +41,7 @@ type search struct {
 	keys             []key
 	questions        [classes][]question
 	earliest, latest tick // of the timed questions
-	timely           []question
+	timely, passed   []question
 	found            []candidate
 	reads            []read
 	probes           int
@@ -88,7 +85,7 @@ func (s *search) prepare(seed uint64, ids [][16]byte) {
 	for i := range ids {
 		k := keyOf(seed, &ids[i])
 		s.keys = append(s.keys, k)
-		s.questions[k.class()] = append(s.questions[k.class()], question{i, k.hash(), pattern(k), tickOf(&ids[i])})
+		s.questions[k.class()] = append(s.questions[k.class()], question{i, k.hash(), tickOf(&ids[i])})
 	}
 	s.earliest, s.latest = math.MaxUint64, 0
 	for _, q := range s.questions[timed] {
@@ -127,33 +124,21 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	return true
 }
 
-// ask puts questions to one section's filter. Each is a cache miss, so it sends
-// for a group of lines first, and the misses overlap.
+// ask puts questions to a section's filters, and lists reads for those that pass all.
 func (s *search) ask(r *run, c class, questions []question) {
-	f := &r.sections[c].filter
-	if r.sections[c].ids == 0 {
-		return
-	}
-	if !f.resident() {
-		for _, q := range questions {
-			s.reads = append(s.reads, read{run: r, index: q.index})
-		}
+	section := &r.sections[c]
+	if section.ids == 0 {
 		return
 	}
 	s.probes += len(questions)
-	var lines [lookahead]*[lineBytes]byte
-	for len(questions) > 0 {
-		group := questions[:min(len(questions), lookahead)]
-		questions = questions[len(group):]
-		for i := range group {
-			lines[i] = f.line(group[i].hash)
-			prefetch(lines[i])
+	for i := range section.filters {
+		if f := &section.filters[i]; len(questions) > 0 && f.resident() {
+			s.passed = f.sift(s.passed[:0], questions)
+			questions = s.passed
 		}
-		for i := range group {
-			if f.admits(lines[i], group[i].pattern) {
-				s.reads = append(s.reads, read{run: r, index: group[i].index})
-			}
-		}
+	}
+	for _, q := range questions {
+		s.reads = append(s.reads, read{run: r, index: q.index})
 	}
 }
 

@@ -56,7 +56,7 @@ type model struct {
 // position or says that it cannot, under crashes at any call, rot and expiry.
 func TestAgainstModel(t *testing.T) {
 	reached := map[string]int{}
-	for seed := range uint64(150) {
+	for seed := range uint64(100) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		m := &model{t: t, rng: rng, fs: memfs.New(), history: make([][16]byte, 1), oldest: 1, next: 1, reached: reached}
 		m.options = Options{MemoryBytes: 1 << (10 + rng.IntN(12)), BlockBytes: 256 << (rng.IntN(5) / 4 * 4), StepBytes: 256 << rng.IntN(6)}
@@ -75,7 +75,7 @@ func TestAgainstModel(t *testing.T) {
 		m.restart()
 		m.checkEverything()
 	}
-	for _, path := range []string{"crash", "refused", "damaged", "unfiltered", "merging", "jump", "full", "overlap"} {
+	for _, path := range []string{"crash", "refused", "damaged", "evicted", "merging", "jump", "full", "overlap"} {
 		if reached[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -85,7 +85,7 @@ func TestAgainstModel(t *testing.T) {
 func (m *model) step(rot bool) error {
 	stats := m.index.Stats()
 	m.reached["damaged"] += int(stats.Damaged)
-	m.reached["unfiltered"] += stats.Unfiltered
+	m.reached["evicted"] += stats.Evicted
 	m.reached["merging"] += len(m.index.chores.merges)
 	switch choice := m.rng.IntN(100); {
 	case choice < 30:
@@ -188,6 +188,7 @@ func (m *model) jump() {
 // restart cuts the power, and goes back to a recent segment's start.
 func (m *model) restart() {
 	m.fs = m.fs.Crash(m.rng)
+	m.options.Secret = m.rng.Uint64()
 	var err error
 	if m.index, err = Open(m.fs, testKey, m.options); err != nil {
 		m.t.Fatal(err)

@@ -18,7 +18,7 @@ import (
 const (
 	directory     = "index"
 	nameFormat    = "%016x-%016x-%x.run" // first, end, sequence
-	formatVersion = 1
+	formatVersion = 2
 	checksumBytes = 4
 	entryBytes    = 10        // 48 bits of hash, 32 of offset from the run's first position
 	maxRunSpan    = 1<<32 - 1 // so that offsets fit
@@ -27,7 +27,8 @@ const (
 // disk is where runs live, and what all of them have in common.
 type disk struct {
 	fs                    vfs.FS
-	seed                  uint64
+	owner                 uint64 // stands for the log
+	seed                  uint64 // of the ids' hashes
 	blockBytes, stepBytes int
 }
 
@@ -40,7 +41,7 @@ func (d *disk) mode() vfs.Mode {
 
 // A run is an immutable file that indexes a span of positions. It is made of blocks:
 //
-//	scattered pages | timed pages | scattered filter | timed filter | trailer
+//	scattered pages | timed pages | scattered filters | timed filters | trailer
 //
 // Every block ends in a CRC that also depends on the index's key, the format
 // version, the file's name and the block's number, so a block that is sound but in
@@ -53,6 +54,7 @@ func (d *disk) mode() vfs.Mode {
 type run struct {
 	span       span
 	sequence   uint64
+	seed       uint64
 	sections   [classes]section
 	times      timeline
 	blockBytes int
@@ -66,14 +68,14 @@ type section struct {
 	ids          int64
 	homes        int64 // pages that hashes are spread over
 	pages        int64 // homes, and any that the last of them spilled into
-	filterBlocks int64
-	probes       int64
-	filter       filter // guarded by Index.mu; changed only by Work
+	filterBlocks int64 // in each filter
+	filterCount  int64
+	filters      [maxFilters]filter // guarded by Index.mu; changed only by Work
 }
 
 func (d *disk) newRun(s span, sequence uint64) *run {
-	r := &run{span: s, sequence: sequence, blockBytes: d.blockBytes}
-	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.seed+formatVersion))
+	r := &run{span: s, sequence: sequence, seed: d.seed, blockBytes: d.blockBytes}
+	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.owner+formatVersion))
 	return r
 }
 
@@ -90,7 +92,7 @@ func (r *run) firstPage(c class) (block int64) {
 func (r *run) firstFilterBlock(c class) int64 {
 	block := r.firstPage(classes)
 	for earlier := range c {
-		block += r.sections[earlier].filterBlocks
+		block += r.sections[earlier].filterBlocks * r.sections[earlier].filterCount
 	}
 	return block
 }
@@ -134,13 +136,14 @@ func (r *run) readTrailer() error {
 }
 
 func (s *section) fields() []*int64 {
-	return []*int64{&s.ids, &s.homes, &s.pages, &s.filterBlocks, &s.probes}
+	return []*int64{&s.ids, &s.homes, &s.pages, &s.filterBlocks, &s.filterCount}
 }
 
 // trailerPeriods is how long a timeline has room beside the sections' fields.
 func trailerPeriods(blockBytes int) int { return (blockBytes - 96) / 24 }
 
 func (r *run) appendTrailer(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint64(b, r.seed)
 	for c := range r.sections {
 		for _, field := range r.sections[c].fields() {
 			b = binary.LittleEndian.AppendUint64(b, uint64(*field))
@@ -157,6 +160,7 @@ func (r *run) appendTrailer(b []byte) []byte {
 
 func (r *run) decodeTrailer(b []byte) error {
 	in := wire.NewReader(b)
+	r.seed = in.Uint64()
 	for c := range r.sections {
 		s := &r.sections[c]
 		for _, field := range s.fields() {
@@ -164,8 +168,9 @@ func (r *run) decodeTrailer(b []byte) error {
 			in.Require(value <= maxRunSpan)
 			*field = int64(value)
 		}
-		in.Require(s.homes <= s.pages && s.probes <= maxProbes)
-		in.Require(s.ids == 0 || s.homes > 0 && s.filterBlocks > 0 && s.probes > 0)
+		in.Require(s.homes <= s.pages && s.filterCount <= maxFilters)
+		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
+		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)))
 	}
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {
@@ -227,7 +232,9 @@ func (r *run) find(k key, p page, positions []uint64) ([]uint64, error) {
 func (r *run) close() error {
 	r.readers.Wait()
 	for c := range r.sections {
-		r.sections[c].filter.free()
+		for i := range maxFilters {
+			r.sections[c].filters[i].free()
+		}
 	}
 	return r.file.Close()
 }

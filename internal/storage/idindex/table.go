@@ -1,11 +1,11 @@
 package idindex
 
 const (
-	offsetBits      = 20
+	offsetBits      = 21
 	offsetMask      = 1<<offsetBits - 1
 	minTableIDs     = 16
 	maxTableIDs     = 1 << offsetBits
-	tableGrowth     = 16
+	tableGrowth     = 4
 	tableBytesPerID = 16 // a key and two slots
 )
 
@@ -35,7 +35,7 @@ func (t *table) bytes() int64 { return int64(len(t.memory.bytes)) }
 func (t *table) free()        { t.memory.free() }
 
 func (t *table) reset() {
-	clear(t.slots)
+	clear(t.memory.bytes)
 	t.idList, t.sealed = idList{keys: t.keys[:0]}, false
 }
 

@@ -14,7 +14,6 @@ const (
 	// crowdedRuns is the number of runs beyond which merges go at full speed.
 	crowdedRuns = 32
 	maxMerges   = 8
-	maxSpares   = 2
 )
 
 // chores is the unfinished business of Work, which alone touches it.
@@ -37,6 +36,16 @@ func (c *chores) abandon() error {
 	return errors.Join(errs...)
 }
 
+// filterBytes is the memory taken by the filters of unfinished merges.
+func (c *chores) filterBytes() (bytes int64) {
+	for _, b := range c.merges {
+		for _, p := range b.run.places(nil) {
+			bytes += p.bytes()
+		}
+	}
+	return bytes
+}
+
 // mergeOf returns the index of the merge that reads r, or -1.
 func (c *chores) mergeOf(r *run) int {
 	return slices.IndexFunc(c.merges, func(b *builder) bool { return slices.Contains(b.inputs, r) })
@@ -48,15 +57,13 @@ func (x *Index) earn(ids int) { x.credit.Add(int64(ids) * creditPerID) }
 // no error: the run is dropped, and its span is no longer covered.
 func (x *Index) Work() error {
 	x.changed.Store(false) // before looking, so that no later change is missed
-	more, err := x.deleteRetired()
-	if !more && err == nil {
-		more, err = x.flushTable()
-	}
-	if !more && err == nil {
-		more, err = x.balanceFilters(x.disk.stepBytes)
-	}
-	if !more && err == nil {
-		more, err = x.mergeRuns()
+	var more bool
+	var err error
+	balanceFilters := func() (bool, error) { return x.balanceFilters(x.disk.stepBytes) }
+	for _, chore := range []func() (bool, error){x.deleteRetired, x.flushTable, x.prepareSpare, balanceFilters, x.mergeRuns} {
+		if more, err = chore(); more || err != nil {
+			break
+		}
 	}
 	x.merging.Store(len(x.chores.merges) > 0)
 	if more || err != nil {
@@ -120,19 +127,30 @@ func (x *Index) recycleOldestTable() {
 	x.tables = slices.Delete(x.tables, 0, 1)
 	x.noteBacklog()
 	x.mu.Unlock()
+	x.offerSpare(t)
+}
 
+// prepareSpare gets the next table ready, if Add will need one.
+func (x *Index) prepareSpare() (more bool, err error) {
+	x.mu.RLock()
+	lacking, capacity := x.lacksSpare(), x.capacity
+	x.mu.RUnlock()
+	if lacking {
+		x.offerSpare(newTable(capacity))
+	}
+	return lacking, nil
+}
+
+// offerSpare clears a table, which touches all its memory, and keeps it if it is needed.
+func (x *Index) offerSpare(t *table) {
 	t.reset()
-
 	x.mu.Lock()
-	x.spares = append(x.spares, t)
-	var surplus *table
-	if len(x.spares) > maxSpares {
-		surplus = x.spares[0]
-		x.spares = slices.Delete(x.spares, 0, 1)
+	if t.room() == x.capacity {
+		t, x.spare = x.spare, t
 	}
 	x.mu.Unlock()
-	if surplus != nil {
-		surplus.free()
+	if t != nil {
+		t.free()
 	}
 }
 

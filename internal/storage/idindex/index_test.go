@@ -1,0 +1,387 @@
+package idindex
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, fs vfs.FS, options Options) *Index {
+	t.Helper()
+	x, err := Open(fs, testKey, options)
+	check(t, err)
+	t.Cleanup(func() { check(t, x.Close()) })
+	return x
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+func generate(count int, id func(i int) [16]byte) [][16]byte {
+	ids := make([][16]byte, count)
+	for i := range ids {
+		ids[i] = id(i)
+	}
+	return ids
+}
+
+func randomIDs(rng *rand.Rand, count int) [][16]byte {
+	return generate(count, func(int) [16]byte { return v4(rng) })
+}
+
+// mixedIDs are half random and half time-ordered, one a millisecond.
+func mixedIDs(rng *rand.Rand, count int) [][16]byte {
+	return generate(count, func(i int) [16]byte {
+		if i%2 == 0 {
+			return v4(rng)
+		}
+		return v7(rng, testEpoch+uint64(i))
+	})
+}
+
+// feed adds ids from position first, in segments, with Work keeping up.
+func feed(t testing.TB, x *Index, first uint64, ids [][16]byte, segmentIDs int) {
+	t.Helper()
+	for segment := range slices.Chunk(ids, segmentIDs) {
+		x.Add(first, segment)
+		x.Seal()
+		settle(t, x)
+		first += uint64(len(segment))
+	}
+}
+
+// findAll looks up ids that lie at consecutive positions from first.
+func findAll(t testing.TB, x *Index, first uint64, ids [][16]byte) error {
+	t.Helper()
+	found := make([]bool, len(ids))
+	err := x.Find(first, first+uint64(len(ids))-1, ids, func(i int, position uint64) {
+		found[i] = found[i] || position == first+uint64(i)
+	})
+	if i := slices.Index(found, false); err == nil && i >= 0 {
+		t.Errorf("the id at position %d was not found", first+uint64(i))
+	}
+	return err
+}
+
+// costOfAbsent returns the runs asked and the pages read for each of some new ids.
+func costOfAbsent(t testing.TB, x *Index, last uint64, ids [][16]byte) (probes, reads float64) {
+	t.Helper()
+	before := x.Stats()
+	check(t, x.Find(1, last, ids, func(i int, _ uint64) { t.Errorf("new id %x has a candidate", ids[i]) }))
+	after := x.Stats()
+	return float64(after.Probes-before.Probes) / float64(len(ids)), float64(after.Reads-before.Reads) / float64(len(ids))
+}
+
+func TestOnARealDisk(t *testing.T) {
+	fs, err := vfs.OS(t.TempDir())
+	check(t, err)
+	ids := mixedIDs(newRand(), 600_000)
+	x := open(t, fs, Options{Secret: 1})
+	feed(t, x, 1, ids, 150_000)
+	check(t, x.Close())
+
+	x = open(t, fs, Options{Secret: 2})
+	for first := 0; first < len(ids); first += 50_000 {
+		check(t, findAll(t, x, uint64(first+1), ids[first:first+200]))
+	}
+}
+
+func TestNewIDsSeldomCostARead(t *testing.T) {
+	counter := func(i int) [16]byte { return [16]byte{byte(i), 13: byte(i >> 24), byte(i >> 16), byte(i >> 8)} }
+	for name, ids := range map[string][][16]byte{"random": randomIDs(newRand(), 400_000), "counter": generate(400_000, counter)} {
+		x := open(t, memfs.New(), Options{})
+		feed(t, x, 1, ids[:200_000], 10_000)
+		if probes, reads := costOfAbsent(t, x, 200_000, ids[200_000:]); reads > probes/5000 {
+			t.Errorf("%s ids: %.5f reads for %.1f probes an id", name, reads, probes)
+		}
+	}
+}
+
+func TestTimeOrderedIDsSkipOldRunsDespiteBadClocks(t *testing.T) {
+	const history, hour = 200_000, 3_600_000
+	rng := newRand()
+	x := open(t, memfs.New(), Options{})
+	feed(t, x, 1, generate(history, func(i int) [16]byte {
+		now := testEpoch + uint64(i)
+		switch i % 100 {
+		case 0:
+			return v7(rng, now+hour)
+		case 1:
+			return v7(rng, now-hour)
+		case 2, 3:
+			return v7(rng, rng.Uint64N(1<<48))
+		}
+		return [][16]byte{v4(rng), v7(rng, now)}[i%2]
+	}), 5_000)
+	for _, later := range []uint64{2_000, hour / 2, 2 * hour} {
+		ids := generate(1000, func(i int) [16]byte { return v7(rng, testEpoch+history+later+uint64(i)) })
+		if probes, _ := costOfAbsent(t, x, history, ids); probes > 0 {
+			t.Errorf("ids from %d ms after the history asked %.2f runs each", later, probes)
+		}
+	}
+}
+
+func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
+	const history = 200_000
+	ids := randomIDs(newRand(), history+5000)
+	fs := memfs.New()
+	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, ids[:history], 2_000)
+	for _, limit := range []struct {
+		bitsPerID int64
+		reads     float64
+	}{{32, 0.005}, {16, 0.05}, {8, 1}, {2, 6}} {
+		memory := limit.bitsPerID * history / 8
+		x := open(t, fs.Clone(), Options{MemoryBytes: memory, BlockBytes: 512})
+		check(t, findAll(t, x, 1000, ids[999:3000]))
+		_, reads := costOfAbsent(t, x, history, ids[history:])
+		if used := x.Stats().MemoryBytes; used > memory || reads > limit.reads {
+			t.Errorf("with %d bits an id: %d of %d bytes used, and %.4f reads an id", limit.bitsPerID, used, memory, reads)
+		}
+	}
+}
+
+func TestRetentionBoundsEverything(t *testing.T) {
+	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
+	rng, fs := newRand(), memfs.New()
+	x := open(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
+	next := uint64(1)
+	for next < 5*retained {
+		ids := mixedIDs(rng, segmentIDs/2+rng.IntN(segmentIDs))
+		feed(t, x, next, ids, len(ids))
+		next += uint64(len(ids))
+		x.Expire(max(next, retained) - retained)
+		settle(t, x)
+		stats := x.Stats()
+		if used := stats.MemoryBytes + x.chores.filterBytes(); used > memory || stats.Runs > 20 || fs.Bytes() > 24*retained {
+			t.Fatalf("at position %d: %d bytes of memory, %d runs, %d bytes of disk", next, used, stats.Runs, fs.Bytes())
+		}
+	}
+	if written := x.Stats().WrittenBytes; written > 7*15*int64(next) { // seven writes of 15 bytes
+		t.Errorf("wrote %d bytes an id", written/int64(next))
+	}
+	x.Expire(next)
+	settle(t, x)
+	if fs.Bytes() != 0 {
+		t.Errorf("%d bytes are left after everything expired", fs.Bytes())
+	}
+}
+
+func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
+	const segments, segmentIDs = 400, 100
+	ids := mixedIDs(newRand(), segments*segmentIDs)
+	x := open(t, memfs.New(), Options{BlockBytes: 256})
+	add := func(segment int) {
+		check(t, x.AddSegment(uint64(segment*segmentIDs+1), ids[segment*segmentIDs:][:segmentIDs]))
+		settle(t, x)
+	}
+	for old, young := 299, 300; old >= 0; old-- {
+		if add(old); old%3 == 0 {
+			add(young)
+			young++
+		}
+	}
+	check(t, findAll(t, x, 1, ids))
+	if runs := x.Stats().Runs; runs > 20 {
+		t.Errorf("%d runs are left", runs)
+	}
+}
+
+func TestMergesKeepPaceWithIDsInBoundedSteps(t *testing.T) {
+	const stepBytes = 4096
+	ids := randomIDs(newRand(), 120_100)
+	fs := memfs.New()
+	x := open(t, fs, Options{StepBytes: stepBytes})
+	for first := 0; first < 120_000; first += 10_000 {
+		check(t, x.AddSegment(uint64(first+1), ids[first:first+10_000]))
+	}
+	x = open(t, fs.Clone(), Options{StepBytes: stepBytes})
+	x.Add(120_001, ids[120_000:])
+	for x.Due() {
+		before := x.Stats().WrittenBytes
+		if check(t, x.Work()); x.Stats().WrittenBytes-before > stepBytes {
+			t.Fatal("a step wrote more than its size")
+		}
+	}
+	if written := x.Stats().WrittenBytes; written == 0 || written > 100*creditPerID+stepBytes {
+		t.Errorf("100 ids let merges write %d bytes", written)
+	}
+}
+
+// TestAnyDamagedBlockIsCaught harms each block of a run in turn, in each of three ways.
+func TestAnyDamagedBlockIsCaught(t *testing.T) {
+	const blockBytes = 256
+	options := Options{BlockBytes: blockBytes}
+	ids := mixedIDs(newRand(), 600)
+	sound := memfs.New()
+	x := open(t, sound, options)
+	check(t, x.AddSegment(1, ids))
+	path := x.runs[0].path()
+	image, err := vfs.ReadFile(sound, path)
+	check(t, err)
+
+	for at := 0; at < len(image); at += blockBytes {
+		flipped, misplaced := slices.Clone(image), slices.Clone(image)
+		flipped[at+at/blockBytes*7%blockBytes] ^= 4
+		copy(misplaced[at:at+blockBytes], image[(at+blockBytes)%len(image):])
+		for _, harmed := range [][]byte{flipped, misplaced, image[:at]} {
+			fs := sound.Clone()
+			check(t, vfs.WriteFileAtomic(fs, path, harmed))
+			if err := findAll(t, open(t, fs.Clone(), options), 1, ids); err != nil && !errors.Is(err, ErrDamaged) {
+				t.Fatal(err)
+			}
+			x := open(t, fs, options)
+			_, err := x.Scrub(1 << 20)
+			if check(t, err); x.Covers(1, 1) {
+				t.Fatalf("a scrub missed damage at byte %d", at)
+			}
+			check(t, x.AddSegment(1, ids))
+			check(t, findAll(t, x, 1, ids))
+		}
+	}
+}
+
+func TestForeignRunsAreDiscarded(t *testing.T) {
+	ids := randomIDs(newRand(), 200)
+	ours, theirs := memfs.New(), memfs.New()
+	check(t, open(t, ours, Options{Secret: 1}).AddSegment(1, ids[:100]))
+	other := open(t, theirs, Options{Secret: 2})
+	check(t, other.AddSegment(101, ids[100:]))
+	image, err := vfs.ReadFile(theirs, other.runs[0].path())
+	check(t, errors.Join(err, vfs.WriteFileAtomic(ours, other.runs[0].path(), image)))
+	if x := open(t, ours, Options{}); !x.Covers(1, 100) || x.Covers(101, 101) {
+		t.Error("a run with another secret was kept, or ours was not")
+	}
+
+	x, err := Open(ours, [16]byte{9}, Options{})
+	if check(t, err); x.Covers(1, 1) || ours.Bytes() != 0 {
+		t.Error("another log's run was kept")
+	}
+}
+
+func TestCollidingIDsSpillOverManyPages(t *testing.T) {
+	rng := newRand()
+	ids := append(randomIDs(rng, 300), slices.Repeat(randomIDs(rng, 1), 300)...)
+	x := open(t, memfs.New(), Options{BlockBytes: 256})
+	feed(t, x, 1, ids, 50)
+	check(t, findAll(t, x, 1, ids))
+}
+
+func TestAFailingDiskIsNotMistakenForRot(t *testing.T) {
+	ids := randomIDs(newRand(), 100)
+	fs := memfs.New()
+	x := open(t, fs, Options{})
+	check(t, x.AddSegment(1, ids))
+	fs.FailAfter(0, io.ErrClosedPipe)
+	if err := findAll(t, x, 1, ids); !errors.Is(err, io.ErrClosedPipe) || errors.Is(err, ErrDamaged) || !x.Covers(1, 100) {
+		t.Errorf("got %v", err)
+	}
+	fs.FailAfter(0, nil)
+}
+
+// TestAllLanesAtOnce is for the race detector, and for memory freed while in use:
+// its tables are large enough to be mapped, and its filters keep being evicted.
+func TestAllLanesAtOnce(t *testing.T) {
+	const copied, segmentIDs = 200_000, 20_000
+	ids := mixedIDs(newRand(), 600_000)
+	for _, memory := range []int64{1 << 20, 64 << 20} {
+		x := open(t, memfs.New(), Options{MemoryBytes: memory})
+		var added atomic.Int64
+		var stop atomic.Bool
+		var feeders, others sync.WaitGroup
+		report := func(err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		}
+		feeders.Go(func() {
+			for first := copied - segmentIDs; first >= 0; first -= segmentIDs {
+				report(x.AddSegment(uint64(first+1), ids[first:first+segmentIDs]))
+			}
+		})
+		feeders.Go(func() {
+			for first := copied; first < len(ids); first += 500 {
+				x.Add(uint64(first+1), ids[first:first+500])
+				report(findAll(t, x, uint64(first+1), ids[first:first+500]))
+				if added.Store(int64(first - copied)); first%(3*segmentIDs) == 0 {
+					x.Seal()
+				}
+			}
+		})
+		rng := newRand()
+		for _, step := range []func() error{
+			x.Work,
+			func() error { _, err := x.Scrub(64 << 10); return err },
+			func() error {
+				if count := added.Load(); count > 0 {
+					first := copied + rng.Int64N(count)
+					return findAll(t, x, uint64(first+1), ids[first:first+50])
+				}
+				return nil
+			},
+		} {
+			others.Go(func() {
+				for !stop.Load() && !t.Failed() {
+					report(step())
+				}
+			})
+		}
+		feeders.Wait()
+		stop.Store(true)
+		others.Wait()
+		check(t, findAll(t, x, copied-5000, ids[copied-5001:copied+5000]))
+	}
+}
+
+func BenchmarkFindAndAdd(b *testing.B) {
+	const history, batchIDs, segmentIDs = 8 << 20, 256, 1 << 20
+	for _, name := range []string{"random", "ordered"} {
+		b.Run(name, func(b *testing.B) {
+			rng, next, batch := newRand(), uint64(1), make([][16]byte, batchIDs)
+			x := open(b, memfs.New(), Options{})
+			step := func() {
+				for i := range batch {
+					if batch[i] = v4(rng); name == "ordered" {
+						batch[i] = v7(rng, testEpoch+next/120)
+					}
+				}
+				check(b, x.Find(max(next, history)-history+1, next-1, batch, func(int, uint64) {}))
+				x.Add(next, batch)
+				if next += batchIDs; next%segmentIDs == 1 {
+					x.Seal()
+					x.Expire(max(next, history) - history)
+				}
+				settle(b, x)
+			}
+			for next < history {
+				step()
+			}
+			for b.Loop() {
+				step()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchIDs), "ns/id")
+		})
+	}
+}
+
+func BenchmarkAddSegment(b *testing.B) {
+	ids := mixedIDs(newRand(), 1<<20)
+	for b.Loop() {
+		x, err := Open(memfs.New(), testKey, Options{})
+		check(b, err)
+		check(b, errors.Join(x.AddSegment(1, ids), x.Close()))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/id")
+}
