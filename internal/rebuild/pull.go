@@ -89,7 +89,11 @@ func (a *Agent) learn() {
 	if !a.local.Behind || !l.active || a.local.Commit < a.learned() {
 		return
 	}
-	idle := l.stage.empty() && len(l.spans.list) == 0 && a.now >= l.caughtUpAt
+	// With nothing fetched, only everyone's word will do. To stop at the first answer,
+	// or while the primary alone has more, would end the survey, and each later one
+	// would end the same way.
+	idle := l.stage.empty() && len(l.spans.list) == 0 && a.now >= l.caughtUpAt &&
+		a.peers.surveyed(a.now) && !a.peers.offersEntry(a.now, l.spans.next)
 	if caughtUp || idle && l.spans.exhausted(a.now, &a.peers) {
 		l.caughtUpAt = a.now + a.config.Survey/4
 		a.host.CaughtUp()

@@ -8,6 +8,7 @@ type upstream struct {
 	resigned    bool
 	round       uint64        // the latest read round that it began
 	sent        time.Duration // its clock on the latest message
+	joined      Index         // this log is known to match the primary's this far
 	gap         uint64        // the stream in which entries went missing
 	owed        bool          // it is due an answer
 }
@@ -37,7 +38,9 @@ func (r *Replica) onPrepare(from Sender, m Prepare) {
 	}
 	switch {
 	case joined:
-		r.recovery.pulling = false
+		// Entries that were here already cause no write, whose end would prompt an answer.
+		u.owed = u.owed || last.Index > u.joined && last.Index <= r.log.durable
+		u.joined, r.recovery.pulling = max(u.joined, last.Index), false
 		r.commit(min(m.Commit, last.Index))
 	case last.Index > r.log.committed.Index:
 		u.owed = u.owed || u.gap != m.Stream
@@ -54,9 +57,12 @@ func (r *Replica) acknowledge() {
 		return
 	}
 	u.owed = false
+	// The log may end in entries that the primary's lacks. To vouch for those would
+	// tell it nothing, and its stream would wait for ever.
+	shared := min(r.log.durable, max(u.joined, r.log.committed.Index))
 	progress := Progress{
 		View: r.promise.View, Sent: u.sent, Gap: u.gap, Pulling: r.recovery.pulling,
-		Head: r.log.head(), Durable: r.log.pointAt(r.log.durable), Commit: r.log.committed.Point,
+		Head: r.log.head(), Durable: r.log.pointAt(shared), Commit: r.log.committed.Point,
 	}
 	if r.mayAcknowledge() {
 		r.send(r.owner(r.promise.View), PrepareOK{Progress: progress, Round: u.round})
