@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
@@ -38,7 +39,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize)},
 		Store: storage.Options{
 			MemoryBytes: int64(c.Storage.Memory),
-			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory)},
+			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},
 		},
 		Rebuild: rebuild.Config{
 			Ceiling: int64(c.Rebuild.Ceiling), Floor: int64(c.Rebuild.Floor), Unthrottled: c.Rebuild.Unthrottled,
