@@ -131,7 +131,7 @@ func (r *Replica) diagnose(peers []status.Peer) (awaiting []int, notice string) 
 	if s.Taken {
 		return nil, "another live process seems to hold this slot; this one will give up unless that one goes silent"
 	}
-	if s.InTouch {
+	if s.InTouch || r.now-r.front.lastContact < r.tuning.Election {
 		return nil, ""
 	}
 	voters, blank, reachable := 0, 0, 0

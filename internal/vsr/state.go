@@ -21,7 +21,8 @@ type State struct {
 	// Behind says that committed entries must be fetched from peers and given to
 	// [Replica.Learn], because the primary will not push them.
 	Behind bool
-	// Taken says that another live process seems to hold its slot.
+	// Taken says that another live process has been reported in its slot for
+	// longer than a dead predecessor would be.
 	Taken bool
 
 	AppendedBytes    int64 // only rises, but for entries that are replaced
@@ -46,7 +47,7 @@ func (r *Replica) State() State {
 		InTouch: r.inTouch(), Primary: r.owner(r.promise.View), Leading: r.lead != nil,
 		RollCall:         !r.voter && r.inRollCall(),
 		Behind:           r.recovery.pulling && r.recovery.admitted && r.lead == nil && r.call == nil,
-		Taken:            r.recovery.taken,
+		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.since > 2*r.tuning.Election,
 		AppendedBytes:    r.log.bytesThrough(head.Index),
 		UnwrittenBytes:   r.log.bytesAfter(r.log.durable),
 		UncommittedBytes: r.log.bytesAfter(r.log.committed.Index),
