@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -244,6 +245,11 @@ func (m *model) adopt(found vsr.Disk) error {
 	}
 	if got.head() != found.Head() || found.Base != baseOf(got.entries[:found.Base.Index]) {
 		return fmt.Errorf("Open reported %v to %v, but the log ends at %v", found.Base.Point, found.Head(), got.head())
+	}
+	for _, e := range found.Tail {
+		if !bytes.Equal(e.Encoded(), got.entries[e.Index-1].Encoded()) {
+			return fmt.Errorf("Open reported the wrong bytes for %v", e.Point)
+		}
 	}
 	base := state{entries: m.checkpoint}.head()
 	allowed := append([]state{m.state}, m.maybe...)

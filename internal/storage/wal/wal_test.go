@@ -78,13 +78,96 @@ func TestDamageCostsOnlyWhatItMust(t *testing.T) {
 // A replica may leave a branch, and then be given a checkpoint that is on it.
 func TestCheckpointDoesNotReviveReplacedEntries(t *testing.T) {
 	disk := memfs.New()
-	l, _ := open(t, disk, vsr.Base{}, 0)
+	l, _ := open(t, disk, vsr.Base{}, 4096)
 	first := chain(vsr.Point{View: 1}, 1, 0)
 	second := vsr.Entry{Point: vsr.Point{Index: 2, View: 1}, Parent: first[0].Hash, Kind: vsr.KindNoop}.Seal()
 	check(t, l.Write(vsr.Write{Entries: append(first, second)}))
 	check(t, l.Write(vsr.Write{Entries: chain(vsr.Point{View: 2}, 1, 0)}))
-	if _, found := open(t, disk.Clone(), baseOf(first), 0); found.Head() != first[0].Point {
+	eachCut(disk, 50, func(disk vfs.FS) error {
+		_, _, err := Open(disk, baseOf(first), Options{})
+		return err
+	}, func(disk vfs.FS) {
+		if _, found := open(t, disk, baseOf(first), 0); found.Head() != first[0].Point {
+			t.Fatalf("the log ends at %v", found.Head())
+		}
+	})
+}
+
+// eachCut cuts the power at each disk call of an action in turn, and then after
+// it, and shows many of the disks that each cut could leave.
+func eachCut(disk *memfs.FS, samples int, act func(vfs.FS) error, examine func(vfs.FS)) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for calls, err := 0, errCrash; errors.Is(err, errCrash); calls++ {
+		doomed := disk.Clone()
+		doomed.FailAfter(calls, errCrash)
+		err = act(doomed)
+		for range samples {
+			examine(doomed.Crash(rng))
+		}
+	}
+}
+
+// It takes thousands of cuts to garble both copies of a promise at once.
+func TestTornPromiseLeavesTheOneBefore(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 1}}))
+	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 2}}))
+	l.control.file = unsynced{l.control.file}
+	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 3}}))
+	rng := rand.New(rand.NewPCG(1, 0))
+	for range 40_000 {
+		control, err := readControl(disk.Crash(rng))
+		if check(t, err); control.state.promise.View < 2 {
+			t.Fatalf("the view fell to %d", control.state.promise.View)
+		}
+	}
+}
+
+type unsynced struct{ vfs.File }
+
+func (unsynced) Sync() error { return nil }
+
+// interrupted runs a function in the middle of the next SyncDir.
+type interrupted struct {
+	vfs.FS
+	during func()
+}
+
+func (i *interrupted) SyncDir(dir string) error {
+	if during := i.during; during != nil {
+		i.during = nil
+		during()
+	}
+	return i.FS.SyncDir(dir)
+}
+
+func TestSpareThatWasOvertakenIsRenumbered(t *testing.T) {
+	disk, entries := &interrupted{FS: memfs.New()}, chain(vsr.Point{}, 2, 0)
+	l, _ := open(t, disk, vsr.Base{}, 4096)
+	disk.during = func() { check(t, l.Write(vsr.Write{Entries: entries[:1]})) }
+	prepare(t, l)
+	check(t, l.Write(vsr.Write{Entries: entries[1:]}))
+	if _, found := open(t, disk, vsr.Base{}, 4096); found.Head() != entries[1].Point {
 		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
+func TestMisdirectedWriteIsDamageNotData(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	for _, e := range chain(vsr.Point{}, 3, 0) {
+		check(t, l.Write(vsr.Write{Entries: []*vsr.Entry{e}}))
+	}
+	block := vfs.Aligned(vfs.BlockSize)
+	_, readErr := l.current.ReadAt(block, 2*vfs.BlockSize)
+	_, writeErr := l.current.WriteAt(block, vfs.BlockSize)
+	check(t, errors.Join(readErr, writeErr))
+	if got, err := l.Read(1, 1<<20); len(got) != 1 || err != nil {
+		t.Errorf("up to the damage: %d entries, %v", len(got), err)
+	}
+	if got, err := l.Read(2, 1<<20); !errors.Is(err, ErrDamaged) {
+		t.Errorf("at the damage: %d entries, %v", len(got), err)
 	}
 }
 
