@@ -179,7 +179,7 @@ func TestAPinOutlastsNewerCheckpoints(t *testing.T) {
 	s, entries := open(t, memfs.New(), tiny), payments(&chain{}, small, 60)
 	applyAll(t, s, entries[:20]...)
 	c := s.State().Checkpoint
-	if !s.Pin(c) || !s.Pin(c) {
+	if once, twice := s.Pin(c), s.Pin(c); !once || !twice {
 		t.Fatal("the newest checkpoint can't be pinned")
 	}
 	s.Unpin(c)

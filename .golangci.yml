@@ -1,0 +1,116 @@
+# Run with scripts/lint.
+version: "2"
+
+run:
+  timeout: 10m
+
+formatters:
+  enable: [gofumpt]
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, funlen, nolintlint, unconvert]
+
+  exclusions:
+    generated: strict
+    presets: [std-error-handling] # Close on what was only read, and printing
+    rules:
+      - linters: [errcheck]
+        text: Set(Read|Write)?Deadline # if it fails, so does the read or write
+      - linters: [forbidigo]
+        path-except: ^internal/(vsr|replica|rebuild|ledger|storage)/
+      - linters: [forbidigo, funlen]
+        path: _test\.go$
+
+  settings:
+    errcheck:
+      exclude-functions: ["(*github.com/zeebo/xxh3.Hasher).Write"]
+
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1016, -ST1020, -ST1021, -ST1022] # bugs and naming, not taste
+
+    funlen:
+      lines: 80
+      statements: -1
+
+    # What the simulator runs must do the same thing every time.
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
+          msg: simulated code is told the time
+        - pattern: ^rand\.(N|Int|Uint|Float|Perm|Shuffle|Read|Text)[A-Za-z0-9]*$
+          msg: simulated code is given its randomness
+
+    # Imports point one way: cmd, then node, then the rest.
+    depguard:
+      rules:
+        protocol: # knows nothing of money, files or sockets
+          files: ["**/internal/vsr/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/wire]
+          deny:
+            - { pkg: os, desc: the protocol does no I/O }
+            - { pkg: io/fs, desc: the protocol does no I/O }
+            - { pkg: syscall, desc: the protocol does no I/O }
+            - { pkg: sync, desc: the protocol runs on one loop }
+        ledger:
+          files: ["**/internal/ledger/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire]
+        checker: # judges the server, so it shares none of its logic
+          files: ["**/internal/history/*.go"]
+          list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/internal/history
+            - github.com/ledgerlog/ledgerlog/internal/wire
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: the checker has its own model of the ledger }
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/storage
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
+        simulated:
+          files:
+            - "**/internal/{vsr,replica,rebuild,ledger,storage}/**"
+            - "!**/internal/storage/vfs/*.go"
+            - "!$test"
+          list-mode: lax
+          deny:
+            - { pkg: os, desc: every file goes through vfs }
+            - { pkg: net, desc: simulated code has no sockets }
+            - { pkg: crypto/rand, desc: simulated code is given its randomness }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: simulated code has no sockets }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/api, desc: the API calls the replica }
+            - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the replica }
+        wiring:
+          files:
+            - "**/internal/**"
+            - "**/client/*.go"
+            - "!**/internal/{server,lab,dev}/**"
+            - "!$test"
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/node, desc: only the server wires a node up }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server, desc: only a command starts a server }
+        product: # no fault hook ships in ledgerlog
+          files:
+            - $all
+            - "!**/cmd/ledgerlab/**"
+            - "!**/internal/{lab,sim}/**"
+            - "!$test"
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/lab, desc: faults belong to ledgerlab }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/sim, desc: faults belong to ledgerlab }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs, desc: faults belong to ledgerlab }
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
