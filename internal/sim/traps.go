@@ -63,8 +63,14 @@ var phases = []struct {
 }
 
 var ambushers = []*fault{
-	{run: (*world).crash}, {run: (*world).crashInJob}, {run: (*world).powerCut}, {run: (*world).freeze},
-	{run: (*world).partition}, {run: (*world).wipeDisk}, {run: (*world).holdFrames}, {run: (*world).hungDisk},
+	{run: (*world).crash},
+	{run: (*world).crashInJob},
+	{run: (*world).powerCut},
+	{run: (*world).freeze},
+	{run: (*world).partition},
+	{run: (*world).wipeDisk},
+	{run: (*world).holdFrames},
+	{run: (*world).hungDisk},
 }
 
 // ambushPhase brings about a change of phase, and strikes in the middle of it.

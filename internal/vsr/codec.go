@@ -12,8 +12,19 @@ import (
 
 // messages lists every type by its tag on the wire. Add only at the end.
 var messages = []Message{
-	Prepare{}, Progress{}, PrepareOK{}, Resign{}, ReadRequest{}, ReadReply{}, Poll{}, Report{},
-	StartViewChange{}, DoViewChange{}, SeatRequest{}, RollCall{}, RollAnswer{},
+	Prepare{},
+	Progress{},
+	PrepareOK{},
+	Resign{},
+	ReadRequest{},
+	ReadReply{},
+	Poll{},
+	Report{},
+	StartViewChange{},
+	DoViewChange{},
+	SeatRequest{},
+	RollCall{},
+	RollAnswer{},
 }
 
 // Encode appends a message to header, and returns the parts that make it up.

@@ -252,6 +252,7 @@ func homesFor(ids int64, blockBytes int) int64 {
 func (p page) count() int         { return min(int(binary.LittleEndian.Uint16(p)), pageEntries(len(p))) }
 func (p page) setCount(count int) { binary.LittleEndian.PutUint16(p, uint16(count)) }
 func (p page) hash(i int) key     { return key(binary.LittleEndian.Uint64(p[2+i*entryBytes:]) << 16) }
+
 func (p page) offset(i int) uint64 {
 	return uint64(binary.LittleEndian.Uint32(p[2+i*entryBytes+6:]))
 }
