@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// BenchmarkTransfer executes batches among ten million accounts.
+func BenchmarkTransfer(b *testing.B) {
+	const count, batch = 10_000_000, 1000
+	a, rng := populated(count), rand.New(rand.NewPCG(1, 2))
+	zipf := rand.NewZipf(rng, 1.1, 1, count-1)
+	for name, draw := range map[string]func() int{
+		"zipf":    func() int { return 1 + int(zipf.Uint64()*2654435761%count) },
+		"uniform": func() int { return 1 + rng.IntN(count) },
+	} {
+		accounts := make([]int32, 32<<20)
+		for i := range accounts {
+			accounts[i] = int32(draw())
+		}
+		b.Run(name, func(b *testing.B) {
+			ops, parties := make([]Op, batch), make([]Parties, batch)
+			for done := 0; done < b.N; done += batch {
+				for i := range ops {
+					at := 2 * (done + i) % len(accounts)
+					ops[i] = *transfer(int(accounts[at]), int(accounts[at+1]), 1)
+				}
+				a.Resolve(ops, parties)
+				for i := range ops {
+					a.Execute(&ops[i], &parties[i])
+				}
+			}
+		})
+	}
+}
