@@ -59,8 +59,6 @@ type Options struct {
 
 	// Dial replaces the standard way to open a TCP connection.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-
-	tailing bool // the client only reads the log, where a long wait is no sign of trouble
 }
 
 // A Client talks to one cluster. It is safe for concurrent use.
@@ -71,6 +69,7 @@ type Options struct {
 // one (navigate.go). A single lock guards all of it, and no callback runs under it.
 type Client struct {
 	options Options
+	epoch   time.Time       // the zero instant, which is long ago
 	life    context.Context // ends with Close
 	end     context.CancelFunc
 	alarm   chan struct{}       // tells navigate that its errand has changed
@@ -106,6 +105,7 @@ func New(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
 	c := &Client{
 		options:     options,
+		epoch:       time.Now().Add(-time.Hour),
 		alarm:       make(chan struct{}, 1),
 		changed:     make(chan struct{}),
 		replicas:    newReplicas(options),

@@ -22,15 +22,21 @@ type link struct {
 	writing bool
 	dropped bool
 
-	ready    bool    // by the replica's own account
-	away     bool    // and it does not expect to be soon
-	refusing bool    // it claims to be ready, yet refused the last batch
-	changed  instant // when it became ready or ceased to be
+	ready   bool    // by the replica's own account
+	away    bool    // and it does not expect to be soon
+	changed instant // when it became ready or ceased to be
 
 	heard    instant // the last message of any kind
 	progress instant // the last answer to a batch, or when the wait for one began
+	failed   instant // the last batch that it could not serve, though it claimed to be ready
 	pinged   instant // the ping that is unanswered, or zero
 	pingDue  bool
+
+	// A replica may be stuck on one verb while it answers the others.
+	owed [verbs]struct {
+		batches  int
+		progress instant
+	}
 }
 
 // A request is what the writer needs of a batch, copied out under the lock.
@@ -58,7 +64,7 @@ func (c *Client) write(l *link) {
 	requests := make([]request, 0, 8)
 	for {
 		c.mu.Lock()
-		now := clock()
+		now := c.now()
 		failed := c.sweep(now, nil)
 		requests = c.take(l, now, requests[:0])
 		message.LogId, l.writing = c.logID, len(requests) > 0
@@ -96,6 +102,9 @@ func (c *Client) take(l *link, now instant, requests []request) []request {
 			l.progress = now
 			c.wakeBy(now.add(pingAfter))
 		}
+		if l.owed[b.verb].batches++; l.owed[b.verb].batches == 1 {
+			l.owed[b.verb].progress = now
+		}
 		c.seal(b)
 		c.sequence++
 		b.attempts, b.inFlight, l.flights[c.sequence] = b.attempts+1, true, b
@@ -123,7 +132,7 @@ func (c *Client) readAnswers(l *link) {
 // receive handles one message. An error condemns the link.
 func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer) error {
 	c.mu.Lock()
-	now := clock()
+	now := c.now()
 	l.heard, l.pinged = now, 0
 	b, failed, err := c.settle(l, response, decoded, now)
 	if l == c.retired && len(l.flights) == 0 {
@@ -157,12 +166,13 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 		}
 	}
 	delete(l.flights, response.GetTag())
-	b.inFlight, l.progress = false, now
+	b.inFlight, l.progress, l.owed[b.verb].progress = false, now, now
+	l.owed[b.verb].batches--
 	if f != nil {
 		return nil, c.setback(l, b, f, now), nil
 	}
 	c.finish(b)
-	l.refusing, c.obstacle, c.retryBudget = false, nil, min(c.retryBudget+b.count, maxRetryBudget)
+	c.obstacle, c.retryBudget = nil, min(c.retryBudget+b.count, maxRetryBudget)
 	return b, nil, nil
 }
 
@@ -174,7 +184,7 @@ func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	if ready == l.ready {
 		return
 	}
-	if l.ready, l.refusing, l.changed = ready, false, now; !ready {
+	if l.ready, l.failed, l.changed = ready, 0, now; !ready {
 		c.obstacle = notReady(l.replica.address, standing)
 	}
 	c.hasten()
@@ -194,7 +204,7 @@ func (c *Client) broke(l *link, err error) {
 	defer c.mu.Unlock()
 	if l == c.link {
 		c.obstacle = fmt.Errorf("lost the connection to %s: %w", l.replica.address, err)
-		l.replica.shun(clock())
+		l.replica.shun(c.now())
 	}
 	c.drop(l)
 }
@@ -214,7 +224,7 @@ func (c *Client) drop(l *link) {
 	switch l {
 	case c.link:
 		c.link = nil
-		c.assess(clock())
+		c.assess(c.now())
 	case c.retired:
 		c.retired = nil
 		c.kick()

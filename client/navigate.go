@@ -34,7 +34,7 @@ func (c *Client) navigate() {
 		case <-c.alarm:
 		default:
 		}
-		targets, urgent := c.targets(clock()), c.trouble != none
+		targets, urgent := c.targets(c.now()), c.trouble != none
 		c.mu.Unlock()
 
 		l := c.race(targets, urgent)
@@ -42,7 +42,7 @@ func (c *Client) navigate() {
 			continue
 		}
 		// One move is made at once. A run of them means that moving doesn't help.
-		now := clock()
+		now := c.now()
 		if moves++; now.since(movedAt) > time.Second {
 			moves = 0
 		}
@@ -106,7 +106,7 @@ func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- 
 	limit := maxDialDelay
 	if !urgent {
 		c.mu.Lock()
-		wait := r.shunnedUntil.since(clock())
+		wait := r.shunnedUntil.since(c.now())
 		c.mu.Unlock()
 		limit = maxReturnDelay
 		sleep(ctx, wait)
@@ -227,7 +227,7 @@ func (c *Client) adopt(l *link, urgent bool) bool {
 		l.close()
 		return false
 	}
-	now, old, trouble := clock(), c.link, c.trouble
+	now, old, trouble := c.now(), c.link, c.trouble
 	c.drop(c.retired)
 	c.link, c.retired, c.trouble = l, old, none
 	if old != nil && trouble != none {

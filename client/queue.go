@@ -136,11 +136,11 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 		retry = false
 	case pb.Reason_REASON_OVERLOADED:
 		// A batch in doubt goes on, since only an answer can settle it.
-		retry = b.mayHaveCommitted() || c.options.tailing || c.spendRetry(b)
+		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || c.spendRetry(b)
 	case pb.Reason_REASON_NOT_READY, pb.Reason_REASON_WRONG_LOG:
-		l.refusing = l.ready
+		l.failed = now
 	default:
-		b.doubtful = true
+		l.failed, b.doubtful = now, true
 	}
 	if !retry {
 		c.finish(b)

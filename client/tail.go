@@ -19,7 +19,7 @@ import (
 // may keep the records, and may take as long as it likes.
 func (c *Client) Tail(ctx context.Context, from uint64, visit func([]Record) error) error {
 	options := c.options
-	options.LogID, options.tailing = c.LogID(), true
+	options.LogID = c.LogID()
 	reader, err := New(options)
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // How long the client bears with a replica. These cost only time: a wrong guess
@@ -17,6 +19,8 @@ const (
 	patience = 200 * time.Millisecond
 	// stallAfter is how long a replica may answer pings and nothing else.
 	stallAfter = 600 * time.Millisecond
+	// grudge is how long the client looks for another replica after one has failed a batch.
+	grudge = 2 * maxRetryDelay
 	// abandonAfter is how long a mute link is kept when there is no other.
 	abandonAfter = 10 * time.Second
 	// grain is the least time between two runs of the timer.
@@ -28,17 +32,15 @@ type instant int64
 
 const never = instant(math.MaxInt64)
 
-var epoch = time.Now().Add(-time.Hour) // so that zero is long ago
-
-func clock() instant                              { return instant(time.Since(epoch)) }
+func (c *Client) now() instant                    { return instant(time.Since(c.epoch)) }
 func (t instant) add(d time.Duration) instant     { return t + instant(d) }
 func (t instant) since(old instant) time.Duration { return time.Duration(t - old) }
 
 func (c *Client) instantOf(deadline time.Time) instant {
 	if deadline.IsZero() {
-		return clock().add(min(c.options.Timeout, math.MaxInt64/2))
+		return c.now().add(min(c.options.Timeout, math.MaxInt64/2))
 	}
-	return instant(deadline.Sub(epoch))
+	return instant(deadline.Sub(c.epoch))
 }
 
 // backoff doubles from first to limit, and draws from the upper half of that.
@@ -54,7 +56,7 @@ func (c *Client) wakeBy(t instant) {
 		return
 	}
 	c.wakeAt = t
-	if delay := max(t, 0).since(clock()); c.timer == nil {
+	if delay := max(t, 0).since(c.now()); c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.tick)
 	} else {
 		c.timer.Reset(delay)
@@ -64,7 +66,7 @@ func (c *Client) wakeBy(t instant) {
 // tick ends the calls that are out of time, and checks on the links.
 func (c *Client) tick() {
 	c.mu.Lock()
-	now := clock()
+	now := c.now()
 	c.wakeAt = never
 	failed := c.sweep(now, nil)
 	next := c.watch(now)
@@ -126,6 +128,16 @@ func (c *Client) watch(now instant) (next instant) {
 
 func (l *link) patience() time.Duration { return patience + 4*l.roundTrip }
 
+// stalled leaves out readers of the log, who wait for as long as nothing is written.
+func (l *link) stalled(now instant) bool {
+	for _, owed := range l.owed[:pb.Verb_VERB_READ_LOG] {
+		if owed.batches > 0 && now.since(owed.progress) > stallAfter+4*l.roundTrip {
+			return true
+		}
+	}
+	return false
+}
+
 // A trouble is a reason to leave the current link.
 type trouble uint8
 
@@ -145,9 +157,9 @@ func (c *Client) assess(now instant) {
 		verdict = unlinked
 	case l.pinged != 0 && now.since(l.pinged) > l.patience():
 		verdict = mute
-	case len(l.flights) > 0 && !c.options.tailing && now.since(l.progress) > stallAfter+4*l.roundTrip:
+	case l.stalled(now):
 		verdict = mute
-	case l.refusing, !l.ready && (l.away || now.since(l.changed) > l.patience()):
+	case l.ready && now.since(l.failed) < grudge, !l.ready && (l.away || now.since(l.changed) > l.patience()):
 		verdict = unwilling
 	case !l.ready:
 		c.wakeBy(now.add(pingAfter))

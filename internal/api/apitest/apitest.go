@@ -1,0 +1,274 @@
+// Package apitest stands in for a cluster, in tests of the front door and of the
+// client: one log in memory, behind replicas that misbehave on demand.
+package apitest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Certificates makes a cluster's certificates, and returns their directory and
+// the credentials of replica 0.
+func Certificates(t testing.TB, cluster string) (string, *pki.Credentials) {
+	t.Helper()
+	dir := t.TempDir()
+	if err := pki.Generate(dir, cluster, make([]pki.Host, 3)); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := pki.Load(dir, pki.ReplicaName(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir, credentials
+}
+
+// A Log commits each id once. It applies every transfer, whatever the balances.
+type Log struct {
+	id vsr.LogID
+
+	mu       sync.Mutex
+	records  []ledger.Record
+	byID     map[ledger.ID]int
+	balances map[ledger.ID]int64
+	expired  int
+	grown    chan struct{}
+}
+
+// NewLog returns an empty log, whose id begins with the given byte.
+func NewLog(id byte) *Log {
+	return &Log{id: vsr.LogID{id}, byID: map[ledger.ID]int{}, balances: map[ledger.ID]int64{}, grown: make(chan struct{})}
+}
+
+// Commit executes valid operations.
+func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(ops) > 0 {
+		var op ledger.Op
+		var err error
+		if ops, err = ledger.DecodeOp(ops, &op); err != nil {
+			panic("the front door let in a malformed operation")
+		}
+		i, seen := l.byID[op.ID]
+		if !seen {
+			i, l.byID[op.ID] = len(l.records), len(l.records)
+			l.records = append(l.records, ledger.Record{Position: ledger.Position(i + 1), Time: int64(i/3) * 1e6, Outcome: ledger.Applied, Op: op})
+			l.balances[op.Debit] -= op.Amount
+			l.balances[op.Credit] += op.Amount
+		}
+		first := &l.records[i]
+		receipt := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome, Duplicate: seen}
+		if !first.Op.Equal(&op) {
+			receipt.Outcome, receipt.Duplicate = ledger.IDConflict, false
+		}
+		receipts = append(receipts, receipt)
+	}
+	close(l.grown)
+	l.grown = make(chan struct{})
+	return receipts
+}
+
+// Position returns where an id committed, or 0.
+func (l *Log) Position(id ledger.ID) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i, ok := l.byID[id]; ok {
+		return uint64(i + 1)
+	}
+	return 0
+}
+
+// Expire keeps readers of the log from the first count records.
+func (l *Log) Expire(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expired = count
+}
+
+func (l *Log) read(query replica.Query) replica.Answer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := ledger.Position(len(l.records))
+	answer := replica.Answer{AccountsAt: at, OperationsAt: at}
+	for _, id := range query.Accounts {
+		var account *ledger.Account
+		if i, ok := l.byID[id]; ok && l.records[i].Op.Kind == ledger.OpenAccount {
+			account = &ledger.Account{ID: id, Currency: l.records[i].Op.Currency, Overdraft: l.records[i].Op.Overdraft, Balance: l.balances[id]}
+		}
+		answer.Accounts = append(answer.Accounts, account)
+	}
+	for _, id := range query.Operations {
+		var record *ledger.Record
+		if i, ok := l.byID[id]; ok {
+			record = new(l.records[i])
+		}
+		answer.Operations = append(answer.Operations, record)
+	}
+	return answer
+}
+
+func (l *Log) page(from ledger.Position) (records []ledger.Record, grown <-chan struct{}, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if from <= ledger.Position(l.expired) {
+		return nil, nil, &storage.ExpiredError{Oldest: ledger.Position(l.expired + 1)}
+	}
+	rest := l.records[min(uint64(from-1), uint64(len(l.records))):]
+	return slices.Clone(rest[:min(len(rest), 50)]), l.grown, nil
+}
+
+// A Mood is how a replica treats requests.
+type Mood int
+
+// The moods.
+const (
+	Sound      Mood = iota
+	Recovering      // it is not ready, and says so
+	Adrift          // likewise, but it votes
+	Sulking         // it says that it is ready, and refuses as if it were not
+	Overloaded
+	Forgetful // it commits, and reports that the outcome is unknown
+	Hung      // it holds requests until its mood changes, and then acts on them
+)
+
+// A Replica is an api.Backend.
+type Replica struct {
+	Log *Log
+
+	mu       sync.Mutex
+	mood     Mood
+	held     []func()
+	requests int
+	ops      int
+	settings storage.Settings
+	ceiling  int64
+}
+
+// Set changes the mood.
+func (r *Replica) Set(mood Mood) {
+	r.mu.Lock()
+	held := r.held
+	r.mood, r.held = mood, nil
+	r.mu.Unlock()
+	for _, request := range held {
+		request()
+	}
+}
+
+// Seen returns how many batches of writes have arrived, and the operations in them.
+func (r *Replica) Seen() (requests, ops int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.requests, r.ops
+}
+
+// act runs a request when the replica gets round to it, with the error that it is to end in.
+func (r *Replica) act(request func(error)) {
+	r.mu.Lock()
+	mood := r.mood
+	if mood == Hung {
+		r.held = append(r.held, func() { r.act(request) })
+	}
+	r.mu.Unlock()
+	switch mood {
+	case Sound:
+		request(nil)
+	case Recovering, Adrift, Sulking:
+		request(replica.ErrNotReady)
+	case Overloaded:
+		request(replica.ErrOverloaded)
+	case Forgetful:
+		request(replica.ErrUnknown)
+	case Hung:
+	}
+}
+
+// Submit implements api.Backend.
+func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
+	r.mu.Lock()
+	r.requests, r.ops = r.requests+1, r.ops+count
+	r.mu.Unlock()
+	r.act(func(err error) {
+		switch err { //nolint:errorlint // these are never wrapped here
+		case nil:
+			done(r.Log.Commit(ops), nil)
+		case replica.ErrUnknown:
+			r.Log.Commit(ops)
+			fallthrough
+		default:
+			done(nil, err)
+		}
+	})
+}
+
+// Read implements api.Backend.
+func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
+	r.act(func(err error) { done(r.Log.read(query), err) })
+}
+
+// Tail implements api.Backend.
+func (r *Replica) Tail(ctx context.Context, from ledger.Position, _ int) ([]ledger.Record, error) {
+	for r.Status().Ready {
+		records, grown, err := r.Log.page(from)
+		if err != nil || len(records) > 0 {
+			return records, err
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, replica.ErrNotReady
+}
+
+// Status implements api.Backend.
+func (r *Replica) Status() status.Replica {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: r.settings.RetainBytes, RetainAge: r.settings.RetainAge}
+	report.Rebuild.Ceiling = r.ceiling
+	switch r.mood {
+	case Recovering:
+		report.Role, report.Ready = status.Recovering, false
+	case Adrift:
+		report.Role, report.Ready = status.Electing, false
+	default:
+	}
+	return report
+}
+
+// LogID implements api.Backend.
+func (r *Replica) LogID() vsr.LogID { return r.Log.id }
+
+// Settings implements api.Backend.
+func (r *Replica) Settings() storage.Settings { return storage.DefaultSettings() }
+
+// Found implements api.Backend.
+func (r *Replica) Found(context.Context, storage.Settings) (vsr.LogID, error) {
+	return vsr.LogID{}, replica.ErrFounded
+}
+
+// Configure implements api.Backend.
+func (r *Replica) Configure(_ context.Context, settings storage.Settings) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.settings = settings
+	return nil
+}
+
+// SetRebuildCeiling implements api.Backend.
+func (r *Replica) SetRebuildCeiling(bytesPerSecond int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ceiling = bytesPerSecond
+}
