@@ -67,7 +67,8 @@ func (w *world) heal() {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
-	w.net.loss, w.net.duplicate, w.net.straggle = 0, 0, 0
+	// A link or a ceiling that is narrower than the live log is a fault too.
+	w.net.loss, w.net.duplicate, w.net.straggle, w.net.bulkRate = 0, 0, 0, 0
 	for slot := range w.everyone().each {
 		w.untwin(slot, w.chance(0.5))
 		m := w.machines[slot]
@@ -77,6 +78,7 @@ func (w *world) heal() {
 			w.kill(m, p.ending)
 		} else if p != nil {
 			p.startClock()
+			p.replica.SetRebuildCeiling(0)
 			for lane := range work.Lanes {
 				p.unhang(lane)
 			}
