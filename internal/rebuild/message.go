@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -163,4 +164,24 @@ func decode(payload []byte) (m any, err error) {
 		r.Fail()
 	}
 	return m, r.Finish()
+}
+
+// Describe renders a message for a trace.
+func Describe(payload []byte) string {
+	m, err := decode(payload)
+	switch m := m.(type) {
+	case probe:
+		return fmt.Sprintf("probe at %d B/s, lease on %d", m.Rate, m.Lease.Base.Index)
+	case offer:
+		return fmt.Sprintf("offer of entries %d to %d, checkpoint %d", m.First, m.Last, m.Checkpoint.Base.Index)
+	case pieceRequest:
+		return fmt.Sprintf("request for piece %d of %.4x", m.Piece, m.Blob.Hash[:])
+	case pieceReply:
+		return fmt.Sprintf("piece %d of %.4x, held %t", m.Piece, m.Blob.Hash[:], m.Held)
+	case logRequest:
+		return fmt.Sprintf("request for entries %d to %d", m.First, m.Last)
+	case logReply:
+		return fmt.Sprintf("entries from %d, %d bytes", m.First, len(m.Entries))
+	}
+	return fmt.Sprint(err)
 }

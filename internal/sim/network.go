@@ -28,11 +28,9 @@ type network struct {
 }
 
 type link struct {
-	cuts     int           // how many faults have it cut
-	toTwin   bool          // this sender reaches the slot's twin, if it has one
-	last     time.Duration // when the latest ordered frame arrives
-	bulkFree time.Duration // when the bulk connection has sent all that it has
-	pace     int64
+	cuts   int           // how many faults have it cut
+	toTwin bool          // this sender reaches the slot's twin, if it has one
+	last   time.Duration // when the latest ordered frame arrives
 }
 
 type packet struct {
@@ -40,6 +38,7 @@ type packet struct {
 	to      vsr.Slot
 	target  *process // set for a reply, which goes back the way that the frame came
 	frame   []byte
+	bulk    bool
 	sender  vsr.Sender
 	message any
 }
@@ -76,12 +75,11 @@ func (w *world) release(r *rule, matches func(*packet) bool) (count int) {
 	return count
 }
 
-// send puts a frame on the network, to leave after a delay.
-func (w *world) send(p *packet, delay time.Duration, parts [][]byte) {
+// send puts a frame on the network.
+func (w *world) send(p *packet) {
 	if p.from.dead || p.from.blown() {
 		return
 	}
-	p.frame = bytes.Join(parts, nil)
 	var err error
 	if p.sender, p.message, err = replica.DecodeFrame(p.from.slot, p.frame); err != nil {
 		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
@@ -104,41 +102,52 @@ func (w *world) send(p *packet, delay time.Duration, parts [][]byte) {
 		}
 	}
 	w.traceFrame(p, "sent")
-	w.after(w.transit(link, delay), func() { w.arrive(p) })
+	w.after(w.transit(link, p.bulk), func() { w.arrive(p) })
 	if w.chance(net.duplicate) {
-		w.after(w.transit(link, delay)+w.span(election), func() { w.arrive(p) })
+		w.after(w.transit(link, p.bulk)+w.span(election), func() { w.arrive(p) })
 	}
 }
 
-func (w *world) transit(link *link, queued time.Duration) time.Duration {
+func (w *world) transit(link *link, bulk bool) time.Duration {
 	delay := w.net.latency + w.around(w.net.jitter)
 	switch {
 	case w.chance(w.net.straggle):
 		delay += w.span(20 * election)
-	case w.net.ordered && queued == 0:
+	case w.net.ordered && !bulk:
 		delay = max(delay, link.last-w.now)
 		link.last = w.now + delay
 	}
-	return queued + delay
+	return delay
 }
 
-// sendBulk queues a frame behind the link's other bulk data.
-func (w *world) sendBulk(p *packet, parts [][]byte) {
-	link := &w.net.links[p.from.slot][p.to]
-	link.bulkFree = max(link.bulkFree, w.now)
-	if link.bulkFree-w.now > 10*election {
-		return // the queue is full
+// A bulkLine is one process's connection for bulk data to one peer.
+type bulkLine struct {
+	queue [][]byte // the first frame is on its way out
+	pace  int64
+}
+
+// As in the real transport, the queue is bounded and the pace has a floor.
+const (
+	bulkFrames = 256
+	leastPace  = 8 << 10
+)
+
+// pumpBulk sends a line's first frame in the time that its size takes, and goes on.
+func (w *world) pumpBulk(p *process, to vsr.Slot) {
+	line, rate := &p.bulk[to], w.net.bulkRate
+	if line.pace > 0 && (rate == 0 || line.pace < rate) {
+		rate = max(line.pace, leastPace)
 	}
-	rate := w.net.bulkRate
-	if link.pace > 0 && (rate == 0 || link.pace < rate) {
-		rate = link.pace
+	var takes time.Duration
+	if rate > 0 {
+		takes = time.Duration(len(line.queue[0])) * time.Second / time.Duration(rate)
 	}
-	for _, part := range parts {
-		if rate > 0 {
-			link.bulkFree += time.Duration(len(part)) * time.Second / time.Duration(rate)
+	w.after(takes, func() {
+		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true})
+		if line.queue = line.queue[1:]; len(line.queue) > 0 && !p.dead {
+			w.pumpBulk(p, to)
 		}
-	}
-	w.send(p, link.bulkFree-w.now, parts)
+	})
 }
 
 func (w *world) arrive(p *packet) {
@@ -157,7 +166,7 @@ func (w *world) arrive(p *packet) {
 	}
 	target.input(func() {
 		target.replica.Receive(p.from.slot, p.frame, func(parts ...[]byte) {
-			w.send(&packet{from: target, to: p.from.slot, target: p.from}, 0, parts)
+			w.send(&packet{from: target, to: p.from.slot, target: p.from, frame: bytes.Join(parts, nil)})
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,6 +38,7 @@ type process struct {
 	fs      *memfs.FS
 	replica *replica.Replica
 
+	rivalled bool // its slot has had a second live process
 	dead     bool
 	stopping bool     // it has been asked to
 	cramped  bool     // its disk has been full
@@ -48,6 +50,7 @@ type process struct {
 	offset, stoppedAt time.Duration
 
 	lanes [work.Lanes]lane
+	bulk  [vsr.MaxSlots]bulkLine
 	// fuse is the disk call after which it dies, and ending says how. See doom.
 	fuse   int
 	ending ending
@@ -92,6 +95,11 @@ func (w *world) start(m *machine, fuse int) {
 		cramped: m.cramped, offset: pick(w.rand, -w.now, 0, w.span(time.Hour)),
 	}
 	m.process = p
+	for other := range w.running {
+		if other.slot == p.slot && other != p {
+			p.rivalled, other.rivalled = true, true
+		}
+	}
 	w.note("%v starts", p)
 	if fuse > 0 {
 		p.doom(fuse, pick(w.rand, killed, powerLost))
@@ -228,16 +236,22 @@ func (p *process) Wall() time.Time { return epoch.Add(p.w.now + p.machine.skew) 
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Send implements [replica.Env].
-func (p *process) Send(to vsr.Slot, parts ...[]byte) { p.w.send(&packet{from: p, to: to}, 0, parts) }
+func (p *process) Send(to vsr.Slot, parts ...[]byte) {
+	p.w.send(&packet{from: p, to: to, frame: bytes.Join(parts, nil)})
+}
 
 // SendBulk implements [replica.Env].
 func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
-	p.w.sendBulk(&packet{from: p, to: to}, parts)
+	if line := &p.bulk[to]; len(line.queue) < bulkFrames {
+		if line.queue = append(line.queue, bytes.Join(parts, nil)); len(line.queue) == 1 {
+			p.w.pumpBulk(p, to)
+		}
+	}
 }
 
 // Pace implements [replica.Env].
 func (p *process) Pace(to vsr.Slot, bytesPerSecond int64) {
-	p.w.net.links[p.slot][to].pace = bytesPerSecond
+	p.bulk[to].pace = bytesPerSecond
 }
 
 // pause freezes the process, but not its clock.
@@ -350,7 +364,7 @@ func (w *world) stopped(p *process, err error) {
 		w.probes["sim: full disk stops a process"]++
 	case errors.Is(err, wal.ErrDamaged) && p.disk.everRotten:
 		w.probes["sim: rotten log stops a process"]++
-	case errors.Is(err, vsr.ErrSlotTaken) && !w.calm:
+	case errors.Is(err, vsr.ErrSlotTaken) && p.rivalled:
 	default:
 		violate(soundness, "%v stopped: %v", p, err)
 	}

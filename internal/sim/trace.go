@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -138,7 +139,7 @@ func (w *world) traceFrame(p *packet, fate string) {
 	case replica.Forward:
 		text = fmt.Sprintf("{Batch:%d Serial:%d Count:%d}", m.Batch, m.Serial, m.Count)
 	case replica.Rebuild:
-		text = fmt.Sprint(m)
+		text = rebuild.Describe(m)
 	default:
 		text = fmt.Sprintf("%+v", m)
 	}

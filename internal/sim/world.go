@@ -33,7 +33,7 @@ type world struct {
 	ambushes     []*ambush
 	incarnations int  // begun so far
 	tended       bool // a supervisor restarts processes that stop by themselves
-	calm         bool // all faults have ended, so no process has cause to stop
+	calm         bool // all faults have ended
 
 	oracle  oracle
 	clients clients

@@ -267,7 +267,8 @@ func (r *Replica) tickPrimary() {
 func (r *Replica) supported() bool {
 	if r.log.opening() != nil {
 		for slot := range r.others {
-			if r.log.roster().Seats[slot] != 0 && r.silent(&r.lead.followers[slot]) {
+			// Another process in the slot may be answering, but it can't stand in.
+			if f, seat := &r.lead.followers[slot], r.log.roster().Seats[slot]; seat != 0 && (f.process != seat || r.silent(f)) {
 				return false
 			}
 		}
