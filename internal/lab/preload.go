@@ -55,7 +55,7 @@ type recipe struct {
 }
 
 const (
-	preloadBatch = 8192 // operations an entry, at most
+	preloadBatch = 1024 // operations an entry, at most: few enough to stay in the cache
 	cacheBytes   = 30e9
 	cacheAge     = 7 * 24 * time.Hour
 )
@@ -180,7 +180,7 @@ func (r recipe) fill(f *filler) error {
 	if r.Settings.RetainBytes > 0 {
 		full = min(full, r.Settings.RetainBytes)
 	}
-	batch := min(preloadBatch, max(1, uint64(r.Settings.SegmentBytes)/8/uint64(64+r.Shape.MemoBytes)), 2<<20/uint64(64+r.Shape.MemoBytes))
+	batch := min(preloadBatch, max(1, uint64(r.Settings.SegmentBytes)/8/uint64(64+r.Shape.MemoBytes)))
 	for body := range encodeAhead(ctx, script, batch) {
 		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
 			return err
@@ -197,7 +197,7 @@ func (r recipe) fill(f *filler) error {
 
 // encodeAhead yields the script's batches in order, while it encodes several at once.
 func encodeAhead(ctx context.Context, script *history.Script, batch uint64) <-chan chan []byte {
-	bodies := make(chan chan []byte, 2*runtime.GOMAXPROCS(0))
+	bodies := make(chan chan []byte, 8*runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(bodies)
 		for first := uint64(0); ; first += batch {

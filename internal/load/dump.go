@@ -83,7 +83,22 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	if options.From > 1 {
+		if err := d.horizon(ctx); err != nil {
+			return err
+		}
+	}
 	return d.log(ctx, max(min(options.From, last), 1), last)
+}
+
+// horizon records what has expired, which a dump from a later position would not
+// learn. The checker excuses a forgotten id only if a replica said so.
+func (d *dump) horizon(ctx context.Context) error {
+	w, err := d.plan.witness(history.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
+	if err != nil {
+		return err
+	}
+	return w.close(follow(ctx, d.client, d.script, 1, 1, w.page))
 }
 
 func (d *dump) record(write func()) {

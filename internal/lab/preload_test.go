@@ -1,0 +1,21 @@
+//go:build linux
+
+package lab
+
+import (
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+func BenchmarkPreload(b *testing.B) {
+	r := recipe{Shape: load.Harborline().Shape, Slots: 5, Bytes: 1e9, Settings: storage.DefaultSettings()}
+	for b.Loop() {
+		p, err := r.make(b.Context(), b.TempDir())
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.SetBytes(p.SegmentBytes)
+	}
+}
