@@ -128,7 +128,7 @@ func (w *world) demandRecovery() {
 	w.demand("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 	w.stopTasks()
 	for slot := range w.everyone().each {
-		op := w.newOperation()
+		op := w.newAccount()
 		w.demandAnswer("every replica takes a write", slot, func(p *process) *request { return w.write(p, op) })
 	}
 	var query replica.Query

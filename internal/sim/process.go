@@ -357,6 +357,17 @@ func (w *world) fell(p *process, how ending) {
 	}
 }
 
+// someClockStopped reports whether a replica may be vouching for a primary that
+// it last heard long ago.
+func (w *world) someClockStopped() bool {
+	for p := range w.running {
+		if p.stoppedAt != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // stopped handles a process that gave up, which it must have had cause to do.
 func (w *world) stopped(p *process, err error) {
 	switch {
@@ -364,7 +375,7 @@ func (w *world) stopped(p *process, err error) {
 		w.probes["sim: full disk stops a process"]++
 	case errors.Is(err, wal.ErrDamaged) && p.disk.everRotten:
 		w.probes["sim: rotten log stops a process"]++
-	case errors.Is(err, vsr.ErrSlotTaken) && p.rivalled:
+	case errors.Is(err, vsr.ErrSlotTaken) && (p.rivalled || w.someClockStopped()):
 	default:
 		violate(soundness, "%v stopped: %v", p, err)
 	}

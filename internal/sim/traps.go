@@ -168,17 +168,20 @@ func (w *world) sleeper(t *task, m *machine) {
 
 // staleRollCall holds back a roll call while the cluster recovers without it, and
 // then has it answered by one forgetful disk after another.
-func (w *world) staleRollCall(t *task, _ *machine) {
+func (w *world) staleRollCall(t *task, m *machine) {
 	for _, m := range w.machines {
 		m.images = []*disk{w.image(m)}
 	}
 	calls := w.intercept(func(p *packet) bool { return kindOf(p.message) == "RollCall" })
 	a := w.waylay("roll call begins", (*process).stopClock)
-	// Nobody hears a primary or wins an election, so that one of them gives up on both.
+	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
 	silence := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
 		return kind == "Prepare" || kind == "StartViewChange"
 	})
+	t.sleep(election)
+	w.kill(m, killed)
+	w.start(m, 0)
 	t.await(15*election, func() bool { return a.victim != nil })
 	t.sleep(tick)
 	w.lift(silence)

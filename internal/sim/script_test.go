@@ -1,0 +1,365 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// TestScripts plays the stories in testdata, whose README lists the commands.
+// Every check of a random run is in force throughout.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		s := &script{t: t}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			for line := range strings.Lines(d.Input) {
+				line, _, _ = strings.Cut(line, "#")
+				s.where = fmt.Sprintf("%s: %s", d.Pos, strings.TrimSpace(line))
+				s.play(strings.Fields(line))
+			}
+			defer s.story.Reset()
+			return s.story.String()
+		})
+	})
+}
+
+type script struct {
+	*world
+	t     *testing.T
+	where string
+	story strings.Builder
+
+	writes map[string]*operation
+	names  []string // of the writes, in order
+	rules  map[string]*rule
+}
+
+func (s *script) play(words []string) {
+	if len(words) == 0 {
+		return
+	}
+	if words[0] == "cluster" {
+		s.newCluster(words[1:])
+		return
+	}
+	if violation := s.attempt(func() { s.command(words[0], words[1:]) }); violation != nil {
+		s.t.Fatalf("%s\n%s%v", s.where, s.story.String(), violation)
+	}
+}
+
+// astray reports a script that no longer tells its story. That is not a violation.
+func (s *script) astray(format string, arguments ...any) {
+	s.t.Fatalf("%s\n%sthe script has gone astray: %s\n  %s", s.where, s.story.String(), fmt.Sprintf(format, arguments...), s.describeAll())
+}
+
+func (s *script) number(word string) int {
+	n, err := strconv.Atoi(word)
+	if err != nil {
+		s.t.Fatalf("%s: %v", s.where, err)
+	}
+	return n
+}
+
+func (s *script) slots(word string) (set slotSet) {
+	if word == "all" {
+		return s.everyone()
+	}
+	for slot := range strings.SplitSeq(word, ",") {
+		set |= only(vsr.Slot(s.number(slot)))
+	}
+	return set
+}
+
+func (s *script) process(word string) *process {
+	p := s.machines[s.number(word)].process
+	if p == nil {
+		s.astray("replica %s is down", word)
+	}
+	return p
+}
+
+func (s *script) quietly(do func()) {
+	out := s.trace.out
+	s.trace.out = nil
+	defer func() { s.trace.out = out }()
+	do()
+}
+
+func (s *script) newCluster(words []string) {
+	p := steadyPlan(s.number(words[0]))
+	if slices.Contains(words, "tiny") {
+		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 2<<10
+		p.replica.Protocol.WindowBytes = 1
+	}
+	if slices.Contains(words, "narrow") {
+		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1
+	}
+	s.world = newWorld(p, rand.New(rand.NewPCG(1, 1)), &s.story)
+	s.trace.untimed = true
+	s.writes, s.rules, s.names = map[string]*operation{}, map[string]*rule{}, nil
+	s.quietly(func() {
+		s.play([]string{"start", "all"})
+		if !slices.Contains(words, "blank") {
+			s.play([]string{"init", "0"})
+			s.play([]string{"await", "votes", "all"})
+			s.play([]string{"wait", "1"})
+		}
+	})
+}
+
+func (s *script) command(verb string, words []string) {
+	switch verb {
+	case "await":
+		if !s.runUntil(patience, s.condition(words)) {
+			s.astray("it never came about")
+		}
+	case "expect":
+		s.demand(strings.Join(words, " "), s.condition(words))
+	case "never":
+		if s.runUntil(30*election, s.condition(words)) {
+			violate(noQuorum, "the script rules out %q\n  %s", strings.Join(words, " "), s.describeAll())
+		}
+	case "wait":
+		s.runFor(time.Duration(s.number(words[0])) * election)
+	case "settle":
+		s.runFor(tick / 2)
+	case "show":
+		s.show()
+	case "heal":
+		s.quietly(func() {
+			s.heal()
+			s.demandRecovery()
+		})
+		s.note("healed: every replica votes, and holds %s", s.holdings(s.machines[0].process))
+	default:
+		if !s.clientCommand(verb, words) && !s.networkCommand(verb, words) {
+			for slot := range s.slots(words[0]).each {
+				s.machineCommand(verb, s.machines[slot], words[1:])
+			}
+		}
+	}
+}
+
+func (s *script) clientCommand(verb string, words []string) bool {
+	switch verb {
+	case "init":
+		r := s.found(s.process(words[0]))
+		s.runUntil(patience, func() bool { return r.ended || len(words) > 1 })
+	case "write", "send":
+		r := s.send(words[0], s.process(words[2]))
+		if verb == "write" {
+			s.report("write "+words[0], r, func() string { return fmt.Sprintf("saved at position %d", r.receipts[0].Position) })
+		}
+	case "read":
+		ids := []ledger.ID{s.writes[words[0]].ID}
+		r := s.read(s.process(words[2]), replica.Query{Accounts: ids, Operations: ids})
+		s.report("read "+words[0], r, func() string {
+			if found := r.answer.Operations[0]; found != nil {
+				return fmt.Sprintf("found at position %d", found.Position)
+			}
+			return "absent"
+		})
+	case "load":
+		for range s.number(words[0]) {
+			s.write(s.process(words[2]), s.newOperation())
+			s.runFor(tick / 4)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *script) send(name string, p *process) *request {
+	if s.writes[name] == nil {
+		s.writes[name], s.names = s.newAccount(), append(s.names, name)
+	}
+	return s.write(p, s.writes[name])
+}
+
+func (s *script) report(what string, r *request, success func() string) {
+	switch ended := s.runUntil(10*election, func() bool { return r.ended }); {
+	case !ended:
+		s.note("%s at %v: no answer", what, r.at)
+	case r.err == nil:
+		s.note("%s at %v: %s", what, r.at, success())
+	case refusal(r.err):
+		s.note("%s at %v: refused", what, r.at)
+	default:
+		s.note("%s at %v: outcome unknown", what, r.at)
+	}
+}
+
+func (s *script) networkCommand(verb string, words []string) bool {
+	switch verb {
+	case "isolate":
+		s.quietly(func() { s.isolate(s.slots(words[0])) })
+	case "cut":
+		s.quietly(func() { s.cut(s.slots(words[0]), s.slots(words[2])) })
+	case "mend":
+		s.mendAll()
+	case "narrow":
+		s.net.bulkRate = int64(s.number(words[0]))
+	case "hold": // NAME KINDS FROM -> TO
+		kinds, from, to := strings.Split(words[1], ","), s.slots(words[2]), s.slots(words[4])
+		s.rules[words[0]] = s.intercept(func(p *packet) bool {
+			prepare, _ := p.message.(vsr.Prepare)
+			return from.has(p.from.slot) && to.has(p.to) &&
+				(slices.Contains(kinds, kindOf(p.message)) || slices.Contains(kinds, "Entries") && len(prepare.Entries) > 0)
+		})
+	case "lift":
+		for _, name := range words {
+			s.lift(s.rules[name])
+		}
+	case "release": // NAME -> TO
+		to := s.slots(words[2])
+		if s.release(s.rules[words[0]], func(p *packet) bool { return to.has(p.to) }) == 0 {
+			s.astray("nothing was held")
+		}
+		s.runFor(tick)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *script) machineCommand(verb string, m *machine, words []string) {
+	if slices.Contains([]string{"wipe", "restore", "rot", "twin"}, verb) && !s.mayForget(m.slot) {
+		s.astray("more disks would have forgotten than the promises allow")
+	}
+	// What the script itself does needs no telling.
+	s.quietly(func() {
+		switch p := m.process; verb {
+		case "start":
+			s.start(m, 0)
+		case "kill":
+			s.kill(m, killed)
+		case "power-cut":
+			s.kill(m, powerLost)
+		case "tear":
+			p.doom(0, powerLost)
+		case "wipe":
+			s.wipe(m)
+		case "image":
+			m.images = []*disk{s.image(m)}
+		case "restore":
+			s.restore(m, m.images[0])
+		case "rot":
+			for range s.number(words[1]) {
+				s.rot(m, words[0])
+			}
+		case "twin":
+			d := &disk{fs: memfs.New()}
+			if words[0] == "copy" {
+				d = s.image(m)
+			}
+			s.twin(m.slot, d, s.slots(words[1]))
+		case "untwin":
+			s.untwin(m.slot, false)
+		case "stop":
+			p.input(p.replica.Stop)
+		case "pause":
+			p.pause()
+		case "resume":
+			p.resume()
+		case "stop-clock":
+			p.stopClock()
+		case "start-clock":
+			p.startClock()
+		case "hang":
+			p.hang(work.Log)
+		case "unhang":
+			p.unhang(work.Log)
+		default:
+			s.t.Fatalf("%s: no such command", s.where)
+		}
+	})
+}
+
+func (s *script) condition(words []string) func() bool {
+	switch words[0] {
+	case "commit":
+		before := s.oracle.committed.Index
+		return func() bool { return s.oracle.committed.Index > before }
+	case "committed":
+		return func() bool { return len(s.writes[words[1]].receipts) > 0 }
+	case "roster":
+		return func() bool { return seatsOf(&s.oracle.committed.Roster) == s.slots(words[1]) }
+	case "held":
+		return func() bool { return len(s.rules[words[1]].held) > 0 }
+	case "probe":
+		name := strings.Join(words[1:], " ")
+		before := s.probes[name]
+		return func() bool { return s.probes[name] > before }
+	case "reached":
+		return func() bool { return s.probes[strings.Join(words[1:], " ")] > 0 }
+	case "leader": // any of them
+		set := s.slots(words[1])
+		return func() bool {
+			for p := range s.running {
+				if set.has(p.slot) && p.state.Leading {
+					return true
+				}
+			}
+			return false
+		}
+	case "votes", "down": // all of them
+		set := s.slots(words[1])
+		return func() bool {
+			for slot := range set.each {
+				if words[0] == "votes" && !s.seated(slot) || words[0] == "down" && s.machines[slot].process != nil {
+					return false
+				}
+			}
+			return true
+		}
+	}
+	s.t.Fatalf("%s: no such condition", s.where)
+	return nil
+}
+
+// holdings lists the named writes in a process's log, committed or not.
+func (s *script) holdings(p *process) string {
+	logged := map[ledger.ID]bool{}
+	for e := s.oracle.entries[p.state.Head.Hash]; e != nil; e = s.oracle.entries[e.Parent] {
+		for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
+			var op ledger.Op
+			body, _ = ledger.DecodeOp(body, &op)
+			logged[op.ID] = true
+		}
+	}
+	held := slices.DeleteFunc(slices.Clone(s.names), func(name string) bool {
+		return !logged[s.writes[name].ID]
+	})
+	if len(held) == 0 {
+		return "no named write"
+	}
+	return strings.Join(held, ", ")
+}
+
+func (s *script) show() {
+	for _, m := range s.machines {
+		p := m.process
+		if p == nil {
+			s.note("| %d is down", m.slot)
+			continue
+		}
+		line := fmt.Sprintf("| %d %s, and holds %s", m.slot, role(&p.state), s.holdings(p))
+		if awaiting := p.replica.Status().Awaiting; len(awaiting) > 0 {
+			line += fmt.Sprintf("; it awaits %d", awaiting)
+		}
+		s.note("%s", line)
+	}
+}

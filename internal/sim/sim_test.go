@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seedCount = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+
+// TestSeeds runs a fixed set of seeds, and makes sure that they still reach the
+// paths that they are meant to test.
+func TestSeeds(t *testing.T) {
+	seeds := *seedCount
+	if testing.Short() {
+		seeds = 30
+	}
+	reached := map[string]bool{}
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), func(r Result) bool {
+		if r.Violation != nil {
+			t.Errorf("seed %d: %v\nTo see how: go run ./cmd/ledgerlab sim --seed %[1]d -v", r.Seed, r.Violation)
+		}
+		for name := range r.Probes {
+			reached[name] = true
+		}
+		return r.Violation == nil
+	})
+	if testing.Short() || t.Failed() {
+		return
+	}
+	for _, name := range []string{
+		"view change", "vote shows a better log", "follower replaces uncommitted entries", "unseated voter starts over",
+		"roll call closes", "roll call fails", "roll-call answer has gone stale", "founding is repeated",
+		"checkpoint replaces the log", "rebuild: a checkpoint slipped away", "rebuild: repaired a blob",
+		"store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
+		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",
+		"sim: id is used again after it expired", "sim: old image", "sim: twin",
+	} {
+		if !reached[name] {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestOneSeedGivesOneRun(t *testing.T) {
+	seeds := uint64(24)
+	if testing.Short() {
+		seeds = 4
+	}
+	digests := map[uint64]bool{}
+	for seed := range seeds {
+		var first, second strings.Builder
+		a, b, untraced := Run(seed, &first, Workings), Run(seed, &second, Workings), Run(seed, nil, Story)
+		if first.String() != second.String() || a.Digest != b.Digest || !maps.Equal(a.Probes, b.Probes) {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+		if untraced.Digest != a.Digest {
+			t.Errorf("tracing seed %d changed its run", seed)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) != int(seeds) {
+		t.Errorf("%d seeds gave only %d different runs", seeds, len(digests))
+	}
+}
