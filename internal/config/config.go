@@ -122,6 +122,13 @@ func Load(path string) (*Cluster, error) {
 
 // Parse decodes and checks a file's text.
 func Parse(text []byte) (*Cluster, error) {
+	var raw map[string]any
+	if err := toml.Unmarshal(text, &raw); err != nil {
+		return nil, explain(err)
+	}
+	if err := checkNumbers(raw); err != nil {
+		return nil, err
+	}
 	c := new(Cluster)
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explain(err)

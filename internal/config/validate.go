@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding"
 	"errors"
 	"fmt"
 	"net"
@@ -65,6 +66,27 @@ func Loopback(address string) bool {
 	return err == nil && (host == "localhost" || ip.IsLoopback())
 }
 
+// checkNumbers puts sizes and durations that are written as bare numbers through
+// their own parsers. The decoder would skip the one, and not name the key of the other.
+func checkNumbers(raw map[string]any) error {
+	var mistakes []error
+	for table := range reflect.TypeFor[Cluster]().Fields() {
+		values, _ := raw[keyOf(table)].(map[string]any)
+		if table.Type.Kind() != reflect.Struct {
+			continue
+		}
+		for field := range table.Type.Fields() {
+			parser, parses := reflect.New(field.Type).Interface().(encoding.TextUnmarshaler)
+			if number, ok := values[keyOf(field)].(int64); ok && parses {
+				if err := parser.UnmarshalText(strconv.AppendInt(nil, number, 10)); err != nil {
+					mistakes = append(mistakes, fmt.Errorf("%s.%s: %w", keyOf(table), keyOf(field), err))
+				}
+			}
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
 // keysBeside lists the keys of the innermost known table on the way to path.
 func keysBeside(path []string) []string {
 	table := reflect.TypeFor[Cluster]()
@@ -87,8 +109,12 @@ func keysBeside(path []string) []string {
 
 func keysOf(table reflect.Type) (keys []string) {
 	for field := range table.Fields() {
-		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		keys = append(keys, key)
+		keys = append(keys, keyOf(field))
 	}
 	return keys
+}
+
+func keyOf(field reflect.StructField) string {
+	key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+	return key
 }

@@ -1,0 +1,159 @@
+package api_test
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A door is a server on a loopback port, before a stand-in replica.
+type door struct {
+	testing.TB
+	server  *api.Server
+	replica *apitest.Replica
+	address string
+	certs   string
+}
+
+func open(t testing.TB, options api.Options) *door {
+	d := &door{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
+	d.certs, options.Credentials = apitest.Certificates(t, "test")
+	if options.Backend == nil {
+		options.Backend = d.replica
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	d.must(err)
+	d.server, d.address = api.New(options), listener.Addr().String()
+	go d.server.Serve(listener)
+	t.Cleanup(func() {
+		over, cancel := context.WithCancel(context.Background())
+		cancel()
+		d.server.Close(over)
+	})
+	return d
+}
+
+func (d *door) must(err error) {
+	d.Helper()
+	if err != nil {
+		d.Fatal(err)
+	}
+}
+
+// eventually waits for something that must happen, without saying how soon.
+func (d *door) eventually(what string, happened func() bool) {
+	d.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !happened(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			d.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+func (d *door) client(config *tls.Config) *client.Client {
+	c, err := client.New(client.Options{Addresses: []string{d.address}, TLS: config})
+	d.must(err)
+	d.Cleanup(func() { c.Close() })
+	return c
+}
+
+// grpc returns a stock client with an HTTP/2 connection of its own.
+func (d *door) grpc(config *tls.Config) rpc.LedgerServiceClient {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	transport, url := &http.Transport{Protocols: &protocols}, "http://"+d.address
+	if config != nil {
+		transport.TLSClientConfig, url = config.Clone(), "https://"+d.address
+	}
+	d.Cleanup(transport.CloseIdleConnections)
+	return rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC())
+}
+
+// post sends JSON as curl would, and returns the answer without its spaces.
+func (d *door) post(procedure, body string) (status int, answer string) {
+	response, err := http.Post("http://"+d.address+procedure, "application/json", strings.NewReader(body))
+	d.must(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	d.must(err)
+	return response.StatusCode, strings.NewReplacer(`, "`, `,"`, `, {`, `,{`, "\n", "").Replace(string(text))
+}
+
+// A bare is an upgraded connection, driven by hand.
+type bare struct {
+	net.Conn
+	reader *exchange.Reader
+}
+
+func (d *door) bare() bare {
+	conn, err := net.Dial("tcp", d.address)
+	d.must(err)
+	d.Cleanup(func() { conn.Close() })
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", exchange.UpgradePath, exchange.UpgradeProtocol)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if d.must(err); response.StatusCode != http.StatusSwitchingProtocols {
+		d.Fatal(response.Status)
+	}
+	return bare{conn, exchange.NewReader(conn, exchange.MaxResponseBytes)}
+}
+
+func (b bare) Send(request *pb.ExchangeRequest) error {
+	_, err := b.Write(exchange.AppendFrame(nil, request))
+	return err
+}
+
+func (b bare) Receive() (*pb.ExchangeResponse, error) {
+	response := new(pb.ExchangeResponse)
+	return response, b.reader.Read(response)
+}
+
+// An exchanger is either carrier of the exchange.
+type exchanger interface {
+	Send(*pb.ExchangeRequest) error
+	Receive() (*pb.ExchangeResponse, error)
+}
+
+func (d *door) stream(config *tls.Config) exchanger {
+	stream := d.grpc(config).Exchange(context.Background())
+	d.Cleanup(func() { stream.CloseRequest(); stream.CloseResponse() })
+	return stream
+}
+
+var carriers = map[string]func(*door) exchanger{
+	"bare": func(d *door) exchanger { return d.bare() },
+	"grpc": func(d *door) exchanger { return d.stream(nil) },
+}
+
+func (d *door) ask(e exchanger, request *pb.ExchangeRequest) *pb.ExchangeResponse {
+	d.Helper()
+	d.must(e.Send(request))
+	response, err := e.Receive()
+	d.must(err)
+	return response
+}
+
+func transfers(count, memoBytes int) (ops []byte) {
+	for range count {
+		op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID(client.NewID()), Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1, Memo: make([]byte, memoBytes)}
+		ops = op.Append(ops)
+	}
+	return ops
+}

@@ -1,0 +1,113 @@
+package api_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	service = "/ledgerlog.v1.LedgerService/"
+	uuid    = "01a2e015-119c-711c-9879-ab218ce90608"
+	rent    = `{"id":"` + uuid + `","debit":"alice","credit":"bob","amount":"250","memo":"rent"}`
+)
+
+func TestJSON(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	const epoch = `"time":"1970-01-01T00:00:00Z"`
+	for _, step := range []struct {
+		method, body string
+		status       int
+		want         string
+	}{
+		{"OpenAccount", `{"id":"alice","currency":"EUR","overdraft":-1}`, 200, `{"receipt":{"position":"1",` + epoch + `,"outcome":"OUTCOME_APPLIED","duplicate":false}}`},
+		{"GetBalance", `{"id":"alice"}`, 200, `{"account":{"id":"alice","currency":"EUR","overdraft":"-1","balance":"0"},"position":"1"}`},
+		{"GetBalance", `{"id":"bob"}`, 200, `{"position":"1"}`},
+		{"Transfer", rent, 200, `"position":"2"`},
+		{"Transfer", rent, 200, `"position":"2",` + epoch + `,"outcome":"OUTCOME_APPLIED","duplicate":true`},
+		{"Transfer", strings.Replace(rent, "250", "251", 1), 409, "another body, at position 2"},
+		{"Lookup", `{"id":"` + uuid + `"}`, 200, `"operation":{"transfer":` + rent + `}},"position":"2"`},
+		{"Submit", `{"operations":[{"transfer":{"id":"t","debit":"a","credit":"b","amount":1,"memoBytes":"/w=="}},{"openAccount":{"id":"t","currency":"EUR"}}]}`, 200, "OUTCOME_ID_CONFLICT"},
+		{"ReadLog", `{"from":3}`, 200, `"memoBytes":"/w=="`},
+		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}}}]}`},
+
+		{"OpenAccount", `{"id":"carol","currency":"EUR","overdraught":5}`, 400, `unknown field \"overdraught\"`},
+		{"OpenAccount", `{"id":"carol","currency":"euro"}`, 400, "use a code such as USD"},
+		{"Transfer", `{"id":"t2","debit":"alice smith","credit":"bob","amount":1}`, 400, `debit: \"alice smith\" is not an id`},
+		{"Transfer", `{"id":"t2","debit":"alice","credit":"bob","amount":-1}`, 400, "swap debit and credit"},
+		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1,"memo":"` + strings.Repeat("x", 1025) + `"}`, 400, "shorten it"},
+		{"Submit", `{"operations":[{"transfer":` + rent + `},{}]}`, 400, "operation 1: give either"},
+		{"Submit", `{"operations":[` + strings.Repeat(`{},`, 8192) + `{}]}`, 400, "1 to 8192 operations"},
+		{"Submit", strings.Repeat(" ", 5<<20), 429, "larger than configured max"},
+		{"Lookup", "{\"id\":\"\xff\"}", 400, "invalid UTF-8"},
+		{"Lookup", `{"id":"t2"}`, 200, `{"position":"3"}`},
+	} {
+		if status, answer := d.post(service+step.method, step.body); status != step.status || !strings.Contains(answer, step.want) {
+			t.Errorf("%s %.100s:\ngot %d %s\nwant %d %s", step.method, step.body, status, answer, step.status, step.want)
+		}
+	}
+}
+
+func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	for mood, want := range map[apitest.Mood]struct {
+		status int
+		reason string
+	}{
+		apitest.Recovering: {http.StatusServiceUnavailable, "REASON_NOT_READY"},
+		apitest.Overloaded: {http.StatusTooManyRequests, "REASON_OVERLOADED"},
+		apitest.Forgetful:  {http.StatusGatewayTimeout, "REASON_OUTCOME_UNKNOWN"},
+	} {
+		d.replica.Set(mood)
+		if status, answer := d.post(service+"Transfer", rent); status != want.status || !strings.Contains(answer, want.reason) {
+			t.Errorf("got %d %s, want %v", status, answer, want)
+		}
+	}
+}
+
+func TestTheOutcomesHaveTheLedgersNumbers(t *testing.T) {
+	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
+		if want := "OUTCOME_" + strings.ToUpper(strings.ReplaceAll(outcome.String(), "-", "_")); pb.Outcome(outcome).String() != want {
+			t.Errorf("%v is %v in the schema", outcome, pb.Outcome(outcome))
+		}
+	}
+}
+
+func TestTailOverGRPC(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.replica.Log.Commit(transfers(200, 0))
+	d.replica.Log.Expire(100)
+	tail := func(from uint64) *connect.ServerStreamForClient[pb.TailResponse] {
+		stream, err := d.grpc(nil).Tail(t.Context(), connect.NewRequest(&pb.TailRequest{From: from}))
+		d.must(err)
+		return stream
+	}
+	if stream := tail(100); stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeOutOfRange {
+		t.Errorf("an expired position gave %v", stream.Err())
+	}
+	stream, next := tail(0), uint64(101)
+	for stream.Receive() {
+		for _, record := range stream.Msg().GetRecords() {
+			if record.GetPosition() != next {
+				t.Fatalf("got position %d, want %d", record.GetPosition(), next)
+			}
+			switch next++; next {
+			case 201:
+				d.replica.Log.Commit(transfers(100, 0))
+			case 301:
+				go d.server.Drain(context.Background())
+			}
+		}
+	}
+	if next != 301 || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
+		t.Errorf("it ended before %d with %v", next, stream.Err())
+	}
+}
