@@ -125,7 +125,7 @@ func (m *machine) start() {
 	if m.server == nil {
 		port := &listener{arrivals: make(chan net.Conn, 1024), closed: make(chan struct{})}
 		m.server, m.arrivals = api.New(api.Options{Backend: m.Replica, Credentials: m.credentials, Plaintext: true}), port.arrivals
-		go m.server.Serve(port)
+		go func(server *api.Server) { _ = server.Serve(port) }(m.server)
 	}
 }
 
@@ -202,7 +202,7 @@ func (m *machine) carry(from, to net.Conn) {
 		thawed := m.thawed
 		m.mu.Unlock()
 		<-thawed
-		to.Write(p.data)
+		_, _ = to.Write(p.data)
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -161,13 +160,14 @@ func usable(standing *pb.Standing) bool {
 }
 
 func notReady(address string, standing *pb.Standing) error {
+	why := " is recovering or stopping: see `ledgerlog status`"
 	switch {
 	case len(standing.GetLogId()) == 0:
-		return fmt.Errorf("%s knows of no log: if the cluster is new, run `ledgerlog init`", address)
+		why = " knows of no log: if the cluster is new, run `ledgerlog init`"
 	case standing.GetReadiness() == pb.Readiness_READINESS_WAITING:
-		return fmt.Errorf("%s hears no primary: see `ledgerlog status`", address)
+		why = " hears no primary: see `ledgerlog status`"
 	}
-	return fmt.Errorf("%s is recovering or stopping: see `ledgerlog status`", address)
+	return &remoteError{message: address + why}
 }
 
 // checkLog binds the client to the first log that it can use, and rejects all others.
@@ -190,11 +190,12 @@ func (c *Client) checkLog(address string, standing *pb.Standing) error {
 func (c *Client) report(r *replica, err error) {
 	var failed failures
 	c.mu.Lock()
-	if r.rejection = nil; errors.Is(err, ErrDenied) || errors.Is(err, ErrWrongLog) {
-		r.rejection = err
-	}
-	if c.link == nil {
+	if r.excuse = err; c.link == nil {
 		c.obstacle = err
+		// What a replica said tells more than a failure to reach another.
+		if i := slices.IndexFunc(c.replicas, (*replica).spoke); i >= 0 {
+			c.obstacle = c.replicas[i].excuse
+		}
 	}
 	if err := c.hopeless(); err != nil {
 		failed = c.failQueue(err)
@@ -211,10 +212,10 @@ func (c *Client) hopeless() error {
 		return nil
 	case c.life.Err() != nil:
 		return ErrClosed
-	case slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.rejection == nil }):
+	case slices.ContainsFunc(c.replicas, func(r *replica) bool { return !r.rejects() }):
 		return nil
 	}
-	return c.replicas[0].rejection
+	return c.replicas[0].excuse
 }
 
 // adopt makes l the current link, unless the need has passed. A predecessor that
@@ -236,7 +237,7 @@ func (c *Client) adopt(l *link, urgent bool) bool {
 	if old != nil && (trouble == mute || len(old.flights) == 0) {
 		c.drop(old)
 	}
-	l.heard, l.replica.rejection = now, nil
+	l.heard, l.replica.excuse = now, nil
 	go c.readAnswers(l)
 	c.wakeBy(now.add(pingAfter))
 	c.hasten()

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,9 +11,9 @@ import (
 
 // A replica is what the client knows of one address.
 type replica struct {
-	address   string
-	distance  time.Duration // the shortest round trip seen, or unmeasured
-	rejection error         // why it will never do, as of the last try
+	address  string
+	distance time.Duration // the shortest round trip seen, or unmeasured
+	excuse   error         // why it could not be used at the last try
 
 	// The client does not go back to a replica that has just failed it, and stays
 	// away longer each time, so that a sick one cannot lure it to and fro.
@@ -48,6 +49,16 @@ func newReplicas(options Options) []*replica {
 		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	}
 	return replicas
+}
+
+// rejects reports whether only an operator could make the replica usable.
+func (r *replica) rejects() bool {
+	return errors.Is(r.excuse, ErrDenied) || errors.Is(r.excuse, ErrWrongLog)
+}
+
+func (r *replica) spoke() bool {
+	_, said := errors.AsType[*remoteError](r.excuse)
+	return said || r.rejects()
 }
 
 func (r *replica) shun(now instant) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
@@ -18,13 +20,42 @@ func (v *initVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
+	defer cancel()
+	if err := awaitAll(ctx, c); err != nil {
+		return err
+	}
 	logID, err := c.Init(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w; every replica must be running: check `ledgerlog status`, and run init again", err)
+		return fmt.Errorf("%w; it may still finish: check `ledgerlog status`, and run init again if it has not", err)
 	}
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Founded the cluster. Its log id is %s.\n", logID)
 	return nil
+}
+
+// awaitAll names the replicas that are missing, rather than begin a founding that
+// cannot finish now and might later.
+func awaitAll(ctx context.Context, c *client.Client) error {
+	for missing := errors.New("no replica has answered"); ; time.Sleep(50 * time.Millisecond) {
+		reports := c.Status(ctx)
+		if ctx.Err() != nil {
+			return fmt.Errorf("every replica must be running: start these, and run init again:\n%w", missing)
+		}
+		missing = nil
+		for _, report := range reports {
+			if errors.Is(report.Err, client.ErrDenied) {
+				return report.Err
+			}
+			if report.Err == nil && report.Status.Ready {
+				return nil // so init will say that it is founded
+			}
+			missing = errors.Join(missing, report.Err)
+		}
+		if missing == nil {
+			return nil
+		}
+	}
 }

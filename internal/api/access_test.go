@@ -44,7 +44,7 @@ func overHTTP(procedure string) attempt {
 func overStream(verb pb.Verb, payload []byte) attempt {
 	return func(d *door, config *tls.Config) error {
 		stream := d.stream(config)
-		stream.Send(&pb.ExchangeRequest{Tag: 1, Verb: verb, Payload: payload})
+		_ = stream.Send(&pb.ExchangeRequest{Tag: 1, Verb: verb, Payload: payload}) // Receive has the reason
 		response, err := stream.Receive()
 		if f := response.GetFailure(); f != nil {
 			return errors.New(f.GetMessage())

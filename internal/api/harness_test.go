@@ -41,7 +41,7 @@ func open(t testing.TB, options api.Options) *door {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	d.must(err)
 	d.server, d.address = api.New(options), listener.Addr().String()
-	go d.server.Serve(listener)
+	go func() { _ = d.server.Serve(listener) }()
 	t.Cleanup(func() {
 		over, cancel := context.WithCancel(context.Background())
 		cancel()
@@ -103,13 +103,19 @@ type bare struct {
 	reader *exchange.Reader
 }
 
-func (d *door) bare() bare {
+func (d *door) bare() bare { return d.bareWith(nil) }
+
+func (d *door) bareWith(config *tls.Config) bare {
 	conn, err := net.Dial("tcp", d.address)
-	d.must(err)
+	if d.must(err); config != nil {
+		conn = tls.Client(conn, config)
+	}
 	d.Cleanup(func() { conn.Close() })
 	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", exchange.UpgradePath, exchange.UpgradeProtocol)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if d.must(err); response.StatusCode != http.StatusSwitchingProtocols {
+	d.must(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
 		d.Fatal(response.Status)
 	}
 	return bare{conn, exchange.NewReader(conn, exchange.MaxResponseBytes)}
@@ -133,7 +139,7 @@ type exchanger interface {
 
 func (d *door) stream(config *tls.Config) exchanger {
 	stream := d.grpc(config).Exchange(context.Background())
-	d.Cleanup(func() { stream.CloseRequest(); stream.CloseResponse() })
+	d.Cleanup(func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 	return stream
 }
 

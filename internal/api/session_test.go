@@ -82,7 +82,7 @@ func TestABadFrameEndsTheSessionWithAReason(t *testing.T) {
 		"\x00\x00\x00\x00\x01\xff": "does not hold a message",
 	} {
 		e := d.bare()
-		io.WriteString(e, frame)
+		_, _ = io.WriteString(e, frame)
 		answer, err := e.Receive()
 		if _, end := e.Receive(); err != nil || end == nil || !strings.Contains(answer.GetFailure().GetMessage(), words) {
 			t.Errorf("got %v, %v and then %v; want %q", answer, err, end, words)
@@ -157,9 +157,9 @@ func FuzzExchange(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		e := (&door{TB: t, address: d.address}).bare()
-		e.Write(stream)
-		e.Conn.(*net.TCPConn).CloseWrite()
-		io.Copy(io.Discard, e.Conn)
+		_, _ = e.Write(stream)
+		_ = e.Conn.(*net.TCPConn).CloseWrite()
+		_, _ = io.Copy(io.Discard, e.Conn)
 	})
 }
 

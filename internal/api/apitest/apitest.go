@@ -4,6 +4,7 @@ package apitest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -198,10 +199,10 @@ func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, erro
 	r.requests, r.ops = r.requests+1, r.ops+count
 	r.mu.Unlock()
 	r.act(func(err error) {
-		switch err { //nolint:errorlint // these are never wrapped here
-		case nil:
+		switch {
+		case err == nil:
 			done(r.Log.Commit(ops), nil)
-		case replica.ErrUnknown:
+		case errors.Is(err, replica.ErrUnknown):
 			r.Log.Commit(ops)
 			fallthrough
 		default:

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/ledgerlog/ledgerlog/internal/config"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": main}) }
+
+// TestScripts runs the scripts in testdata against real replica processes.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Setup:               func(env *testscript.Env) error { env.Setenv("GORACE", "atexit_sleep_ms=0"); return nil },
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "slay": slay, "rot": rot,
+		},
+	})
+}
+
+// await PATTERN COMMAND... repeats a command until its output matches.
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	pattern := regexp.MustCompile("(?m)" + args[0])
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if _ = ts.Exec(args[1], args[2:]...); pattern.MatchString(ts.ReadFile("stdout")) {
+			return
+		}
+	}
+	ts.Fatalf("the output never matched %q", args[0])
+}
+
+// exits CODE COMMAND... runs a command that must fail in just this way.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	if err := ts.Exec(args[1], args[2:]...); fmt.Sprint(err) != "exit status "+args[0] {
+		ts.Fatalf("got %v, want exit status %s", err, args[0])
+	}
+}
+
+// ports FILE... sets $PORT0 to $PORT9 to free addresses, and expands them in the files.
+func ports(ts *testscript.TestScript, _ bool, files []string) {
+	for i := range 10 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		ts.Check(err)
+		defer listener.Close()
+		ts.Setenv(fmt.Sprint("PORT", i), listener.Addr().String())
+	}
+	for _, file := range files {
+		ts.Check(os.WriteFile(ts.MkAbs(file), []byte(os.Expand(ts.ReadFile(file), ts.Getenv)), 0o644))
+	}
+}
+
+// addresses FILE sets $CLIENT0 and so on from a cluster's description.
+func addresses(ts *testscript.TestScript, _ bool, args []string) {
+	cluster, err := config.Load(ts.MkAbs(args[0]))
+	ts.Check(err)
+	for slot, address := range cluster.ClientAddresses() {
+		ts.Setenv(fmt.Sprint("CLIENT", slot), address)
+	}
+}
+
+// post ADDRESS/PATH JSON stands in for curl.
+func post(ts *testscript.TestScript, _ bool, args []string) {
+	response, err := http.Post("http://"+args[0], "application/json", strings.NewReader(args[1]))
+	ts.Check(err)
+	defer response.Body.Close()
+	_, err = io.Copy(ts.Stdout(), response.Body)
+	ts.Check(err)
+}
+
+// slay FILE kills the process whose id is in the file.
+func slay(ts *testscript.TestScript, _ bool, args []string) {
+	pid, err := strconv.Atoi(strings.TrimSpace(ts.ReadFile(args[0])))
+	ts.Check(err)
+	process, err := os.FindProcess(pid)
+	ts.Check(err)
+	ts.Check(process.Kill())
+}
+
+// rot GLOB flips a bit near the start of each file.
+func rot(ts *testscript.TestScript, _ bool, args []string) {
+	files, _ := filepath.Glob(ts.MkAbs(args[0]))
+	if len(files) == 0 {
+		ts.Fatalf("no file matches")
+	}
+	for _, file := range files {
+		data := []byte(ts.ReadFile(file))
+		data[9] ^= 1
+		ts.Check(os.WriteFile(file, data, 0o644))
+	}
+}
