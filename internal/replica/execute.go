@@ -46,6 +46,19 @@ func (r *Replica) applied() vsr.Index { return r.executor.stored.Applied.Index }
 // Position returns the last position executed.
 func (r *Replica) Position() ledger.Position { return r.executor.stored.Position }
 
+// preview lets the store do the slow half of execution while entries replicate.
+func (r *Replica) preview(entries []*vsr.Entry) {
+	if !r.store.Expect(entries) {
+		return
+	}
+	r.env.Go(work.Preview, func() func() {
+		if err := r.store.Preview(); err != nil {
+			return r.then("search for retries", err, nil)
+		}
+		return nil
+	})
+}
+
 func (r *Replica) execute() {
 	x, applied := &r.executor, r.applied()
 	if x.busy || x.installing || x.waiting || applied >= r.state.Commit.Index {

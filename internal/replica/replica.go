@@ -215,6 +215,7 @@ func (r *Replica) Flush() {
 	sends, write := r.protocol.Drain()
 	if write != nil {
 		r.env.Go(work.Log, func() func() { return r.then("write the log", r.log.Write(*write), r.protocol.Written) })
+		r.preview(write.Entries)
 	}
 	for _, send := range sends {
 		r.dispatch(send)

@@ -50,6 +50,11 @@ func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]le
 // decodes a group of entries, settles their retries and finds their accounts.
 func (s *Store) prepare(entries []*vsr.Entry) error {
 	g := &s.group
+	g.release()
+	if g.previews = s.previews.ready(g.previews, entries); len(g.previews) > 0 {
+		s.options.Probe("store: execution used a preview")
+		entries = entries[:len(g.previews)]
+	}
 	if err := g.decode(entries, s.machine.applied.Point); err != nil || len(g.ops) == 0 {
 		return err
 	}
@@ -60,15 +65,22 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 	if index.Full() {
 		return ErrBusy
 	}
-	err = s.search(&g.search, s.view.Load(), g.ids, func(i int, first *segment.Record) {
-		g.receipts[i] = retry(&g.ops[i], &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
-	})
-	if err != nil {
+	s.previews.drop(g.entries[len(g.entries)-1].Index + 1)
+	v := s.view.Load()
+	if err := s.settleRetries(g, v, g.adoptPreviews(v.oldest())); err != nil {
 		return err
 	}
 	g.findTwins()
 	s.machine.accounts.Resolve(g.ops, g.parties)
 	return nil
+}
+
+// settleRetries gives a receipt to each operation whose id is in a view's history
+// at or after a position.
+func (s *Store) settleRetries(g *group, v *view, from ledger.Position) error {
+	return s.search(&g.search, v, from, g.ids, func(i int, first *segment.Record) {
+		g.receipts[i] = retry(&g.ops[i], &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
+	})
 }
 
 // retry returns the receipt for an operation whose id was used before.

@@ -19,7 +19,8 @@ const groupBytes = 128 << 10
 // over all their operations, so that many small entries are as cheap as one large
 // one. The memory is used again by the next group.
 type group struct {
-	entries []member
+	entries  []member
+	previews []*preview // of every entry, or of none
 
 	// These have an element for each operation.
 	ops      []ledger.Op
@@ -43,7 +44,6 @@ type member struct {
 
 // decode starts a group with the first few entries, which must follow after.
 func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
-	g.release()
 	size := 0
 	for _, e := range entries {
 		if size += len(e.Encoded()); size > groupBytes && len(g.entries) > 0 {
@@ -59,9 +59,32 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 			break // what follows is prepared knowing the log's id
 		}
 	}
+	g.size()
+	return nil
+}
+
+// size makes room for what is worked out about the operations that were added.
+func (g *group) size() {
 	g.parties, g.twins, g.receipts = resize(g.parties, len(g.ops)), resize(g.twins, len(g.ops)), resize(g.receipts, len(g.ops))
 	clear(g.receipts)
-	return nil
+}
+
+// adoptPreviews takes over what the previews found, unless it has expired since,
+// and returns the position from which history remains to be searched.
+func (g *group) adoptPreviews(oldest ledger.Position) ledger.Position {
+	if len(g.previews) == 0 {
+		return oldest
+	}
+	through := g.previews[0].through
+	for i, e := range g.entries {
+		through = min(through, g.previews[i].through)
+		for _, found := range g.previews[i].hits {
+			if found.receipt.Position >= oldest {
+				g.receipts[e.from+found.op] = found.receipt
+			}
+		}
+	}
+	return max(through+1, oldest)
 }
 
 func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
@@ -120,5 +143,6 @@ func (g *group) appendReceipts(out [][]ledger.Receipt, count int) [][]ledger.Rec
 func (g *group) release() {
 	clear(g.entries)
 	clear(g.ops)
-	g.entries, g.ops, g.ids = g.entries[:0], g.ops[:0], g.ids[:0]
+	clear(g.previews)
+	g.entries, g.ops, g.ids, g.previews = g.entries[:0], g.ops[:0], g.ids[:0], g.previews[:0]
 }

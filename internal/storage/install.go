@@ -112,6 +112,7 @@ func (s *Store) Install(c Checkpoint) error {
 	// What waited for the disk is in the checkpoint, or has expired. No log leads
 	// from an earlier checkpoint to this one, so none is worth keeping.
 	s.flusher.abort()
+	s.previews.drop(c.Base.Index + 1)
 	s.mu.Lock()
 	s.backlog, s.shelf = backlog{}, shelf{newest: k, pinned: s.shelf.pinned, untidy: true}
 	s.mu.Unlock()

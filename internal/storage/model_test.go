@@ -40,7 +40,7 @@ func TestAgainstModel(t *testing.T) {
 	wanted := []string{
 		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
 		"store: segment indexed again", "store: a read found rot", "store: the scrubber found rot",
-		"store: damaged checkpoint passed over", "installed", "repaired", "execution met damage",
+		"store: damaged checkpoint passed over", "store: execution used a preview", "installed", "repaired", "execution met damage",
 	}
 	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
 		wanted = append(wanted, outcome.String())
@@ -170,6 +170,10 @@ func (r *trial) step() error {
 	switch draw := r.rng.IntN(200); {
 	case draw < 30:
 		return r.apply()
+	case draw < 45:
+		r.expect()
+	case draw < 55:
+		return r.store.Preview()
 	case draw < 110:
 		return r.store.Flush()
 	case draw < 140:
@@ -222,6 +226,16 @@ func (r *trial) restart() {
 	if index := r.store.State().Applied.Index; index < r.durable && !r.rots {
 		r.t.Fatalf("the checkpoint at %d was durable, but the store resumed at %d", r.durable, index)
 	}
+}
+
+// expect announces entries that are to come, or one that a view change will undo.
+func (r *trial) expect() {
+	applied := r.state().Applied
+	if r.rng.IntN(8) == 0 {
+		r.store.Expect([]*vsr.Entry{(&chain{head: applied}).operations(r.truth.sent[r.rng.IntN(len(r.truth.sent))])})
+	}
+	ahead := r.truth.entries[applied.Index:]
+	r.store.Expect(ahead[:min(len(ahead), r.rng.IntN(40))])
 }
 
 func (r *trial) apply() error {

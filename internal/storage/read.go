@@ -20,7 +20,7 @@ func (s *Store) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, erro
 	defer searches.Put(memory)
 	for {
 		v, found := s.view.Load(), make([]*ledger.Record, len(ids))
-		err := s.search(memory, v, keys, func(i int, record *segment.Record) {
+		err := s.search(memory, v, v.oldest(), keys, func(i int, record *segment.Record) {
 			found[i] = new(record.Record)
 			found[i].Op.Memo = bytes.Clone(record.Op.Memo)
 		})
@@ -33,7 +33,10 @@ func (s *Store) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, erro
 	}
 }
 
-var searches = sync.Pool{New: func() any { return new(search) }}
+var (
+	searches      = sync.Pool{New: func() any { return new(search) }}
+	recordBuffers = sync.Pool{New: func() any { return new([]segment.Record) }}
+)
 
 // overtaken reports whether a read may have failed only because what it needed
 // has expired since its view was taken.
@@ -49,8 +52,8 @@ const recordBytes = 64
 // be changed. For a position that is no longer retained it returns [*ExpiredError].
 func (s *Store) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	from, maxBytes = max(from, 1), min(max(maxBytes, 0), 16<<20)
-	memory := searches.Get().(*search)
-	defer searches.Put(memory)
+	stored := recordBuffers.Get().(*[]segment.Record)
+	defer recordBuffers.Put(stored)
 	for {
 		v := s.view.Load()
 		if from < v.oldest() {
@@ -59,8 +62,8 @@ func (s *Store) Records(from ledger.Position, maxBytes int) ([]ledger.Record, er
 			return nil, nil
 		}
 		var err error
-		if memory.records, err = s.read(v, memory.records[:0], from, maxBytes/recordBytes+1, maxBytes); err == nil {
-			return complete(memory.records, v.accounts, maxBytes)
+		if *stored, err = s.read(v, (*stored)[:0], from, maxBytes/recordBytes+1, maxBytes); err == nil {
+			return complete(*stored, v.accounts, maxBytes)
 		}
 		if !s.overtaken(v, err) {
 			return nil, err

@@ -2,39 +2,53 @@ package storage
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
+const (
+	// maxReaders is the queue depth that one search puts to the disk.
+	maxReaders = 16
+	// minParallelBytes keeps reads of tiny segments, the simulator's, in a fixed order.
+	minParallelBytes = 1 << 20
+)
+
 // A search is the working memory for finding operations by id.
 type search struct {
 	candidates []candidate
-	records    []segment.Record
+	slow       []*candidate // those that are on disk
 }
 
 // A candidate is a position at which the index thinks that an id may be.
 type candidate struct {
 	id       int
 	position ledger.Position
+
+	record [1]segment.Record
+	err    error
 }
 
-// search passes found the record of each id that a view retains. Returning nil
-// proves that it retains none of the others. Exactly-once rests on that.
-func (s *Store) search(memory *search, v *view, ids [][16]byte, found func(i int, record *segment.Record)) error {
-	if v.oldest() > v.last() {
+// search passes found the record of each id that a view has at or after a retained
+// position. Returning nil proves that it has none of the others there.
+// Exactly-once rests on that.
+func (s *Store) search(memory *search, v *view, from ledger.Position, ids [][16]byte, found func(i int, record *segment.Record)) error {
+	if from > v.last() {
 		return nil
 	}
-	if err := s.findCandidates(memory, v, ids); err != nil {
+	defer memory.release()
+	if err := s.findCandidates(memory, v, from, ids); err != nil {
 		return err
 	}
-	for _, c := range memory.candidates {
-		var err error
-		if memory.records, err = s.read(v, memory.records[:0], c.position, 1, 0); err != nil {
-			return err
+	s.readCandidates(memory, v)
+	for i := range memory.candidates {
+		c := &memory.candidates[i]
+		if c.err != nil {
+			return c.err
 		}
-		if record := &memory.records[0]; record.Op.ID == ids[c.id] {
+		if record := &c.record[0]; record.Op.ID == ids[c.id] {
 			if err := record.Complete(v.accounts); err != nil {
 				return asDamage(err)
 			}
@@ -44,11 +58,15 @@ func (s *Store) search(memory *search, v *view, ids [][16]byte, found func(i int
 	return nil
 }
 
-// findCandidates asks the index, which answers only if it covers the whole view.
-func (s *Store) findCandidates(memory *search, v *view, ids [][16]byte) error {
+func (m *search) release() {
+	clear(m.candidates)
+	m.candidates, m.slow = m.candidates[:0], m.slow[:0]
+}
+
+// findCandidates asks the index, which answers only if it covers all that is asked.
+func (s *Store) findCandidates(memory *search, v *view, from ledger.Position, ids [][16]byte) error {
 	for {
-		memory.candidates = memory.candidates[:0]
-		err := s.index.get().Find(uint64(v.oldest()), uint64(v.last()), ids, func(i int, position uint64) {
+		err := s.index.get().Find(uint64(from), uint64(v.last()), ids, func(i int, position uint64) {
 			memory.candidates = append(memory.candidates, candidate{id: i, position: ledger.Position(position)})
 		})
 		if !errors.Is(err, idindex.ErrDamaged) {
@@ -57,5 +75,41 @@ func (s *Store) findCandidates(memory *search, v *view, ids [][16]byte) error {
 		if !s.indexed(v) { // or else it has been mended this very moment
 			return s.whyUnindexed(v)
 		}
+		memory.release()
 	}
+}
+
+// readCandidates reads every candidate's record, and waits for the disk only once.
+func (s *Store) readCandidates(memory *search, v *view) {
+	for i := range memory.candidates {
+		c := &memory.candidates[i]
+		if c.position < v.open.First {
+			if holder := v.holder(c.position); holder.Size >= minParallelBytes && holder.image.Load() == nil {
+				memory.slow = append(memory.slow, c)
+				continue
+			}
+		}
+		s.readCandidate(v, c)
+	}
+	if len(memory.slow) == 0 {
+		return
+	}
+	readers := min(len(memory.slow), maxReaders)
+	share := func(reader int) {
+		for i := reader; i < len(memory.slow); i += readers {
+			s.readCandidate(v, memory.slow[i])
+		}
+	}
+	var others sync.WaitGroup
+	for reader := 1; reader < readers; reader++ {
+		others.Go(func() { share(reader) })
+	}
+	share(0)
+	others.Wait()
+}
+
+func (s *Store) readCandidate(v *view, c *candidate) {
+	records, err := s.read(v, c.record[:0], c.position, 1, 0)
+	copy(c.record[:], records)
+	c.err = err
 }

@@ -15,10 +15,11 @@
 // A [Store] starts no lasting goroutine and reads no clock. Its owner calls each
 // kind of work from a lane of its own:
 //
-//	Apply, Install  execute entries, or jump to a copied checkpoint
-//	Flush           write segments and checkpoints, and delete what has expired
-//	Compact         write and mend the id index
-//	Scrub           look for rot
+//	Apply, Install    execute entries, or jump to a copied checkpoint
+//	Preview           look for the ids of entries that have yet to commit
+//	Flush             write segments and checkpoints, and delete what has expired
+//	Compact           write and mend the id index
+//	Scrub             look for rot
 //	Aim, IndexCopied  prepare for an Install
 //
 // Reads may come from anywhere. Any error but [ErrDamaged], [ErrBusy] and
@@ -64,6 +65,7 @@ type Store struct {
 	machine   machine
 	group     group // Apply's working memory
 	view      atomic.Pointer[view]
+	previews  previews
 
 	// writing is held while blobs are made or deleted, so that a collection never
 	// meets one that is written and not yet listed. It is taken before mu.

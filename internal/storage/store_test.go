@@ -271,7 +271,7 @@ func TestLanesRunSideBySide(t *testing.T) {
 	var finished atomic.Bool
 	var lanes sync.WaitGroup
 	for _, step := range []func() error{
-		s.Flush, s.Compact,
+		s.Flush, s.Compact, s.Preview,
 		func() error { _, err := s.Scrub(1000); return err },
 		func() error { return readBeside(s) },
 		func() error { return readBeside(s) },
@@ -286,6 +286,7 @@ func TestLanesRunSideBySide(t *testing.T) {
 		})
 	}
 	for ; len(entries) > 0 && !finished.Load(); runtime.Gosched() {
+		s.Expect(entries[:min(9, len(entries))])
 		done, _, err := s.Apply(entries[:min(3, len(entries))], false)
 		if entries = entries[done:]; err != nil {
 			t.Error(err)

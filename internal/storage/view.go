@@ -41,13 +41,18 @@ func (v *view) oldest() ledger.Position {
 	return v.sealed[0].First
 }
 
+// holder returns the sealed segment that has a position.
+func (v *view) holder(p ledger.Position) *sealed {
+	return v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > p })]
+}
+
 // read appends records from a retained position, as [segment.Reader] describes.
 // The ids of their accounts are not filled in.
 func (s *Store) read(v *view, records []segment.Record, from ledger.Position, limit, maxBytes int) ([]segment.Record, error) {
 	if from >= v.open.First {
 		return v.open.Read(records, from, limit, maxBytes)
 	}
-	holder := v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > from })]
+	holder := v.holder(from)
 	if image := holder.image.Load(); image != nil {
 		return image.Read(records, from, limit, maxBytes)
 	}

@@ -14,6 +14,7 @@ type Lane uint8
 const (
 	Log     Lane = iota // writes and syncs the log
 	Apply               // executes committed entries
+	Preview             // looks for the ids of entries that have yet to commit
 	Read                // answers balance reads
 	Lookup              // answers look-ups by id, which may touch the disk
 	Flush               // writes segments and checkpoints

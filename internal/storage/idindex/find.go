@@ -101,7 +101,9 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 		return false
 	}
 	for _, t := range x.tables {
-		s.found = t.find(s.keys, s.found)
+		if t.span().overlaps(within) {
+			s.found = t.find(s.keys, s.found)
+		}
 	}
 	for _, r := range x.runs {
 		if !r.span.overlaps(within) {
