@@ -141,9 +141,9 @@ type trial struct {
 	options Options
 	store   *Store
 	rots    bool
-	durable vsr.Index  // the newest checkpoint that the store has reported
-	aim     Checkpoint // may be stale after a restart
-	aimed   bool       // ever, so its own segments may be gone
+	durable vsr.Index       // the newest checkpoint that the store has reported
+	aim     Checkpoint      // may be stale after a restart
+	given   ledger.Position // segments before this may have been given up for an aim
 }
 
 var errPowerCut = errors.New("power cut")
@@ -163,8 +163,10 @@ func (r *trial) run() {
 }
 
 func (r *trial) excused(err error) bool {
-	return errors.Is(err, ErrBusy) || (r.rots || r.aimed) && errors.Is(err, ErrDamaged)
+	return errors.Is(err, ErrBusy) || r.mayBeDamaged() && errors.Is(err, ErrDamaged)
 }
+
+func (r *trial) mayBeDamaged() bool { return r.rots || r.store.State().Oldest < r.given }
 
 func (r *trial) step() error {
 	switch draw := r.rng.IntN(200); {
@@ -206,7 +208,7 @@ func (r *trial) state() State {
 	want := r.truth.states[got.Applied.Index]
 	want.FlushDue, want.CompactDue = got.FlushDue, got.CompactDue
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint
-	if r.rots || r.aimed {
+	if r.mayBeDamaged() {
 		want.Damaged = got.Damaged
 	}
 	if got != want {
@@ -326,7 +328,7 @@ func (r *trial) aimAt(c Checkpoint) error {
 	if r.aim = c; c == (Checkpoint{}) {
 		return nil
 	}
-	r.aimed = true
+	r.given = max(r.given, r.truth.states[c.Base.Index].Oldest)
 	return r.copy(0)
 }
 
