@@ -32,6 +32,7 @@ type front struct {
 	unsent  bool     // some batch may need sending
 	bytes   int
 
+	lastSent     time.Duration
 	answered     [2]int // bytes, in this admission window and the last
 	windowEnds   time.Duration
 	lastContact  time.Duration
@@ -117,7 +118,10 @@ func (r *Replica) forward() {
 	if !f.unsent || !r.state.InTouch {
 		return
 	}
-	f.unsent = false
+	if !r.state.Leading && r.now-f.lastSent < time.Duration(min(len(f.batches)-1, 32))*r.config.ForwardSpacing {
+		return
+	}
+	f.unsent, f.lastSent = false, r.now
 	// Sending to oneself can finish a batch, and so change the list.
 	var due []*batch
 	for _, b := range f.batches {

@@ -88,6 +88,14 @@ func (r *Replica) sequence() {
 		return
 	}
 	due := r.state.UnwrittenBytes == 0 || r.now-s.lastCut >= diskWait
+	switch uncommitted := r.state.Head.Index - r.state.Commit.Index; r.config.Batching {
+	case "eager":
+		due = true
+	case "depth":
+		due = int(uncommitted) < r.config.Depth
+	case "spaced":
+		due = r.now-s.lastCut >= time.Duration(min(uncommitted, 32))*r.config.Spacing
+	}
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
 		r.protocol.Accepting() && s.inFlight < pipelineBytes && r.state.UnwrittenBytes < backlogBytes {
 		r.cut()
