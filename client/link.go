@@ -35,6 +35,7 @@ type link struct {
 	// A replica may be stuck on one verb while it answers the others.
 	owed [verbs]struct {
 		batches  int
+		items    int // operations or ids
 		progress instant
 	}
 }
@@ -51,7 +52,11 @@ const pingTag = 1 << 63
 
 // kick starts the writer if it might have work.
 func (c *Client) kick() {
-	if l := c.link; l != nil && !l.writing && (l.pingDue || l.ready && len(c.queue) > 0) {
+	l := c.link
+	if l == nil || l.writing {
+		return
+	}
+	if l.pingDue || l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
 		l.writing = true
 		go c.write(l)
 	}
@@ -95,7 +100,7 @@ func (c *Client) take(l *link, now instant, requests []request) []request {
 	}
 	size := 0
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
-		if !l.ready || b.notBefore > now || size >= MaxBatchBytes {
+		if !l.ready || b.notBefore > now || size >= MaxBatchBytes || !c.wants(l, b) {
 			return false
 		}
 		if len(l.flights) == 0 {
@@ -105,6 +110,7 @@ func (c *Client) take(l *link, now instant, requests []request) []request {
 		if l.owed[b.verb].batches++; l.owed[b.verb].batches == 1 {
 			l.owed[b.verb].progress = now
 		}
+		l.owed[b.verb].items += b.count
 		c.seal(b)
 		c.sequence++
 		b.attempts, b.inFlight, l.flights[c.sequence] = b.attempts+1, true, b
@@ -140,6 +146,7 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	} else if l == c.link && (b == nil || c.trouble != none) {
 		c.assess(now)
 	}
+	c.kick()
 	c.mu.Unlock()
 	failed.tell()
 	if b != nil {
@@ -168,6 +175,7 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	delete(l.flights, response.GetTag())
 	b.inFlight, l.progress, l.owed[b.verb].progress = false, now, now
 	l.owed[b.verb].batches--
+	l.owed[b.verb].items -= b.count
 	if f != nil {
 		return nil, c.setback(l, b, f, now), nil
 	}
