@@ -299,6 +299,10 @@ func (d *deed) restore() (err error) {
 	for _, m := range d.members {
 		if m.touched = false; m.twin != nil {
 			d.end(m.twin)
+			var seated bool
+			if d.locked(func() { seated = m.role().Votes() }); !seated { // it may be about to yield to the twin
+				d.halt(m)
+			}
 			d.locked(func() { m.twin = nil; d.noteHealth(m) })
 		}
 		if m.held {

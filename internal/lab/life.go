@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // pollInterval bounds how late the lab sees a condition, or a replica's vote.
@@ -25,6 +26,7 @@ type life struct {
 
 	paused  bool
 	muffled bool // its messages are held
+	twinned bool // it began while its predecessor lived
 	doomed  bool // the lab means it to die, or has given it cause
 
 	started, voted time.Time
@@ -41,7 +43,7 @@ type life struct {
 func (l *life) rebuilding() bool { return l.rebuild != nil && l.voted.IsZero() }
 
 func (c *cluster) newLife(m *member, p *process) *life {
-	l := &life{process: p, member: m, started: time.Now(), copied: make([]int64, len(c.members))}
+	l := &life{process: p, member: m, twinned: m.twin != nil, started: time.Now(), copied: make([]int64, len(c.members))}
 	if m.blank {
 		if l.rebuild = m.life.rebuild; !m.life.rebuilding() || m.wipedAgain {
 			l.rebuild = c.beginRebuild(m)
@@ -111,11 +113,12 @@ func (c *cluster) watch(l *life, address string) {
 		return
 	}
 	operator.Close()
-	if last := lastWords(c.logPath(slotWord(l.member.slot))); !l.doomed || l.command.ProcessState.ExitCode() == panicked {
-		c.fail("%s stopped by itself (%v): %s", slotWord(l.member.slot), l.command.ProcessState, last)
-	}
-	if l == l.member.life && l.member.disk.Full {
-		c.note(history.Down, l.member)
+	m, ending := l.member, l.command.ProcessState
+	last := lastWords(c.logPath(slotWord(m.slot)))
+	// Of two live processes for one slot, either may be the one that is told to go.
+	yielded := l.twinned && ending.ExitCode() == 1 && strings.Contains(last, vsr.ErrSlotTaken.Error())
+	if !l.doomed && !yielded || ending.ExitCode() == panicked {
+		c.fail("%s stopped by itself (%v): %s", slotWord(m.slot), ending, last)
 	}
 }
 

@@ -181,8 +181,7 @@ func (l *lab) viewChanges(from, to time.Duration) (n int) {
 
 func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 	p.At, p.ViewChanges = p.from.Seconds(), l.viewChanges(p.from, p.to)
-	// The tick in which a fault struck belongs to the fault's phase.
-	from, to := p.from.Truncate(load.Grain), p.to.Truncate(load.Grain)
+	from, to := boundary(p.from), boundary(p.to)
 	p.Summary, p.Sites = stats.Summary(from, to, ""), map[string]load.Summary{}
 	for _, site := range stats.Sites() {
 		p.Sites[site] = stats.Summary(from, to, site)
@@ -204,6 +203,10 @@ func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 	p.BusiestCores = slices.Max(p.Cores)
 }
 
+// boundary returns where the statistics are cut for a phase that began at a
+// time. The calls that were in flight when a fault struck belong to its phase.
+func boundary(at time.Duration) time.Duration { return max(0, at-load.Grain/2).Truncate(load.Grain) }
+
 // cores returns each slot's average use of CPU over some moments.
 func cores(moments []moment, slots int) []float64 {
 	used := make([]float64, slots)
@@ -217,8 +220,8 @@ func cores(moments []moment, slots int) []float64 {
 }
 
 func normalAfter(stats *load.Stats, p *Phase, normalMs float64) time.Duration {
-	from := p.from.Truncate(load.Grain)
-	for at := p.to.Truncate(load.Grain) - time.Second; at >= from; at -= load.Grain {
+	from := boundary(p.from)
+	for at := boundary(p.to) - time.Second; at >= from; at -= load.Grain {
 		if second := stats.Summary(at, at+time.Second, ""); second.P99Ms > normalMs || second.Rate == 0 {
 			return at + load.Grain - from
 		}

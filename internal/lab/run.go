@@ -63,6 +63,7 @@ type lab struct {
 	began      time.Time // the load
 	lastStep   time.Time
 	lastAction time.Time
+	excused    int // failures that no longer cut a wait short
 	taken      []Taken
 	phases     []*Phase
 	timeline   []moment // guarded by the cluster's mutex
@@ -277,6 +278,7 @@ func (l *lab) experiment(ctx context.Context) (*load.Stats, error) {
 // recover ends all faults, and holds the cluster to P5 with the load still on.
 func (l *lab) recover(ctx context.Context) {
 	lives := len(l.lives)
+	l.locked(func() { l.excused = len(l.failures) })
 	if err := (&deed{lab: l, ctx: ctx}).restore(); err != nil {
 		l.locked(func() { l.fail("undoing the faults: %v", err) })
 	}

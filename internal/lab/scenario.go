@@ -218,6 +218,13 @@ func (s *Scenario) validate() error {
 	if !slices.Contains([]int{3, 5, 7}, len(s.Sites)) {
 		mistake("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))
 	}
+	for i, l := range s.Links {
+		for _, site := range l.Between {
+			if !slices.Contains(s.Sites, site) && !slices.Contains(s.clientSites(), site) {
+				mistake("link %d: there is no site %q with replicas or clients", i+1, site)
+			}
+		}
+	}
 	if len(s.Steps) == 0 {
 		mistake("step: a scenario needs at least one, since it ends with the last")
 	}

@@ -139,7 +139,7 @@ func (l *lab) await(ctx context.Context, condition string, timeout time.Duration
 	}
 	for began := time.Now(); ; {
 		l.mutex.Lock()
-		now, failed := l.facts(l.lastAction), len(l.failures) > 0
+		now, failed := l.facts(l.lastAction), len(l.failures) > l.excused
 		holds, err := expr.Run(program, now)
 		done := err == nil && holds.(bool) && (ready == nil || ready())
 		l.mutex.Unlock()

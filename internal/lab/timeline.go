@@ -47,7 +47,7 @@ func (l *lab) sample(ctx context.Context) {
 			l.say("%6.1fs  %9.0f acknowledged/s  %s", now.at.Seconds(), float64(totals.Acknowledged-last.Acknowledged)/seconds, now)
 			last, lastAt = totals, time.Now()
 		}
-		_ = sleep(ctx, time.Until(l.began.Add(time.Duration(n)*sampleInterval)))
+		_ = sleep(ctx, sampleInterval)
 	}
 }
 
