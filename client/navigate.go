@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// stagger is the head start that each replica gets over the next best.
+	// stagger is the head start that the best replica gets over the next. It then
+	// doubles, since replicas that are slow from a crowd are not helped by more.
 	stagger = 100 * time.Millisecond
 
 	firstDialDelay = 20 * time.Millisecond
@@ -81,17 +82,18 @@ func (c *Client) race(targets []*replica, urgent bool) *link {
 	ctx, cancel := context.WithCancel(c.life)
 	defer cancel()
 	won, stumbled := make(chan *link), make(chan struct{}, len(targets))
-	for {
+	for headStart := stagger; ; {
 		var slow <-chan time.Time
 		if len(targets) > 0 {
 			go c.court(ctx, targets[0], urgent, won, stumbled)
-			targets, slow = targets[1:], time.After(stagger)
+			targets, slow = targets[1:], time.After(headStart)
 		}
 		select {
 		case l := <-won:
 			return l
 		case <-stumbled:
 		case <-slow:
+			headStart *= 2
 		case <-c.alarm:
 			return nil
 		case <-ctx.Done():

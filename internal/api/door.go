@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,7 @@ type door struct {
 	options  Options
 	tls      *tls.Config
 	open     atomic.Int64
+	turns    chan struct{} // one token for each handshake that is computing
 	arrivals chan net.Conn
 	shut     chan struct{} // closed after err is set
 	err      error
@@ -25,6 +28,7 @@ type door struct {
 
 func newDoor(listener net.Listener, options Options) *door {
 	d := &door{Listener: listener, options: options, arrivals: make(chan net.Conn), shut: make(chan struct{})}
+	d.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	d.tls = options.Credentials.ServerConfig()
 	d.tls.NextProtos = []string{"h2", "http/1.1"}
 	d.tls.ClientAuth = tls.RequestClientCert // health checks have none
@@ -80,16 +84,22 @@ func turnAway(conn net.Conn) {
 // greet tells TLS from plain text by the first byte.
 func (d *door) greet(g *guest) {
 	const handshakeRecord = 0x16
-	g.SetReadDeadline(time.Now().Add(greetingTimeout))
+	g.SetDeadline(time.Now().Add(greetingTimeout))
 	if n, _ := g.Conn.Read(g.first[:]); n == 0 {
 		g.Close()
 		return
 	}
-	g.SetReadDeadline(time.Time{})
 	var conn net.Conn = g
 	if g.first[0] == handshakeRecord {
-		conn = tls.Server(g, d.tls)
+		secured := tls.Server(g, d.tls)
+		if err := g.handshake(secured); err != nil {
+			d.options.Logger.Debug("a client's handshake failed", "from", g.RemoteAddr(), "error", err)
+			g.linger()
+			return
+		}
+		conn = secured
 	}
+	g.SetDeadline(time.Time{})
 	select {
 	case d.arrivals <- conn:
 	case <-d.shut:
@@ -104,14 +114,57 @@ type guest struct {
 	first    [1]byte
 	replayed bool
 	left     sync.Once
+
+	shaking, hasTurn bool
+}
+
+// handshake takes turns with the others. When a replica dies, thousands of its
+// clients arrive at once, and their arithmetic must not keep this one from its log.
+// A turn is given up at each wait for the client, so a slow one holds none.
+func (g *guest) handshake(secured *tls.Conn) error {
+	g.shaking = true
+	err := secured.Handshake()
+	g.shaking = false
+	g.endTurn()
+	return err
+}
+
+func (g *guest) endTurn() {
+	if g.hasTurn {
+		g.hasTurn = false
+		<-g.door.turns
+	}
 }
 
 func (g *guest) Read(p []byte) (int, error) {
-	if g.replayed || len(p) == 0 {
-		return g.Conn.Read(p)
+	if !g.replayed && len(p) > 0 {
+		g.replayed = true
+		return copy(p, g.first[:]), nil
 	}
-	g.replayed = true
-	return copy(p, g.first[:]), nil
+	g.endTurn()
+	n, err := g.Conn.Read(p)
+	if g.shaking && err == nil {
+		g.door.turns <- struct{}{}
+		g.hasTurn = true
+	}
+	return n, err
+}
+
+func (g *guest) Write(p []byte) (int, error) {
+	if g.shaking {
+		g.endTurn()
+	}
+	return g.Conn.Write(p)
+}
+
+// linger closes after the client has. Closing on unread bytes would reset the
+// connection, and could destroy the alert that says what was wrong.
+func (g *guest) linger() {
+	defer g.Close()
+	g.SetDeadline(time.Now().Add(time.Second))
+	if g.CloseWrite() == nil {
+		_, _ = io.CopyN(io.Discard, g.Conn, 64<<10)
+	}
 }
 
 func (g *guest) Close() error {
