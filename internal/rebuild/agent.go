@@ -46,6 +46,8 @@ type Host interface {
 	CaughtUp()
 	// Install installs a checkpoint whose blobs are all held, and moves the log to it.
 	Install(c storage.Checkpoint, done func(error))
+	// Checkpoint asks the cluster for a checkpoint. Only a primary is asked.
+	Checkpoint()
 	// Fail stops the process.
 	Fail(error)
 	// Probe notes that a rare path was reached.
@@ -222,13 +224,14 @@ func (a *Agent) advance() {
 // survey probes each peer that is due. A donor that is sending is probed at
 // every tick, since the round trips are what its throttle steers by.
 func (a *Agent) survey() {
-	hard := a.copyingHard()
+	m := probe{Sent: a.now, Hard: a.copyingHard(), Urge: a.urge(), Lease: a.copy.lease()}
 	for _, p := range a.peers.all {
 		if !p.flow.busy() && a.now < p.probeAt {
 			continue
 		}
 		p.probeAt = a.now + a.config.Survey
-		a.host.Send(p.slot, probe{Sent: a.now, Rate: a.pace(p), Hard: hard, Lease: a.copy.lease()}.encode())
+		m.Rate = a.pace(p)
+		a.host.Send(p.slot, m.encode())
 	}
 }
 

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -26,6 +27,11 @@ type checkpointCopy struct {
 	next    storage.Checkpoint // the next aim, whose manifest is being fetched
 	settled bool
 	slipped bool // next was chosen because the last target could not be had
+
+	// A replica that installs an old checkpoint has much log to execute. So shortly
+	// before it settles it urges the primary, once, to make a new one.
+	urgedAt   time.Duration
+	urgedPast vsr.Index // the aim at that time
 
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
@@ -123,6 +129,8 @@ func (a *Agent) steerCopy() {
 		c.slipped = true
 		a.choose(best, false)
 	case c.next != noCheckpoint:
+	case c.settled && newer && c.aim.Base.Index == c.urgedPast && a.now-c.urgedAt < 2*checkpointTime:
+		a.choose(best, true)
 	case c.settled:
 		a.install()
 	case newer:
@@ -130,6 +138,25 @@ func (a *Agent) steerCopy() {
 	case c.hasSegments():
 		a.settle()
 	}
+}
+
+// checkpointTime is about how long a checkpoint takes to be made and offered.
+const checkpointTime = 2 * time.Second
+
+// urge returns what probes are to ask of the primary.
+func (a *Agent) urge() urge {
+	c := &a.copy
+	if !c.active() && a.local.Blocked && a.peers.surveyed(a.now) && a.needsCheckpoint() {
+		return needed
+	}
+	if c.urgedAt == 0 && c.aim != noCheckpoint &&
+		(c.settled || float64(a.wishes.left()) < a.progress.rate*checkpointTime.Seconds()) {
+		c.urgedAt, c.urgedPast = a.now, c.aim.Base.Index
+	}
+	if c.urgedAt != 0 && a.now-c.urgedAt < 3*a.config.Survey {
+		return welcome
+	}
+	return noUrge
 }
 
 // forgotten reports whether a blob that was held when the wishlist was drawn up

@@ -34,6 +34,10 @@ type donor struct {
 	live      int64 // bytes a second
 	liveAt    time.Duration
 	liveBytes int64
+
+	checkpoint      vsr.Index     // the newest seen
+	checkpointBytes int64         // Local.LiveBytes when it was
+	deafUntil       time.Duration // to urges
 }
 
 // A borrower is a peer, seen as a receiver.
@@ -51,7 +55,22 @@ func (a *Agent) tickDonor() {
 		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
 		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
 	}
+	if newest := a.state.Checkpoint.Base.Index; newest != d.checkpoint {
+		d.checkpoint, d.checkpointBytes = newest, a.local.LiveBytes
+	}
 	a.releaseLease()
+}
+
+// heed calls for a checkpoint if a peer has good reason to want one. Every
+// replica then has to write it, so that is not done often.
+func (a *Agent) heed(u urge) {
+	d := &a.donor
+	worthwhile := a.local.LiveBytes-d.checkpointBytes > a.state.Settings.CheckpointBytes/8
+	if a.local.Leading && a.now >= d.deafUntil && (u == needed || u == welcome && worthwhile) {
+		a.host.Probe("rebuild: called for a checkpoint")
+		d.deafUntil = a.now + 20*a.config.Timeout
+		a.host.Checkpoint()
+	}
 }
 
 func (a *Agent) onProbe(from vsr.Slot, m probe) {
@@ -63,6 +82,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 		a.setPace(from, m.Rate)
 	}
 	a.lease(from, m.Lease)
+	a.heed(m.Urge)
 	first, last := a.servable()
 	a.host.Send(from, offer{
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint,

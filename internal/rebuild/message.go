@@ -25,10 +25,20 @@ const (
 // A probe asks a peer what it holds, and times the path.
 type probe struct {
 	Sent  time.Duration
-	Rate  int64              // at which the asker wants data; 0 is no limit
-	Hard  bool               // the asker is copying at well above its floor
+	Rate  int64 // at which the asker wants data; 0 is no limit
+	Hard  bool  // the asker is copying at well above its floor
+	Urge  urge
 	Lease storage.Checkpoint // to keep for the asker, if not zero
 }
+
+// An urge says how much the asker would like the primary to call for a checkpoint.
+type urge uint8
+
+const (
+	noUrge  urge = iota
+	welcome      // it would have less log to execute
+	needed       // it is stuck, and none of those that exist would help
+)
 
 // An offer answers a probe.
 type offer struct {
@@ -92,11 +102,11 @@ func readNumber[N ~int64 | ~uint64](r *wire.Reader) N {
 
 func (m probe) encode() []byte {
 	b := appendNumbers([]byte{kindProbe}, int64(m.Sent), m.Rate)
-	return m.Lease.Append(wire.AppendBool(b, m.Hard))
+	return m.Lease.Append(append(wire.AppendBool(b, m.Hard), byte(m.Urge)))
 }
 
 func readProbe(r *wire.Reader) probe {
-	return probe{Sent: readNumber[time.Duration](r), Rate: readNumber[int64](r), Hard: r.Bool(), Lease: storage.ReadCheckpoint(r)}
+	return probe{Sent: readNumber[time.Duration](r), Rate: readNumber[int64](r), Hard: r.Bool(), Urge: urge(r.Byte()), Lease: storage.ReadCheckpoint(r)}
 }
 
 func (m offer) encode() []byte {

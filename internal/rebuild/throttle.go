@@ -10,6 +10,8 @@ const (
 	queueTarget = 400 * time.Microsecond
 	// baseMemory is how long the shortest round trip is believed: routes change.
 	baseMemory = time.Minute
+	// doubtTime is the longest that a delay may last and still pass for noise.
+	doubtTime = 150 * time.Millisecond
 	// leastRate keeps a flow alive enough to learn that its path has cleared.
 	leastRate = 64 << 10
 
@@ -18,10 +20,11 @@ const (
 	yieldingBackOff = 0.7
 	deepestBackOff  = 0.5
 
-	// These are relative growth in a second.
-	searchGrowth = 1.2  // while the path's capacity is unknown or far off
-	creepGrowth  = 0.03 // just under it
-	creepTime    = 2 * time.Second
+	// These are relative growth in a second. Between them, it rises with the
+	// distance from the rate at which the path was last full.
+	creepGrowth  = 0.05
+	searchGrowth = 1.2
+	growthSlope  = 6
 )
 
 // A throttle finds the rate that one path can carry without a queue.
@@ -29,9 +32,10 @@ const (
 // Like LEDBAT it watches round trips, but it doesn't hold a standing queue, since
 // commits would wait in it too. It stays just under the capacity, and learns
 // where that is by crossing it slowly. A rate that grows by a fraction g a second
-// has queued g·t²/2 of delay t after it crosses, so at 3% a second the queue is
-// noticed, and drained, before it reaches a millisecond. The longer no queue is
-// seen, the faster the rate grows, so that freed capacity is soon taken up.
+// has queued g·t²/2 of delay t after it crosses, so at 5% a second the queue is
+// noticed, and drained, at about a millisecond. As in CUBIC, the rate grows faster
+// the further it is from that knee: below it, to undo a deep cut, and above it,
+// because the capacity has risen or the last queue was only a busy processor.
 type throttle struct {
 	rate float64 // bytes a second
 
@@ -43,7 +47,13 @@ type throttle struct {
 
 	knee     float64 // the rate at the last cut; zero if there has been none
 	cutAt    time.Duration
-	cutQueue time.Duration
+	cutQueue time.Duration // zero once the queue has gone
+
+	doubt struct { // what to go back to, if the queue is gone in time
+		rate, knee float64
+		until      time.Duration
+	}
+	undoneAt time.Duration
 }
 
 // base returns the path's round trip when it is empty.
@@ -83,18 +93,30 @@ func (t *throttle) observe(now, trip time.Duration) {
 // adjust moves the rate on by one tick. A hungry flow is using all of its rate,
 // and a yielding one is to lose any contest for a bottleneck.
 func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
-	if !t.full() {
-		t.cutQueue = 0
-		if hungry {
-			t.rate *= 1 + t.growth(now, yielding)*elapsed.Seconds()
-		}
+	if t.full() {
+		t.drain(now, yielding)
 		return
 	}
-	// A cut takes a round trip and a few probes to show. If the queue is shorter
-	// by then, it was enough.
+	if now < t.doubt.until {
+		t.rate, t.knee, t.doubt.until, t.undoneAt = t.doubt.rate, t.doubt.knee, 0, now
+	}
+	if t.cutQueue = 0; hungry {
+		t.rate *= 1 + t.growth(yielding)*elapsed.Seconds()
+	}
+}
+
+// drain cuts the rate until the queue shrinks.
+func (t *throttle) drain(now time.Duration, yielding bool) {
 	queue := t.queue()
-	if now-t.cutAt < t.base()+60*time.Millisecond {
-		return
+	if t.cutQueue == 0 {
+		// A queue of our making builds up slowly. One that appears all at once and is
+		// soon gone was a burst or a busy processor, and its cut is undone. If it then
+		// comes straight back, it was ours after all.
+		if t.excess() > queueTarget && now-t.undoneAt > t.base()+doubtTime && !yielding {
+			t.doubt.rate, t.doubt.knee, t.doubt.until = t.rate, t.knee, now+t.base()+doubtTime
+		}
+	} else if now-t.cutAt < t.base()+60*time.Millisecond {
+		return // the last cut has not yet shown
 	}
 	if t.cutQueue == 0 || queue > t.cutQueue*9/10 {
 		factor := backOff
@@ -111,16 +133,21 @@ func (t *throttle) cut(now time.Duration, factor float64) {
 	t.rate = max(t.rate*factor, leastRate)
 }
 
-func (t *throttle) scale(factor float64) { t.rate, t.knee = t.rate*factor, t.knee*factor }
+func (t *throttle) scale(factor float64) {
+	t.rate, t.knee, t.doubt.until = t.rate*factor, t.knee*factor, 0
+}
 
 func (t *throttle) searching() bool { return t.knee == 0 }
 
-func (t *throttle) growth(now time.Duration, yielding bool) float64 {
-	if t.searching() || !yielding && t.rate < (backOff-0.03)*t.knee {
+func (t *throttle) growth(yielding bool) float64 {
+	if t.searching() {
 		return searchGrowth
 	}
-	overdue := max(now-t.cutAt-creepTime, 0).Seconds()
-	return min(creepGrowth+0.05*overdue*overdue, searchGrowth)
+	distance := max(t.rate/t.knee-1.01, 0)
+	if !yielding {
+		distance = max(distance, backOff-t.rate/t.knee)
+	}
+	return min(creepGrowth+growthSlope*distance, searchGrowth)
 }
 
 const (

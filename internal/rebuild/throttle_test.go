@@ -12,12 +12,14 @@ import (
 // A path is a fluid model of donors that send to slot 3 through one shared queue.
 // It drives peers, flows and throttles as the Agent does, with no data.
 type path struct {
-	capacity float64 // bytes a second
-	live     float64
-	jitter   time.Duration
-	limits   map[vsr.Slot]float64 // what a donor can send at most
-	strained bool
-	config   Config
+	capacity     float64 // bytes a second
+	live         float64
+	jitter       time.Duration
+	stalls       float64 // the chance that a probe begins 60 ms of slow ones
+	stalledUntil time.Duration
+	limits       map[vsr.Slot]float64 // what a donor can send at most
+	strained     bool
+	config       Config
 
 	peers   peers
 	rng     *rand.Rand
@@ -86,6 +88,12 @@ func (p *path) run(d time.Duration) (r pathResult) {
 func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	slot := donor.slot
 	arrival := p.now + (2*oneWay[slot] + delay + time.Duration(p.rng.Int64N(int64(p.jitter)+1))).Truncate(step)
+	if p.now%tick == 0 && p.rng.Float64() < p.stalls {
+		p.stalledUntil = p.now + 60*time.Millisecond
+	}
+	if p.now < p.stalledUntil {
+		arrival += 15 * step
+	}
 	if o := (offer{Sent: p.now, Live: int64(p.live)}); p.now%tick == 0 {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.peers.hear(p.now, donor, o) })
 	}
@@ -132,6 +140,12 @@ func TestJitterIsNotTakenForAQueue(t *testing.T) {
 	p := newPath(gigabit, 4)
 	p.jitter = 3 * time.Millisecond
 	p.run(40*time.Second).expect(t, 0.8, 5*time.Millisecond)
+}
+
+func TestABusyProcessorCostsLittleOfTheLink(t *testing.T) {
+	p := newPath(gigabit, 2)
+	p.stalls = 0.01
+	p.run(60*time.Second).expect(t, 0.8, 2*time.Millisecond)
 }
 
 func TestTheThrottleFollowsTheCapacity(t *testing.T) {

@@ -17,6 +17,8 @@ func (h host) CaughtUp()                       { h.r.protocol.CaughtUp() }
 func (h host) Fail(err error)                  { h.r.fail(err) }
 func (h host) Probe(name string)               { h.r.probe(name) }
 
+func (h host) Checkpoint() { h.r.askForCheckpoint() }
+
 func (h host) Install(c storage.Checkpoint, done func(error)) { h.r.install(c, done) }
 
 func (h host) Send(to vsr.Slot, parts ...[]byte)     { h.r.env.Send(to, h.frame(parts)...) }

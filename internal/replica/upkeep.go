@@ -109,11 +109,16 @@ func (r *Replica) scrubLog() {
 			if rotten {
 				r.probe("rotten log entry prompts a checkpoint")
 				r.logger.Warn("a log entry has rotted; asking for a checkpoint to supersede it", "entry", from)
-				r.enqueue(vsr.KindCheckpoint, nil, request{0, func([]ledger.Receipt, error) {}})
+				r.askForCheckpoint()
 			}
 			if len(entries) == 0 || u.scrubFrom > through {
 				endRound()
 			}
 		})
 	})
+}
+
+// askForCheckpoint doesn't wait for the outcome: whoever needs one asks again.
+func (r *Replica) askForCheckpoint() {
+	r.enqueue(vsr.KindCheckpoint, nil, request{0, func([]ledger.Receipt, error) {}})
 }
