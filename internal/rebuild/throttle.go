@@ -112,7 +112,7 @@ func (t *throttle) drain(now time.Duration, yielding bool) {
 		// A queue of our making builds up slowly. One that appears all at once and is
 		// soon gone was a burst or a busy processor, and its cut is undone. If it then
 		// comes straight back, it was ours after all.
-		if t.excess() > queueTarget && now-t.undoneAt > t.base()+doubtTime && !yielding {
+		if t.excess() > queueTarget+t.jitter && now-t.undoneAt > t.base()+doubtTime && !yielding {
 			t.doubt.rate, t.doubt.knee, t.doubt.until = t.rate, t.knee, now+t.base()+doubtTime
 		}
 	} else if now-t.cutAt < t.base()+60*time.Millisecond {

@@ -14,8 +14,9 @@ const (
 	maxSliceBytes = 32 << 10
 	// minRate keeps slices frequent enough to pass for heartbeats.
 	minRate = int64(minSliceBytes * time.Second / heartbeatInterval)
-	// maxArrears is how much oversleeping is made up for. It bounds a burst.
-	maxArrears = 2 * time.Millisecond
+	// maxArrears is how much oversleeping is made up for. It bounds a burst, and
+	// on a nearly full link a burst becomes a queue that is slow to drain.
+	maxArrears = 500 * time.Microsecond
 )
 
 // The zero pacer sets no limit.
