@@ -40,6 +40,7 @@ func FuzzRun(f *testing.F) {
 		}
 		_, err := x.Scrub(1 << 20)
 		check(t, err)
+		settle(t, x)
 		x.Add(uint64(len(ids)+1), ids)
 		settle(t, x)
 	})

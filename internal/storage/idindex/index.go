@@ -20,7 +20,7 @@
 //   - Time-ordered ids are kept apart from the rest, and ask only the runs that
 //     hold ids from the same second (timeline.go).
 //   - Neighbouring runs are merged, so that there are few to ask (plan.go), in
-//     small steps that keep pace with the arrival of ids (work.go).
+//     small steps that keep pace with the arrival of ids (work.go, pace.go).
 package idindex
 
 import (
@@ -54,8 +54,7 @@ type Index struct {
 
 	sequence atomic.Uint64 // numbers the files
 	changed  atomic.Bool   // Work has something to look at
-	merging  atomic.Bool   // a merge is under way
-	credit   atomic.Int64  // bytes that merges may write
+	pacer    pacer
 	full     atomic.Bool
 	counters counters
 
@@ -68,7 +67,7 @@ type Index struct {
 // It does not skip positions that a run already covers, as they do after a
 // restart: that run could rot, and an unsealed segment cannot be read again.
 func (x *Index) Add(first uint64, ids [][16]byte) {
-	x.earn(len(ids))
+	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
 		x.mu.Lock()
 		t := x.tableFor(first)
@@ -111,8 +110,10 @@ func (x *Index) growAfter(t *table) {
 
 // lacksSpare reports whether Work should get the next table ready. The first touch
 // of fresh memory can take 4 ms a MiB in a virtual machine, which Add cannot afford.
+// A sealed table will do, as it becomes the spare once it has been written out.
 func (x *Index) lacksSpare() bool {
-	return x.capacity*tableBytesPerID >= minMappedBytes && (x.spare == nil || x.spare.room() != x.capacity)
+	willDo := func(t *table) bool { return cap(t.keys) == x.capacity && (t.sealed || t == x.spare) }
+	return x.capacity*tableBytesPerID >= minMappedBytes && !slices.ContainsFunc(x.allTables(), willDo)
 }
 
 func (x *Index) wantSpare() {
@@ -130,6 +131,7 @@ func (x *Index) allTables() []*table {
 }
 
 // Seal marks the end of a segment: what was added so far may be written out.
+// If that is much, it goes bit by bit as further ids arrive.
 func (x *Index) Seal() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -173,7 +175,6 @@ func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 	for done := false; !done && err == nil; {
 		done, err = x.advance(b)
 	}
-	x.earn(len(ids))
 	return err
 }
 
@@ -259,7 +260,7 @@ func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 
 // Due reports whether Work should be called. It never blocks.
 func (x *Index) Due() bool {
-	return x.changed.Load() || x.merging.Load() && x.credit.Load() > 0
+	return x.changed.Load() || x.pacer.due()
 }
 
 // Full reports that Add should wait for Work to write tables out. It never blocks.

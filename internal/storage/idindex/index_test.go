@@ -90,7 +90,7 @@ func TestOnARealDisk(t *testing.T) {
 	check(t, err)
 	ids := mixedIDs(newRand(), 600_000)
 	x := open(t, fs, Options{Secret: 1})
-	feed(t, x, 1, ids, 150_000)
+	feed(t, x, 1, ids, 60_000)
 	check(t, x.Close())
 
 	x = open(t, fs, Options{Secret: 2})
@@ -194,29 +194,41 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs := x.Stats().Runs; runs > 20 {
+	if runs := x.Stats().Runs; runs > crowdedRuns {
 		t.Errorf("%d runs are left", runs)
 	}
 }
 
-func TestMergesKeepPaceWithIDsInBoundedSteps(t *testing.T) {
-	const stepBytes = 4096
-	ids := randomIDs(newRand(), 120_100)
-	fs := memfs.New()
-	x := open(t, fs, Options{StepBytes: stepBytes})
-	for first := 0; first < 120_000; first += 10_000 {
-		check(t, x.AddSegment(uint64(first+1), ids[first:first+10_000]))
-	}
-	x = open(t, fs.Clone(), Options{StepBytes: stepBytes})
-	x.Add(120_001, ids[120_000:])
-	for x.Due() {
-		before := x.Stats().WrittenBytes
-		if check(t, x.Work()); x.Stats().WrittenBytes-before > stepBytes {
-			t.Fatal("a step wrote more than its size")
+func TestWritingKeepsPaceWithIDs(t *testing.T) {
+	const stepBytes, batchIDs, segmentIDs = 16 << 10, 100, 70_000
+	x := open(t, memfs.New(), Options{StepBytes: stepBytes})
+	rng, next := newRand(), uint64(1)
+	for next < 16*segmentIDs {
+		x.Add(next, randomIDs(rng, batchIDs))
+		if next += batchIDs; next%segmentIDs == 1 {
+			x.Seal()
+		}
+		before := x.counters.written.Load()
+		settle(t, x)
+		// Until a table holds a whole segment there are small ones, which are not paced.
+		if written := x.counters.written.Load() - before; next > 3*segmentIDs && written > batchIDs*creditPerID+stepBytes {
+			t.Fatalf("the batch before position %d set off %d bytes of writing", next, written)
 		}
 	}
-	if written := x.Stats().WrittenBytes; written == 0 || written > 100*creditPerID+stepBytes {
-		t.Errorf("100 ids let merges write %d bytes", written)
+	if runs := x.Stats().Runs; runs > 10 || !x.onDisk(span{1, next - segmentIDs}) {
+		t.Errorf("the writing fell behind: %d runs, %d tables", runs, len(x.tables))
+	}
+}
+
+func TestAFullIndexDrainsWithoutFurtherIDs(t *testing.T) {
+	x := open(t, memfs.New(), Options{MemoryBytes: 128 << 20})
+	rng := newRand()
+	for next := uint64(1); !x.Full(); next += 4 * minPacedIDs {
+		x.Add(next, randomIDs(rng, 4*minPacedIDs))
+		x.Seal()
+	}
+	if settle(t, x); x.Full() {
+		t.Error("Add would wait for Work, and Work for Add")
 	}
 }
 

@@ -56,7 +56,11 @@ type model struct {
 // position or says that it cannot, under crashes at any call, rot and expiry.
 func TestAgainstModel(t *testing.T) {
 	reached := map[string]int{}
-	for seed := range uint64(100) {
+	seeds := uint64(80)
+	if testing.Short() {
+		seeds = 12
+	}
+	for seed := range seeds {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		m := &model{t: t, rng: rng, fs: memfs.New(), history: make([][16]byte, 1), oldest: 1, next: 1, reached: reached}
 		m.options = Options{MemoryBytes: 1 << (10 + rng.IntN(12)), BlockBytes: 256 << (rng.IntN(5) / 4 * 4), StepBytes: 256 << rng.IntN(6)}

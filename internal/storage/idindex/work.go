@@ -7,20 +7,20 @@ import (
 )
 
 const (
-	// creditPerID paces merges without a clock: each id that arrives lets them
-	// write this many bytes, enough to rewrite it nine times. So a large merge
-	// trickles along beside the log, instead of taking the whole disk for seconds.
-	creditPerID = 128
 	// crowdedRuns is the number of runs beyond which merges go at full speed.
+	// AddSegment earns no credit, so a rebuild merges only then, and many runs at once.
 	crowdedRuns = 32
+	// minPacedIDs is the size of table that is too big to write out in one burst.
+	minPacedIDs = 1 << 16
 	maxMerges   = 8
 )
 
 // chores is the unfinished business of Work, which alone touches it.
 type chores struct {
-	flush  *builder   // of the oldest table
-	merges []*builder // the smallest goes first, so that a huge one holds nothing up
-	load   load
+	flush      *builder   // of the oldest table
+	flushWaits bool       // for credit, to which it has the first claim
+	merges     []*builder // the smallest goes first, so that a huge one holds nothing up
+	load       load
 }
 
 func (c *chores) abandon() error {
@@ -51,12 +51,11 @@ func (c *chores) mergeOf(r *run) int {
 	return slices.IndexFunc(c.merges, func(b *builder) bool { return slices.Contains(b.inputs, r) })
 }
 
-func (x *Index) earn(ids int) { x.credit.Add(int64(ids) * creditPerID) }
-
 // Work takes one bounded step of whatever is most pressing. Rot that it meets is
 // no error: the run is dropped, and its span is no longer covered.
 func (x *Index) Work() error {
 	x.changed.Store(false) // before looking, so that no later change is missed
+	x.chores.flushWaits = false
 	var more bool
 	var err error
 	balanceFilters := func() (bool, error) { return x.balanceFilters(x.disk.stepBytes) }
@@ -65,7 +64,6 @@ func (x *Index) Work() error {
 			break
 		}
 	}
-	x.merging.Store(len(x.chores.merges) > 0)
 	if more || err != nil {
 		x.changed.Store(true)
 	}
@@ -102,6 +100,10 @@ func (x *Index) flushTable() (more bool, err error) {
 	needless := t.span().end <= x.expired || covered(t.span(), x.runs, nil)
 	x.mu.RUnlock()
 
+	if len(t.keys) >= minPacedIDs && !needless && !x.Full() && !x.pacer.allows() {
+		x.chores.flushWaits = true
+		return false, nil
+	}
 	b := x.chores.flush
 	x.chores.flush = nil
 	if b == nil && !needless {
@@ -110,6 +112,7 @@ func (x *Index) flushTable() (more bool, err error) {
 		}
 	}
 	if b != nil {
+		x.pacer.spend(len(b.buffer))
 		if done, err := x.advance(b); err != nil {
 			return false, err
 		} else if !done {
@@ -154,7 +157,7 @@ func (x *Index) offerSpare(t *table) {
 	}
 }
 
-// mergeRuns starts a merge, or takes one step of the smallest if it has the credit.
+// mergeRuns starts a merge, or takes one step of the smallest, if it has the credit.
 func (x *Index) mergeRuns() (more bool, err error) {
 	c := &x.chores
 	x.mu.RLock()
@@ -162,7 +165,15 @@ func (x *Index) mergeRuns() (more bool, err error) {
 	crowded := len(x.runs) > crowdedRuns
 	x.mu.RUnlock()
 
-	if len(inputs) > 0 && len(c.merges) < maxMerges {
+	switch {
+	case len(inputs) == 0 && len(c.merges) == 0:
+		if !c.flushWaits {
+			x.pacer.rest()
+		}
+		return false, nil
+	case !crowded && (c.flushWaits || !x.pacer.allows()):
+		return false, nil
+	case len(inputs) > 0 && len(c.merges) < maxMerges:
 		b, err := x.buildFromRuns(inputs)
 		if err != nil {
 			return false, err
@@ -171,17 +182,8 @@ func (x *Index) mergeRuns() (more bool, err error) {
 		slices.SortStableFunc(c.merges, func(a, b *builder) int { return cmp.Compare(a.run.span.size(), b.run.span.size()) })
 		return true, nil
 	}
-	if len(c.merges) == 0 {
-		x.credit.Store(0) // credit that was saved up would be spent in a burst
-		return false, nil
-	}
-	if !crowded {
-		if x.credit.Load() <= 0 {
-			return false, nil
-		}
-		x.credit.Add(-int64(len(c.merges[0].buffer)))
-	}
 	b := c.merges[0]
+	x.pacer.spend(len(b.buffer))
 	done, err := x.advance(b)
 	if done || err != nil {
 		c.merges = slices.Delete(c.merges, 0, 1)
