@@ -3,7 +3,6 @@ package ledger
 import (
 	"hash/maphash"
 	"math"
-	"sync/atomic"
 )
 
 // An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
@@ -30,6 +29,8 @@ type terms struct {
 	overdraft int64
 	currency  Currency
 }
+
+type balancePage [pageAccounts]int64
 
 // A Directory maps ordinals to ids. It is a value that later openings don't
 // disturb, so any goroutine may read it without a lock.
@@ -59,9 +60,13 @@ func (d *Directory) terms(o Ordinal) *terms {
 // other methods apart from them and from one another.
 type Accounts struct {
 	directory Directory
-	balances  []*[pageAccounts]int64
-	shared    []bool       // pages that a snapshot may still be reading
-	snapshots atomic.Int32 // that are open
+	balances  []*balancePage
+	shared    []bool      // pages that a snapshot may still be reading
+	snapshots []*Snapshot // not yet seen to be released, oldest first
+	spare     []*balancePage
+
+	termsArena   arena[[pageAccounts]terms]
+	balanceArena arena[balancePage]
 
 	// seed is secret, so that a client can't choose ids that collide. It decides
 	// where a word lies in the table and nothing that can be observed, so it may
@@ -151,20 +156,14 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 	return &a.balances[page][row]
 }
 
-func (a *Accounts) unshare(page uint32) {
-	if a.shared[page] = false; a.snapshots.Load() > 0 {
-		a.balances[page] = new(*a.balances[page])
-	}
-}
-
 // add appends an account to the columns, but not to the table.
 func (a *Accounts) add(t terms, balance int64) {
 	if uint64(a.directory.count) == math.MaxUint32 {
 		panic("ledger: more accounts than ordinals") // 200 GB of memory come first
 	}
 	if a.directory.count%pageAccounts == 0 {
-		a.directory.pages = append(a.directory.pages, new([pageAccounts]terms))
-		a.balances, a.shared = append(a.balances, new([pageAccounts]int64)), append(a.shared, false)
+		a.directory.pages = append(a.directory.pages, a.termsArena.next())
+		a.balances, a.shared = append(a.balances, a.balanceArena.next()), append(a.shared, false)
 	}
 	a.directory.count++
 	o := Ordinal(a.directory.count)

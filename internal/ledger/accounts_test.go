@@ -74,7 +74,11 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	// A stranger's word in the table, with the very tag of account count+1.
 	a.table.insert(a.hash(&ops[count].Debit), 7)
 	parties, resolved := make([]Parties, len(ops)), 0
-	a.Resolve(ops, parties)
+	for i := 0; i < len(ops); i += Stride {
+		var some [Stride]Parties
+		a.Resolve(ops[i:min(i+Stride, len(ops))], &some)
+		copy(parties[i:], some[:])
+	}
 	for i, p := range parties {
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
 			resolved++

@@ -7,7 +7,7 @@ import (
 
 // BenchmarkTransfer executes batches among ten million accounts.
 func BenchmarkTransfer(b *testing.B) {
-	const count, batch = 10_000_000, 1000
+	const count, batch = 10_000_000, Stride
 	a, rng := populated(count), rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(rng, 1.1, 1, count-1)
 	for name, draw := range map[string]func() int{
@@ -19,7 +19,7 @@ func BenchmarkTransfer(b *testing.B) {
 			accounts[i] = int32(draw())
 		}
 		b.Run(name, func(b *testing.B) {
-			ops, parties := make([]Op, batch), make([]Parties, batch)
+			ops, parties := make([]Op, batch), new([batch]Parties)
 			for done := 0; done < b.N; done += batch {
 				for i := range ops {
 					at := 2 * (done + i) % len(accounts)

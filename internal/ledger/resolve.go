@@ -2,27 +2,21 @@ package ledger
 
 import "runtime"
 
-// stride is how many operations are resolved together: enough to keep every
-// memory channel of a core busy, and few enough to stay in its first cache.
-const stride = 32
+// Stride is how many operations are resolved together: enough to keep a core's
+// memory requests overlapping, and few enough that what they fetch is still in its
+// first cache when they are executed.
+const Stride = 32
 
-// Resolve finds the parties of each transfer in ops, as far as they exist now.
+// Resolve finds the parties of up to Stride operations, as far as they exist now.
 //
 // Among millions of accounts, each one costs three cache misses: its slot, its
 // terms and its balance. One operation at a time, they would be waited for one
 // after another. So each step is a tight loop over many operations, whose loads
 // don't depend on each other and overlap. Execute then finds all in the cache.
-func (a *Accounts) Resolve(ops []Op, parties []Parties) {
-	for ; len(ops) > stride; ops, parties = ops[stride:], parties[stride:] {
-		a.resolve(ops[:stride], parties)
-	}
-	a.resolve(ops, parties)
-}
-
-func (a *Accounts) resolve(ops []Op, parties []Parties) {
+func (a *Accounts) Resolve(ops []Op, parties *[Stride]Parties) {
 	var (
-		hashBuffer  [2 * stride]uint64
-		guessBuffer [2 * stride]Ordinal
+		hashBuffer  [2 * Stride]uint64
+		guessBuffer [2 * Stride]Ordinal
 		touched     uint64 // keeps the compiler from dropping loads that only warm the cache
 	)
 	hashes, guesses := hashBuffer[:2*len(ops)], guessBuffer[:2*len(ops)]

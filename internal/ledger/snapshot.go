@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -15,23 +16,49 @@ import (
 // execution goes on. Taking one copies a pointer for every 512 accounts.
 type Snapshot struct {
 	Directory
-	balances []*[pageAccounts]int64
-	source   *Accounts
+	balances []*balancePage
+	released atomic.Bool
+	// replaced are the pages that execution copied while this was the newest
+	// snapshot. They are free once it and all older ones are released.
+	replaced []*balancePage
 }
 
 // Snapshot freezes the balances. Release it to stop the copying of pages.
 func (a *Accounts) Snapshot() *Snapshot {
-	a.snapshots.Add(1)
+	a.reclaim()
 	for page := range a.shared {
 		a.shared[page] = true
 	}
-	return &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), source: a}
+	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances)}
+	a.snapshots = append(a.snapshots, s)
+	return s
 }
 
-// Release ends the snapshot, which must not be used again.
+// Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	s.source.snapshots.Add(-1)
-	*s = Snapshot{}
+	s.balances = nil
+	s.released.Store(true)
+}
+
+// unshare makes a page of balances safe to write.
+func (a *Accounts) unshare(page uint32) {
+	a.shared[page] = false
+	if a.reclaim(); len(a.snapshots) == 0 {
+		return
+	}
+	if len(a.spare) == 0 {
+		a.spare = append(a.spare, a.balanceArena.next())
+	}
+	old, fresh, newest := a.balances[page], a.spare[len(a.spare)-1], a.snapshots[len(a.snapshots)-1]
+	*fresh = *old
+	a.balances[page], a.spare, newest.replaced = fresh, a.spare[:len(a.spare)-1], append(newest.replaced, old)
+}
+
+func (a *Accounts) reclaim() {
+	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
+		a.spare = append(a.spare, a.snapshots[0].replaced...)
+		a.snapshots = slices.Delete(a.snapshots, 0, 1)
+	}
 }
 
 // AppendTerms encodes the id, currency and overdraft of each of count accounts,
@@ -68,8 +95,8 @@ func (a *Accounts) Restore(encodedTerms, encodedBalances []byte) error {
 	if err := errors.Join(r.Finish(), balances.Finish()); err != nil {
 		return fmt.Errorf("accounts: %w", err)
 	}
-	for ; int(first) <= a.directory.count; first += 2 * stride {
-		if err := a.enter(first, min(2*stride, a.directory.count-int(first)+1)); err != nil {
+	for ; int(first) <= a.directory.count; first += 2 * Stride {
+		if err := a.enter(first, min(2*Stride, a.directory.count-int(first)+1)); err != nil {
 			return err
 		}
 	}
@@ -79,7 +106,7 @@ func (a *Accounts) Restore(encodedTerms, encodedBalances []byte) error {
 // enter puts restored accounts into the table, overlapping the cache misses as
 // Resolve does.
 func (a *Accounts) enter(first Ordinal, count int) error {
-	var buffer [2 * stride]uint64
+	var buffer [2 * Stride]uint64
 	hashes, touched := buffer[:count], slot(0)
 	for i := range hashes {
 		hashes[i] = a.hash(&a.directory.terms(first + Ordinal(i)).id)

@@ -61,16 +61,23 @@ func (t *table) insert(hash uint64, ordinal Ordinal) {
 
 // reserve spares an empty table the doublings on its way to count accounts.
 func (t *table) reserve(count int) {
-	if each := count / shardCount; each > 0 {
-		for i := range t.shards {
-			t.shards[i].resize(1 << bits.Len(uint(each*4*shardCount/(2*shardCount+i))))
-		}
+	if count < shardCount {
+		return
+	}
+	size := func(shard int) int { return 1 << bits.Len(uint(4*count/(2*shardCount+shard))) }
+	total := 0
+	for i := range t.shards {
+		total += size(i)
+	}
+	slots := block[slot](total)
+	for i := range t.shards {
+		t.shards[i].slots, slots = slots[:size(i)], slots[size(i):]
 	}
 }
 
 func (s *shard) resize(size int) {
 	old := s.slots
-	s.slots = make([]slot, size)
+	s.slots = block[slot](size)
 	for _, moved := range old {
 		if moved != 0 {
 			s.place(moved)

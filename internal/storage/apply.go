@@ -47,7 +47,7 @@ func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]le
 }
 
 // prepare does all that can fail or wait for the disk, and changes no state: it
-// decodes a group of entries, settles their retries and finds their accounts.
+// decodes a group of entries and settles their retries.
 func (s *Store) prepare(entries []*vsr.Entry) error {
 	g := &s.group
 	g.release()
@@ -71,7 +71,6 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 		return err
 	}
 	g.findTwins()
-	s.machine.accounts.Resolve(g.ops, g.parties)
 	return nil
 }
 
@@ -125,13 +124,16 @@ func (s *Store) execute() (count int) {
 
 func (s *Store) executeOp(i int, time int64) {
 	g := &s.group
+	if i%ledger.Stride == 0 {
+		s.machine.accounts.Resolve(g.ops[i:min(i+ledger.Stride, len(g.ops))], &g.parties)
+	}
 	receipt := &g.receipts[i]
 	switch twin := int(g.twins[i]); {
 	case receipt.Position != 0: // history has settled it
 	case twin != i:
 		*receipt = retry(&g.ops[i], &g.ops[twin], g.receipts[twin])
 	default:
-		*receipt = s.machine.execute(&g.ops[i], g.parties[i], time)
+		*receipt = s.machine.execute(&g.ops[i], g.parties[i%ledger.Stride], time)
 		g.fresh = append(g.fresh, g.ids[i])
 	}
 	s.machine.hash.addReceipt(receipt)

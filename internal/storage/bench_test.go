@@ -36,6 +36,10 @@ func newBench(b *testing.B) *bench {
 		}
 		applyAll(b, n.Store, n.log.operations(ops...))
 	}
+	applyAll(b, n.Store, n.log.next(vsr.KindCheckpoint, nil))
+	check(b, n.Close())
+	n.Store = open(b, n.fs, Options{})
+	settle(b, n.Store)
 	return n
 }
 
@@ -59,40 +63,54 @@ func (n *bench) entry(size int, timed bool) *vsr.Entry {
 	return n.log.operations(ops...)
 }
 
-// BenchmarkApply reports the time in Apply alone, and beside it that of the other
-// lanes, for each operation. Run it with -benchtime=10000000x.
+// BenchmarkApply reports the time that each lane spends on an operation; ns/op is
+// that of Apply, the serial path. Run it with -benchtime=6000000x.
 func BenchmarkApply(b *testing.B) {
 	n := newBench(b)
 	for _, size := range []int{4000, 100, 10} {
 		for _, ids := range []string{"timed", "random"} {
 			b.Run(fmt.Sprintf("batch=%d/ids=%s", size, ids), func(b *testing.B) {
-				var applying, settling time.Duration
+				var spent [3]time.Duration
 				count := 0
-				for count < b.N {
-					var entries []*vsr.Entry
-					for range 20_000 / size {
-						entries, count = append(entries, n.entry(size, ids == "timed")), count+size
-					}
-					began := time.Now()
+				for ; count < b.N; count += 20_000 {
+					entries := make([]*vsr.Entry, 20_000/size)
 					for i := range entries {
-						if done, _, err := n.Apply(entries[i:i+1], true); done != 1 {
-							b.Fatal("Apply waits: ", err)
-						}
+						entries[i] = n.entry(size, ids == "timed")
 					}
-					applied := time.Now()
-					settle(b, n.Store)
-					applying, settling = applying+applied.Sub(began), settling+time.Since(applied)
+					n.run(b, entries, &spent)
 				}
-				b.ReportMetric(float64(applying)/float64(count), "ns/op")
-				b.ReportMetric(float64(settling)/float64(count), "background-ns/op")
+				for i, unit := range []string{"preview-ns/op", "ns/op", "background-ns/op"} {
+					b.ReportMetric(float64(spent[i])/float64(count), unit)
+				}
 			})
 		}
 	}
 }
 
+// run previews each entry while the two before it are still to be executed.
+func (n *bench) run(b *testing.B, entries []*vsr.Entry, spent *[3]time.Duration) {
+	last := time.Now()
+	lap := func(lane int) {
+		now := time.Now()
+		spent[lane], last = spent[lane]+now.Sub(last), now
+	}
+	for i := range entries {
+		n.Expect(entries[i:min(i+3, len(entries))])
+		if err := n.Preview(); err != nil {
+			b.Fatal(err)
+		}
+		lap(0)
+		if done, _, err := n.Apply(entries[i:i+1], true); done != 1 {
+			b.Fatal("Apply waits: ", err)
+		}
+		lap(1)
+	}
+	settle(b, n.Store)
+	lap(2)
+}
+
 func BenchmarkRestart(b *testing.B) {
 	n := newBench(b)
-	applyAll(b, n.Store, n.log.next(vsr.KindCheckpoint, nil))
 	for b.Loop() {
 		check(b, must(Open(n.fs, Options{})).Close())
 	}

@@ -25,14 +25,14 @@ type group struct {
 	// These have an element for each operation.
 	ops      []ledger.Op
 	ids      [][16]byte
-	parties  []ledger.Parties
 	twins    []int32          // the group's first operation with the same id; usually itself
 	receipts []ledger.Receipt // zero until settled
 
-	slots  []int32 // findTwins's hash table
-	search search
-	fresh  [][16]byte // ids that are recorded and not yet indexed
-	staged []task
+	parties [ledger.Stride]ledger.Parties // of the operations that are about to be executed
+	slots   []int32                       // findTwins's hash table
+	search  search
+	fresh   [][16]byte // ids that are recorded and not yet indexed
+	staged  []task
 }
 
 // A member is an entry of a group.
@@ -65,7 +65,7 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 
 // size makes room for what is worked out about the operations that were added.
 func (g *group) size() {
-	g.parties, g.twins, g.receipts = resize(g.parties, len(g.ops)), resize(g.twins, len(g.ops)), resize(g.receipts, len(g.ops))
+	g.twins, g.receipts = resize(g.twins, len(g.ops)), resize(g.receipts, len(g.ops))
 	clear(g.receipts)
 }
 
