@@ -5,9 +5,9 @@ package history
 // can't excuse a real loss, an operation counts as expired only if a replica
 // said so, and the retention settings allow it.
 
-// recordBytes is more than a replica needs to store one operation, memo aside.
-// It turns retained bytes into a number of operations that must still be held.
-const recordBytes = 128
+// recordBytes is twice what a replica needs, on average, to store an operation
+// without its memo. It turns retained bytes into a number of operations that must still be held.
+const recordBytes = 64
 
 // mayHaveExpired reports whether the operation at old could be gone by the time
 // that the log had reached now.

@@ -23,8 +23,9 @@ type Shape struct {
 	CounterIDs float64 `json:"counter_ids" toml:"counter_ids"`
 	Sessions   uint64  `json:"sessions" toml:"sessions"`
 	MemoBytes  int     `json:"memo_bytes" toml:"memo_bytes"`
-	// Epoch is the time in the first time-ordered id, in Unix milliseconds.
-	// Zero is a fixed day, so that a seed gives the same ids on every run.
+	// Epoch is the time in the first time-ordered id, in Unix milliseconds, and
+	// goes into all other ids too. Zero is a fixed day, so that a seed gives the
+	// same ids on every run.
 	Epoch int64 `json:"epoch,omitempty" toml:"-"`
 }
 
@@ -84,7 +85,7 @@ type Script struct {
 func NewScript(shape Shape) *Script {
 	s := &Script{
 		Shape:        shape,
-		idKey:        Hash(shape.Seed, 1),
+		idKey:        Hash(shape.Seed, 1+uint64(shape.Epoch)<<8),
 		termsKey:     Hash(shape.Seed, 2),
 		memoKey:      Hash(shape.Seed, 3),
 		randomBelow:  uint64(shape.RandomIDs * (1 << 32)),
