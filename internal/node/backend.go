@@ -20,20 +20,20 @@ func (n *Node) admit(bytes int, request func()) error {
 		n.backlog.Add(-cost)
 		return replica.ErrOverloaded
 	}
-	if !n.inbox.put(func() { n.backlog.Add(-cost); request() }) {
+	if !n.loop.put(func() { n.backlog.Add(-cost); request() }) {
 		return replica.ErrNotReady
 	}
 	return nil
 }
 
-// Submit is [replica.Replica.Submit]. It never blocks, and done must not either.
+// Submit is [replica.Replica.Submit]. It never waits, and done must not either.
 func (n *Node) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
 	if err := n.admit(len(ops), func() { n.replica.Submit(ops, count, done) }); err != nil {
 		done(nil, err)
 	}
 }
 
-// Read is [replica.Replica.Read]. It never blocks, and done must not either.
+// Read is [replica.Replica.Read]. It never waits, and done must not either.
 func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	bytes := len(ledger.ID{}) * (len(q.Accounts) + len(q.Operations))
 	if err := n.admit(bytes, func() { n.replica.Read(q, done) }); err != nil {
@@ -84,7 +84,7 @@ func (n *Node) Configure(ctx context.Context, settings storage.Settings) error {
 
 // SetRebuildCeiling limits bulk copying at this replica; zero lifts the limit.
 func (n *Node) SetRebuildCeiling(bytesPerSecond int64) {
-	n.inbox.put(func() { n.replica.SetRebuildCeiling(bytesPerSecond) })
+	n.loop.put(func() { n.replica.SetRebuildCeiling(bytesPerSecond) })
 }
 
 // await starts something on the loop, and waits for it to finish.

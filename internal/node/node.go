@@ -1,5 +1,5 @@
-// Package node runs a replica for real: it gives the loop and each lane a
-// goroutine, connects it to its peers, and lets any goroutine call on it.
+// Package node runs a replica for real: it gives each lane a goroutine,
+// connects it to its peers, and lets any goroutine call on it.
 package node
 
 import (
@@ -36,16 +36,20 @@ type Node struct {
 	transport *transport.Transport
 	began     time.Time
 
-	inbox   *queue[func()]
+	loop    *loop
 	lanes   [work.Lanes]*queue[work.Job]
 	workers sync.WaitGroup
-	frames  chan struct{} // one token for each frame in the inbox
-	backlog atomic.Int64  // bytes of client requests in the inbox
+	frames  chan struct{} // one token for each frame that waits for the loop
+	backlog atomic.Int64  // bytes of client requests that waits for the loop
 
 	published atomic.Pointer[snapshot]
 	advanced  signal // the position, or the readiness, has changed
 
-	quit bool // belongs to the loop
+	// These belong to the loop.
+	tickDue, quit bool
+	ticks         int
+	position      ledger.Position
+
 	done chan struct{}
 	err  error // set before done is closed
 }
@@ -65,7 +69,8 @@ func Start(config Config) (*Node, error) {
 		config.Replica.Logger = slog.New(slog.DiscardHandler)
 	}
 
-	n := &Node{began: time.Now(), inbox: newQueue[func()](), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {
 		n.lanes[lane] = newQueue[work.Job]()
 	}
@@ -77,7 +82,7 @@ func Start(config Config) (*Node, error) {
 		Self: config.Replica.Slot, Addresses: config.PeerAddresses, Listener: config.PeerListener,
 		Credentials: config.Credentials, Logger: config.Replica.Logger,
 		Deliver: n.deliver,
-		Down:    func(peer vsr.Slot) { n.inbox.put(func() { n.replica.PeerDown(peer) }) },
+		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.replica.Close())
@@ -86,19 +91,20 @@ func Start(config Config) (*Node, error) {
 	for _, lane := range n.lanes {
 		n.workers.Go(func() { n.work(lane) })
 	}
-	go n.loop()
+	go n.tick()
+	go n.loop.run()
 	return n, nil
 }
 
-// deliver holds a peer's connection back while the inbox is full.
+// deliver holds a peer's connection back while too many frames wait for the loop.
 func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte)) {
 	select {
 	case n.frames <- struct{}{}:
-		n.inbox.put(func() {
+		n.loop.put(func() {
 			<-n.frames
 			n.replica.Receive(from, frame, reply)
 		})
-	case <-n.inbox.closed:
+	case <-n.loop.closed:
 	}
 }
 
@@ -108,47 +114,45 @@ func (n *Node) work(lane *queue[work.Job]) {
 		jobs = lane.take(jobs)
 		for _, job := range jobs {
 			if then := job(); then != nil {
-				n.inbox.put(then)
+				n.loop.put(then)
 			}
 		}
 	}
 }
 
-func (n *Node) loop() {
+func (n *Node) tick() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	var (
-		events   []func()
-		position ledger.Position
-		ticks    int
-	)
-	for !n.quit && n.replica.Err() == nil {
-		ticked := false
-		select {
-		case <-n.inbox.wake:
-		case <-ticker.C:
-			ticked = true
-			ticks++
-		}
-		// Messages go first: after a pause, they may show that no timeout is due.
-		events = n.inbox.take(events)
-		for _, event := range events {
-			event()
-		}
-		if ticked {
-			n.replica.Tick()
-		}
-		n.replica.Flush()
-
-		if ticked && ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
-			n.publish()
-		}
-		if now := n.replica.Position(); now != position {
-			position = now
-			n.advanced.notify()
+	// The timers run at the end of a turn. After a pause, the messages that have
+	// queued up may show that no timeout is due.
+	markDue := func() { n.tickDue = true }
+	for range ticker.C {
+		if !n.loop.put(markDue) {
+			return
 		}
 	}
-	n.close()
+}
+
+// endTurn follows each run of events, and reports whether the loop goes on.
+func (n *Node) endTurn() bool {
+	if n.tickDue {
+		n.replica.Tick()
+		n.ticks++
+	}
+	n.replica.Flush()
+	if n.tickDue && n.ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
+		n.publish()
+	}
+	if position := n.replica.Position(); position != n.position {
+		n.position = position
+		n.advanced.notify()
+	}
+	n.tickDue = false
+	if n.quit || n.replica.Err() != nil {
+		go n.close()
+		return false
+	}
+	return true
 }
 
 func (n *Node) publish() {
@@ -163,7 +167,7 @@ func (n *Node) publish() {
 func (n *Node) close() {
 	n.err = n.replica.Err()
 	n.replica.Stop()
-	late := n.inbox.close()
+	late := n.loop.close()
 	n.transport.Close()
 	for _, event := range late {
 		event() // a stopping replica refuses requests, so every caller is answered
@@ -193,7 +197,7 @@ func (n *Node) Err() error {
 // Shutdown hands over if this is the primary, answers what is pending, and stops.
 // Once ctx ends it stops without waiting for either.
 func (n *Node) Shutdown(ctx context.Context) error {
-	n.inbox.put(n.replica.Stop)
+	n.loop.put(n.replica.Stop)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	// One more tick after the last answer lets it leave the machine.
@@ -203,7 +207,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 		case <-n.done:
 			return n.err
 		case <-ticker.C:
-			n.inbox.put(func() {
+			n.loop.put(func() {
 				n.quit = stopped || ctx.Err() != nil
 				stopped = n.replica.Stopped()
 			})
@@ -217,6 +221,6 @@ type env struct{ n *Node }
 func (e env) Go(lane work.Lane, job work.Job)       { e.n.lanes[lane].put(job) }
 func (e env) Now() time.Duration                    { return time.Since(e.n.began) }
 func (e env) Wall() time.Time                       { return time.Now() }
-func (e env) Send(to vsr.Slot, parts ...[]byte)     { e.n.transport.Send(to, parts...) }
+func (e env) Send(to vsr.Slot, parts ...[]byte)     { e.n.transport.Queue(to, parts...) }
 func (e env) SendBulk(to vsr.Slot, parts ...[]byte) { e.n.transport.SendBulk(to, parts...) }
 func (e env) Pace(to vsr.Slot, rate int64)          { e.n.transport.Pace(to, rate) }

@@ -6,8 +6,7 @@ import "sync"
 // Unlike a channel it never blocks a sender, so the loop and the lanes can feed
 // each other without deadlock. Those who put bound how much they put.
 type queue[T any] struct {
-	wake   chan struct{}
-	closed chan struct{}
+	wake chan struct{}
 
 	mu    sync.Mutex
 	items []T
@@ -15,15 +14,14 @@ type queue[T any] struct {
 }
 
 func newQueue[T any]() *queue[T] {
-	return &queue[T]{wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	return &queue[T]{wake: make(chan struct{}, 1)}
 }
 
-// put adds an item, and reports false if the queue is closed.
-func (q *queue[T]) put(item T) bool {
+func (q *queue[T]) put(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.shut {
-		return false
+		return
 	}
 	if q.items = append(q.items, item); len(q.items) == 1 {
 		select {
@@ -31,7 +29,6 @@ func (q *queue[T]) put(item T) bool {
 		default:
 		}
 	}
-	return true
 }
 
 // wait blocks until there may be items, and reports false if the queue is closed.
@@ -50,15 +47,12 @@ func (q *queue[T]) take(spent []T) []T {
 	return items
 }
 
-// close refuses further items, and returns those that were never taken.
-func (q *queue[T]) close() []T {
+// close drops what is queued, and all that is put later.
+func (q *queue[T]) close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	items := q.items
 	q.items, q.shut = nil, true
 	close(q.wake)
-	close(q.closed)
-	return items
 }
 
 // A signal wakes every goroutine that waits on it.

@@ -26,6 +26,9 @@ const (
 	maxQueuedBytes = 2 * MaxFrameBytes
 	partCostBytes  = 64
 
+	// pushBytes is the most that a sender encrypts and writes by itself.
+	pushBytes = 32 << 10
+
 	// lingerTimeout is how long Close lets queued frames drain.
 	lingerTimeout = 200 * time.Millisecond
 )
@@ -43,6 +46,10 @@ type connection struct {
 	log    *throttledLog
 	wake   chan struct{}
 
+	writing sync.Mutex // held by the writer while it has a batch, or by push
+	records *bufio.Writer
+	batch   []part
+
 	mu          sync.Mutex
 	queue       []part
 	queuedBytes int // with the batch that is being written
@@ -57,10 +64,18 @@ type part struct {
 func (p part) cost() int { return len(p.data) + partCostBytes }
 
 func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, lane lane) *connection {
-	return &connection{socket: socket, secure: secure, peer: peer, lane: lane, log: &t.log, wake: make(chan struct{}, 1)}
+	return &connection{
+		socket: socket, secure: secure, peer: peer, lane: lane, log: &t.log,
+		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),
+	}
 }
 
 func (c *connection) send(parts ...[]byte) {
+	c.enqueue(parts)
+	signal(c.wake)
+}
+
+func (c *connection) enqueue(parts [][]byte) {
 	size := 0
 	for _, data := range parts {
 		size += len(data)
@@ -79,7 +94,29 @@ func (c *connection) send(parts ...[]byte) {
 		c.queue, size = append(c.queue, part{data, size}), 0
 	}
 	c.queuedBytes += cost
-	signal(c.wake)
+}
+
+// push writes a short queue on the caller's goroutine, as far as the kernel takes
+// it without waiting. Waking the writer would cost more than the write does.
+func (c *connection) push() {
+	c.mu.Lock()
+	empty, short := len(c.queue) == 0, c.queuedBytes <= pushBytes
+	c.mu.Unlock()
+	if empty {
+		return
+	}
+	if !short || !c.socket.canHurry() || !c.writing.TryLock() {
+		signal(c.wake)
+		return
+	}
+	defer c.writing.Unlock()
+	c.socket.hurry(true)
+	err := c.writeQueue()
+	if left := c.socket.hurry(false); err != nil {
+		c.socket.close(err)
+	} else if left {
+		signal(c.wake)
+	}
 }
 
 // run moves frames both ways until the socket fails or ctx ends, and says why.
@@ -144,35 +181,42 @@ func readFrames(r io.Reader, deliver func(frame []byte)) error {
 }
 
 func (c *connection) write(ctx context.Context) error {
-	records := bufio.NewWriterSize(c.secure, recordBytes)
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
-	var batch []part
 	for last := false; !last; {
+		beat := false
 		select {
 		case <-c.wake:
 		case <-heartbeat.C:
-			_, _ = records.Write(make([]byte, frameHeaderBytes))
+			beat = true
 		case <-ctx.Done():
 			last = true
 		case <-c.socket.closed:
 			return nil
 		}
-		c.mu.Lock()
-		batch, c.queue = c.queue, batch[:0]
-		c.mu.Unlock()
-		if err := c.writeBatch(records, batch); err != nil {
+		c.writing.Lock()
+		if beat {
+			_, _ = c.records.Write(make([]byte, frameHeaderBytes))
+		}
+		err := c.writeQueue()
+		c.writing.Unlock()
+		if err != nil {
 			return err
 		}
 	}
+	c.writing.Lock() // for good: nothing may be pushed after the goodbye
 	// The peer hangs up when it has read this far. Were we to do so first, with its
 	// heartbeats unread, the kernel would throw away what we have yet to send.
 	return c.secure.CloseWrite()
 }
 
-// writeBatch packs frames into full TLS records, and records into few writes.
+// writeQueue packs frames into full TLS records, and records into few writes.
 // A bufio.Writer keeps its first error for Flush to return.
-func (c *connection) writeBatch(records *bufio.Writer, batch []part) error {
+func (c *connection) writeQueue() error {
+	c.mu.Lock()
+	c.batch, c.queue = c.queue, c.batch[:0]
+	c.mu.Unlock()
+	records, batch := c.records, c.batch
 	c.socket.cork()
 	written := 0
 	for i, p := range batch {

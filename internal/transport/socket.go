@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -30,12 +31,14 @@ var errSilent = fmt.Errorf("heard nothing for %v", silentBeats*heartbeatInterval
 // where records are gathered into larger writes, and paced.
 type socket struct {
 	net.Conn
+	raw    syscall.RawConn // nil if the connection is not the kernel's
 	reader io.Reader
 	reads  atomic.Uint64 // steps before and after each, so it is odd while one waits
 
 	// TLS may write from the reading goroutine, to answer a change of keys.
 	mu      sync.Mutex
 	corked  bool
+	hurried bool // a write must not wait: what the kernel won't take stays pending
 	pending []byte
 	pacer   pacer
 
@@ -46,6 +49,9 @@ type socket struct {
 
 func newSocket(raw net.Conn) *socket {
 	s := &socket{Conn: raw, reader: raw, closed: make(chan struct{})}
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		s.raw, _ = tcp.SyscallConn()
+	}
 	go s.watch()
 	return s
 }
@@ -107,7 +113,25 @@ func (s *socket) uncork() error {
 	return s.flush()
 }
 
+func (s *socket) canHurry() bool { return s.raw != nil }
+
+// hurry says whether writes may wait, and reports whether any bytes are pending.
+func (s *socket) hurry(on bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hurried = on
+	return len(s.pending) > 0
+}
+
 func (s *socket) flush() error {
+	if s.hurried {
+		// A failure is left for the writer to meet again.
+		return s.raw.Write(func(fd uintptr) bool {
+			n, _ := syscall.Write(int(fd), s.pending)
+			s.pending = s.pending[:copy(s.pending, s.pending[max(n, 0):])]
+			return true
+		})
+	}
 	rest := s.pending
 	s.pending = s.pending[:0]
 	for len(rest) > 0 {

@@ -138,6 +138,27 @@ func tune(config *tls.Config) *tls.Config {
 // or if it is this replica. An empty frame is not delivered.
 func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolLane, parts) }
 
+// Queue is [Transport.Send], but the frame may wait for [Transport.Push].
+func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) {
+	if p := t.peer(to); p != nil {
+		if c := p.dialled[protocolLane].Load(); c != nil {
+			c.enqueue(parts)
+		}
+	}
+}
+
+// Push sends what was queued. It may make system calls, but never waits for a peer.
+func (t *Transport) Push() {
+	for _, p := range t.peers {
+		if p == nil {
+			continue
+		}
+		if c := p.dialled[protocolLane].Load(); c != nil {
+			c.push()
+		}
+	}
+}
+
 // SendBulk is [Transport.Send] on the bulk connection.
 func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkLane, parts) }
 
