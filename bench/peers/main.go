@@ -1,0 +1,101 @@
+// Command compare runs five replicas of ledgerlog and of each of its peers, one
+// system after another, under the same load. README.md says how their work differs.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// A system is one of the things compared.
+type system interface {
+	// launch starts the replicas' processes.
+	launch(c *cluster) error
+	// dial connects to one replica.
+	dial(c *cluster, replica int) (connection, error)
+}
+
+// A connection is a client of one replica. It is safe for concurrent use.
+type connection interface {
+	// prepare makes a new cluster ready for transfers. It is repeated until it works.
+	prepare(ctx context.Context) error
+	// submit returns once every transfer is committed on a quorum's disks.
+	submit(ctx context.Context, transfers []client.Op) error
+	leader(ctx context.Context) (replica int, err error)
+	// stored counts the transfers that the cluster holds.
+	stored(ctx context.Context) (int64, error)
+	close()
+}
+
+type entrant struct {
+	name string
+	system
+}
+
+var entrants = []entrant{
+	{"ledgerlog", ledgerlog{}},
+	{"etcd", etcd{}},
+	{"nats", nats{}},
+	{"nats-packed", nats{packed: true}},
+	{"dragonboat", dragonboat{}},
+	{"dragonboat-packed", dragonboat{packed: true}},
+}
+
+var (
+	only       = flag.String("systems", "", "run only these, separated by commas")
+	scratch    = flag.String("dir", os.TempDir(), "where the replicas keep their data; must be on a real disk")
+	rate       = flag.Int("rate", 120_000, "transfers a second, for the open loop")
+	steadyTime = flag.Duration("steady", 12*time.Second, "how long the open loop is measured")
+	peakTime   = flag.Duration("peak", 4*time.Second, "how long each closed loop is measured")
+	spread     = flag.Bool("spread", false, "send the load to all replicas, and not just the leader")
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var results []result
+	var failures []error
+	for _, e := range entrants {
+		if *only != "" && !slices.Contains(strings.Split(*only, ","), e.name) || ctx.Err() != nil {
+			continue
+		}
+		log.SetPrefix(fmt.Sprintf("%-18s", e.name))
+		r := result{name: e.name}
+		for _, trial := range []func(context.Context, *cluster) error{r.measureLoad, r.measureFailover} {
+			if err := withCluster(ctx, e, filepath.Dir(self), trial); err != nil {
+				log.Print(err)
+				failures = append(failures, fmt.Errorf("%s failed", e.name))
+			}
+		}
+		results = append(results, r)
+	}
+	if log.SetPrefix(""); len(results) == 0 {
+		return fmt.Errorf("no system is named in %q", *only)
+	}
+	printTable(os.Stdout, results)
+	return errors.Join(failures...)
+}
