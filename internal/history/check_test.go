@@ -65,6 +65,11 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			s.during(at(100), at(300), Down, Up, 3, 4)
 			cut(s, at(100), at(300), []int{0, 1}, []int{0, 1})
 		},
+		"a twin votes while its replacement recovers": func(s *story) {
+			s.during(at(100), at(300), Down, Up, 0, 1)
+			s.during(at(100), at(300), Twinned, Mended, 2)
+			sample(s, 2, "second", false, at(150), at(250))
+		},
 		"a stall without a quorum": func(s *story) {
 			from, to := stall(s)
 			s.during(from, to, Down, Up, 0, 1, 2)
@@ -210,6 +215,7 @@ var doctorings = map[string]struct {
 	"P3: a view has two primaries": {[]rule{onlyVotersLead}, func(s *story) { s.samples[2].Primary = true }},
 	"P3: a recovering replica is counted": {[]rule{recoveringNotCounted}, func(s *story) {
 		s.during(at(100), at(300), Down, Up, 0, 1)
+		s.during(at(100), at(300), Impaired, Mended, 2)
 		sample(s, 2, "second", false, at(150), at(250))
 	}},
 	"P3: a blank replica votes on the word of two": {[]rule{recoveryNeedsQuorum}, func(s *story) {

@@ -19,7 +19,7 @@ func (c *checker) findOutages() outages {
 	return outages{
 		eras:        eras,
 		cutOff:      periods(eras, func(e *era) bool { return !c.mayCommit(e, c.everyone()) }),
-		unrecovered: periods(eras, func(e *era) bool { return !c.mayCommit(e, ^e.recovering) }),
+		unrecovered: periods(eras, func(e *era) bool { return !c.mayCommit(e, ^e.recovering|e.twinned) }),
 	}
 }
 

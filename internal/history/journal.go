@@ -30,9 +30,12 @@ const (
 	Wiped EventKind = "wiped" // its disk is blank; it is down until it is Up
 
 	// An Impaired replica may be of no use until it is Mended, but nothing is
-	// certain: its disk is slow or full, or it has a twin. That excuses a stall.
+	// certain: its disk is slow or full, say. That excuses a stall.
 	Impaired EventKind = "impaired"
-	Mended   EventKind = "mended"
+	// Twinned is Impaired by a second process on the slot, which may be a voter
+	// while the one that is sampled is still recovering.
+	Twinned EventKind = "twinned"
+	Mended  EventKind = "mended"
 
 	Cut    EventKind = "cut" // nothing that Slot sends reaches Peer
 	Joined EventKind = "joined"
@@ -134,7 +137,7 @@ type chronicle struct {
 func readJournal(in io.Reader, replicas int) (chronicle, error) {
 	var c chronicle
 	slot := func(n int) bool { return n >= 0 && n < replicas }
-	kinds := []EventKind{Down, Up, Wiped, Impaired, Mended, Cut, Joined}
+	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Mended, Cut, Joined}
 	for decoder := json.NewDecoder(in); decoder.More(); {
 		var line journalLine
 		if err := decoder.Decode(&line); err != nil {

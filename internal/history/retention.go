@@ -12,7 +12,8 @@ const recordBytes = 64
 // mayHaveExpired reports whether the operation at old could be gone by the time
 // that the log had reached now.
 func (c *checker) mayHaveExpired(old, now uint64) bool {
-	return old < c.oldest.Load() && c.retentionAllows(old, now)
+	// A history with no final log fails anyway, and has no replica's word to go by.
+	return (old < c.oldest.Load() || len(c.finals) == 0) && c.retentionAllows(old, now)
 }
 
 func (c *checker) retentionAllows(old, now uint64) bool {

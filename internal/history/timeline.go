@@ -24,8 +24,8 @@ type era struct {
 	from, to int64
 
 	// What was done to it.
-	down, impaired group
-	cut            [maxReplicas]group // by sender: whom it can't reach
+	down, impaired, twinned group
+	cut                     [maxReplicas]group // by sender: whom it can't reach
 	// What its replicas said. One incarnation never goes from voter back to
 	// non-voter, so two like samples of it vouch for all the time between them.
 	recovering, voting group
@@ -52,8 +52,9 @@ func (c *checker) eras() []era {
 		switch e.Kind {
 		case Down, Wiped, Up:
 			now.down.set(e.Slot, e.Kind != Up)
-		case Impaired, Mended:
-			now.impaired.set(e.Slot, e.Kind == Impaired)
+		case Impaired, Twinned, Mended:
+			now.impaired.set(e.Slot, e.Kind != Mended)
+			now.twinned.set(e.Slot, e.Kind == Twinned)
 		case Cut, Joined:
 			now.cut[e.Slot].set(e.Peer, e.Kind == Cut)
 		default:
@@ -65,8 +66,7 @@ func (c *checker) eras() []era {
 	return append(eras, now)
 }
 
-// vouched turns runs of like samples into changes. A run ends where another
-// incarnation answers for the slot, so a pair of twins vouches for nothing.
+// vouched turns runs of like samples into changes.
 func (c chronicle) vouched() (changes []Event) {
 	var first, last [maxReplicas]*Sample
 	end := func(slot int) {

@@ -60,16 +60,16 @@ type member struct {
 	life *life // the latest
 	twin *life // one that was replaced while it lived
 
-	blank        bool // its disk has not voted since it was wiped
-	wipedAgain   bool // since its latest life began
-	faultyDisk   bool // it runs as `ledgerlab replica`
-	disk         faultfs.Condition
-	limit        Shape
-	dark         bool // it has no power, so not even its kernel answers
-	held         bool // the emulator keeps back what it, or a former life, sent
-	altered      bool // its disk is no longer the preloaded one plus what it wrote itself
-	touched      bool // by a step, since all faults were last undone
-	markedUnwell bool // as the journal has it
+	blank      bool // its disk has not voted since it was wiped
+	wipedAgain bool // since its latest life began
+	faultyDisk bool // it runs as `ledgerlab replica`
+	disk       faultfs.Condition
+	limit      Shape
+	dark       bool              // it has no power, so not even its kernel answers
+	held       bool              // the emulator keeps back what it, or a former life, sent
+	altered    bool              // its disk is no longer the preloaded one plus what it wrote itself
+	touched    bool              // by a step, since all faults were last undone
+	health     history.EventKind // as the journal has it
 }
 
 func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
@@ -226,13 +226,16 @@ func (c *cluster) note(kind history.EventKind, m *member) {
 
 // noteHealth tells the checker whether a member has an excuse for not working.
 func (c *cluster) noteHealth(m *member) {
-	unwell := m.disk != faultfs.Condition{} || m.twin != nil || m.life.muffled
-	if unwell && !m.markedUnwell {
-		c.note(history.Impaired, m)
-	} else if !unwell && m.markedUnwell {
-		c.note(history.Mended, m)
+	health := history.Mended
+	if m.twin != nil {
+		health = history.Twinned
+	} else if m.disk != (faultfs.Condition{}) || m.life.muffled {
+		health = history.Impaired
 	}
-	m.markedUnwell = unwell
+	if health != m.health {
+		c.note(health, m)
+	}
+	m.health = health
 }
 
 // pathsOf returns every path from or to a member.
