@@ -1,6 +1,8 @@
 package client
 
 import (
+	"sync"
+
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -13,10 +15,9 @@ import (
 // every attempt, and the batch can say for all of them whether any attempt may
 // have committed.
 type batch struct {
+	*contents
 	sequence uint64
 	verb     pb.Verb
-	calls    []call
-	payload  []byte  // once sent, it is replaced and never changed
 	count    int     // operations or ids in the payload
 	deadline instant // no later than any waiting call's
 	stale    bool    // the payload holds calls that have ended
@@ -26,6 +27,24 @@ type batch struct {
 	inFlight  bool
 	doubtful  bool // an attempt ended with no clear refusal
 	finished  bool // its calls now belong to whoever finished it
+}
+
+// The contents of a batch are reused once it is answered. They would otherwise be
+// most of the garbage that the client leaves in its user's heap.
+type contents struct {
+	calls   []call
+	payload []byte
+}
+
+var spareContents = sync.Pool{New: func() any { return new(contents) }}
+
+func (b *batch) recycle() {
+	if cap(b.payload) <= 256<<10 {
+		clear(b.calls)
+		b.calls, b.payload = b.calls[:0], b.payload[:0]
+		spareContents.Put(b.contents)
+	}
+	b.contents = nil
 }
 
 // A call is one caller's part of a batch.
@@ -81,7 +100,7 @@ func (b *batch) compact() (removed int) {
 		return 0
 	}
 	rest := b.payload
-	b.payload, b.stale = nil, false
+	b.payload, b.stale = b.payload[:0], false
 	for i := range b.calls {
 		call := &b.calls[i]
 		part := rest[:call.size]

@@ -9,17 +9,16 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A link is a connection that carries batches. One goroutine reads it. Another
-// writes it, and exists only while there is something to write.
-//
-// Batching needs no timer. A call on an idle link leaves at once, and the calls
-// that arrive during one write share the next.
+// A link is a connection that carries batches. One goroutine reads it, and another
+// writes it.
 type link struct {
 	*connection
 	replica *replica
 
-	flights map[uint64]*batch // by tag
-	writing bool
+	flights map[uint64]*batch  // by tag
+	request pb.ExchangeRequest // scratch space
+	wake    chan struct{}      // closed when the link is dropped
+	writing bool               // the writer is awake, or has been woken
 	dropped bool
 
 	ready   bool    // by the replica's own account
@@ -40,17 +39,14 @@ type link struct {
 	}
 }
 
-// A request is what the writer needs of a batch, copied out under the lock.
-type request struct {
-	tag     uint64
-	verb    pb.Verb
-	payload []byte
-}
-
 // pingTag is never a batch's: those count up from 1.
 const pingTag = 1 << 63
 
-// kick starts the writer if it might have work.
+func newLink(conn *connection, r *replica) *link {
+	return &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}, wake: make(chan struct{}, 1)}
+}
+
+// kick wakes the writer if it might have work.
 func (c *Client) kick() {
 	l := c.link
 	if l == nil || l.writing {
@@ -58,66 +54,76 @@ func (c *Client) kick() {
 	}
 	if l.pingDue || l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
 		l.writing = true
-		go c.write(l)
+		l.wake <- struct{}{}
 	}
 }
 
-func (c *Client) write(l *link) {
-	buffer := exchange.NewBuffer()
-	defer buffer.Release()
-	var message pb.ExchangeRequest
-	requests := make([]request, 0, 8)
-	for {
-		c.mu.Lock()
-		now := c.now()
-		failed := c.sweep(now, nil)
-		requests = c.take(l, now, requests[:0])
-		message.LogId, l.writing = c.logID, len(requests) > 0
-		c.mu.Unlock()
-		failed.tell()
-		if len(requests) == 0 {
-			return
-		}
-		buffer.Bytes = buffer.Bytes[:0]
-		for _, r := range requests {
-			message.Tag, message.Verb, message.Payload = r.tag, r.verb, r.payload
-			buffer.Bytes = exchange.AppendFrame(buffer.Bytes, &message)
-		}
-		if _, err := l.stream.Write(buffer.Bytes); err != nil {
-			c.broke(l, err)
-			return
+func (c *Client) writeRequests(l *link) {
+	for range l.wake {
+		for c.writeOnce(l) {
 		}
 	}
 }
 
-// take moves batches from the queue, which has just been swept, into flight.
-func (c *Client) take(l *link, now instant, requests []request) []request {
+// writeOnce sends what is due, and reports whether there was any.
+func (c *Client) writeOnce(l *link) bool {
+	frames := exchange.NewBuffer()
+	defer frames.Release()
+	c.mu.Lock()
+	now := c.now()
+	failed := c.sweep(now, nil)
+	frames.Bytes = c.take(l, now, frames.Bytes)
+	l.writing = len(frames.Bytes) > 0
+	c.mu.Unlock()
+	failed.tell()
+	if len(frames.Bytes) == 0 {
+		return false
+	}
+	if _, err := l.stream.Write(frames.Bytes); err != nil {
+		c.broke(l, err)
+	}
+	return true
+}
+
+// take moves batches from the queue, which has just been swept, into flight, and
+// appends their frames.
+func (c *Client) take(l *link, now instant, frames []byte) []byte {
 	if l != c.link {
-		return requests
+		return frames
+	}
+	frame := func(tag uint64, verb pb.Verb, payload []byte) {
+		r := &l.request
+		r.Tag, r.Verb, r.Payload, r.LogId = tag, verb, payload, c.logID
+		frames, r.Payload = exchange.AppendFrame(frames, r), nil
 	}
 	if l.pingDue {
-		l.pingDue, requests = false, append(requests, request{tag: pingTag, verb: pb.Verb_VERB_PING})
+		l.pingDue = false
+		frame(pingTag, pb.Verb_VERB_PING, nil)
 	}
-	size := 0
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
-		if !l.ready || b.notBefore > now || size >= MaxBatchBytes || !c.wants(l, b) {
+		if !l.ready || b.notBefore > now || len(frames) >= MaxBatchBytes || !c.wants(l, b) {
 			return false
 		}
-		if len(l.flights) == 0 {
-			l.progress = now
-			c.wakeBy(now.add(pingAfter))
-		}
-		if l.owed[b.verb].batches++; l.owed[b.verb].batches == 1 {
-			l.owed[b.verb].progress = now
-		}
-		l.owed[b.verb].items += b.count
 		c.seal(b)
 		c.sequence++
-		b.attempts, b.inFlight, l.flights[c.sequence] = b.attempts+1, true, b
-		requests, size = append(requests, request{c.sequence, b.verb, b.payload}), size+len(b.payload)
+		frame(c.sequence, b.verb, b.payload)
+		c.launch(l, c.sequence, b, now)
 		return true
 	})
-	return requests
+	return frames
+}
+
+func (c *Client) launch(l *link, tag uint64, b *batch, now instant) {
+	if len(l.flights) == 0 {
+		l.progress = now
+		c.wakeBy(now.add(pingAfter))
+	}
+	owed := &l.owed[b.verb]
+	if owed.batches == 0 {
+		owed.progress = now
+	}
+	owed.batches, owed.items = owed.batches+1, owed.items+b.count
+	b.attempts, b.inFlight, l.flights[tag] = b.attempts+1, true, b
 }
 
 func (c *Client) readAnswers(l *link) {
@@ -151,6 +157,7 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	failed.tell()
 	if b != nil {
 		b.deliver(decoded)
+		b.recycle()
 	}
 	return err
 }
@@ -224,6 +231,7 @@ func (c *Client) drop(l *link) {
 	}
 	l.dropped = true
 	l.close()
+	close(l.wake)
 	for _, b := range l.flights {
 		b.inFlight, b.doubtful = false, true
 		c.requeue(b)

@@ -125,7 +125,7 @@ func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- 
 		conn, err := c.dialReady(ctx, r, stumble)
 		if err == nil {
 			select {
-			case won <- &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}}:
+			case won <- newLink(conn, r):
 			case <-ctx.Done():
 				conn.close()
 			}
@@ -241,6 +241,7 @@ func (c *Client) adopt(l *link, urgent bool) bool {
 	}
 	l.heard, l.replica.excuse = now, nil
 	go c.readAnswers(l)
+	go c.writeRequests(l)
 	c.wakeBy(now.add(pingAfter))
 	c.hasten()
 	c.announce()

@@ -35,7 +35,7 @@ func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w wait
 	b := c.open[verb]
 	if b == nil || !b.hasRoom(count, size) {
 		c.sequence++
-		b = &batch{sequence: c.sequence, verb: verb, deadline: never}
+		b = &batch{contents: spareContents.Get().(*contents), sequence: c.sequence, verb: verb, deadline: never}
 		c.open[verb], c.queue = b, append(c.queue, b)
 	}
 	before := len(b.payload)
@@ -67,7 +67,8 @@ func (c *Client) withdraw(t ticket, cause error) {
 	}
 	var failed failures
 	c.mu.Lock()
-	if b, call := t.batch, &t.batch.calls[t.index]; !b.finished && call.waiter != nil {
+	if b := t.batch; !b.finished && b.calls[t.index].waiter != nil {
+		call := &b.calls[t.index]
 		failed = failures{{call.waiter, failure(b.mayHaveCommitted(), c.explain(b, cause))}}
 		call.waiter, b.stale = nil, true
 	}

@@ -80,6 +80,7 @@ type Server struct {
 	backend Backend
 	mux     *http.ServeMux
 	http    *http.Server
+	writers crew
 
 	// Streams without an end of their own stop when leaving ends.
 	leaving context.Context
@@ -102,6 +103,7 @@ func New(options Options) *Server {
 	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.leaving, s.leave = context.WithCancel(s.closed)
+	s.writers.jobs, s.writers.disband = make(chan *session), s.closed.Done()
 	s.refresh()
 
 	handling := connect.WithHandlerOptions(append(codecs(),

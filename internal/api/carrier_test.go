@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -129,4 +130,29 @@ func memoryInUse() int64 {
 	runtime.GC() // the second empties the pools
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// BenchmarkSingleCalls sends one transfer a call, as fast as one goroutine can,
+// with a thousand under way.
+func BenchmarkSingleCalls(b *testing.B) {
+	d := open(b, api.Options{Backend: instant{&apitest.Replica{Log: apitest.NewLog(1)}}})
+	config, err := client.LoadTLS(d.certs, "write")
+	d.must(err)
+	c, underWay := d.client(config), make(chan struct{}, 1000)
+	ops := []client.Op{client.Transfer{ID: client.NewID(), Debit: client.NewID(), Credit: client.NewID(), Amount: 1, Memo: make([]byte, 32)}.Op()}
+	done := func(_ []client.Receipt, err error) {
+		if <-underWay; err != nil {
+			b.Error(err)
+		}
+	}
+	b.ReportAllocs()
+	began := processorTime()
+	for b.Loop() {
+		underWay <- struct{}{}
+		c.SubmitAsync(time.Time{}, ops, done)
+	}
+	b.ReportMetric(float64(processorTime()-began)/float64(b.N), "cpu-ns/transfer")
+	for range cap(underWay) {
+		underWay <- struct{}{}
+	}
 }

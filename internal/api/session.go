@@ -27,7 +27,8 @@ const (
 //
 // One goroutine reads requests and hands them to the backend. Answers come back
 // on the backend's goroutines, which must not wait for a client, so they only go
-// into the outbox. A writer exists while that is not empty, and sends all that it
+// into the outbox. A writer is borrowed while that is not empty, and
+// sends all that it
 // finds there at once. An idle session thus costs one goroutine and one small
 // buffer. A client that stops reading stops its own reader, at sessionBytes, and
 // nobody else's.
@@ -196,7 +197,7 @@ func (s *session) postLocked(r reply) {
 	}
 	if s.outbox = append(s.outbox, r); !s.writing {
 		s.writing = true
-		go s.write()
+		s.server.writers.write(s)
 	}
 }
 
