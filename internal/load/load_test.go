@@ -10,6 +10,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
 func parse(t *testing.T, text string) (Workload, error) {
@@ -151,5 +152,29 @@ func TestStatsMergeAndCutIntoPhases(t *testing.T) {
 	if b.Seconds != 4 || b.Refused != 1 || !near(b.P50Ms, 2, 0.01) || !near(b.P99Ms, 261, 0.01) ||
 		!near(b.WorstSecondP99Ms, 291, 0.01) || b.LongestGapMs != 299 {
 		t.Errorf("site b: %+v", b)
+	}
+}
+
+func TestARecoveryIsReportedApart(t *testing.T) {
+	stats, began := newStats(), time.Now()
+	stats.Length = 10 * time.Second
+	for due := time.Duration(0); due < stats.Length; due += time.Millisecond {
+		latency := time.Millisecond
+		if due > 4500*time.Millisecond && due < 7*time.Second {
+			latency *= 9
+		}
+		stats.add("a", &history.Call{}, due, due, due+latency)
+	}
+	var w watcher
+	w.note(&status.Replica{Slot: 2, Role: status.Blank})
+	w.note(&status.Replica{Slot: 1, Role: status.Follower})
+	if resultOf(stats, began, w.firstAbsence()).Recovery != nil {
+		t.Error("a recovery was reported before its end")
+	}
+	w.note(&status.Replica{Slot: 2, Role: status.Follower})
+	away := w.firstAbsence()
+	away.from, away.to = began.Add(5*time.Second), began.Add(7*time.Second)
+	if r := resultOf(stats, began, away).Recovery; r == nil || r.Slot != 2 || r.Before.MaxMs > 2 || r.During.P99Ms < 9 {
+		t.Errorf("the recovery is %+v", r)
 	}
 }

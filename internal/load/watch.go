@@ -1,0 +1,90 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+const sampleEvery = 100 * time.Millisecond
+
+// A watcher follows what the replicas say of themselves during a [Bench].
+type watcher struct {
+	journal *history.Journal // may be nil
+	cancel  context.CancelFunc
+	group   sync.WaitGroup
+
+	mutex sync.Mutex
+	first absence
+}
+
+// An absence is the time for which a replica was seen to run without a vote.
+type absence struct {
+	slot     int
+	from, to time.Time // zero until seen
+	copied   []int64   // bytes, by donor
+}
+
+func (w *watcher) start(ctx context.Context, b *Bench) error {
+	ctx, w.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for _, address := range b.Addresses {
+		c, err := b.client(address)
+		if err != nil {
+			return err
+		}
+		w.group.Go(func() { w.watch(ctx, c) })
+	}
+	return nil
+}
+
+func (w *watcher) watch(ctx context.Context, c *client.Client) {
+	defer c.Close()
+	ticker := time.NewTicker(sampleEvery)
+	defer ticker.Stop()
+	for voted := false; ctx.Err() == nil; <-ticker.C {
+		sent := history.Now()
+		s := c.Status(ctx)[0].Status
+		if s == nil {
+			continue
+		}
+		if w.journal != nil {
+			w.journal.Sample(history.Sample{
+				Sent: sent, Done: history.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
+				Voter: s.Role.Votes(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
+			})
+		}
+		if voted = voted || s.Role.Votes(); voted {
+			w.note(s)
+		}
+	}
+}
+
+func (w *watcher) note(s *status.Replica) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch a := &w.first; {
+	case a.from.IsZero() && !s.Role.Votes():
+		a.slot, a.from = s.Slot, time.Now()
+	case !a.from.IsZero() && a.to.IsZero() && a.slot == s.Slot && s.Role.Votes():
+		a.to, a.copied = time.Now(), s.Rebuild.BytesByDonor
+	}
+}
+
+func (w *watcher) firstAbsence() absence {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.first
+}
+
+func (w *watcher) stop() error {
+	w.cancel()
+	w.group.Wait()
+	if w.journal == nil {
+		return nil
+	}
+	return w.journal.Close()
+}
