@@ -218,9 +218,10 @@ func (n *Node) Shutdown(ctx context.Context) error {
 // env is a node as its replica sees it.
 type env struct{ n *Node }
 
-func (e env) Go(lane work.Lane, job work.Job)       { e.n.lanes[lane].put(job) }
-func (e env) Now() time.Duration                    { return time.Since(e.n.began) }
-func (e env) Wall() time.Time                       { return time.Now() }
-func (e env) Send(to vsr.Slot, parts ...[]byte)     { e.n.transport.Queue(to, parts...) }
-func (e env) SendBulk(to vsr.Slot, parts ...[]byte) { e.n.transport.SendBulk(to, parts...) }
-func (e env) Pace(to vsr.Slot, rate int64)          { e.n.transport.Pace(to, rate) }
+func (e env) Go(lane work.Lane, job work.Job)         { e.n.lanes[lane].put(job) }
+func (e env) Now() time.Duration                      { return time.Since(e.n.began) }
+func (e env) Wall() time.Time                         { return time.Now() }
+func (e env) Send(to vsr.Slot, parts ...[]byte)       { e.n.transport.Queue(to, parts...) }
+func (e env) SendUrgent(to vsr.Slot, parts ...[]byte) { e.n.transport.SendUrgent(to, parts...) }
+func (e env) SendBulk(to vsr.Slot, parts ...[]byte)   { e.n.transport.SendBulk(to, parts...) }
+func (e env) Pace(to vsr.Slot, rate int64)            { e.n.transport.Pace(to, rate) }

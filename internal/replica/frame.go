@@ -255,5 +255,9 @@ func (r *Replica) dispatch(send vsr.Send) {
 			}
 		}
 	}
-	r.env.Send(send.To, parts...)
+	if vsr.Urgent(send.Message) {
+		r.env.SendUrgent(send.To, parts...)
+	} else {
+		r.env.Send(send.To, parts...)
+	}
 }

@@ -46,6 +46,8 @@ func sampleMessages() []any {
 		Rebuild("opaque"),
 		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
 		progress,
+		vsr.Pulse{View: 3, Sent: 5},
+		vsr.PulseOK{View: 3, Sent: 5},
 		vsr.PrepareOK{Progress: progress, Round: 4},
 		vsr.Resign{View: 3, Commit: point, Successor: 1},
 		vsr.ReadRequest{Ticket: 5},

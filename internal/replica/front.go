@@ -20,6 +20,10 @@ const (
 	admissionWindow   = 200 * time.Millisecond
 	admissionMinBytes = 3 << 20 // rides out a change of primary
 	admissionMaxBytes = 32 << 20
+	// When batches time out under a primary that is in touch, a link is too thin
+	// for the minimum. That then starts again from this, and grows with prompt
+	// answers, as TCP's window does.
+	admissionRestartBytes = 16 << 10
 )
 
 // front holds this replica's clients' writes until the primary answers. It
@@ -34,6 +38,7 @@ type front struct {
 
 	lastSent     time.Duration
 	answered     [2]int // bytes, in this admission window and the last
+	floor        int    // what it admits whatever was answered
 	windowEnds   time.Duration
 	lastContact  time.Duration
 	worstLatency time.Duration // since the last tick
@@ -75,7 +80,7 @@ func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, erro
 	switch {
 	case !r.ready() || r.stopping:
 		refusal = ErrNotReady
-	case f.bytes > min(max(f.answered[0], f.answered[1], admissionMinBytes), admissionMaxBytes):
+	case f.bytes > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
 	default:
 		r.enqueue(vsr.KindOperations, ops, request{count, done})
@@ -153,7 +158,9 @@ func (r *Replica) onResult(m Result) {
 	b := f.batches[i]
 	switch {
 	case m.Verdict == Committed && len(m.Receipts) == b.count:
-		f.answered[0] += b.bytes
+		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
+			f.floor = min(f.floor+b.bytes, admissionMinBytes)
+		}
 		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes
@@ -209,9 +216,11 @@ func (r *Replica) tickFront() {
 	}
 	adrift := r.now-f.lastContact >= r.tuning.Election
 	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > 5*r.tuning.Election })
-	for _, b := range f.batches {
-		if b.serial != 0 && r.now-b.sent > 2*r.tuning.Election {
-			b.view, f.unsent = 0, true // it, or its answer, went down with a connection
+	// A late batch may have gone down with a connection, and its clients will then
+	// try again. More likely it is in a queue, and sending it again would add to that.
+	if len(f.batches) > 0 && r.state.InTouch {
+		if b := f.batches[0]; b.view == r.state.View && r.now-b.sent > 2*r.tuning.Election {
+			f.floor = admissionRestartBytes
 		}
 	}
 }

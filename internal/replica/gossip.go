@@ -81,7 +81,7 @@ func (r *Replica) tickGossip() {
 		if p := &g.peers[slot]; r.reachable(p) {
 			m.Echo = p.Sent + r.now - p.heard
 		}
-		r.env.Send(slot, m.append(header(beaconChannel, r.state.Sender)))
+		r.env.SendUrgent(slot, m.append(header(beaconChannel, r.state.Sender)))
 	}
 	r.compareMarks()
 	r.placeLeadership(self.Reach)

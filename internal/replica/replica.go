@@ -40,8 +40,10 @@ type Env interface {
 	// Now is a monotonic clock, and Wall the time of day.
 	Now() time.Duration
 	Wall() time.Time
-	// Send and SendBulk send the parts as one frame, or drop it.
+	// These three send the parts as one frame, or drop it. A frame of one kind
+	// never waits behind those of another.
 	Send(to vsr.Slot, parts ...[]byte)
+	SendUrgent(to vsr.Slot, parts ...[]byte)
 	SendBulk(to vsr.Slot, parts ...[]byte)
 	// Pace limits the rate of bulk frames to a peer; zero lifts the limit.
 	Pace(to vsr.Slot, bytesPerSecond int64)
@@ -134,7 +136,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	}, disk, r.now)
 	r.state = r.protocol.State()
 	r.front.session = config.Rand.Uint64()
-	r.front.lastContact = r.now
+	r.front.lastContact, r.front.floor = r.now, admissionMinBytes
 	r.executor.stored = r.store.State()
 	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
 

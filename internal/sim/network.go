@@ -38,7 +38,7 @@ type packet struct {
 	to      vsr.Slot
 	target  *process // set for a reply, which goes back the way that the frame came
 	frame   []byte
-	bulk    bool
+	apart   bool // it has a connection of its own, and keeps no order with the protocol's
 	sender  vsr.Sender
 	message any
 }
@@ -102,18 +102,18 @@ func (w *world) send(p *packet) {
 		}
 	}
 	w.traceFrame(p, "sent")
-	w.after(w.transit(link, p.bulk), func() { w.arrive(p) })
+	w.after(w.transit(link, p.apart), func() { w.arrive(p) })
 	if w.chance(net.duplicate) {
-		w.after(w.transit(link, p.bulk)+w.span(election), func() { w.arrive(p) })
+		w.after(w.transit(link, p.apart)+w.span(election), func() { w.arrive(p) })
 	}
 }
 
-func (w *world) transit(link *link, bulk bool) time.Duration {
+func (w *world) transit(link *link, apart bool) time.Duration {
 	delay := w.net.latency + w.around(w.net.jitter)
 	switch {
 	case w.chance(w.net.straggle):
 		delay += w.span(20 * election)
-	case w.net.ordered && !bulk:
+	case w.net.ordered && !apart:
 		delay = max(delay, link.last-w.now)
 		link.last = w.now + delay
 	}
@@ -143,7 +143,7 @@ func (w *world) pumpBulk(p *process, to vsr.Slot) {
 		takes = time.Duration(len(line.queue[0])) * time.Second / time.Duration(rate)
 	}
 	w.after(takes, func() {
-		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true})
+		w.send(&packet{from: p, to: to, frame: line.queue[0], apart: true})
 		if line.queue = line.queue[1:]; len(line.queue) > 0 && !p.dead {
 			w.pumpBulk(p, to)
 		}

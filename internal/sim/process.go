@@ -240,6 +240,11 @@ func (p *process) Send(to vsr.Slot, parts ...[]byte) {
 	p.w.send(&packet{from: p, to: to, frame: bytes.Join(parts, nil)})
 }
 
+// SendUrgent implements [replica.Env].
+func (p *process) SendUrgent(to vsr.Slot, parts ...[]byte) {
+	p.w.send(&packet{from: p, to: to, frame: bytes.Join(parts, nil), apart: true})
+}
+
 // SendBulk implements [replica.Env].
 func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
 	if line := &p.bulk[to]; len(line.queue) < bulkFrames {

@@ -11,8 +11,8 @@ import (
 
 const (
 	maxStrangers = 256
-	// A peer needs two, a twin two more, and the rest are dead but not yet noticed.
-	maxAcceptedPerPeer = 8
+	// A peer needs three, a twin three more, and the rest are dead but not yet noticed.
+	maxAcceptedPerPeer = 12
 	acceptBackOff      = 20 * time.Millisecond
 )
 

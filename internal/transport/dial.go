@@ -30,8 +30,11 @@ func (t *Transport) keepDialled(p *peer, lane lane) {
 			t.log.print(level, message, int(p.slot), append(args, "peer", p.slot, "address", address)...)
 		}
 	}
-	// The two lanes mostly fare alike, and one is enough to tell of it.
-	levels := [lanes]struct{ up, down slog.Level }{{slog.LevelInfo, slog.LevelWarn}, {slog.LevelDebug, slog.LevelDebug}}[lane]
+	// The lanes mostly fare alike, and one is enough to tell of it.
+	levels := struct{ up, down slog.Level }{slog.LevelDebug, slog.LevelDebug}
+	if lane == protocolLane {
+		levels.up, levels.down = slog.LevelInfo, slog.LevelWarn
+	}
 
 	backOff, timeout, failing := time.Duration(0), dialTimeout, false
 	for t.sleep(backOff, p.redial[lane]) {

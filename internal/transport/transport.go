@@ -3,9 +3,10 @@
 // whole, once and from the slot that it names, or not at all. Frames on one
 // connection keep their order. A sender never waits.
 //
-// Each replica dials every other twice, and keeps both connections up: one for
-// the protocol, and one for bulk data, so that a commit never queues behind a
-// copy. A replica sends on the connections that it dialled, and uses the ones
+// Each replica dials every other three times, and keeps the connections up: one
+// for the protocol; one for bulk data, so that a commit never queues behind a
+// copy; and one for urgent frames, so that an election never queues behind
+// commits. A replica sends on the connections that it dialled, and uses the ones
 // that it accepted only to reply. So two processes that hold the same slot's
 // certificate can both be heard and both be answered, and neither can capture
 // the traffic that is meant for the slot's address.
@@ -58,10 +59,11 @@ type lane uint8
 const (
 	protocolLane lane = iota
 	bulkLane
+	urgentLane
 	lanes
 )
 
-func (l lane) String() string { return [...]string{"protocol", "bulk"}[l] }
+func (l lane) String() string { return [...]string{"protocol", "bulk", "urgent"}[l] }
 
 // A Transport is one replica's connections. It is safe for concurrent use.
 type Transport struct {
@@ -162,6 +164,15 @@ func (t *Transport) Push() {
 // SendBulk is [Transport.Send] on the bulk connection.
 func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkLane, parts) }
 
+// SendUrgent is [Transport.Send] for small frames that must not wait behind others.
+func (t *Transport) SendUrgent(to vsr.Slot, parts ...[]byte) {
+	if p := t.peer(to); p != nil && p.dialled[urgentLane].Load() != nil {
+		t.send(to, urgentLane, parts)
+	} else {
+		t.Send(to, parts...)
+	}
+}
+
 func (t *Transport) send(to vsr.Slot, lane lane, parts [][]byte) {
 	if p := t.peer(to); p != nil {
 		if c := p.dialled[lane].Load(); c != nil {
@@ -178,7 +189,7 @@ func (t *Transport) Pace(to vsr.Slot, bytesPerSecond int64) {
 	}
 }
 
-// Connected reports whether both connections to a peer are up.
+// Connected reports whether the protocol and bulk connections to a peer are up.
 func (t *Transport) Connected(to vsr.Slot) bool {
 	p := t.peer(to)
 	return p != nil && p.dialled[protocolLane].Load() != nil && p.dialled[bulkLane].Load() != nil

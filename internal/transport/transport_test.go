@@ -120,7 +120,7 @@ func TestSlownessIsNotDeath(t *testing.T) {
 				}
 				pass(5 * time.Minute)
 				expect(t, "frames", len(b.take()), 4)
-				expect(t, "connections ever made", n.dials.Load(), 4)
+				expect(t, "connections ever made", n.dials.Load(), 2*int64(lanes))
 			})
 		})
 	}

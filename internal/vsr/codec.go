@@ -25,6 +25,8 @@ var messages = []Message{
 	SeatRequest{},
 	RollCall{},
 	RollAnswer{},
+	Pulse{},
+	PulseOK{},
 }
 
 // Encode appends a message to header, and returns the parts that make it up.
@@ -156,6 +158,14 @@ func (m PrepareOK) walk(c *codec) Message {
 	number(c, &m.Round)
 	return m
 }
+
+func (m Pulse) walk(c *codec) Message {
+	c.view(&m.View)
+	number(c, &m.Sent)
+	return m
+}
+
+func (m PulseOK) walk(c *codec) Message { return PulseOK(Pulse(m).walk(c).(Pulse)) }
 
 func (m Resign) walk(c *codec) Message {
 	c.view(&m.View)

@@ -13,21 +13,32 @@ type upstream struct {
 	owed        bool          // it is due an answer
 }
 
-func (r *Replica) onPrepare(from Sender, m Prepare) {
-	if m.View < r.promise.View || from.Slot != r.owner(m.View) || !r.recovery.admitted {
-		return
+// hearPrimary reports whether a message is from the primary to follow, and keeps
+// in touch with it if so.
+func (r *Replica) hearPrimary(from Sender, view View) bool {
+	if view < r.promise.View || from.Slot != r.owner(view) || !r.recovery.admitted {
+		return false
 	}
-	r.enterView(m.View)
+	r.enterView(view)
 	u := &r.upstream
 	if u.resigned || u.incarnation != 0 && u.incarnation != from.Incarnation {
-		return
+		return false
 	}
-	u.owed = u.owed || m.Beat || m.Round > u.round
-	u.incarnation, u.round, u.sent = from.Incarnation, max(u.round, m.Round), max(u.sent, m.Sent)
+	u.incarnation = from.Incarnation
 	r.keepContact()
 	if r.voter {
 		r.poll = nil
 	}
+	return true
+}
+
+func (r *Replica) onPrepare(from Sender, m Prepare) {
+	if !r.hearPrimary(from, m.View) {
+		return
+	}
+	u := &r.upstream
+	u.owed = u.owed || m.Beat || m.Round > u.round
+	u.round, u.sent = max(u.round, m.Round), max(u.sent, m.Sent)
 
 	last, joined := m.Previous, r.log.has(m.Previous)
 	if len(m.Entries) > 0 {

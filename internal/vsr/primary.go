@@ -14,14 +14,15 @@ type leadership struct {
 // A follower is the primary's picture of one slot.
 type follower struct {
 	// The stream of entries goes to one process, which need not have a seat.
-	process Incarnation
-	heard   time.Duration // when we sent the last message that it answered
-	paused  bool          // it is too far behind, and pulls from its peers
-	sent    Index
-	durable Index
-	stream  uint64 // rises at each rewind, to tell new gaps from old ones
-	commit  Index  // the last commit number that it was told
-	round   uint64 // and the last read round
+	process  Incarnation
+	heard    time.Duration // when we sent the last message that it answered
+	streamed time.Duration // likewise, not counting pulses
+	paused   bool          // it is too far behind, and pulls from its peers
+	sent     Index
+	durable  Index
+	stream   uint64 // rises at each rewind, to tell new gaps from old ones
+	commit   Index  // the last commit number that it was told
+	round    uint64 // and the last read round
 
 	ack   acknowledgement
 	claim claim
@@ -50,7 +51,7 @@ func (r *Replica) takeOffice(opening Entry, body []byte) {
 	r.append(opening, body)
 	for slot := range r.others {
 		r.lead.followers[slot] = follower{
-			process: r.log.roster().Seats[slot], heard: r.now, stream: 1,
+			process: r.log.roster().Seats[slot], heard: r.now, streamed: r.now, stream: 1,
 			sent: r.lead.opened - 1, durable: r.log.committed.Index,
 		}
 	}
@@ -84,11 +85,8 @@ func (r *Replica) onPrepareOK(from Sender, m PrepareOK) {
 		return
 	}
 	ack := &r.lead.followers[from.Slot].ack
-	if ack.from.Incarnation != from.Incarnation {
-		*ack = acknowledgement{from: from}
-	}
-	ack.from.Voter = ack.from.Voter || from.Voter
-	ack.round, ack.heard = max(ack.round, m.Round), max(ack.heard, m.Sent)
+	ack.hear(from, m.Sent)
+	ack.round = max(ack.round, m.Round)
 	if r.log.has(m.Durable) {
 		ack.durable = max(ack.durable, m.Durable.Index)
 	}
@@ -107,7 +105,7 @@ func (r *Replica) onProgress(from Sender, m Progress) bool {
 		}
 		f.process, f.paused = from.Incarnation, true
 	}
-	f.heard = max(f.heard, m.Sent)
+	f.heard, f.streamed = max(f.heard, m.Sent), max(f.streamed, m.Sent)
 
 	switch {
 	case m.Pulling:
@@ -200,7 +198,9 @@ func (r *Replica) drainPrimary() {
 		r.lead.heartbeat = r.now + r.tuning.Heartbeat
 	}
 	for slot := range r.others {
-		r.replicate(slot, beat)
+		if r.replicate(slot, beat); beat {
+			r.sendPulse(slot)
+		}
 	}
 
 	head := r.log.head().Index

@@ -1,0 +1,55 @@
+package vsr
+
+import "time"
+
+// Heartbeats travel in the stream of entries, and their answers among forwarded
+// operations. On a thin link a backlog can hold either up for longer than an
+// election timeout. A new primary would only send the same backlog again, behind
+// the first, and so on for ever. So when a follower's answers are late, the
+// primary also sends it pulses, which the host carries apart from all data. They
+// keep the two in touch, and vouch for nothing.
+
+// pulsesFor is how many election timeouts pulses may stand in for the stream.
+// After that it is taken to be stuck rather than slow.
+const pulsesFor = 25
+
+// Urgent reports whether a message should not wait behind data.
+func Urgent(m Message) bool {
+	switch m.(type) {
+	case Pulse, PulseOK, Poll, Report, StartViewChange, DoViewChange, RollCall, RollAnswer:
+		return true
+	}
+	return false
+}
+
+func (r *Replica) sendPulse(slot Slot) {
+	late := r.now - r.lead.followers[slot].streamed
+	if late > 2*r.tuning.Heartbeat && late < pulsesFor*r.tuning.Election {
+		r.send(slot, Pulse{View: r.promise.View, Sent: r.now})
+	}
+}
+
+func (r *Replica) onPulse(from Sender, m Pulse) {
+	if r.hearPrimary(from, m.View) {
+		r.send(from.Slot, PulseOK(m))
+	}
+}
+
+func (r *Replica) onPulseOK(from Sender, m PulseOK) {
+	if r.lead == nil || m.View != r.promise.View || from.Incarnation != r.lead.followers[from.Slot].process {
+		return
+	}
+	r.probe("pulse stands in for a slow stream")
+	f := &r.lead.followers[from.Slot]
+	if f.heard = max(f.heard, m.Sent); from.Voter {
+		f.ack.hear(from, m.Sent)
+	}
+}
+
+// hear notes that an incarnation has answered something that was sent at a time.
+func (a *acknowledgement) hear(from Sender, sent time.Duration) {
+	if a.from.Incarnation != from.Incarnation {
+		*a = acknowledgement{from: from}
+	}
+	a.from.Voter, a.heard = a.from.Voter || from.Voter, max(a.heard, sent)
+}
