@@ -156,7 +156,7 @@ func (d *deed) replace(m *member) (err error) {
 		m.dir = d.workspace.path("%s-%d", slotWord(m.slot), len(d.lives))
 		err = d.chooseAddresses(m)
 	})
-	return errors.Join(err,
+	return errors.Join(err, d.writeConfig(m),
 		d.links.control.Call("Links.Move", [2]string{m.routed.Peer, m.listen.Peer}, nil),
 		d.links.control.Call("Links.Move", [2]string{m.routed.Client, m.listen.Client}, nil),
 		d.start(m))

@@ -85,7 +85,6 @@ func (p chaosPlan) passing() []Step {
 		{{Do: "stall-disk"}},
 		{{Do: "fill-disk"}},
 		{{Do: "hold"}, {Do: "kill", After: p.upTo(time.Second)}, {Do: "start"}},
-		{{Do: "flip-bits", Files: "blobs/*", Count: 1 + p.IntN(3)}},
 		{{Do: "save-image"}},
 		{{Do: "restart"}},
 	}
@@ -100,6 +99,8 @@ func (p chaosPlan) forgetting() []Step {
 		{{Do: "restore-image"}},
 		{{Do: "hold"}, {Do: "wipe", After: p.upTo(time.Second)}},
 		{{Do: "replace"}, {Do: "wake", After: p.upTo(2 * time.Second)}},
+		// Rot can cost a disk its checkpoints, which a restart finds out within the episode.
+		{{Do: "flip-bits", Files: "blobs/*", Count: 1 + p.IntN(3)}, {Do: "kill", After: p.upTo(2 * time.Second)}, {Do: "start"}},
 		{{Do: "kill"}, {Do: "flip-bits", Files: "wal/*", Count: 1 + p.IntN(8)}, {Do: "start"}},
 	}
 	return faults[p.IntN(len(faults))]

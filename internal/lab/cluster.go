@@ -56,6 +56,7 @@ type member struct {
 	routed config.Replica // where the routes to it were first aimed
 	listen config.Replica // where its process listens now
 	pprof  string
+	peers  []config.Replica // every slot, as this one reaches it
 
 	life *life // the latest
 	twin *life // one that was replaced while it lived
@@ -180,12 +181,15 @@ func (c *cluster) writeConfig(m *member) error {
 		file.Debug.Pprof = m.pprof
 	}
 	for _, to := range c.members {
-		peer, err := c.route(m.node(), to, to.routed.Peer)
-		if err != nil {
-			return err
+		if len(m.peers) == to.slot {
+			peer, err := c.route(m.node(), to, to.routed.Peer)
+			if err != nil {
+				return err
+			}
+			m.peers = append(m.peers, config.Replica{Site: to.site, Peer: peer, Client: to.routed.Client})
 		}
-		file.Replicas = append(file.Replicas, config.Replica{Site: to.site, Peer: peer, Client: to.routed.Client})
 	}
+	file.Replicas = m.peers
 	return file.Save(c.configPath(m))
 }
 

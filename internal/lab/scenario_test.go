@@ -100,7 +100,7 @@ func TestChaosStaysWithinThePromises(t *testing.T) {
 			if err := s.checkStep(step); err != nil {
 				t.Fatal(err)
 			}
-			if step.Do == "wipe" || step.Do == "replace" || step.Do == "restore-image" || step.Files == "wal/*" {
+			if step.Do == "wipe" || step.Do == "replace" || step.Do == "restore-image" || step.Do == "flip-bits" {
 				forgotten++
 			}
 		}

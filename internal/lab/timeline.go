@@ -34,6 +34,7 @@ type glimpse struct {
 	cpu    time.Duration // of all its lives so far
 	memory int64
 	disk   int64
+	lag    uint64  // entries that it knows to be committed, and has not executed
 	copied float64 // the share, while it rebuilds
 }
 
@@ -67,6 +68,9 @@ func (l *lab) takeMoment() moment {
 	}
 	for slot, m := range l.members {
 		g := &now.replicas[slot]
+		if s := &m.life.status; m.running() {
+			g.lag = s.Commit - min(s.Applied, s.Commit)
+		}
 		if g.role = m.role(); m.life.rebuilding() {
 			g.copied = min(m.life.copiedShare(), 1)
 		}
@@ -86,6 +90,9 @@ func (m moment) String() string {
 		role := string(cmp.Or(g.role, "-"))
 		if g.copied > 0 {
 			role = fmt.Sprintf("copied %.0f%%", 100*g.copied)
+		}
+		if g.lag >= 20 {
+			role += fmt.Sprintf(" (%d to execute)", g.lag)
 		}
 		roles = append(roles, role)
 	}
