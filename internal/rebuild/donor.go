@@ -87,7 +87,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	a.host.Send(from, offer{
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint,
 		Live: d.live, Ceiling: a.ceilingFor(from),
-		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained,
+		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(),
 	}.encode())
 }
 

@@ -287,7 +287,7 @@ func (s *peers) tick(now time.Duration, config Config, strained bool) {
 		if !strained && !p.offer.Strained {
 			p.flow.throttle.adjust(now, elapsed, hungry, s.yielding(now, p))
 		} else if ease {
-			p.flow.throttle.cut(now, 0.8)
+			p.flow.throttle.ease()
 			s.easedAt = now
 		}
 	}

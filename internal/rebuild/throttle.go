@@ -133,6 +133,10 @@ func (t *throttle) cut(now time.Duration, factor float64) {
 	t.rate = max(t.rate*factor, leastRate)
 }
 
+// ease slows the flow for a cause that is not the path's, and so leaves the knee
+// where it is, to be returned to as soon as the cause has gone.
+func (t *throttle) ease() { t.rate, t.doubt.until = t.rate*0.8, 0 }
+
 func (t *throttle) scale(factor float64) {
 	t.rate, t.knee, t.doubt.until = t.rate*factor, t.knee*factor, 0
 }
@@ -148,45 +152,4 @@ func (t *throttle) growth(yielding bool) float64 {
 		distance = max(distance, backOff-t.rate/t.knee)
 	}
 	return min(creepGrowth+growthSlope*distance, searchGrowth)
-}
-
-const (
-	strainTicks     = 32
-	strainAllowance = 700 * time.Microsecond
-)
-
-// A strain tells whether copying is slowing this replica's commits, through a
-// disk or a processor that no probe would show to be busy.
-//
-// It compares latency now with latency while nobody copied hard. If commits have
-// slowed for a reason of their own, the copy falls toward its floor, the slower
-// latency becomes the usual one, and the copy speeds up again.
-type strain struct {
-	worst    [strainTicks]time.Duration // by tick
-	ticks    int
-	usual    time.Duration
-	strained bool
-}
-
-// observe takes the worst commit latency of one tick, or zero if there was none.
-func (s *strain) observe(latency time.Duration, copyingHard bool) {
-	s.worst[s.ticks] = latency
-	if s.ticks++; s.ticks < strainTicks {
-		return
-	}
-	s.ticks = 0
-	slices.Sort(s.worst[:])
-	seen, _ := slices.BinarySearch(s.worst[:], 1)
-	if seen > strainTicks*3/4 { // too few commits to judge by
-		s.strained = false
-		return
-	}
-	median := s.worst[(seen+strainTicks)/2]
-	switch {
-	case s.usual == 0:
-		s.usual = median
-	case !copyingHard:
-		s.usual += (median - s.usual) / 3
-	}
-	s.strained = copyingHard && median > s.usual+s.usual/10+strainAllowance
 }

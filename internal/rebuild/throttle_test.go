@@ -204,8 +204,8 @@ func TestStrainBlamesTheCopyOnlyWhileItIsHard(t *testing.T) {
 		for range 10 * strainTicks {
 			s.observe(period.latency, period.hard)
 		}
-		if s.strained != period.strained {
-			t.Errorf("after %+v, strained is %v", period, s.strained)
+		if s.strained() != period.strained {
+			t.Errorf("after %+v, strained is %v", period, s.strained())
 		}
 	}
 }
