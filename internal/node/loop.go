@@ -28,17 +28,31 @@ func newLoop(endTurn func() bool, afterTurn func()) *loop {
 
 // put reports false if the loop is closed, and so will never run the event.
 func (l *loop) put(event func()) bool {
-	l.mu.Lock()
-	shut, idle := l.shut, !l.running
-	if !shut {
-		l.events, l.running = append(l.events, event), true
-	}
-	l.mu.Unlock()
+	taken, idle := l.add(event)
 	// The caller has work of its own to go back to, so it takes only one turn.
 	if idle && l.turn() {
 		go l.run()
 	}
-	return !shut
+	return taken
+}
+
+// delegate is put for a caller that can't spare even that.
+func (l *loop) delegate(event func()) {
+	if _, idle := l.add(event); idle {
+		go l.run()
+	}
+}
+
+// add queues an event. If the loop was idle, the caller now holds it.
+func (l *loop) add(event func()) (taken, idle bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.shut {
+		return false, false
+	}
+	idle = !l.running
+	l.events, l.running = append(l.events, event), true
+	return true, idle
 }
 
 func (l *loop) run() {

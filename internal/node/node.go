@@ -112,8 +112,12 @@ func (n *Node) work(lane *queue[work.Job]) {
 	var jobs []work.Job
 	for lane.wait() {
 		jobs = lane.take(jobs)
-		for _, job := range jobs {
-			if then := job(); then != nil {
+		for i, job := range jobs {
+			switch then := job(); {
+			case then == nil:
+			case i+1 < len(jobs) || !lane.empty():
+				n.loop.delegate(then)
+			default:
 				n.loop.put(then)
 			}
 		}

@@ -31,6 +31,12 @@ func (q *queue[T]) put(item T) {
 	}
 }
 
+func (q *queue[T]) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.items) == 0
+}
+
 // wait blocks until there may be items, and reports false if the queue is closed.
 func (q *queue[T]) wait() bool {
 	_, open := <-q.wake

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,10 +23,11 @@ const (
 	markInterval = 32
 )
 
-// executor feeds committed entries to the store, one job at a time.
+// executor feeds committed entries to the store.
 type executor struct {
 	stored     storage.State // as of the last job or tick
-	busy       bool
+	jobs       int
+	offered    vsr.Index // the last entry in a job
 	installing bool
 	waiting    bool // the store has asked for a rest: try again after other work
 	blocked    bool // on damaged data
@@ -59,24 +61,40 @@ func (r *Replica) preview(entries []*vsr.Entry) {
 	})
 }
 
+// execute starts a job if none is running. Execution is the serial path, so once
+// a whole job's worth is waiting it queues a second, and the lane never rests.
 func (r *Replica) execute() {
-	x, applied := &r.executor, r.applied()
-	if x.busy || x.installing || x.waiting || applied >= r.state.Commit.Index {
-		return
+	x := &r.executor
+	if x.jobs == 0 {
+		x.offered = r.applied()
 	}
-	entries, onDisk := r.protocol.Committed(applied, applyBytes), r.state.Stored
-	if len(entries) == 0 && applied >= onDisk {
-		return
-	}
-	wantReceipts := len(r.sequencer.proposed) > 0
-	x.busy = true
-	r.env.Go(work.Apply, func() func() {
-		var done execution
-		if len(entries) == 0 {
-			entries, done.err = r.log.Read(applied+1, applyBytes)
-			entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > onDisk })
+	for x.jobs < 2 && !x.installing && !x.waiting && x.offered < r.state.Commit.Index {
+		entries := r.protocol.Committed(x.offered, applyBytes)
+		switch n := len(entries); {
+		case n > 0 && (x.jobs == 0 || entries[n-1].Index < r.state.Commit.Index):
+			x.offered = entries[n-1].Index
+			r.startApply(func() ([]*vsr.Entry, error) { return entries, nil })
+		case x.jobs == 0 && x.offered < r.state.Stored:
+			from, through := x.offered+1, r.state.Stored
+			x.offered = math.MaxUint64 // how far it gets is not known yet
+			r.startApply(func() ([]*vsr.Entry, error) {
+				entries, err := r.log.Read(from, applyBytes)
+				return slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through }), err
+			})
+		default:
+			return
 		}
-		if done.err == nil {
+	}
+}
+
+func (r *Replica) startApply(fetch func() ([]*vsr.Entry, error)) {
+	wantReceipts := len(r.sequencer.proposed) > 0
+	r.executor.jobs++
+	r.env.Go(work.Apply, func() func() {
+		entries, err := fetch()
+		done := execution{short: true, err: err}
+		// The job before this one may have stopped short.
+		if err == nil && len(entries) > 0 && entries[0].Index == r.store.State().Applied.Index+1 {
 			done = apply(r.store, entries, wantReceipts)
 		}
 		state := r.store.State()
@@ -86,7 +104,6 @@ func (r *Replica) execute() {
 
 // apply runs on the Apply lane. It pauses at each mark to note the state hash.
 func apply(store *storage.Store, entries []*vsr.Entry, wantReceipts bool) (x execution) {
-	x.short = len(entries) == 0
 	for rest := entries; len(rest) > 0 && !x.short; {
 		toMark := int(markInterval - (rest[0].Index-1)%markInterval)
 		run := rest[:min(len(rest), toMark)]
@@ -106,8 +123,11 @@ func apply(store *storage.Store, entries []*vsr.Entry, wantReceipts bool) (x exe
 func (r *Replica) onExecuted(done execution, state storage.State) {
 	r.readClock()
 	x := &r.executor
-	x.busy, x.waiting, x.stored = false, done.short || done.err != nil, state
-	x.blocked = errors.Is(done.err, storage.ErrDamaged)
+	x.jobs--
+	x.waiting, x.stored = done.short || done.err != nil, state
+	if done.err != nil || len(done.entries) > 0 {
+		x.blocked = errors.Is(done.err, storage.ErrDamaged)
+	}
 	switch {
 	case errors.Is(done.err, wal.ErrDamaged):
 		r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", done.err))
@@ -146,7 +166,7 @@ func (r *Replica) tickExecutor() {
 // refreshStored takes in what other lanes have changed. While entries are being
 // applied, the job's own continuation does that.
 func (r *Replica) refreshStored() {
-	if x := &r.executor; !x.busy && !x.installing {
+	if x := &r.executor; x.jobs == 0 && !x.installing {
 		x.stored = r.store.State()
 	}
 }
