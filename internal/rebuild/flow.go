@@ -10,6 +10,9 @@ const (
 	windowSlack    = 40 * time.Millisecond
 	maxWindowBytes = 8 << 20
 	maxRequests    = 128
+	// slowestTimeouts bounds what a reply's time counts for. Otherwise a run of very
+	// late ones, as after a pause, makes the next lost request wait for hours.
+	slowestTimeouts = 32
 	// meterTime is the shortest span over which a flow's delivery is measured.
 	meterTime = 300 * time.Millisecond
 	// slowTime is how long a donor that fell short is taken for slow.
@@ -71,7 +74,7 @@ func (f *flow) answered(now time.Duration, t ticket, bytes int, timeout time.Dur
 	}
 	f.meter(now, bytes)
 	f.repliedAt = now
-	f.response += (min(now-t.Sent, 2*f.patience(timeout)) - f.response) / 4
+	f.response += (min(now-t.Sent, 2*f.patience(timeout), slowestTimeouts*timeout) - f.response) / 4
 	if i := slices.IndexFunc(f.pending, func(r request) bool { return r.number == t.Number }); i >= 0 {
 		f.bytes -= f.pending[i].bytes
 		f.pending = slices.Delete(f.pending, i, i+1)
