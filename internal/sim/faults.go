@@ -30,6 +30,9 @@ var faults = []*fault{
 	{"wipe", (*world).wipeDisk},
 	{"old image", (*world).oldImage},
 	{"rot", (*world).rotDisk},
+	{"rot", (*world).rotDisk},
+	{"lying donor", (*world).lie},
+	{"moving target", (*world).movingTarget},
 	{"twin", (*world).twinSlot},
 	{"slow disk", (*world).slowDisk},
 	{"hung disk", (*world).hungDisk},
@@ -41,6 +44,7 @@ var faults = []*fault{
 	{"amnesia", (*world).amnesiaTrap},
 	{"rip van winkle", (*world).sleeper},
 	{"stale roll call", (*world).staleRollCall},
+	{"forgotten vote", (*world).forgottenVote},
 	{"duel", (*world).duel},
 }
 
@@ -241,6 +245,14 @@ func (w *world) rotDisk(t *task, m *machine) {
 	if t.sleep(w.aWhile()); w.chance(0.5) {
 		w.crash(t, m)
 	}
+}
+
+func (w *world) lie(t *task, m *machine) {
+	w.note("machine %d corrupts what it lends", m.slot)
+	m.lying = true
+	w.strike(&fault{run: (*world).wipeDisk}, w.victim())
+	t.sleep(3*election + w.aWhile())
+	m.lying = false
 }
 
 func (w *world) twinSlot(t *task, m *machine) {

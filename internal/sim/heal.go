@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -17,13 +18,13 @@ const patience = 100 * election
 // found sends init to a process.
 func (w *world) found(p *process) *request {
 	w.note("%v is told to init", p)
-	r, founded := w.begin(p), w.oracle.committed.Index > 1
+	r := w.begin(p)
 	p.input(func() {
 		p.replica.Found(w.plan.settings, func(id vsr.LogID, err error) {
 			w.end(r, err, func() {
 				if err != nil {
 					w.note("init at %v fails: %v", p, err)
-				} else if w.note("init at %v succeeds", p); id != w.oracle.committed.Roster.Log || founded && w.oracle.committed.Index == 0 {
+				} else if w.note("init at %v succeeds", p); id != w.oracle.committed.Roster.Log {
 					violate(durability, "init at %v founded log %v, and the committed log is %v", p, id, w.oracle.committed.Roster.Log)
 				}
 			})
@@ -57,38 +58,87 @@ func (w *world) founded() bool {
 	return len(log) > 0 && log[len(log)-1].Commit > 0
 }
 
-// heal ends every fault. It repairs nothing: what was lost stays lost.
-func (w *world) heal() {
-	w.note("all faults end")
+// calmDown ends the storm, and the faults of the network at large.
+func (w *world) calmDown() {
 	w.stopTasks()
-	w.ambushes = nil
+	w.calm, w.ambushes = true, nil
 	w.mendAll()
 	for _, r := range w.net.rules {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
-	// A link or a ceiling that is narrower than the live log is a fault too.
+	// A link that is narrower than the live log is a fault too.
 	w.net.loss, w.net.duplicate, w.net.straggle, w.net.bulkRate = 0, 0, 0, 0
+}
+
+// cure ends the faults of one machine, and leaves it running.
+func (w *world) cure(m *machine) {
+	m.disk.fs.SetCapacity(0)
+	m.cramped, m.lying, m.slowness = false, false, [work.Lanes]time.Duration{}
+	if p := m.process; p != nil && (p.fuse > 0 || p.stopping) {
+		w.kill(m, p.ending)
+	} else if p != nil {
+		p.startClock()
+		for lane := range work.Lanes {
+			p.unhang(lane)
+		}
+		if p.paused > 0 {
+			p.resume()
+		}
+		p.input(func() { p.replica.SetRebuildCeiling(0) })
+	}
+	w.start(m, 0)
+}
+
+// heal ends every fault. It repairs nothing: what was lost stays lost.
+func (w *world) heal() {
+	w.note("all faults end")
+	w.calmDown()
 	for slot := range w.everyone().each {
 		w.untwin(slot, w.chance(0.5))
-		m := w.machines[slot]
-		m.disk.fs.SetCapacity(0)
-		m.cramped, m.slowness = false, [work.Lanes]time.Duration{}
-		if p := m.process; p != nil && (p.fuse > 0 || p.stopping) {
-			w.kill(m, p.ending)
-		} else if p != nil {
-			p.startClock()
-			p.replica.SetRebuildCeiling(0)
-			for lane := range work.Lanes {
-				p.unhang(lane)
-			}
-			if p.paused > 0 {
-				p.resume()
+		w.cure(w.machines[slot])
+	}
+}
+
+// demandFromQuorum heals only a bare quorum of voters, if there is one, and cuts
+// the rest off. Healing everything would let a roll call hide an election that
+// can never be won.
+func (w *world) demandFromQuorum() {
+	var voters slotSet
+	for slot, m := range w.machines {
+		if p := m.process; w.seated(m.slot) && w.twins[slot] == nil && p.fuse == 0 && !p.stopping && !m.disk.everRotten {
+			voters |= only(m.slot)
+		}
+	}
+	quorum := w.plan.slots/2 + 1
+	core := w.some(quorum, voters)
+	// A change of roster or a roll call that is under way may yet cost one its seat.
+	broken := func() bool {
+		for a := range core.each {
+			for b := range core.each {
+				if !w.seated(a) || !w.seated(b) || !w.machines[a].process.state.Roster.Has(b, w.machines[b].process.state.Incarnation) {
+					return true
+				}
 			}
 		}
-		w.start(m, 0)
+		return false
 	}
-	w.calm = true
+	if bits.OnesCount8(uint8(core)) < quorum || broken() {
+		return
+	}
+	w.note("faults end for %v only", core)
+	w.calmDown()
+	w.isolate(core)
+	for slot := range core.each {
+		w.cure(w.machines[slot])
+	}
+	for slot := range core.each {
+		answered := w.persist(slot, w.writing(w.newAccount()))
+		w.demand("a quorum of voters takes writes", func() bool { return broken() || answered() })
+	}
+	if !broken() {
+		w.probes["sim: a bare quorum carries on"]++
+	}
 }
 
 // demand runs until something holds, and calls it a violation of P5 if it doesn't.
@@ -111,15 +161,19 @@ func (w *world) every(holds func(*process) bool) func() bool {
 	}
 }
 
-// demandAnswer repeats a request until it succeeds.
-func (w *world) demandAnswer(what string, slot vsr.Slot, send func(*process) *request) (r *request) {
-	w.demand(what, func() bool {
+// persist returns a function that repeats a request until it has succeeded.
+func (w *world) persist(slot vsr.Slot, send func(*process) *request) (answered func() bool) {
+	var r *request
+	return func() bool {
 		if p := w.machines[slot].process; p != nil && (r == nil || r.ended && r.err != nil) {
 			r = send(p)
 		}
 		return r != nil && r.ended && r.err == nil
-	})
-	return r
+	}
+}
+
+func (w *world) writing(op *operation) func(*process) *request {
+	return func(p *process) *request { return w.write(p, op) }
 }
 
 // demandRecovery holds a healed cluster to P5, and then checks that every
@@ -128,8 +182,7 @@ func (w *world) demandRecovery() {
 	w.demand("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 	w.stopTasks()
 	for slot := range w.everyone().each {
-		op := w.newAccount()
-		w.demandAnswer("every replica takes a write", slot, func(p *process) *request { return w.write(p, op) })
+		w.demand("every replica takes a write", w.persist(slot, w.writing(w.newAccount())))
 	}
 	var query replica.Query
 	for _, o := range w.clients.sent {
@@ -137,7 +190,7 @@ func (w *world) demandRecovery() {
 	}
 	query.Accounts = w.clients.accounts
 	for slot := range w.everyone().each {
-		w.demandAnswer("every replica answers for every id", slot, func(p *process) *request { return w.read(p, query) })
+		w.demand("every replica answers for every id", w.persist(slot, func(p *process) *request { return w.read(p, query) }))
 	}
 	w.demand("every request has had an answer", func() bool { return len(w.clients.waiting) == 0 })
 	w.demand("every replica has executed the whole log, and is sound", w.every(func(p *process) bool {

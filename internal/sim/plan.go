@@ -28,6 +28,7 @@ type plan struct {
 	jobTime  [work.Lanes]time.Duration // the mean
 	steady   bool                      // every job takes exactly that
 	batching float64                   // the chance that an input has no Flush of its own
+	dawdling float64                   // the share of jobs that let others run at their disk calls
 	auditing float64                   // the share of acknowledgements that are checked against the disk
 
 	requestGap time.Duration // the mean
@@ -67,6 +68,7 @@ func steadyPlan(slots int) plan {
 func drawPlan(r *rand.Rand) plan {
 	p := steadyPlan(pick(r, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7))
 	p.steady, p.batching, p.auditing = false, pick(r, 0, 0.2, 0.7), 0.01
+	p.dawdling = pick(r, 0, 0.05, 0.4)
 	p.drawSizes(r)
 	p.weather = weather{
 		latency: pick(r, tick/50, tick/10, tick/2), jitter: pick(r, tick/100, tick/10, tick/2), ordered: r.IntN(2) == 0,
@@ -107,11 +109,16 @@ func (p *plan) drawSizes(r *rand.Rand) {
 }
 
 func drawSettings(r *rand.Rand) storage.Settings {
-	return storage.Settings{
+	s := storage.Settings{
 		SegmentBytes: pick[int64](r, 128, 512, 1<<10), CheckpointBytes: pick[int64](r, 1<<10, 2<<10, 4<<10, 16<<10),
 		ChunkBytes:  pick[int64](r, 128, 256, 4<<10),
 		RetainBytes: pick[int64](r, 0, 256, 1<<10, 1<<10, 4<<10), RetainAge: pick(r, 0, 0, 0, 5*election),
 	}
+	if s.RetainBytes == 0 {
+		// Or else each manifest would be longer than all the log since the last.
+		s.SegmentBytes, s.CheckpointBytes = max(s.SegmentBytes, 512), max(s.CheckpointBytes, 2<<10)
+	}
+	return s
 }
 
 func (p *plan) String() string {

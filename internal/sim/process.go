@@ -24,6 +24,7 @@ type machine struct {
 	images  []*disk  // as a careless operator might have saved them
 	process *process // nil while it is down
 
+	lying    bool          // it corrupts bulk data that it sends
 	skew     time.Duration // of its wall clock
 	slowness [work.Lanes]time.Duration
 	cramped  bool // its disk has a capacity
@@ -49,19 +50,14 @@ type process struct {
 	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
 	offset, stoppedAt time.Duration
 
-	lanes [work.Lanes]lane
-	bulk  [vsr.MaxSlots]bulkLine
+	lanes    [work.Lanes]lane
+	bulk     [vsr.MaxSlots]bulkLine
+	dawdling dawdling
 	// fuse is the disk call after which it dies, and ending says how. See doom.
 	fuse   int
 	ending ending
 
 	observed
-}
-
-type lane struct {
-	jobs []work.Job // the first is under way
-	hung int        // how many faults have it stuck
-	idle bool       // the first job waits for those to end
 }
 
 // An ending is a way for a process to die.
@@ -105,7 +101,7 @@ func (w *world) start(m *machine, fuse int) {
 		p.doom(fuse, pick(w.rand, killed, powerLost))
 	}
 	config := w.plan.replica
-	config.Slot, config.FS, config.Probe = m.slot, p.fs, p.probe
+	config.Slot, config.FS, config.Probe = m.slot, watchedFS{p.fs, p}, p.probe
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
 	config.Logger = slog.New(slog.DiscardHandler)
 	opened, err := replica.Open(config, p)
@@ -125,7 +121,13 @@ func (w *world) start(m *machine, fuse int) {
 }
 
 func (p *process) probe(name string) {
+	if p.dead {
+		return
+	}
 	p.w.probes[name]++
+	if name == "rebuild: a checkpoint slipped away" || name == "rebuild: moved to a newer checkpoint" {
+		p.w.probes["sim: compaction overtakes a copy"]++
+	}
 	p.w.traceProbe(p, name)
 	p.w.spring(p, name)
 }
@@ -170,58 +172,6 @@ func (p *process) flush() {
 	}
 }
 
-// Go implements [work.Runner]. A job takes effect at one instant, some time after
-// it is queued and some time before the loop hears of it.
-func (p *process) Go(which work.Lane, job work.Job) {
-	l := &p.lanes[which]
-	if l.jobs = append(l.jobs, job); len(l.jobs) == 1 {
-		p.schedule(which)
-	}
-}
-
-func (p *process) schedule(which work.Lane) {
-	p.w.after(p.delay(which), func() { p.work(which) })
-}
-
-func (p *process) delay(which work.Lane) time.Duration {
-	mean := p.w.plan.jobTime[which] + p.machine.slowness[which]
-	if p.w.plan.steady {
-		return mean
-	}
-	return p.w.around(mean)
-}
-
-func (p *process) work(which work.Lane) {
-	l := &p.lanes[which]
-	switch {
-	case p.dead:
-		return
-	case p.paused > 0:
-		p.backlog = append(p.backlog, func() { p.work(which) })
-		return
-	case l.hung > 0:
-		l.idle = true
-		return
-	}
-	then := l.jobs[0]()
-	if p.blown() {
-		p.w.probes["sim: crash in the middle of a job"]++
-		p.w.fell(p, p.ending)
-		return
-	}
-	// The lane goes on only once the loop has heard, so continuations keep their
-	// order. Yet the next job may run before this one's continuation does.
-	p.w.after(p.delay(which)/4, func() {
-		l.jobs[0], l.jobs = nil, l.jobs[1:]
-		if len(l.jobs) > 0 {
-			p.schedule(which)
-		}
-		if then != nil {
-			p.input(then)
-		}
-	})
-}
-
 // Now implements [replica.Env].
 func (p *process) Now() time.Duration {
 	if p.stoppedAt != 0 {
@@ -248,7 +198,11 @@ func (p *process) SendUrgent(to vsr.Slot, parts ...[]byte) {
 // SendBulk implements [replica.Env].
 func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
 	if line := &p.bulk[to]; len(line.queue) < bulkFrames {
-		if line.queue = append(line.queue, bytes.Join(parts, nil)); len(line.queue) == 1 {
+		frame := bytes.Join(parts, nil)
+		if p.machine.lying && p.w.chance(0.5) {
+			frame[len(frame)-1-p.w.rand.IntN(len(parts[len(parts)-1]))] ^= 1 << p.w.rand.IntN(8)
+		}
+		if line.queue = append(line.queue, frame); len(line.queue) == 1 {
 			p.w.pumpBulk(p, to)
 		}
 	}
@@ -301,24 +255,6 @@ func (p *process) startClock() {
 	}
 }
 
-// hang keeps a lane's jobs from running.
-func (p *process) hang(which work.Lane) (free func()) {
-	p.lanes[which].hung++
-	return func() {
-		if p.lanes[which].hung--; p.lanes[which].hung == 0 {
-			p.unhang(which)
-		}
-	}
-}
-
-func (p *process) unhang(which work.Lane) {
-	l := &p.lanes[which]
-	if l.hung = 0; l.idle {
-		l.idle = false
-		p.schedule(which)
-	}
-}
-
 // doom lets the process make so many more disk calls. The next is cut short, and
 // nothing that the process does after it is seen.
 func (p *process) doom(calls int, how ending) {
@@ -334,6 +270,7 @@ func (p *process) blown() bool { return p.fuse > 0 && p.fs.Calls() >= p.fuse }
 // either way.
 func (w *world) kill(m *machine, how ending) {
 	if p := m.process; p != nil {
+		defer p.abandonJobs()
 		w.note("%v %v", p, how)
 		p.dead, p.backlog, m.process = true, nil, nil
 		w.abandonRequests(p)

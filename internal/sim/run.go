@@ -7,7 +7,8 @@
 // that it recover unaided.
 //
 //	queue.go, world.go       time, and one run
-//	process.go, network.go   what a replica runs on
+//	process.go, lanes.go     what a replica runs on
+//	network.go               and talks over
 //	plan.go                  what a seed settles in advance
 //	faults.go, traps.go      what goes wrong
 //	amnesia.go               the limit within which the promises hold
@@ -17,12 +18,12 @@
 //
 // The scripts in testdata tell particular stories in the same world.
 //
-// A job on a lane runs at one instant, though it can be cut short at any disk
-// call. So races within two jobs are not explored here, nor are sockets and TLS.
-// The race detector and the fault lab cover those.
+// Jobs interleave, and are cut short, only at disk calls. Finer races are left to
+// the race detector, and sockets, TLS and the client library to the fault lab.
 package sim
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -48,6 +49,11 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)
 	violation := w.attempt(w.live)
+	w.trace.out = nil
+	for p := range w.running {
+		p.dead = true
+		violation = cmp.Or(violation, w.attempt(p.abandonJobs))
+	}
 	return Result{Seed: seed, Replicas: w.plan.slots, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
 }
 
@@ -70,12 +76,19 @@ func (w *world) live() {
 	}
 	w.spawn(w.load)
 	w.spawn(w.storm)
+	if w.chance(0.9) {
+		w.strike(&fault{run: (*world).movingTarget}, pick(w.rand, w.machines...))
+	}
 	w.runFor(w.plan.storm)
 
+	if w.chance(0.5) {
+		w.demandFromQuorum()
+	}
 	w.heal()
 	w.spawn(w.founder)
 	if w.chance(0.5) {
-		w.spawn(w.load) // an idle cluster must recover too
+		w.plan.requestGap = max(w.plan.requestGap, w.gentleGap())
+		w.spawn(w.load) // but an idle cluster must recover too
 	}
 	w.demandRecovery()
 	if w.chance(0.2) {
@@ -88,6 +101,15 @@ func (w *world) live() {
 		w.demandRecovery()
 	}
 	w.stopTasks()
+}
+
+// gentleGap spaces requests so that checkpoints fall about three election
+// timeouts apart. A copy takes several round trips, and must be given a
+// checkpoint that lasts that long. A real one lasts for hundreds.
+func (w *world) gentleGap() time.Duration {
+	requestBytes := int64(50 + 20*(w.plan.batch+1))
+	settings := w.oracle.truth.witness.State().Settings
+	return 3 * election * time.Duration(requestBytes) / time.Duration(min(settings.CheckpointBytes, w.plan.settings.CheckpointBytes))
 }
 
 // RunMany simulates count seeds from first on, so many at a time, and calls each

@@ -3,12 +3,16 @@ package sim
 import (
 	"flag"
 	"maps"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
 )
 
-var seedCount = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+var (
+	seedCount = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+	hunted    = flag.String("hunt", "", "TestSeeds goes on after a violation, unless its promise matches this")
+)
 
 // TestSeeds runs a fixed set of seeds, and makes sure that they still reach the
 // paths that they are meant to test.
@@ -17,6 +21,7 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		seeds = 30
 	}
+	quarry := regexp.MustCompile(*hunted)
 	reached := map[string]bool{}
 	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), func(r Result) bool {
 		if r.Violation != nil {
@@ -25,7 +30,7 @@ func TestSeeds(t *testing.T) {
 		for name := range r.Probes {
 			reached[name] = true
 		}
-		return r.Violation == nil
+		return r.Violation == nil || !quarry.MatchString(string(r.Violation.Promise))
 	})
 	if testing.Short() || t.Failed() {
 		return

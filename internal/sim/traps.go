@@ -97,6 +97,87 @@ func (w *world) awaitWrite(t *task) {
 	}
 }
 
+// compact drives the log through so many checkpoints, with writes between them.
+func (w *world) compact(t *task, checkpoints int) {
+	for range checkpoints {
+		p := w.primary()
+		if p == nil {
+			t.sleep(election)
+			continue
+		}
+		settings := w.oracle.truth.witness.State().Settings
+		r := w.write(p, w.newOperation(), w.newOperation(), w.newOperation())
+		p.input(func() { p.replica.Configure(settings, func(error) {}) })
+		t.await(election, func() bool { return r.ended })
+	}
+}
+
+// movingTarget makes a replica copy a checkpoint, and holds it up at some point
+// of that until the donors have moved on.
+func (w *world) movingTarget(t *task, m *machine) {
+	if !t.await(10*election, w.founded) {
+		return
+	}
+	if w.chance(0.4) || !w.forgetSomehow(m) {
+		w.kill(m, powerLost)
+	}
+	t.await(3*election, func() bool { return w.primary() != nil })
+	w.compact(t, 4)
+	w.start(m, 0)
+	p, pieces := m.process, 1+w.rand.IntN(5)
+	if p == nil {
+		return
+	}
+	stall := w.intercept(func(packet *packet) bool {
+		if packet.bulk && packet.to == m.slot {
+			pieces--
+		}
+		return packet.bulk && packet.to == m.slot && pieces < 0
+	})
+	t.await(5*election, func() bool { return pieces < 0 || p.dead || p.state.Voter })
+	w.compact(t, 1+w.rand.IntN(4))
+	w.lift(stall)
+	w.release(stall, nil)
+}
+
+// forgottenVote holds the votes in an election, has the candidate and some of
+// its voters forget it, and delivers the votes to the candidate's next campaign.
+func (w *world) forgottenVote(t *task, m *machine) {
+	primary := w.primary()
+	if primary == nil || primary.slot == m.slot {
+		return
+	}
+	voters := w.some(max(w.plan.slots/2-1, 1), w.everyone()&^only(primary.slot)&^only(m.slot))
+	votes := w.intercept(func(p *packet) bool {
+		return kindOf(p.message) == "DoViewChange" && p.from.slot != m.slot && voters.has(p.from.slot)
+	})
+	campaign := func(hearers slotSet) {
+		primary.stopClock()
+		hush := w.intercept(func(p *packet) bool {
+			kind := kindOf(p.message)
+			return kind == "Poll" && p.from.slot != m.slot || kind == "StartViewChange" && !hearers.has(p.to)
+		})
+		t.await(3*election, func() bool {
+			return len(hush.held) > 0 && m.process != nil && m.process.state.View > primary.state.View
+		})
+		t.sleep(2 * (w.net.latency + w.net.jitter))
+		w.lift(hush)
+		primary.startClock()
+	}
+	campaign(voters)
+	w.lift(votes)
+	for slot := range (voters | only(m.slot)).each {
+		if w.mayForget(slot) {
+			w.wipe(w.machines[slot])
+		}
+	}
+	for slot := range (voters | only(m.slot)).each {
+		w.reseat(t, slot)
+	}
+	campaign(w.some(1, w.everyone()&^voters&^only(primary.slot)&^only(m.slot)))
+	w.release(votes, nil)
+}
+
 // amnesiaTrap gets a write onto a bare quorum, makes all but one of those forget
 // it, and has them meet the stragglers while the last holder is out of reach.
 func (w *world) amnesiaTrap(t *task, _ *machine) {

@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A lane runs one process's jobs of one kind. Most take effect at one instant,
+// some time after they are queued and some time before the loop hears of it. The
+// rest run as coroutines, and dawdle at their disk calls while the loop and the
+// other lanes go on. That is how a read comes to race with a deletion.
+type lane struct {
+	jobs   []work.Job // the first is under way
+	hung   int        // how many faults have it stuck
+	idle   bool       // the first job waits for those to end
+	cancel func()     // ends the first job, if it is a coroutine
+}
+
+// dawdling is what a process knows of its coroutines.
+type dawdling struct {
+	yield  func(time.Duration) bool // the running one's, if any
+	lane   work.Lane
+	locked bool // one of them may hold the store's lock on writing
+}
+
+// Go implements [work.Runner].
+func (p *process) Go(which work.Lane, job work.Job) {
+	l := &p.lanes[which]
+	if l.jobs = append(l.jobs, job); len(l.jobs) == 1 {
+		p.schedule(which)
+	}
+}
+
+func (p *process) schedule(which work.Lane) {
+	p.later(p.delay(which), func() { p.work(which) })
+}
+
+// later schedules a step of a lane, which a pause holds up and death cancels.
+func (p *process) later(delay time.Duration, do func()) {
+	p.w.after(delay, func() {
+		if p.paused > 0 && !p.dead {
+			p.backlog = append(p.backlog, func() { p.later(0, do) })
+		} else if !p.dead {
+			do()
+		}
+	})
+}
+
+func (p *process) delay(which work.Lane) time.Duration {
+	mean := p.w.plan.jobTime[which] + p.machine.slowness[which]
+	if p.w.plan.steady {
+		return mean
+	}
+	return p.w.around(mean)
+}
+
+func (p *process) work(which work.Lane) {
+	switch l := &p.lanes[which]; {
+	case l.hung > 0:
+		l.idle = true
+	case p.wouldBlock(which):
+		p.later(tick/10, func() { p.work(which) })
+	case p.w.chance(p.w.plan.dawdling) && p.mayDawdle(which):
+		p.dawdle(which)
+	default:
+		p.finish(which, l.jobs[0]())
+	}
+}
+
+// wouldBlock reports whether a lane's job might wait for one that is dawdling.
+// Only one thing runs here, so it would wait for ever: if the simulator hangs,
+// this is missing a case.
+func (p *process) wouldBlock(which work.Lane) bool {
+	return p.dawdling.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Preview].cancel != nil
+}
+
+func (p *process) mayDawdle(which work.Lane) bool {
+	// The id index is opened under a lock too, before the first position.
+	return p.replica.Position() > 0 && (which != work.Preview || p.lanes[work.Apply].cancel == nil)
+}
+
+// takesLock reports whether a lane's job may take the store's lock on writing.
+func (p *process) takesLock(which work.Lane) bool {
+	if which == work.Apply { // it installs checkpoints
+		return p.replica.Status().Rebuild.Phase != status.Idle
+	}
+	return which == work.Flush || which == work.Receive
+}
+
+func (p *process) dawdle(which work.Lane) {
+	l, d, locks := &p.lanes[which], &p.dawdling, p.takesLock(which)
+	var then func()
+	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				panic(explain(cause))
+			}
+		}()
+		d.yield, d.lane = yield, which
+		then, d.yield = l.jobs[0](), nil
+	})
+	l.cancel, d.locked = stop, d.locked || locks
+	var step func()
+	step = func() {
+		if delay, more := resume(); more {
+			p.later(delay, step)
+			return
+		}
+		l.cancel, d.locked = nil, d.locked && !locks
+		p.finish(which, then)
+	}
+	step()
+}
+
+// diskCall comes before each call on a file or directory.
+func (p *process) diskCall(name string) {
+	d, w := &p.dawdling, p.w
+	yield, which := d.yield, d.lane
+	// The index waits for a run's readers before it deletes the run.
+	if yield == nil || p.dead || which != work.Compact && strings.HasPrefix(name, "index") || !w.chance(0.4) {
+		return
+	}
+	w.probes["sim: job dawdles at a disk call"]++
+	d.yield = nil
+	delay := p.delay(which)
+	if !w.calm && which != work.Log && w.chance(0.1) {
+		delay = w.span(election)
+	}
+	if yield(delay) {
+		d.yield, d.lane = yield, which
+	}
+}
+
+func (p *process) finish(which work.Lane, then func()) {
+	if p.blown() {
+		p.w.probes["sim: crash in the middle of a job"]++
+		p.w.fell(p, p.ending)
+		return
+	}
+	// Continuations keep their order, yet the next job may run before this one's does.
+	p.w.after(p.delay(which)/4, func() {
+		l := &p.lanes[which]
+		if l.jobs[0], l.jobs = nil, l.jobs[1:]; len(l.jobs) > 0 {
+			p.schedule(which)
+		}
+		if then != nil {
+			p.input(then)
+		}
+	})
+}
+
+// abandonJobs lets a dead process's coroutines run out, on a disk that nobody has.
+func (p *process) abandonJobs() {
+	p.fs.FailAfter(0, errDoomed)
+	for i := range p.lanes {
+		if cancel := p.lanes[i].cancel; cancel != nil {
+			cancel()
+		}
+	}
+}
+
+// hang keeps a lane's jobs from starting.
+func (p *process) hang(which work.Lane) (free func()) {
+	p.lanes[which].hung++
+	return func() {
+		if p.lanes[which].hung--; p.lanes[which].hung == 0 {
+			p.unhang(which)
+		}
+	}
+}
+
+func (p *process) unhang(which work.Lane) {
+	l := &p.lanes[which]
+	if l.hung = 0; l.idle {
+		l.idle = false
+		p.schedule(which)
+	}
+}
+
+// A watchedFS tells its process of the calls at which a job may dawdle.
+type watchedFS struct {
+	vfs.FS
+	p *process
+}
+
+type watchedFile struct {
+	vfs.File
+	p    *process
+	name string
+}
+
+func (fs watchedFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	return fs.watch(fs.FS.Create, name, mode)
+}
+
+func (fs watchedFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	return fs.watch(fs.FS.Open, name, mode)
+}
+
+func (fs watchedFS) watch(open func(string, vfs.Mode) (vfs.File, error), name string, mode vfs.Mode) (vfs.File, error) {
+	fs.p.diskCall(name)
+	file, err := open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	fs.p.diskCall(name)
+	return &watchedFile{file, fs.p, name}, nil
+}
+
+func (fs watchedFS) Remove(name string) error {
+	fs.p.diskCall(name)
+	return fs.FS.Remove(name)
+}
+
+func (fs watchedFS) Rename(from, to string) error {
+	fs.p.diskCall(from)
+	return fs.FS.Rename(from, to)
+}
+
+func (fs watchedFS) SyncDir(dir string) error {
+	fs.p.diskCall(dir)
+	return fs.FS.SyncDir(dir)
+}
+
+func (f *watchedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.p.diskCall(f.name)
+	return f.File.ReadAt(b, offset)
+}
+
+func (f *watchedFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.p.diskCall(f.name)
+	return f.File.WriteAt(b, offset)
+}
+
+func (f *watchedFile) Sync() error {
+	f.p.diskCall(f.name)
+	return f.File.Sync()
+}

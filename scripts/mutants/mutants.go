@@ -1,0 +1,107 @@
+package main
+
+var countBySlot = patch{"vsr/quorum.go", `return r.Has(v.slot, v.incarnation)`, `return v.incarnation != 0 && r.Seats[v.slot] != 0`}
+
+var mutants = []mutant{
+	// Who may vote.
+	{name: "blank-replica-votes", patches: []patch{
+		countBySlot,
+		{"vsr/quorum.go", `if !s.Voter {`, `if false {`},
+		{"vsr/viewchange.go", `if !r.voter || m.View < r.promise.View`, `if m.View < r.promise.View`},
+	}},
+	{name: "votes-counted-by-slot", patches: []patch{countBySlot}},
+	{name: "recovering-replica-acks", patches: []patch{
+		{"vsr/follower.go", `(r.voter || r.holdsOpening()`, `(r.recovery.admitted || r.holdsOpening()`},
+	}},
+	{name: "votes-on-uncommitted-seat", patches: []patch{
+		{"vsr/recovery.go", `seated := committed.Roster.Has(r.slot, r.incarnation)`, `seated := r.log.roster().Has(r.slot, r.incarnation)`},
+	}},
+	{name: "restart-keeps-its-seat", patches: []patch{
+		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation = seat }
+			return r`},
+	}},
+
+	// What must be on disk first.
+	{name: "ack-before-fsync", patches: []patch{
+		{"vsr/follower.go", `shared := min(r.log.durable, `, `shared := min(r.log.head().Index, `},
+	}},
+	{name: "primary-counts-unsynced-copy", patches: []patch{
+		{"vsr/primary.go", `from: r.Self(), durable: r.log.durable,`, `from: r.Self(), durable: r.log.head().Index,`},
+	}},
+	{name: "vote-before-fsync", patches: []patch{
+		{"vsr/viewchange.go", `r.sendDurably(from.Slot, DoViewChange`, `r.send(from.Slot, DoViewChange`},
+	}},
+	{name: "roll-answer-before-fsync", patches: []patch{
+		{"vsr/rollcall.go", `r.sendDurably(from.Slot, RollAnswer`, `r.send(from.Slot, RollAnswer`},
+	}},
+	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.stored.History {`, `if true {`}}},
+	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := file.Sync(); err != nil {`, `if err := error(nil); err != nil {`}}},
+	{name: "blobs-are-not-synced", patches: []patch{{"storage/blob/store.go", `errors.Join(file.Sync(), file.Close())`, `file.Close()`}}},
+
+	// View changes.
+	{name: "last-normal-view-raised-early", patches: []patch{
+		{"vsr/replica.go", "\tvoter       bool\n", "voter bool\nnormal View\n"},
+		{"vsr/follower.go", "\tr.keepContact()\n", "r.keepContact()\nr.normal = m.View\n"},
+		{"vsr/viewchange.go", `func (r *Replica) inTouch()`, `func (r *Replica) claimed() Point {
+			head := r.log.head()
+			head.View = max(head.View, r.normal)
+			return head
+		}
+		func (r *Replica) inTouch()`},
+		{"vsr/poll.go", `Head: r.log.head(),`, `Head: r.claimed(),`},
+		{"vsr/viewchange.go", `&r.poll.heard, r.log.head()`, `&r.poll.heard, r.claimed()`},
+		{"vsr/viewchange.go", `View: m.View, Head: r.log.head()`, `View: m.View, Head: r.claimed()`},
+		{"vsr/viewchange.go", `m.Head.Beats(r.log.head())`, `m.Head.Beats(r.claimed())`},
+	}},
+	{name: "new-view-truncates-the-log", patches: []patch{
+		{"vsr/follower.go", "\tu := &r.upstream\n\tif u.resigned", `u := &r.upstream
+			if u.incarnation == 0 { r.log.truncate(r.log.committed.Index) }
+			if u.resigned`},
+	}},
+	{name: "longest-log-wins", patches: []patch{{"vsr/types.go", `if p.View != q.View {`, `if p.Index == q.Index {`}}},
+	{name: "vote-with-better-log-counts", patches: []patch{{"vsr/viewchange.go", `if m.Head.Beats(r.log.head()) {`, `if false {`}}},
+	{name: "old-entries-commit-by-count", patches: []patch{{"vsr/primary.go", `if index >= r.lead.opened && `, `if `}}},
+
+	// The roll call, and founding.
+	{name: "roll-call-on-a-bare-quorum", patches: []patch{{"vsr/rollcall.go", `if r.log.listed(slot) && !heard[slot].given() {`, `if false {`}}},
+	{name: "no-second-ask", patches: []patch{
+		{"vsr/rollcall.go", "r.nonce(), true\n\t\tr.sendCall()", "r.nonce(), true\nr.closeRollCall()"},
+	}},
+	{name: "pending-vacate-unlists-a-slot", patches: []patch{
+		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
+	}},
+	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if t.History && t.Head.Beats(r.log.head()) {`, `if t.History && false {`}}},
+	{name: "roll-call-commits-on-a-quorum", patches: []patch{
+		{"vsr/rollcall.go", "func (r *Replica) unanimous(opening *Entry) bool {", "func (r *Replica) unanimous(opening *Entry) bool {\nspare := opening.Roster.Seated() - r.quorum()"},
+		{"vsr/rollcall.go", `ack.durable < opening.Index) {`, "ack.durable < opening.Index) {\nif spare--; spare >= 0 { continue }"},
+	}},
+	{name: "init-founds-a-second-log", patches: []patch{
+		{"vsr/founding.go", `if t.Commit.Index > 0 {`, `if false {`},
+		{"vsr/founding.go", `if best != r.slot {`, `if false {`},
+		{"vsr/rollcall.go", ` || m.Founding && r.log.committed.Index > 0`, ``},
+		{"vsr/founding.go", `if roster.Log == (LogID{}) {`, `if true {`},
+	}},
+
+	// Reads, and what clients are told.
+	{name: "read-without-confirmation", patches: []patch{{"vsr/read.go", `if s.open && r.confirmed(s.begun) {`, `if s.open {`}}},
+	{name: "read-before-view-is-settled", patches: []patch{{"vsr/read.go", ` && r.established() {`, ` {`}}},
+	{name: "read-joins-an-earlier-round", patches: []patch{{"vsr/read.go", `r.reads.wanted = r.reads.asked + 1`, `r.reads.wanted = r.reads.answered + 1`}}},
+	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > r.applied() || `, ``}}},
+	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
+
+	// Storage and rebuilds.
+	{name: "gap-in-index-means-new-id", patches: []patch{{"storage/search.go", `return s.whyUnindexed(v)`, `return nil`}}},
+	{name: "rot-is-served", patches: []patch{
+		{"storage/segment/file.go", `!= binary.LittleEndian.Uint32(data[size:]) {`, `!= binary.LittleEndian.Uint32(data[size:]) && false {`},
+	}},
+	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
+
+	// Stalls. The last three were real.
+	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
+	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
+	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
+	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
+	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
+	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || r.silent(f))`, `r.silent(f)`}}},
+}
