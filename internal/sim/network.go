@@ -38,6 +38,7 @@ type packet struct {
 	to      vsr.Slot
 	target  *process // set for a reply, which goes back the way that the frame came
 	frame   []byte
+	bulk    bool
 	apart   bool // it has a connection of its own, and keeps no order with the protocol's
 	sender  vsr.Sender
 	message any
@@ -143,7 +144,7 @@ func (w *world) pumpBulk(p *process, to vsr.Slot) {
 		takes = time.Duration(len(line.queue[0])) * time.Second / time.Duration(rate)
 	}
 	w.after(takes, func() {
-		w.send(&packet{from: p, to: to, frame: line.queue[0], apart: true})
+		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true, apart: true})
 		if line.queue = line.queue[1:]; len(line.queue) > 0 && !p.dead {
 			w.pumpBulk(p, to)
 		}

@@ -258,7 +258,7 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
 	silence := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
-		return kind == "Prepare" || kind == "StartViewChange"
+		return kind == "Prepare" || kind == "Pulse" || kind == "StartViewChange"
 	})
 	t.sleep(election)
 	w.kill(m, killed)
@@ -268,7 +268,10 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	w.lift(silence)
 	if caller := a.victim; caller != nil {
 		mend := w.cut(only(caller.slot), w.everyone())
-		deaf := w.intercept(func(p *packet) bool { return p.to == caller.slot && kindOf(p.message) == "Prepare" })
+		deaf := w.intercept(func(p *packet) bool {
+			kind := kindOf(p.message)
+			return p.to == caller.slot && (kind == "Prepare" || kind == "Pulse")
+		})
 		t.await(10*election, func() bool { return w.primary() != nil })
 		w.awaitWrite(t)
 		w.answerInTurn(t, caller, calls)
