@@ -45,6 +45,7 @@ type cluster struct {
 	views    []time.Time // when each new primary was first seen
 	lastView uint64
 	rebuilds []*Rebuild
+	graves   []string // discarded directories
 	failures []string
 }
 

@@ -27,14 +27,20 @@ func (d *deed) wipe(m *member) error {
 	return d.start(m)
 }
 
-// discard moves a directory out of the way at once, and deletes it at leisure.
+// discard moves a directory out of the way. Deleting it would disturb the disk
+// that all replicas share, so that waits until several have piled up.
 func (c *cluster) discard(dir string) error {
 	grave, err := os.MkdirTemp(c.workspace.dir, "discarded-")
 	if err != nil {
 		return err
 	}
 	err = os.Rename(dir, filepath.Join(grave, "data"))
-	c.watchers.Go(func() { _ = os.RemoveAll(grave) }) // what is left goes with the workspace
+	c.locked(func() {
+		if c.graves = append(c.graves, grave); len(c.graves) > 2 {
+			grave, c.graves = c.graves[0], c.graves[1:]
+			c.watchers.Go(func() { _ = os.RemoveAll(grave) }) // what is left goes with the workspace
+		}
+	})
 	return err
 }
 
