@@ -168,5 +168,5 @@ func (s *Store) commitCheckpoint(f *frozen) error {
 	s.shelf.add(k)
 	s.shelf.untidy = true
 	s.mu.Unlock()
-	return s.expireIndex(k)
+	return s.settleIndex(k)
 }

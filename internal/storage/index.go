@@ -38,6 +38,7 @@ func (s *Store) openIndex(log vsr.LogID) (*idindex.Index, error) {
 		if err != nil {
 			return nil, err
 		}
+		index.Settle(1)
 		l.log = log
 		l.opened.Store(index)
 	}
@@ -47,11 +48,12 @@ func (s *Store) openIndex(log vsr.LogID) (*idindex.Index, error) {
 	return l.get(), nil
 }
 
-// expireIndex lets the index forget what a durable checkpoint has expired.
-func (s *Store) expireIndex(k *kept) error {
+// settleIndex tells the index of a checkpoint that is durable.
+func (s *Store) settleIndex(k *kept) error {
 	index, err := s.openIndex(k.Base.Roster.Log)
 	if err == nil {
 		index.Expire(uint64(k.manifest.Oldest))
+		index.Settle(uint64(k.manifest.End()))
 	}
 	return err
 }

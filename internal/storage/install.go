@@ -116,5 +116,5 @@ func (s *Store) Install(c Checkpoint) error {
 	s.mu.Lock()
 	s.backlog, s.shelf = backlog{}, shelf{newest: k, pinned: s.shelf.pinned, untidy: true}
 	s.mu.Unlock()
-	return s.expireIndex(k)
+	return s.settleIndex(k)
 }

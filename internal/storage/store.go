@@ -123,7 +123,7 @@ func (s *Store) resume() error {
 	if s.shelf.newest == nil {
 		return nil
 	}
-	return s.expireIndex(s.shelf.newest)
+	return s.settleIndex(s.shelf.newest)
 }
 
 // resumeFrom is given each marker, newest first.

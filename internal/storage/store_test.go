@@ -340,3 +340,34 @@ func FuzzReadCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+// TestReplayDoesNotAskTheDiskAboutItself restarts a store whose index is ahead of
+// its checkpoint. Once, every id that was executed again cost a read.
+func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
+	settings := small
+	settings.CheckpointBytes = 1 << 30
+	fs, log := memfs.New(), &chain{}
+	options := tiny
+	options.Index.MemoryBytes = 1 << 20
+	entries := append(payments(log, settings, 150), log.next(vsr.KindCheckpoint, nil))
+	for i := range uint64(50) {
+		entries = append(entries, log.operations(transfer(5000+2*i, 0, 1), transfer(5001+2*i, 0, 1)))
+	}
+	s := open(t, fs, options)
+	for _, e := range entries {
+		applyAll(t, s, e)
+	}
+
+	var refills int
+	options.Probe = func(name string) { refills += strings.Count(name, "indexed again") }
+	s = open(t, fs.Clone(), options)
+	if !s.covers(1, s.State().Position+50) {
+		t.Fatal("the index is not ahead")
+	}
+	for _, e := range entries {
+		applyAll(t, s, e)
+	}
+	if reads := s.index.get().Stats().Reads; reads > 5 || refills > 0 {
+		t.Errorf("executing 100 operations again took %d reads, and %d segments were indexed again", reads, refills)
+	}
+}

@@ -51,6 +51,7 @@ type Index struct {
 	runs         []*run   // by position; none lies wholly within another
 	retired      []*run   // out of use, for Work to delete
 	expired      uint64   // positions before this are no longer wanted
+	settled      uint64   // see Settle; zero if it was never called
 
 	sequence atomic.Uint64 // numbers the files
 	changed  atomic.Bool   // Work has something to look at
@@ -64,8 +65,9 @@ type Index struct {
 
 // Add indexes ids at consecutive positions from first. It touches only memory.
 //
-// It does not skip positions that a run already covers, as they do after a
-// restart: that run could rot, and an unsealed segment cannot be read again.
+// After a restart a run may cover these positions already. It is dropped, for it
+// would pass every id that is executed again through its filter, and each would
+// cost a read. What it held of earlier positions is then not covered; see Settle.
 func (x *Index) Add(first uint64, ids [][16]byte) {
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
@@ -73,8 +75,31 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 		t := x.tableFor(first)
 		added := t.add(x.disk.seed, ids[:min(len(ids), pieceIDs)])
 		x.growAfter(t)
+		x.retireOverlapping(span{first, first + uint64(added)})
 		x.mu.Unlock()
 		first, ids = first+uint64(added), ids[added:]
+	}
+}
+
+func (x *Index) retireOverlapping(s span) {
+	x.runs = slices.DeleteFunc(x.runs, func(r *run) bool {
+		if r.span.overlaps(s) {
+			x.retired = append(x.retired, r)
+			x.changed.Store(true)
+		}
+		return r.span.overlaps(s)
+	})
+}
+
+// Settle says that a restart will add no position before end again. Once it has
+// been called, later runs are merged only if there are too many, so that a restart
+// can drop them without losing older ids too.
+func (x *Index) Settle(end uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.settled = end
+	if len(x.runs) > 0 {
+		x.changed.Store(true)
 	}
 }
 

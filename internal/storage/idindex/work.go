@@ -161,8 +161,10 @@ func (x *Index) offerSpare(t *table) {
 func (x *Index) mergeRuns() (more bool, err error) {
 	c := &x.chores
 	x.mu.RLock()
-	inputs := slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool { return c.mergeOf(r) >= 0 }))
 	crowded := len(x.runs) > crowdedRuns
+	inputs := slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool {
+		return c.mergeOf(r) >= 0 || !crowded && x.settled > 0 && r.span.end > x.settled
+	}))
 	x.mu.RUnlock()
 
 	switch {
