@@ -12,10 +12,13 @@ import (
 // How much smaller a small scenario is. Bandwidth shrinks less than the rate,
 // since at a low rate each operation travels in a batch of its own.
 const (
-	shrinkRate      = 300
+	shrinkRate      = 600
 	shrinkBytes     = 1000
 	shrinkBandwidth = 100
 	shrinkTime      = 20
+	// Checkpoints come every second or two, and are small beside a segment.
+	shrinkCheckpoint = 4000
+	smallHistory     = 2e6 // bytes, at most
 )
 
 // Shrink makes a scenario fit on two cores and take seconds. It keeps the steps,
@@ -26,7 +29,7 @@ func (s *Scenario) Shrink() {
 	s.Targets = slices.DeleteFunc(s.Targets, func(t Target) bool { return !t.Required })
 
 	s.Load.Rate /= shrinkRate
-	s.Load.Accounts = max(s.Load.Accounts/shrinkBytes, 100)
+	s.Load.Accounts = max(s.Load.Accounts/shrinkCheckpoint, 100)
 	s.Load.HotAccounts = min(s.Load.HotAccounts, s.Load.Accounts)
 	s.Load.Connections, s.Load.Processes = min(s.Load.Connections, 10), min(s.Load.Processes, 2)
 	for i := range s.Load.Steps {
@@ -35,10 +38,10 @@ func (s *Scenario) Shrink() {
 	}
 
 	settings := s.settings()
-	s.Preload.Size /= shrinkBytes
+	s.Preload.Size = min(s.Preload.Size/shrinkBytes, smallHistory)
 	s.Replica.Log.SegmentSize = config.Size(settings.SegmentBytes / shrinkBytes)
-	s.Replica.Log.CheckpointInterval = config.Size(settings.CheckpointBytes / shrinkBytes)
-	s.Replica.Log.RetainSize /= shrinkBytes
+	s.Replica.Log.CheckpointInterval = config.Size(settings.CheckpointBytes / shrinkCheckpoint)
+	s.Replica.Log.RetainSize = min(s.Replica.Log.RetainSize/shrinkBytes, smallHistory)
 	s.Replica.Log.ChunkSize, s.Replica.Storage.WALFileSize = 8<<10, 1<<20
 
 	for i := range s.Links {

@@ -1,0 +1,134 @@
+//go:build linux
+
+package lab
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// These tests run real processes. They assert on promises, never on speed.
+func TestRuns(t *testing.T) {
+	var base Options
+	var errs [2]error
+	base.WorkDir = t.TempDir()
+	base.Binary, errs[0] = Build(t.Context(), "ledgerlog", base.WorkDir)
+	base.Self, errs[1] = Build(t.Context(), "ledgerlab", base.WorkDir)
+	if err := errors.Join(errs[:]...); err != nil {
+		t.Fatal(err)
+	}
+	// A small run mostly waits, so more of them fit than t.Parallel would allow.
+	var runs sync.WaitGroup
+	room := make(chan struct{}, min(2*runtime.GOMAXPROCS(0), 6))
+	run := func(name string, test func(*testing.T, Options)) {
+		room <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-room }()
+			t.Run(name, func(t *testing.T) {
+				options := base
+				options.OutDir, options.Progress = t.TempDir(), t.Output()
+				test(t, options)
+			})
+		})
+	}
+	names := []string{
+		"moving-target", "amnesia", "site-fire", "rebuild-20g", "chaos", "zombie",
+		"second-failure", "rolling-wipe", "power-cut", "rebuild", "failover", "steady",
+	}
+	if testing.Short() {
+		names = []string{"chaos", "zombie", "rebuild"}
+	}
+	for _, name := range names {
+		run(name, func(t *testing.T, options Options) { testPasses(t, name, options) })
+	}
+	run("a step that never fires", testAStepThatNeverFires)
+	run("every disk forgets", testBeyondThePromises)
+	run("interrupted", testAnInterruptedRunLeavesNothing)
+	runs.Wait()
+}
+
+func runSmall(t *testing.T, options Options, name string, overrides ...string) *Report {
+	s := mustRead(t, name, overrides...)
+	s.Shrink()
+	report, err := Run(t.Context(), s, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report.Print(t.Output())
+	return report
+}
+
+func testPasses(t *testing.T, name string, options Options) {
+	if report := runSmall(t, options, name); !report.Passed || report.Acknowledged == 0 {
+		logs, _ := filepath.Glob(filepath.Join(options.OutDir, "*.log"))
+		for _, path := range logs {
+			text, _ := os.ReadFile(path)
+			t.Logf("%s:\n%s", filepath.Base(path), text)
+		}
+		t.Fatal(report.verdict())
+	}
+	page, err := os.ReadFile(filepath.Join(options.OutDir, "report.html"))
+	if err != nil || !bytes.Contains(page, []byte(`<path class="s1" d="M`)) || bytes.Contains(page, []byte("http")) {
+		t.Errorf("the page has no plots, or is not self-contained: %v", err)
+	}
+}
+
+// This one also starts blank, and so founds its cluster through the API.
+func testAStepThatNeverFires(t *testing.T, options Options) {
+	report := runSmall(t, options, "steady", "preload.size=0", `step=[{when="voters == 6", timeout="100ms"}]`)
+	if report.Passed || len(report.Violations) > 0 || !strings.Contains(strings.Join(report.Failures, ""), "did not fire") {
+		t.Error(report.verdict())
+	}
+}
+
+// The whole chain must be able to fail. If every disk goes back to an old image
+// at once, no protocol can know, and acknowledged writes really are lost.
+func testBeyondThePromises(t *testing.T, options Options) {
+	report := runSmall(t, options, "steady", "load.readers=0", `step=[
+		{do="kill", on="all"}, {do="save-image", on="all"}, {do="start", on="all"}, {when="leader && ready == 5"},
+		{after="2s", do="kill", on="all"}, {do="restore-image", on="all"}]`)
+	if report.Passed || report.Lost == 0 {
+		t.Error(report.verdict())
+	}
+}
+
+// onProgress calls a function with each line of progress.
+type onProgress func(line string)
+
+func (f onProgress) Write(line []byte) (int, error) {
+	f(string(line))
+	return len(line), nil
+}
+
+func testAnInterruptedRunLeavesNothing(t *testing.T, options Options) {
+	s := mustRead(t, "steady", `step=[{do="pause", on="primary"}, {after="1h"}]`, "load.deadline=1s")
+	s.Shrink()
+	s.Steps[1].After.Duration = time.Hour
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	options.WorkDir, options.Progress = t.TempDir(), onProgress(func(line string) {
+		if strings.Contains(line, "pause") {
+			interrupt()
+		}
+	})
+	if _, err := Run(ctx, s, options); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	if left, _ := filepath.Glob(filepath.Join(options.WorkDir, "run-*")); len(left) > 0 {
+		t.Errorf("left %v", left)
+	}
+	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range commands {
+		if command, _ := os.ReadFile(path); bytes.Contains(command, []byte(options.WorkDir)) {
+			t.Errorf("left the process %q", command)
+		}
+	}
+}
