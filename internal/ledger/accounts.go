@@ -78,6 +78,9 @@ type Accounts struct {
 // NewAccounts returns an empty ledger with room for about this many accounts.
 func NewAccounts(expected int) *Accounts {
 	a := &Accounts{seed: maphash.MakeSeed()}
+	pages := (expected + pageAccounts - 1) / pageAccounts
+	a.termsArena.reserve(pages)
+	a.balanceArena.reserve(2 * pages) // half for the copies that a snapshot causes
 	a.table.reserve(expected)
 	return a
 }

@@ -4,7 +4,8 @@ import "unsafe"
 
 const (
 	hugePageBytes = 2 << 20
-	maxBlockBytes = 8 * hugePageBytes
+	// maxBlockBytes bounds the pause when accounts outgrow what was reserved.
+	maxBlockBytes = 2 * hugePageBytes
 )
 
 // An arena hands out zeroed pages from large blocks.
@@ -15,6 +16,13 @@ const (
 type arena[Page any] struct {
 	rest  []Page
 	total int
+}
+
+// reserve gives an empty arena its first pages, and touches them now: in a virtual
+// machine, the first touch of a huge page can take milliseconds.
+func (a *arena[Page]) reserve(count int) {
+	a.rest, a.total = block[Page](count), count
+	clear(a.rest)
 }
 
 func (a *arena[Page]) next() *Page {
@@ -31,7 +39,7 @@ func (a *arena[Page]) next() *Page {
 // block is make, for a type without pointers that will be read at random.
 func block[T any](count int) []T {
 	s := make([]T, count)
-	if size := count * int(unsafe.Sizeof(s[0])); size >= 2*hugePageBytes {
+	if size := count * int(unsafe.Sizeof(*unsafe.SliceData(s))); size >= 2*hugePageBytes {
 		adviseHuge(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size))
 	}
 	return s

@@ -96,9 +96,9 @@ func (r *Replica) readOn(lane work.Lane, reads []*read) {
 	r.env.Go(lane, func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
-				q.answer.Accounts, q.answer.AccountsAt = r.store.Accounts(q.Accounts)
+				q.answer.Accounts, q.answer.AccountsAt, q.err = r.store.Accounts(q.Accounts)
 			}
-			if len(q.Operations) > 0 {
+			if len(q.Operations) > 0 && q.err == nil {
 				q.answer.Operations, q.answer.OperationsAt, q.err = r.store.Lookup(q.Operations)
 			}
 		}

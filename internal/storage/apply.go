@@ -25,6 +25,9 @@ func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]le
 	if receipts {
 		out = make([][]ledger.Receipt, done, len(entries))
 	}
+	if err := s.regainAccounts(); err != nil {
+		return done, out, err
+	}
 	defer s.group.release()
 	for done < len(entries) && !s.backlogFull() {
 		err := s.prepare(entries[done:])

@@ -117,6 +117,7 @@ func (s *Store) writeSegment(t task) (err error) {
 			return err
 		}
 	}
+	s.slabs.Replace(t.write)
 	_, err = f.segment.Write(t.write)
 	return err
 }

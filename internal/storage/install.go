@@ -96,7 +96,7 @@ func (s *Store) Install(c Checkpoint) error {
 			return asDamage(fmt.Errorf("segment %v: %w", listed.Ref, blob.ErrMissing))
 		}
 	}
-	restored, err := s.restore(k)
+	restored, err := s.restoreWhole(k)
 	if err != nil {
 		return asDamage(err)
 	}

@@ -12,13 +12,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A machine is the state that the log determines. It does no I/O, and nothing in
-// it depends on the disk's progress.
+// A machine is the state that the log determines. Nothing in it
+// depends on the disk's progress.
 type machine struct {
 	applied  vsr.Base
 	hash     digest
 	settings Settings
 	accounts *ledger.Accounts
+	lacking  *checkpoint.Manifest // if set, the accounts are in here and await repair
 
 	sealed      []*sealed // retained, oldest first; views share it, so it is only appended to
 	sealedBytes int64
@@ -29,23 +30,19 @@ type machine struct {
 	entryBytes     int64
 }
 
-func newMachine() machine {
-	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(0), open: segment.NewBuilder(1)}
+func newMachine(supply segment.Supply) machine {
+	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(0), open: segment.NewBuilder(1, supply)}
 }
 
-// restore returns the machine as it was at a checkpoint.
+// restore returns the machine as it was at a checkpoint, but for its accounts.
 func (s *Store) restore(k *kept) (machine, error) {
 	settings, err := DecodeSettings(k.manifest.Settings)
 	if err != nil {
 		return machine{}, err
 	}
-	accounts, err := k.manifest.ReadAccounts(s.blobs)
-	if err != nil {
-		return machine{}, err
-	}
 	m := machine{
-		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: accounts,
-		open: segment.NewBuilder(k.manifest.End()), checkpointTime: k.Base.Time,
+		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(0), lacking: k.manifest,
+		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointTime: k.Base.Time,
 	}
 	for _, listed := range k.manifest.Segments {
 		restored := &sealed{Span: listed.Span}
@@ -55,9 +52,18 @@ func (s *Store) restore(k *kept) (machine, error) {
 	return m, nil
 }
 
+// restoreWhole returns the machine as it was at a checkpoint.
+func (s *Store) restoreWhole(k *kept) (m machine, err error) {
+	if m, err = s.restore(k); err == nil {
+		m.lacking = nil
+		m.accounts, err = k.manifest.ReadAccounts(s.blobs)
+	}
+	return m, err
+}
+
 func (m *machine) view() *view {
 	return &view{
-		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(),
+		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(), lacking: m.lacking,
 		sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(),
 	}
 }
@@ -100,7 +106,7 @@ func (m *machine) seal() (*sealed, *segment.Builder) {
 	ended := &sealed{Span: builder.Span()}
 	ended.image.Store(new(builder.Image()))
 	m.sealed, m.sealedBytes = append(m.sealed, ended), m.sealedBytes+ended.Size
-	m.open = segment.NewBuilder(ended.End())
+	m.open = builder.Next()
 	return ended, builder
 }
 

@@ -40,7 +40,8 @@ func TestAgainstModel(t *testing.T) {
 	wanted := []string{
 		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
 		"store: segment indexed again", "store: a read found rot", "store: the scrubber found rot",
-		"store: damaged checkpoint passed over", "store: execution used a preview", "installed", "repaired", "execution met damage",
+		"store: damaged checkpoint passed over", "store: execution used a preview", "store: opened without its accounts",
+		"installed", "repaired", "execution met damage",
 	}
 	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
 		wanted = append(wanted, outcome.String())
@@ -264,7 +265,10 @@ func (r *trial) apply() error {
 
 func (r *trial) read() error {
 	state, op := r.state(), r.truth.sent[r.rng.IntN(len(r.truth.sent))]
-	accounts, at := r.store.Accounts([]ledger.ID{op.Debit})
+	accounts, at, err := r.store.Accounts([]ledger.ID{op.Debit})
+	if err != nil {
+		return err
+	}
 	if want, exists := r.truth.accounts[state.Applied.Index][op.Debit]; at != state.Position || exists != (accounts[0] != nil) || exists && *accounts[0] != want {
 		r.t.Fatalf("account is %+v at %d, want %+v", accounts[0], at, want)
 	}
@@ -380,7 +384,7 @@ func (r *trial) heal() {
 	for wrapped := false; !wrapped; {
 		wrapped = must(r.store.Scrub(4096))
 	}
-	check(r.t, r.repair())
+	check(r.t, errors.Join(r.repair(), r.store.regainAccounts()))
 	settle(r.t, r.store)
 	if got := r.state(); got != final {
 		r.t.Fatalf("ended as\n%+v, want\n%+v", got, final)

@@ -34,8 +34,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
@@ -65,6 +65,7 @@ type Store struct {
 	machine   machine
 	group     group // Apply's working memory
 	view      atomic.Pointer[view]
+	slabs     segment.Supply // from Flush to Apply
 	previews  previews
 
 	// writing is held while blobs are made or deleted, so that a collection never
@@ -80,8 +81,9 @@ type Store struct {
 	scrubber scrubber
 }
 
-// Open resumes from the newest checkpoint whose accounts are intact, or else
-// from the empty log. It reads no history.
+// Open resumes from the newest checkpoint that is intact. Failing that, it takes
+// the newest whose manifest is, and executes nothing until its accounts have been
+// repaired. Failing that too, it starts from the empty log. It reads no history.
 func Open(fs vfs.FS, options Options) (*Store, error) {
 	if options.MemoryBytes <= 0 {
 		options.MemoryBytes = defaultMemoryBytes
@@ -93,60 +95,13 @@ func Open(fs vfs.FS, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{fs: fs, options: options, blobs: blobs, machine: newMachine()}
+	s := &Store{fs: fs, options: options, blobs: blobs, slabs: segment.NewSupply()}
+	s.machine = newMachine(s.slabs)
 	if err := s.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.Close())
 	}
 	s.view.Store(s.machine.view())
 	return s, nil
-}
-
-func (s *Store) resume() error {
-	if err := s.fs.MkdirAll(checkpoint.Dir); err != nil {
-		return err
-	}
-	// A killed process may have left a marker that a power cut would still undo.
-	if err := s.fs.SyncDir(checkpoint.Dir); err != nil {
-		return err
-	}
-	markers, err := checkpoint.Markers(s.fs)
-	if err != nil {
-		return err
-	}
-	for _, marker := range markers {
-		if err := s.resumeFrom(marker); isDamage(err) {
-			s.options.Probe("store: damaged checkpoint passed over")
-		} else if err != nil {
-			return err
-		}
-	}
-	if s.shelf.newest == nil {
-		return nil
-	}
-	return s.settleIndex(s.shelf.newest)
-}
-
-// resumeFrom is given each marker, newest first.
-func (s *Store) resumeFrom(marker checkpoint.Marker) error {
-	k, err := s.load(marker.Manifest)
-	switch {
-	case err != nil:
-		return err
-	case marker.Copying:
-		if s.shelf.newest == nil && s.shelf.aim == nil {
-			s.shelf.aim = k
-		}
-	case s.shelf.newest == nil:
-		m, err := s.restore(k)
-		if err != nil {
-			return err
-		}
-		s.machine = m
-		s.shelf.add(k)
-	case s.shelf.previous == nil:
-		s.shelf.previous = k
-	}
-	return nil
 }
 
 // State returns the store's condition. It never waits for the disk.
@@ -163,20 +118,26 @@ func (s *Store) State() State {
 	state.Applied, state.Hash, state.Settings = v.applied, v.hash, v.settings
 	state.Position, state.Oldest = v.last(), v.oldest()
 	state.Accounts, state.RetainedBytes = int64(v.accounts.Len()), v.sealedBytes+v.open.Size
+	if v.lacking != nil {
+		state.Accounts = int64(v.lacking.Accounts())
+	}
 	state.CompactDue, state.Damaged = s.compactDue(v), len(s.damaged())
 	return state
 }
 
 // Accounts returns accounts as they all were at one position. One that was never
 // opened is nil.
-func (s *Store) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position) {
+func (s *Store) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position, error) {
 	accounts := make([]*ledger.Account, len(ids))
 	s.executing.RLock()
 	defer s.executing.RUnlock()
+	if s.machine.lacking != nil {
+		return nil, 0, ErrDamaged
+	}
 	for i, id := range ids {
 		accounts[i] = s.machine.accounts.Get(id)
 	}
-	return accounts, s.view.Load().last()
+	return accounts, s.view.Load().last(), nil
 }
 
 // Blobs returns the files that a rebuild serves and fills.

@@ -148,6 +148,30 @@ func TestRotInTheNewestCheckpoint(t *testing.T) {
 	}
 }
 
+func TestRotThatAllCheckpointsShareForgetsNothing(t *testing.T) {
+	fs, log := memfs.New(), &chain{}
+	s, entries := open(t, fs, tiny), payments(log, small, 30)
+	applyAll(t, s, entries...)
+	want, terms := s.State(), s.shelf.newest.manifest.Parts[0].Terms
+	sound := must(s.blobs.ReadAll(terms))
+	spoil(t, fs, terms)
+
+	s = open(t, fs.Clone(), tiny)
+	if state := s.State(); state.Checkpoint != want.Checkpoint || state.Applied != want.Checkpoint.Base || state.Damaged != 1 {
+		t.Fatalf("resumed as %+v", state)
+	}
+	entries = append(entries, log.operations(transfer(900, 0, 1)))
+	_, _, applying := s.Apply(entries, false)
+	_, _, reading := s.Accounts([]ledger.ID{numbered(0)})
+	if !errors.Is(applying, ErrDamaged) || !errors.Is(reading, ErrDamaged) {
+		t.Fatalf("without accounts, Apply gave %v and Accounts %v", applying, reading)
+	}
+	must(s.Blobs().Put(sound, int(terms.ChunkBytes)))
+	if got := applyAll(t, s, entries...); got[0].Outcome != ledger.Applied || got[0].Position != want.Position+1 {
+		t.Errorf("after the repair, got %+v", got)
+	}
+}
+
 func spoil(t *testing.T, fs vfs.FS, ref blob.Ref) {
 	file := must(fs.Open(ref.Path(), vfs.Cached))
 	must(file.WriteAt([]byte("rot"), 0))
@@ -304,7 +328,10 @@ func readBeside(s *Store) error {
 	} else if state.Damaged > 0 || state.Checkpoint.Base.Index > state.Applied.Index {
 		return fmt.Errorf("state is %+v", state)
 	}
-	accounts, at := s.Accounts([]ledger.ID{numbered(0), numbered(1)})
+	accounts, at, err := s.Accounts([]ledger.ID{numbered(0), numbered(1)})
+	if err != nil {
+		return err
+	}
 	if want := int64(at*(at+1)/2 - 3); accounts[1].Balance != want || accounts[0].Balance != -want {
 		return fmt.Errorf("at %d the balances are %d and %d", at, accounts[0].Balance, accounts[1].Balance)
 	}

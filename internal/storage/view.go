@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -19,6 +20,7 @@ type view struct {
 	hash        uint64
 	settings    Settings
 	accounts    ledger.Directory
+	lacking     *checkpoint.Manifest
 	sealed      []*sealed
 	sealedBytes int64
 	open        segment.Image

@@ -14,6 +14,39 @@ const (
 	maxSlabBytes = 512 << 10
 )
 
+// A Supply holds slabs whose memory has been touched. In a virtual machine the
+// first touch of a slab can take 2 ms, which execution should not wait for.
+// It is safe for concurrent use.
+type Supply chan []byte
+
+// NewSupply returns an empty supply.
+func NewSupply() Supply { return make(Supply, 8) }
+
+// Replace makes up for bytes that a builder has drained, and at first adds more.
+func (s Supply) Replace(drained []byte) {
+	for i := 0; i < 2 && len(drained) > maxSlabBytes/8 && len(s) < cap(s); i++ {
+		fresh := make([]byte, maxSlabBytes)
+		for at := 0; at < len(fresh); at += 4 << 10 {
+			fresh[at] = 1
+		}
+		select {
+		case s <- fresh[:0]:
+		default:
+		}
+	}
+}
+
+func (s Supply) take(size int) []byte {
+	if size > maxSlabBytes/8 {
+		select {
+		case ready := <-s:
+			return ready
+		default:
+		}
+	}
+	return make([]byte, 0, size)
+}
+
 // An Image is a segment, or its beginning, in memory. It is a value that further
 // appends don't disturb, so any goroutine may read it without a lock.
 type Image struct {
@@ -54,11 +87,17 @@ type Builder struct {
 	image   Image
 	coder   coder
 	drained int // slabs
+	supply  Supply
 }
 
-// NewBuilder starts a segment at a position.
-func NewBuilder(first ledger.Position) *Builder {
-	return &Builder{image: Image{Span: Span{First: first}}}
+// NewBuilder starts a segment at a position. The supply may be nil.
+func NewBuilder(first ledger.Position, supply Supply) *Builder {
+	return &Builder{image: Image{Span: Span{First: first}}, supply: supply}
+}
+
+// Next starts the segment after this one.
+func (b *Builder) Next() *Builder {
+	return NewBuilder(b.image.End(), b.supply)
 }
 
 // Span describes the records so far.
@@ -94,7 +133,7 @@ func (b *Builder) nextSlab() {
 		m.slabs = append(m.slabs, slab{m.tail.offset, finished})
 	}
 	size := min(max(2*cap(m.tail.bytes), minSlabBytes), maxSlabBytes)
-	m.tail = slab{at, append(make([]byte, 0, size), unfinished...)}
+	m.tail = slab{at, append(b.supply.take(size), unfinished...)}
 }
 
 func (b *Builder) endBlock() {

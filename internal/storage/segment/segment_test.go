@@ -36,7 +36,11 @@ func randomRecords(rng *rand.Rand, count, memoBits int) []Record {
 }
 
 func build(records []Record, after func(*Builder)) (*Builder, []byte) {
-	b := NewBuilder(first)
+	supply := NewSupply()
+	if len(records) > 1000 {
+		supply.Replace(make([]byte, maxSlabBytes))
+	}
+	b := NewBuilder(first, supply)
 	for i := range records {
 		b.Append(&records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time)
 		after(b)

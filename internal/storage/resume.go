@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+func (s *Store) resume() error {
+	held, err := s.readMarkers()
+	if err != nil || len(held) == 0 {
+		return err
+	}
+	chosen := 0
+	for ; chosen < len(held); chosen++ {
+		if s.machine, err = s.restoreWhole(held[chosen]); !isDamage(err) {
+			break
+		}
+		s.options.Probe("store: damaged checkpoint passed over")
+	}
+	if chosen == len(held) {
+		// Checkpoints share most of their bytes, so one flipped bit can spoil them
+		// all. To start empty would be to forget the log as well.
+		s.options.Probe("store: opened without its accounts")
+		chosen, err = 0, s.resumeWithoutAccounts(held[0])
+	}
+	if err != nil {
+		return err
+	}
+	for _, k := range slices.Backward(held[chosen:]) {
+		s.shelf.add(k)
+	}
+	return s.settleIndex(held[chosen])
+}
+
+// readMarkers restores the aim, and returns the checkpoints whose manifests are
+// intact, newest first.
+func (s *Store) readMarkers() (held []*kept, err error) {
+	if err := s.fs.MkdirAll(checkpoint.Dir); err != nil {
+		return nil, err
+	}
+	// A killed process may have left a marker that a power cut would still undo.
+	if err := s.fs.SyncDir(checkpoint.Dir); err != nil {
+		return nil, err
+	}
+	markers, err := checkpoint.Markers(s.fs)
+	if err != nil {
+		return nil, err
+	}
+	for _, marker := range markers {
+		switch k, err := s.load(marker.Manifest); {
+		case isDamage(err):
+			s.options.Probe("store: damaged checkpoint passed over")
+		case err != nil:
+			return nil, err
+		case !marker.Copying:
+			held = append(held, k)
+		case s.shelf.aim == nil:
+			s.shelf.aim = k
+		}
+	}
+	return held, nil
+}
+
+// resumeWithoutAccounts reads every part, so that Damaged lists all the bad ones.
+func (s *Store) resumeWithoutAccounts(k *kept) (err error) {
+	for _, ref := range k.state {
+		if _, err := s.blobs.ReadAll(ref); err != nil && !isDamage(err) {
+			return err
+		}
+	}
+	s.machine, err = s.restore(k)
+	return err
+}
+
+// regainAccounts loads the accounts that Open did without, if they are repaired.
+func (s *Store) regainAccounts() error {
+	manifest := s.machine.lacking
+	if manifest == nil {
+		return nil
+	}
+	if slices.ContainsFunc(manifest.State(), func(ref blob.Ref) bool { return !s.blobs.Has(ref) }) {
+		return ErrDamaged
+	}
+	accounts, err := manifest.ReadAccounts(s.blobs)
+	if err != nil {
+		return asDamage(err)
+	}
+	s.executing.Lock()
+	defer s.executing.Unlock()
+	s.machine.accounts, s.machine.lacking = accounts, nil
+	s.view.Store(s.machine.view())
+	return nil
+}
