@@ -65,7 +65,7 @@ type Options struct {
 //
 // Calls gather in batches (batch.go), which wait in a queue (queue.go) until the
 // current link (link.go) takes them. One timer enforces deadlines and watches the
-// link (watch.go), and one goroutine finds a better link when there is need of
+// link (watch.go), and a goroutine finds a better link when there is need of
 // one (navigate.go). A single lock guards all of it, and no callback runs under it.
 type Client struct {
 	options Options
@@ -84,11 +84,16 @@ type Client struct {
 	obstacle error         // the latest reason that a call might be waiting
 	changed  chan struct{} // closed and replaced when Connect should look again
 
+	navigating bool
+	moves      int // in quick succession
+	nextMove   instant
+
 	queue       []*batch // unsent, oldest first
 	open        [verbs]*batch
 	pending     [verbs]int // operations or ids in live batches
 	sequence    uint64     // of batches and of requests
 	retryBudget int
+	throttles   [verbs]throttle
 
 	timer  *time.Timer
 	wakeAt instant // when the timer will fire, or never
@@ -110,6 +115,7 @@ func New(options Options) (*Client, error) {
 		changed:     make(chan struct{}),
 		replicas:    newReplicas(options),
 		trouble:     unlinked,
+		navigating:  true,
 		obstacle:    errors.New("no replica has answered yet"),
 		retryBudget: firstRetryBudget,
 		wakeAt:      never,
@@ -117,7 +123,12 @@ func New(options Options) (*Client, error) {
 	c.logID, _ = hex.DecodeString(options.LogID)
 	c.life, c.end = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
-	go c.navigate()
+	go func() {
+		if !options.InOrder && len(c.replicas) > 1 {
+			c.startSurveys()
+		}
+		c.navigate()
+	}()
 	return c, nil
 }
 

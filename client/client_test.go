@@ -200,7 +200,7 @@ func TestRetriesDoNotFeedAnOverload(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 		}
 		time.Sleep(time.Second)
-		if _, sent := w.machines[0].Seen(); refused.Load() != calls || sent > calls*11/10 {
+		if _, sent := w.machines[0].Seen(); refused.Load() != calls || sent > calls/2 {
 			w.Errorf("of %d calls, %d were refused promptly, after %d attempts", calls, refused.Load(), sent)
 		}
 	})

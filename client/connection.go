@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -19,6 +22,19 @@ import (
 
 // dialTimeout bounds everything up to a connection's first answer.
 const dialTimeout = 3 * time.Second
+
+// maxDials bounds the connections that a process is opening to one address. It
+// matters to a process with thousands of clients: if they all dialled at once, the
+// handshakes would starve it, its sound links would seem dead too, and it would
+// never recover. While a client awaits its turn, a false alarm has time to pass.
+const maxDials = 32
+
+var dialsByAddress sync.Map // of *semaphore.Weighted
+
+func dialTurns(address string) *semaphore.Weighted {
+	turns, _ := dialsByAddress.LoadOrStore(address, semaphore.NewWeighted(maxDials))
+	return turns.(*semaphore.Weighted)
+}
 
 // A connection is an open exchange with one replica.
 type connection struct {
@@ -33,6 +49,11 @@ func (conn *connection) close() { conn.socket.Close() }
 
 // dial opens an exchange and learns the replica's standing.
 func (c *Client) dial(ctx context.Context, address string) (*connection, *pb.Standing, error) {
+	turns := dialTurns(address)
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return nil, nil, err
+	}
+	defer turns.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, secured, err := c.openSocket(ctx, address)

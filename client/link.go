@@ -9,8 +9,9 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A link is a connection that carries batches. One goroutine reads it, and another
-// writes it.
+// A link is a connection that carries batches. One goroutine reads it. Another
+// writes it, and between writes stays only if the link is busy: a new goroutine has
+// to grow its stack, but thousands of idle ones slow the garbage collector.
 type link struct {
 	*connection
 	replica *replica
@@ -19,6 +20,7 @@ type link struct {
 	request pb.ExchangeRequest // scratch space
 	wake    chan struct{}      // closed when the link is dropped
 	writing bool               // the writer is awake, or has been woken
+	parked  bool               // it waits to be woken
 	dropped bool
 
 	ready   bool    // by the replica's own account
@@ -53,36 +55,42 @@ func (c *Client) kick() {
 		return
 	}
 	if l.pingDue || l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
-		l.writing = true
-		l.wake <- struct{}{}
-	}
-}
-
-func (c *Client) writeRequests(l *link) {
-	for range l.wake {
-		for c.writeOnce(l) {
+		if l.writing = true; l.parked {
+			l.wake <- struct{}{}
+		} else {
+			go c.writeRequests(l)
 		}
 	}
 }
 
-// writeOnce sends what is due, and reports whether there was any.
-func (c *Client) writeOnce(l *link) bool {
+func (c *Client) writeRequests(l *link) {
+	for stay := true; stay; {
+		var wrote bool
+		if wrote, stay = c.writeOnce(l); stay && !wrote {
+			_, stay = <-l.wake
+		}
+	}
+}
+
+// writeOnce sends what is due, if anything, and says whether the writer is to stay.
+func (c *Client) writeOnce(l *link) (wrote, stay bool) {
 	frames := exchange.NewBuffer()
 	defer frames.Release()
 	c.mu.Lock()
 	now := c.now()
 	failed := c.sweep(now, nil)
 	frames.Bytes = c.take(l, now, frames.Bytes)
-	l.writing = len(frames.Bytes) > 0
+	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2
+	l.writing, l.parked = wrote, stay
 	c.mu.Unlock()
 	failed.tell()
-	if len(frames.Bytes) == 0 {
-		return false
+	if !wrote {
+		return false, stay
 	}
 	if _, err := l.stream.Write(frames.Bytes); err != nil {
 		c.broke(l, err)
 	}
-	return true
+	return true, true
 }
 
 // take moves batches from the queue, which has just been swept, into flight, and
@@ -153,6 +161,7 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 		c.assess(now)
 	}
 	c.kick()
+	c.rest()
 	c.mu.Unlock()
 	failed.tell()
 	if b != nil {
@@ -187,6 +196,7 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 		return nil, c.setback(l, b, f, now), nil
 	}
 	c.finish(b)
+	c.throttles[b.verb].ease(b.count)
 	c.obstacle, c.retryBudget = nil, min(c.retryBudget+b.count, maxRetryBudget)
 	return b, nil, nil
 }

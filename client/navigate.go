@@ -20,14 +20,10 @@ const (
 	maxReturnDelay = 2 * time.Second        // when the client merely prefers another replica
 )
 
-// navigate keeps the client linked to the best replica that will have it. It
-// courts every replica that would be an improvement, takes the first that is
-// ready, and starts over whenever the link's condition changes.
+// navigate links the client to the best replica that will have it, and ends when
+// there is none better. It courts every replica that would be an improvement, takes
+// the first that is ready, and starts over whenever the link's condition changes.
 func (c *Client) navigate() {
-	if !c.options.InOrder && len(c.replicas) > 1 {
-		c.startSurveys()
-	}
-	moves, movedAt := 0, instant(0)
 	for c.life.Err() == nil {
 		c.mu.Lock()
 		select {
@@ -35,20 +31,32 @@ func (c *Client) navigate() {
 		default:
 		}
 		targets, urgent := c.targets(c.now()), c.trouble != none
-		c.mu.Unlock()
-
-		l := c.race(targets, urgent)
-		if l == nil || !c.adopt(l, urgent) {
-			continue
-		}
+		c.navigating = len(targets) > 0
 		// One move is made at once. A run of them means that moving doesn't help.
-		now := c.now()
-		if moves++; now.since(movedAt) > time.Second {
-			moves = 0
+		pause := c.nextMove.since(c.now())
+		c.mu.Unlock()
+		switch {
+		case len(targets) == 0:
+			return
+		case pause > 0:
+			sleep(c.life, pause)
+		default:
+			if l := c.race(targets, urgent); l != nil {
+				c.adopt(l, urgent)
+			}
 		}
-		if movedAt = now; moves > 1 {
-			sleep(c.life, backoff(moves-2, firstDialDelay, maxDialDelay))
-		}
+	}
+}
+
+// rouse tells navigate that its errand has changed.
+func (c *Client) rouse() {
+	if !c.navigating {
+		c.navigating = true
+		go c.navigate()
+	}
+	select {
+	case c.alarm <- struct{}{}:
+	default:
 	}
 }
 
@@ -70,7 +78,7 @@ func (c *Client) targets(now instant) []*replica {
 			fresh = append(fresh, r)
 		}
 	}
-	if c.trouble == mute && c.link.pinged != 0 {
+	if c.trouble == mute {
 		shunned = append(shunned, c.link.replica) // the fault may be the connection's alone
 	}
 	return append(fresh, shunned...)
@@ -223,12 +231,12 @@ func (c *Client) hopeless() error {
 // adopt makes l the current link, unless the need has passed. A predecessor that
 // still speaks is left to answer what it has taken, so that a planned move sends
 // nothing twice.
-func (c *Client) adopt(l *link, urgent bool) bool {
+func (c *Client) adopt(l *link, urgent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.life.Err() != nil || urgent && c.trouble == none {
 		l.close()
-		return false
+		return
 	}
 	now, old, trouble := c.now(), c.link, c.trouble
 	c.drop(c.retired)
@@ -236,16 +244,21 @@ func (c *Client) adopt(l *link, urgent bool) bool {
 	if old != nil && trouble != none {
 		old.replica.shun(now)
 	}
-	if old != nil && (trouble == mute || len(old.flights) == 0) {
+	if old != nil && (trouble == mute || trouble == stalled || len(old.flights) == 0) {
 		c.drop(old)
 	}
 	l.heard, l.replica.excuse = now, nil
 	go c.readAnswers(l)
-	go c.writeRequests(l)
 	c.wakeBy(now.add(pingAfter))
 	c.hasten()
 	c.announce()
-	return true
+
+	if c.moves++; now.since(c.nextMove) > time.Second {
+		c.moves = 0
+	}
+	if c.nextMove = now; c.moves > 1 {
+		c.nextMove = now.add(backoff(c.moves-2, firstDialDelay, maxDialDelay))
+	}
 }
 
 // sleep waits for d, or for the end of ctx.

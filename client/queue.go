@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -22,12 +23,35 @@ const (
 	maxRetryDelay   = 250 * time.Millisecond
 )
 
-var errQueueFull = failure(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
+// Refusals at the door are made in advance, since they come when time is short.
+var (
+	errQueueFull = failure(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
+	errThrottled = failure(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
+	errTooLate   = failure(false, context.DeadlineExceeded)
+)
+
+// A throttle keeps what an overloaded cluster would refuse from being sent at all.
+// After a refusal it lets no more be under way than the cluster had accepted, and
+// then a little more with each answer, until the next refusal or until it lapses.
+type throttle struct {
+	limit  int
+	lapses instant
+}
+
+const throttleFor = 250 * time.Millisecond
+
+func (t *throttle) tighten(accepted int, now instant) { *t = throttle{accepted, now.add(throttleFor)} }
+func (t *throttle) ease(answered int)                 { t.limit += (answered + 7) / 8 }
 
 // enqueue adds a call of count items, which encode appends in at most size bytes.
 func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w waiter, encode func([]byte) []byte) ticket {
+	now := c.now()
+	if deadline <= now {
+		w.fail(errTooLate)
+		return ticket{}
+	}
 	c.mu.Lock()
-	if err := c.admit(verb, count); err != nil {
+	if err := c.admit(verb, count, now); err != nil {
 		c.mu.Unlock()
 		w.fail(err)
 		return ticket{}
@@ -50,12 +74,16 @@ func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w wait
 	return t
 }
 
-func (c *Client) admit(verb pb.Verb, count int) error {
+func (c *Client) admit(verb pb.Verb, count int, now instant) error {
 	if err := c.hopeless(); err != nil {
 		return failure(false, err)
 	}
-	if c.pending[verb] > 0 && c.pending[verb]+count > c.options.MaxPending {
+	switch pending, t := c.pending[verb], c.throttles[verb]; {
+	case pending == 0:
+	case pending+count > c.options.MaxPending:
 		return errQueueFull
+	case pending+count > t.limit && now < t.lapses:
+		return errThrottled
 	}
 	return nil
 }
@@ -138,6 +166,9 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 	case pb.Reason_REASON_OVERLOADED:
 		// A batch in doubt goes on, since only an answer can settle it.
 		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || c.spendRetry(b)
+		if !retry {
+			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
+		}
 	case pb.Reason_REASON_NOT_READY, pb.Reason_REASON_WRONG_LOG:
 		l.failed = now
 	default:

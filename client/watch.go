@@ -55,11 +55,21 @@ func (c *Client) wakeBy(t instant) {
 	if t >= c.wakeAt {
 		return
 	}
-	c.wakeAt = t
-	if delay := max(t, 0).since(c.now()); c.timer == nil {
+	now := c.now()
+	c.wakeAt = max(t, now)
+	if delay := c.wakeAt.since(now); c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.tick)
 	} else {
 		c.timer.Reset(delay)
+	}
+}
+
+// rest stops the timer if there is nothing left to watch. A process with
+// thousands of quiet clients would otherwise wake a thread once more for each call.
+func (c *Client) rest() {
+	if l := c.link; l != nil && l.ready && len(l.flights)+len(c.queue) == 0 && c.retired == nil && c.trouble == none {
+		c.wakeAt = never
+		c.timer.Stop()
 	}
 }
 
@@ -67,6 +77,9 @@ func (c *Client) wakeBy(t instant) {
 func (c *Client) tick() {
 	c.mu.Lock()
 	now := c.now()
+	if late := now.since(c.wakeAt); late > 0 && c.link != nil {
+		c.link.excuse(late, now)
+	}
 	c.wakeAt = never
 	failed := c.sweep(now, nil)
 	next := c.watch(now)
@@ -126,6 +139,17 @@ func (c *Client) watch(now instant) (next instant) {
 	return now.add(pingAfter / 2)
 }
 
+// excuse does not count against a replica the time by which the client's own timer
+// was late: this process was paused or starved, and the answers may be lying unread.
+func (l *link) excuse(late time.Duration, now instant) {
+	if l.pinged != 0 {
+		l.pinged = min(l.pinged.add(late), now)
+	}
+	for verb := range l.owed {
+		l.owed[verb].progress = min(l.owed[verb].progress.add(late), now)
+	}
+}
+
 func (l *link) patience() time.Duration { return patience + 4*l.roundTrip }
 
 // stalled leaves out readers of the log, who wait for as long as nothing is written.
@@ -144,7 +168,8 @@ type trouble uint8
 const (
 	none      trouble = iota
 	unwilling         // the replica says that it cannot serve, and will answer what it has taken
-	mute              // it is frozen or cut off, or answers only pings
+	stalled           // it answers only pings
+	mute              // it is frozen or cut off
 	unlinked          // there is no link
 )
 
@@ -158,7 +183,7 @@ func (c *Client) assess(now instant) {
 	case l.pinged != 0 && now.since(l.pinged) > l.patience():
 		verdict = mute
 	case l.stalled(now):
-		verdict = mute
+		verdict = stalled
 	case l.ready && now.since(l.failed) < grudge, !l.ready && (l.away || now.since(l.changed) > l.patience()):
 		verdict = unwilling
 	case !l.ready:
@@ -167,12 +192,5 @@ func (c *Client) assess(now instant) {
 	if verdict != c.trouble {
 		c.trouble = verdict
 		c.rouse()
-	}
-}
-
-func (c *Client) rouse() {
-	select {
-	case c.alarm <- struct{}{}:
-	default:
 	}
 }
