@@ -75,15 +75,8 @@ type Accounts struct {
 	table table
 }
 
-// NewAccounts returns an empty ledger with room for about this many accounts.
-func NewAccounts(expected int) *Accounts {
-	a := &Accounts{seed: maphash.MakeSeed()}
-	pages := (expected + pageAccounts - 1) / pageAccounts
-	a.termsArena.reserve(pages)
-	a.balanceArena.reserve(2 * pages) // half for the copies that a snapshot causes
-	a.table.reserve(expected)
-	return a
-}
+// NewAccounts returns an empty ledger.
+func NewAccounts() *Accounts { return &Accounts{seed: maphash.MakeSeed()} }
 
 // Directory returns the accounts that have been opened so far.
 func (a *Accounts) Directory() Directory { return a.directory }

@@ -23,7 +23,7 @@ func transfer(debit, credit int, amount int64) *Op {
 
 // populated has accounts 1 to count, of which each has paid its number to the next.
 func populated(count int) *Accounts {
-	a := NewAccounts(0)
+	a := NewAccounts()
 	for n := 1; n <= count; n++ {
 		a.Execute(opening(n, euro, Unlimited), new(Parties))
 		a.Execute(transfer(n-1, n, int64(n)), new(Parties))
@@ -32,7 +32,7 @@ func populated(count int) *Accounts {
 }
 
 func TestOutcomes(t *testing.T) {
-	a := NewAccounts(0)
+	a := NewAccounts()
 	for i, step := range []struct {
 		op   *Op
 		want Outcome
@@ -101,7 +101,7 @@ func TestSnapshotsStandStill(t *testing.T) {
 		}
 	}
 	first := a.Snapshot()
-	terms, balances := first.AppendTerms(nil, 0, count), first.AppendBalances(nil, 0, count)
+	balances := first.AppendBalances(nil, 0, count)
 	churn(count + 1)
 	second := a.Snapshot()
 	later := second.AppendBalances(nil, 0, count+1)
@@ -115,17 +115,36 @@ func TestSnapshotsStandStill(t *testing.T) {
 		t.Error("the second snapshot changed")
 	}
 
-	restored, want := NewAccounts(count), populated(count)
-	if err := restored.Restore(terms, balances); err != nil {
-		t.Fatal(err)
+}
+
+func restore(count int, terms, balances []byte) (*Accounts, error) {
+	r := NewRestorer(count)
+	if err := r.Add(terms, balances); err != nil {
+		return nil, err
 	}
-	for n := 1; n <= count; n++ {
-		if got := restored.Get(numbered(n)); *got != *want.Get(numbered(n)) {
-			t.Fatalf("restored %+v", got)
+	return r.Finish()
+}
+
+func TestRestore(t *testing.T) {
+	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 * minSharedAccounts} {
+		want := populated(count)
+		s := want.Snapshot()
+		terms, balances := s.AppendTerms(nil, 0, count), s.AppendBalances(nil, 0, count)
+		restored, err := restore(count, terms, balances)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	if restored.Restore(terms, balances) == nil {
-		t.Error("accounts were restored twice")
+		for n := 1; n <= count; n++ {
+			if got := restored.Get(numbered(n)); *got != *want.Get(numbered(n)) {
+				t.Fatalf("restored %+v", got)
+			}
+		}
+		if count == 0 {
+			continue
+		}
+		if _, err := restore(count+1, s.AppendTerms(terms, 0, 1), s.AppendBalances(balances, 0, 1)); err == nil {
+			t.Error("an account was restored twice")
+		}
 	}
 }
 
@@ -146,8 +165,8 @@ func FuzzRestore(f *testing.F) {
 	s := populated(3).Snapshot()
 	f.Add(s.AppendTerms(nil, 0, 3), s.AppendBalances(nil, 0, 3))
 	f.Fuzz(func(t *testing.T, terms, balances []byte) {
-		a := NewAccounts(0)
-		if a.Restore(terms, balances) != nil {
+		a, err := restore(3, terms, balances)
+		if err != nil {
 			return
 		}
 		for o := Ordinal(1); int(o) <= a.Directory().Len(); o++ {

@@ -1,6 +1,9 @@
 package ledger
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 const (
 	hugePageBytes = 2 << 20
@@ -18,11 +21,9 @@ type arena[Page any] struct {
 	total int
 }
 
-// reserve gives an empty arena its first pages, and touches them now: in a virtual
-// machine, the first touch of a huge page can take milliseconds.
+// reserve gives an empty arena its first pages.
 func (a *arena[Page]) reserve(count int) {
-	a.rest, a.total = block[Page](count), count
-	clear(a.rest)
+	a.rest, a.total = touchedBlock[Page](count), count
 }
 
 func (a *arena[Page]) next() *Page {
@@ -39,8 +40,40 @@ func (a *arena[Page]) next() *Page {
 // block is make, for a type without pointers that will be read at random.
 func block[T any](count int) []T {
 	s := make([]T, count)
-	if size := count * int(unsafe.Sizeof(*unsafe.SliceData(s))); size >= 2*hugePageBytes {
-		adviseHuge(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size))
+	if bytes := bytesOf(s); len(bytes) >= 2*hugePageBytes {
+		adviseHuge(bytes)
 	}
 	return s
+}
+
+// touchedBlock is a block that has been given its memory. In a virtual machine that
+// can take milliseconds a huge page, so it is done once, by several cores.
+func touchedBlock[T any](count int) []T {
+	s := block[T](count)
+	bytes := bytesOf(s)
+	sideBySide(len(bytes) > maxBlockBytes, func(worker, workers int) {
+		for at := len(bytes) / workers * worker; at < len(bytes)/workers*(worker+1); at += 4 << 10 {
+			bytes[at] = 0
+		}
+	})
+	return s
+}
+
+func bytesOf[T any](s []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*int(unsafe.Sizeof(s[0])))
+}
+
+const maxWorkers = 4
+
+// sideBySide shares a large piece of work among goroutines, and waits for them.
+func sideBySide(large bool, work func(worker, workers int)) {
+	if !large {
+		work(0, 1)
+		return
+	}
+	var all sync.WaitGroup
+	for worker := range maxWorkers {
+		all.Go(func() { work(worker, maxWorkers) })
+	}
+	all.Wait()
 }

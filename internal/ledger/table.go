@@ -69,7 +69,7 @@ func (t *table) reserve(count int) {
 	for i := range t.shards {
 		total += size(i)
 	}
-	slots := block[slot](total)
+	slots := touchedBlock[slot](total)
 	for i := range t.shards {
 		t.shards[i].slots, slots = slots[:size(i)], slots[size(i):]
 	}

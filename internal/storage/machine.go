@@ -31,7 +31,7 @@ type machine struct {
 }
 
 func newMachine(supply segment.Supply) machine {
-	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(0), open: segment.NewBuilder(1, supply)}
+	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(), open: segment.NewBuilder(1, supply)}
 }
 
 // restore returns the machine as it was at a checkpoint, but for its accounts.
@@ -41,7 +41,7 @@ func (s *Store) restore(k *kept) (machine, error) {
 		return machine{}, err
 	}
 	m := machine{
-		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(0), lacking: k.manifest,
+		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(), lacking: k.manifest,
 		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointTime: k.Base.Time,
 	}
 	for _, listed := range k.manifest.Segments {

@@ -108,7 +108,7 @@ func (r *Report) verify(m *checkpoint.Manifest, blobs *blob.Store) error {
 			r.problem("%v", err)
 		}
 		if m.Oldest == 1 {
-			a.replayed = ledger.NewAccounts(m.Accounts())
+			a.replayed = ledger.NewAccounts()
 		}
 	}
 	for _, listed := range m.Segments {

@@ -19,7 +19,7 @@ func must[T any](value T, err error) T {
 }
 
 func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
-	fs, accounts := memfs.New(), ledger.NewAccounts(0)
+	fs, accounts := memfs.New(), ledger.NewAccounts()
 	blobs := must(blob.Open(fs))
 	for n := range 200 {
 		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}

@@ -137,7 +137,7 @@ func Read(blobs *blob.Store, ref blob.Ref) (*Manifest, error) {
 
 // ReadAccounts loads and verifies the manifest's accounts.
 func (m *Manifest) ReadAccounts(blobs *blob.Store) (*ledger.Accounts, error) {
-	accounts := ledger.NewAccounts(m.Accounts())
+	restorer := ledger.NewRestorer(m.Accounts())
 	for _, part := range m.Parts {
 		terms, err := blobs.ReadAll(part.Terms)
 		if err != nil {
@@ -147,12 +147,9 @@ func (m *Manifest) ReadAccounts(blobs *blob.Store) (*ledger.Accounts, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := accounts.Restore(terms, balances); err != nil {
+		if err := restorer.Add(terms, balances); err != nil {
 			return nil, err
 		}
 	}
-	if found := accounts.Directory().Len(); found != m.Accounts() {
-		return nil, fmt.Errorf("a checkpoint lists %d accounts and holds %d", m.Accounts(), found)
-	}
-	return accounts, nil
+	return restorer.Finish()
 }
