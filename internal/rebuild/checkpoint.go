@@ -102,10 +102,12 @@ func (a *Agent) steerCopy() {
 	if !c.active() {
 		if best := a.peers.newest(a.now, a.usefulBeyond()); best != noCheckpoint && a.needsCheckpoint() {
 			a.choose(best, false)
+		} else if a.local.Blocked && len(a.repairs) == 0 && a.nothingToCopy() {
+			a.store.Abandon() // an earlier process's aim, which hides the segments that it deleted
 		}
 		return
 	}
-	if c.target().Base.Index <= a.usefulBeyond() {
+	if c.target().Base.Index <= a.usefulBeyond() || a.nothingToCopy() && a.slippedAway() {
 		a.host.Probe("rebuild: the log overtook a copy")
 		a.endCopy()
 		a.host.Go(work.Receive, func() func() { a.store.Abandon(); return nil })
@@ -121,6 +123,9 @@ func (a *Agent) steerCopy() {
 
 	best := a.peers.newest(a.now, a.usefulBeyond())
 	newer := best.Base.Index > c.target().Base.Index
+	if best == c.target() && a.slippedAway() {
+		best = a.peers.newest(a.now, best.Base.Index) // only a less preferred donor has moved on
+	}
 	switch {
 	case c.next != noCheckpoint && a.blobs.Has(c.next.Manifest):
 		a.plan()
@@ -138,6 +143,14 @@ func (a *Agent) steerCopy() {
 	case c.hasSegments():
 		a.settle()
 	}
+}
+
+// nothingToCopy reports whether even the primary has no more than this replica.
+// After a roll call that can be so for good: the only holder of a checkpoint is
+// gone, and nothing commits until this replica gives up on it.
+func (a *Agent) nothingToCopy() bool {
+	return a.peers.any(a.now, func(p *peer) bool { return p.offer.Leading && p.offer.Last <= a.learned() }) &&
+		a.peers.newest(a.now, a.usefulBeyond()) == noCheckpoint
 }
 
 // checkpointTime is about how long a checkpoint takes to be made and offered.
