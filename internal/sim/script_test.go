@@ -22,15 +22,23 @@ import (
 // Every check of a random run is in force throughout.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		// The whole story is played before any output is compared, so that a mere
+		// difference doesn't hide the broken promise that it leads to.
 		s := &script{t: t}
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		var stories []string
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			for line := range strings.Lines(d.Input) {
 				line, _, _ = strings.Cut(line, "#")
 				s.where = fmt.Sprintf("%s: %s", d.Pos, strings.TrimSpace(line))
 				s.play(strings.Fields(line))
 			}
-			defer s.story.Reset()
-			return s.story.String()
+			stories = append(stories, s.story.String())
+			s.story.Reset()
+			return d.Expected
+		})
+		datadriven.RunTest(t, path, func(*testing.T, *datadriven.TestData) (story string) {
+			story, stories = stories[0], stories[1:]
+			return story
 		})
 	})
 }
@@ -131,6 +139,8 @@ func (s *script) command(verb string, words []string) {
 		if s.runUntil(30*election, s.condition(words)) {
 			violate(noQuorum, "the script rules out %q\n  %s", strings.Join(words, " "), s.describeAll())
 		}
+	case "quietly":
+		s.quietly(func() { s.command(words[0], words[1:]) })
 	case "wait":
 		s.runFor(time.Duration(s.number(words[0])) * election)
 	case "settle":

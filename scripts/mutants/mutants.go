@@ -42,7 +42,7 @@ var mutants = []mutant{
 	// View changes.
 	{name: "last-normal-view-raised-early", patches: []patch{
 		{"vsr/replica.go", "\tvoter       bool\n", "voter bool\nnormal View\n"},
-		{"vsr/follower.go", "\tr.keepContact()\n", "r.keepContact()\nr.normal = m.View\n"},
+		{"vsr/follower.go", "\tr.keepContact()\n", "r.keepContact()\nr.normal = view\n"},
 		{"vsr/viewchange.go", `func (r *Replica) inTouch()`, `func (r *Replica) claimed() Point {
 			head := r.log.head()
 			head.View = max(head.View, r.normal)
