@@ -114,7 +114,6 @@ func TestSnapshotsStandStill(t *testing.T) {
 	if !bytes.Equal(second.AppendBalances(nil, 0, count+1), later) {
 		t.Error("the second snapshot changed")
 	}
-
 }
 
 func restore(count int, terms, balances []byte) (*Accounts, error) {

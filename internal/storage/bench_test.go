@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -135,4 +136,18 @@ func BenchmarkRead(b *testing.B) {
 			count += len(must(n.Records(ledger.Position(benchAccounts+count%7_000_000), 256<<10)))
 		}
 	})
+}
+
+// BenchmarkScanIDs reads a segment from the disk as a rebuild does to index it.
+func BenchmarkScanIDs(b *testing.B) {
+	n := newBench(b)
+	for range 2000 {
+		applyAll(b, n.Store, n.entry(1000, false))
+	}
+	last := n.machine.sealed[len(n.machine.sealed)-1]
+	for b.Loop() {
+		must(segment.ScanIDs(n.blobs.Stream(*last.ref.Load()), last.Span))
+		b.ReportMetric(float64(last.Size)/float64(last.Count), "bytes/record")
+		b.SetBytes(last.Size)
+	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -130,19 +131,17 @@ func (s *Store) Compact() error {
 	return index.Work()
 }
 
-func (s *Store) fill(g *gap) error {
-	var reader segment.Reader = g.image
-	if g.image == nil {
-		data, err := s.blobs.ReadAll(g.ref)
-		if err != nil {
-			return err
-		}
-		reader = segment.FileOf(g.Span, data)
+// fill indexes a segment. One on disk is read in short pieces, which the log's
+// syncs can pass.
+func (s *Store) fill(g *gap) (err error) {
+	var ids [][16]byte
+	if g.image != nil {
+		ids, err = segment.IDs(g.image, g.Span)
+	} else if ids, err = segment.ScanIDs(s.blobs.Stream(g.ref), g.Span); errors.Is(err, segment.ErrDamaged) {
+		s.blobs.MarkDamaged(g.ref)
 	}
-	ids, err := segment.IDs(reader, g.Span)
 	if err != nil {
-		// The bytes are the ones that every replica has, so no repair would help.
-		return fmt.Errorf("the segment at position %d matches its hash but can't be decoded: %s", g.First, err.Error())
+		return err
 	}
 	return s.index.get().AddSegment(uint64(g.First), ids)
 }

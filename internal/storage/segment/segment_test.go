@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -75,6 +76,8 @@ func TestEveryReaderGivesBackWhatWasAppended(t *testing.T) {
 		}
 		if ids, err := IDs(FileOf(b.Span(), data), b.Span()); err != nil || len(ids) != count || ids[count-1] != want[count-1].Op.ID {
 			t.Fatalf("%d ids of %d, %v", len(ids), count, err)
+		} else if scanned, err := ScanIDs(bytes.NewReader(data), b.Span()); !slices.Equal(scanned, ids) {
+			t.Fatalf("scanned %d ids of %d, %v", len(scanned), count, err)
 		}
 	}
 }
@@ -85,6 +88,9 @@ func TestEveryFlippedBitIsFound(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 		if _, err := IDs(FileOf(b.Span(), data), b.Span()); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("bit %d: %v", bit, err)
+		}
+		if _, err := ScanIDs(bytes.NewReader(data), b.Span()); (err == nil) != (bit/8 >= len(data)-int(b.Span().tableBytes())) {
+			t.Fatalf("bit %d, scanning: %v", bit, err)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
 	}
@@ -110,6 +116,9 @@ func FuzzFile(f *testing.F) {
 		}
 		if ids, err := IDs(FileOf(span, data), span); err == nil && len(ids) != count {
 			t.Fatalf("%d ids of %d", len(ids), count)
+		}
+		if ids, err := ScanIDs(bytes.NewReader(data), span); err == nil && len(ids) != count {
+			t.Fatalf("scanned %d ids of %d", len(ids), count)
 		}
 		// No fuzzer gets past a checksum, so try the bytes as a bare block too.
 		records, _ := span.decodeBlock(nil, 0, data, first, span.End())
