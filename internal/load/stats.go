@@ -125,8 +125,9 @@ type Summary struct {
 	ReadP99Ms   float64 `json:"read_p99_ms"`
 	FailedReads int64   `json:"failed_reads"`
 
-	// LatenessP99Ms is the generator's own part in the latencies.
+	// These are the generator's own part in the latencies.
 	LatenessP99Ms float64 `json:"generator_lateness_p99_ms"`
+	LatenessMaxMs float64 `json:"generator_lateness_max_ms"`
 }
 
 // Summary describes the time from from to to, each rounded to the [Grain], for
@@ -164,7 +165,8 @@ func (s *Stats) Summary(from, to time.Duration, site string) Summary {
 	summary.P999Ms, summary.MaxMs = all.Writes.milliseconds(0.999), all.Writes.milliseconds(1)
 	summary.Refused, summary.Unknown, summary.FailureP99Ms = all.Refused, all.Unknown, all.Failures.milliseconds(0.99)
 	summary.ReadP50Ms, summary.ReadP99Ms = all.Reads.milliseconds(0.5), all.Reads.milliseconds(0.99)
-	summary.FailedReads, summary.LatenessP99Ms = all.FailedReads, all.Lateness.milliseconds(0.99)
+	summary.FailedReads = all.FailedReads
+	summary.LatenessP99Ms, summary.LatenessMaxMs = all.Lateness.milliseconds(0.99), all.Lateness.milliseconds(1)
 	return summary
 }
 
