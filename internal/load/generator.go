@@ -112,10 +112,11 @@ func (g *generator) begin(ctx context.Context, at int64) {
 		g.senders.Go(func() { p.send(ctx) })
 		g.senders.Go(p.collect)
 	}
-	ctx, g.hangUp = context.WithCancel(ctx)
+	reading, hangUp := context.WithCancel(ctx)
+	g.hangUp = hangUp
 	w := g.plan.Workload
 	for i := g.part; i < w.Readers+w.StuckReaders; i += g.parts {
-		g.readers.Go(func() error { return g.read(ctx, i) })
+		g.readers.Go(func() error { return g.read(reading, i) })
 	}
 }
 
