@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 )
 
@@ -53,10 +53,9 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 // ports FILE... sets $PORT0 to $PORT9 to free addresses, and expands them in the files.
 func ports(ts *testscript.TestScript, _ bool, files []string) {
 	for i := range 10 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := apitest.FreeAddress()
 		ts.Check(err)
-		defer listener.Close()
-		ts.Setenv(fmt.Sprint("PORT", i), listener.Addr().String())
+		ts.Setenv(fmt.Sprint("PORT", i), address)
 	}
 	for _, file := range files {
 		ts.Check(os.WriteFile(ts.MkAbs(file), []byte(os.Expand(ts.ReadFile(file), ts.Getenv)), 0o644))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -40,20 +40,15 @@ func must(t *testing.T, err error) {
 // found runs three real replicas in this process, and returns a bench for them.
 func found(t *testing.T) Bench {
 	cluster := &config.Cluster{Name: "test", Certs: t.TempDir()}
-	var held []net.Listener
+	free := func() string {
+		address, err := apitest.FreeAddress()
+		must(t, err)
+		return address
+	}
 	for _, site := range []string{"a", "a", "b"} {
-		for range 2 {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			must(t, err)
-			held = append(held, listener)
-		}
-		ours := held[len(held)-2:]
-		cluster.Replicas = append(cluster.Replicas, config.Replica{Site: site, Peer: ours[0].Addr().String(), Client: ours[1].Addr().String()})
+		cluster.Replicas = append(cluster.Replicas, config.Replica{Site: site, Peer: free(), Client: free()})
 	}
 	must(t, pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()))
-	for _, listener := range held {
-		must(t, listener.Close())
-	}
 	var running sync.WaitGroup
 	for slot := range cluster.Replicas {
 		options := server.Options{Config: cluster, Slot: vsr.Slot(slot), Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}

@@ -31,19 +31,14 @@ type cluster struct {
 func found(t *testing.T) *cluster {
 	certs, _ := apitest.Certificates(t, "test")
 	c := &cluster{T: t, config: &config.Cluster{Name: "test", Certs: certs}}
-	var held []net.Listener
 	free := func() string {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := apitest.FreeAddress()
 		c.must(err)
-		held = append(held, listener)
-		return listener.Addr().String()
+		return address
 	}
 	for slot := range c.dirs {
 		c.dirs[slot] = t.TempDir()
 		c.config.Replicas = append(c.config.Replicas, config.Replica{Peer: free(), Client: free()})
-	}
-	for _, listener := range held {
-		listener.Close()
 	}
 	for slot := range c.dirs {
 		c.start(slot)
