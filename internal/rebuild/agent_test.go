@@ -71,6 +71,14 @@ func TestACopyEndsOnALinkBarelyFasterThanTheLog(t *testing.T) {
 	}
 }
 
+func TestACopyEndsThoughCheckpointsComeFasterThanRoundTrips(t *testing.T) {
+	s := shape{entryBytes: 400, segmentEntries: 4, retained: 50, stateParts: 4, linkRate: 500_000, distance: 40 * time.Millisecond}
+	w := newWorld(t, 1, s, 60)
+	w.nodes[3].wipe()
+	w.nodes[4].wipe()
+	w.nodes[4].rejoin(10 * time.Second)
+}
+
 func TestALinkSlowerThanTheLogIsReportedAndOutlasted(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	w.linkRate = 30_000

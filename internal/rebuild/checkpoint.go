@@ -27,6 +27,7 @@ type checkpointCopy struct {
 	next    storage.Checkpoint // the next aim, whose manifest is being fetched
 	settled bool
 	slipped bool // next was chosen because the last target could not be had
+	hurried bool // that has happened before, so even a roaming copy takes leases
 
 	// A replica that installs an old checkpoint has much log to execute. So shortly
 	// before it settles it urges the primary, once, to make a new one.
@@ -53,7 +54,7 @@ func (c *checkpointCopy) target() storage.Checkpoint {
 
 // lease returns the checkpoint that donors are asked to keep, if any.
 func (c *checkpointCopy) lease() storage.Checkpoint {
-	if c.settled && !c.installing {
+	if (c.settled || c.hurried) && !c.installing {
 		return c.target()
 	}
 	return noCheckpoint
@@ -122,6 +123,7 @@ func (a *Agent) steerCopy() {
 	}
 
 	best := a.peers.newest(a.now, a.usefulBeyond())
+	substitute := a.peers.substitute(a.now, c.lease())
 	newer := best.Base.Index > c.target().Base.Index
 	if best == c.target() && a.slippedAway() {
 		best = a.peers.newest(a.now, best.Base.Index) // only a less preferred donor has moved on
@@ -129,9 +131,12 @@ func (a *Agent) steerCopy() {
 	switch {
 	case c.next != noCheckpoint && a.blobs.Has(c.next.Manifest):
 		a.plan()
+	case c.next != noCheckpoint && substitute != noCheckpoint:
+		a.host.Probe("rebuild: took the checkpoint that a donor had leased")
+		a.choose(substitute, c.settled)
 	case best != noCheckpoint && best != c.target() && a.slippedAway():
 		a.host.Probe("rebuild: a checkpoint slipped away")
-		c.slipped = true
+		c.slipped, c.hurried = true, true
 		a.choose(best, false)
 	case c.next != noCheckpoint:
 	case c.settled && newer && c.aim.Base.Index == c.urgedPast && a.now-c.urgedAt < 2*checkpointTime:
@@ -141,7 +146,8 @@ func (a *Agent) steerCopy() {
 	case newer:
 		a.choose(best, c.hasSegments())
 	case c.hasSegments():
-		a.settle()
+		c.settled = true
+		a.redirect()
 	}
 }
 
@@ -194,19 +200,15 @@ func (a *Agent) slippedAway() bool {
 
 // choose starts on the manifest of the next aim.
 func (a *Agent) choose(next storage.Checkpoint, settled bool) {
-	a.copy.next, a.copy.settled = next, false
-	if settled {
-		a.settle()
-		return
-	}
-	a.listWishes()
+	a.copy.next, a.copy.settled = next, settled
+	a.redirect()
 }
 
-func (a *Agent) settle() {
-	a.copy.settled = true
+// redirect tells the wishlist and the donors that the copy's needs have changed.
+func (a *Agent) redirect() {
 	a.listWishes()
 	for _, p := range a.peers.all {
-		p.probeAt = a.now // asks for the lease
+		p.probeAt = a.now // with the lease
 	}
 }
 
@@ -230,11 +232,7 @@ func (a *Agent) plan() {
 				c.settled = c.settled || old < 0 || a.holdsAll(plan.Segments[old:])
 			}
 			c.aim, c.plan, c.next, c.held, c.unindexed, c.slipped = next, plan, noCheckpoint, 0, true, false
-			if c.settled {
-				a.settle()
-			} else {
-				a.listWishes()
-			}
+			a.redirect()
 			a.request()
 		}
 	})

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -21,8 +22,8 @@ const (
 	liveTime = 500 * time.Millisecond
 )
 
-// A donor is the serving side. It holds back one checkpoint's state at most, and
-// never a segment or an entry, so no copy can make its disk grow.
+// A donor is the serving side. It holds back one checkpoint's state and two
+// seconds of log at most, and never a segment, so no copy can make its disk grow.
 type donor struct {
 	borrowers [vsr.MaxSlots]borrower
 	leased    storage.Checkpoint
@@ -38,6 +39,10 @@ type donor struct {
 	checkpoint      vsr.Index     // the newest seen
 	checkpointBytes int64         // Local.LiveBytes when it was
 	deafUntil       time.Duration // to urges
+
+	probedUntil time.Duration
+	recent      [2]vsr.Index // the newest checkpoint at the start of this period, and of the last
+	recentAt    time.Duration
 }
 
 // A borrower is a peer, seen as a receiver.
@@ -58,6 +63,9 @@ func (a *Agent) tickDonor() {
 	if newest := a.state.Checkpoint.Base.Index; newest != d.checkpoint {
 		d.checkpoint, d.checkpointBytes = newest, a.local.LiveBytes
 	}
+	if a.now-d.recentAt >= freshTimeouts*a.config.Timeout {
+		d.recent, d.recentAt = [2]vsr.Index{d.checkpoint, d.recent[0]}, a.now
+	}
 	a.releaseLease()
 }
 
@@ -75,6 +83,7 @@ func (a *Agent) heed(u urge) {
 
 func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	d := &a.donor
+	d.probedUntil = a.now + freshTimeouts*a.config.Timeout
 	if m.Hard {
 		d.hardUntil = a.now + 3*a.config.Survey
 	}
@@ -85,7 +94,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	a.heed(m.Urge)
 	first, last := a.servable()
 	a.host.Send(from, offer{
-		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint,
+		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
 		Live: d.live, Ceiling: a.ceilingFor(from),
 		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(),
 	}.encode())
@@ -96,19 +105,36 @@ func (a *Agent) servable() (first, last vsr.Index) {
 	return a.log.First(), min(a.local.Stored, a.log.Last())
 }
 
-// lease keeps c for a peer, unless another checkpoint is kept for another peer.
-// That peer then copies without a lease, or from other donors, until its turn.
+// lease keeps c for a peer, or a later checkpoint if c has already gone. If an
+// earlier one is kept for another peer, this one copies without a lease, or from
+// other donors, until its turn.
 func (a *Agent) lease(from vsr.Slot, c storage.Checkpoint) {
-	d := &a.donor
-	if c == noCheckpoint || c != d.leased {
-		d.borrowers[from].leaseUntil = 0
-		a.releaseLease()
-		if c == noCheckpoint || d.leased != noCheckpoint || !a.store.Pin(c) {
+	d, b := &a.donor, &a.donor.borrowers[from]
+	if c == noCheckpoint || c.Base.Index > d.leased.Base.Index {
+		b.leaseUntil = 0
+		if a.releaseLease(); c == noCheckpoint || d.leased != noCheckpoint {
 			return
 		}
-		d.leased = c
+		switch newest := a.state.Checkpoint; {
+		case a.store.Pin(c):
+			d.leased = c
+		case newest.Base.Index > c.Base.Index && a.store.Pin(newest):
+			d.leased = newest
+		default:
+			return
+		}
 	}
-	d.borrowers[from].leaseUntil = a.now + leaseTimeouts*a.config.Timeout
+	b.leaseUntil = a.now + leaseTimeouts*a.config.Timeout
+}
+
+// KeepLogAfter returns the last entry that may be trimmed. While a peer is
+// fetching, that is the checkpoint of a second or two ago, which makes a
+// difference only if checkpoints follow each other within a few round trips.
+func (a *Agent) KeepLogAfter() vsr.Index {
+	if d := &a.donor; a.now < d.probedUntil {
+		return d.recent[1]
+	}
+	return math.MaxUint64
 }
 
 // releaseLease lets the leased checkpoint go once nobody holds it.

@@ -45,8 +45,9 @@ type offer struct {
 	Sent        time.Duration // the probe's
 	First, Last vsr.Index     // the committed entries that it can serve
 	Checkpoint  storage.Checkpoint
-	Live        int64 // how fast its log grows, in bytes a second
-	Ceiling     int64 // the most that it will send the asker; 0 is no limit
+	Leased      storage.Checkpoint // the one that it is keeping, for whomever
+	Live        int64              // how fast its log grows, in bytes a second
+	Ceiling     int64              // the most that it will send the asker; 0 is no limit
 	Leading     bool
 	Copying     bool // it is itself being rebuilt
 	Strained    bool // its commits have slowed since the copying began
@@ -111,7 +112,7 @@ func readProbe(r *wire.Reader) probe {
 
 func (m offer) encode() []byte {
 	b := appendNumbers(append(make([]byte, 0, 256), kindOffer), m.Sent)
-	b = m.Checkpoint.Append(appendNumbers(b, m.First, m.Last))
+	b = m.Leased.Append(m.Checkpoint.Append(appendNumbers(b, m.First, m.Last)))
 	b = appendNumbers(b, m.Live, m.Ceiling)
 	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, m.Leading), m.Copying), m.Strained)
 }
@@ -119,7 +120,8 @@ func (m offer) encode() []byte {
 func readOffer(r *wire.Reader) offer {
 	return offer{
 		Sent: readNumber[time.Duration](r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r),
-		Checkpoint: storage.ReadCheckpoint(r), Live: readNumber[int64](r), Ceiling: readNumber[int64](r),
+		Checkpoint: storage.ReadCheckpoint(r), Leased: storage.ReadCheckpoint(r),
+		Live: readNumber[int64](r), Ceiling: readNumber[int64](r),
 		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(),
 	}
 }
@@ -183,7 +185,7 @@ func Describe(payload []byte) string {
 	case probe:
 		return fmt.Sprintf("probe at %d B/s, lease on %d", m.Rate, m.Lease.Base.Index)
 	case offer:
-		return fmt.Sprintf("offer of entries %d to %d, checkpoint %d", m.First, m.Last, m.Checkpoint.Base.Index)
+		return fmt.Sprintf("offer of entries %d to %d, checkpoint %d, lease on %d", m.First, m.Last, m.Checkpoint.Base.Index, m.Leased.Base.Index)
 	case pieceRequest:
 		return fmt.Sprintf("request for piece %d of %.4x", m.Piece, m.Blob.Hash[:])
 	case pieceReply:

@@ -215,6 +215,22 @@ func (s *peers) newest(now time.Duration, beyond vsr.Index) (best storage.Checkp
 	return best
 }
 
+// substitute returns a later checkpoint that a donor has leased, if none has
+// leased the one that was asked for. Where checkpoints come faster than round
+// trips, any that the receiver names has gone by the time that the donor hears.
+func (s *peers) substitute(now time.Duration, asked storage.Checkpoint) (best storage.Checkpoint) {
+	able := func(p *peer) bool { return p.offer.Leased.Base.Index > asked.Base.Index }
+	if asked == noCheckpoint || s.any(now, func(p *peer) bool { return p.offer.Leased == asked }) {
+		return noCheckpoint
+	}
+	for _, p := range s.all {
+		if p.fresh(now) && p.offer.Leased.Base.Index > best.Base.Index && s.suits(now, p, able) {
+			best = p.offer.Leased
+		}
+	}
+	return best
+}
+
 // live returns how fast the log grows, in bytes a second. A peer that is catching
 // up appends faster than that, so the primary's word is best.
 func (s *peers) live(now time.Duration) float64 {

@@ -39,7 +39,8 @@ type shape struct {
 	segmentEntries int // each segment is followed by a checkpoint
 	retained       int // segments
 	stateParts     int
-	linkRate       int64 // into each node
+	linkRate       int64         // into each node
+	distance       time.Duration // one way between sites, if more than 2 ms
 	loss           float64
 }
 
@@ -217,7 +218,8 @@ func (n *node) follow() {
 		return
 	}
 	old := n.refs(n.checkpoint)
-	n.checkpoint, n.first = n.checkpoints[due], max(n.first, vsr.Index(due*n.segmentEntries+1))
+	n.checkpoint = n.checkpoints[due]
+	n.first = max(n.first, min(vsr.Index(due*n.segmentEntries), n.agent.KeepLogAfter())+1)
 	for _, ref := range n.refs(n.checkpoint) {
 		if !slices.Contains(old, ref) {
 			_, err := n.blobs.Put(n.contents[ref], chunkBytes)
@@ -262,7 +264,7 @@ func (n *node) Send(to vsr.Slot, parts ...[]byte) {
 	}
 	delay := 100 * time.Microsecond
 	if sites[to] != sites[n.slot] {
-		delay = 2 * time.Millisecond
+		delay = max(2*time.Millisecond, n.distance)
 	}
 	if len(parts) > 1 { // small messages take no time, so that only data fills a link
 		peer.inboundUntil = max(peer.inboundUntil, n.now) + time.Duration(int64(len(payload))*1e9/n.linkRate)
@@ -307,7 +309,7 @@ func (n *node) Learn(committed []*vsr.Entry) {
 }
 
 // CaughtUp succeeds if the primary still has the rest in memory.
-func (n *node) CaughtUp() { n.behind = n.behind && n.commit+vsr.Index(n.segmentEntries) < n.head() }
+func (n *node) CaughtUp() { n.behind = n.behind && n.commit+50 < n.head() }
 
 func (n *node) Install(c storage.Checkpoint, done func(error)) {
 	n.later(50*time.Millisecond, func() {

@@ -18,7 +18,8 @@ type upkeep struct {
 	flushing, compacting, scrubbing bool
 
 	checkpoint vsr.Index // the newest seen
-	trimTo     vsr.Index // the one before it, until the log is trimmed to there
+	trimTo     vsr.Index // the one before it
+	trimmed    vsr.Index
 
 	nextScrub time.Duration
 	scrubFrom vsr.Index // the next log entry to check; zero while the store has its turn
@@ -36,13 +37,12 @@ func (r *Replica) maintain() {
 	if newest := stored.Checkpoint.Base.Index; newest > u.checkpoint {
 		u.trimTo, u.checkpoint = u.checkpoint, newest
 	}
-	switch {
+	switch through := min(u.trimTo, r.agent.KeepLogAfter()); {
 	case u.flushing:
 	case stored.FlushDue:
 		r.step(work.Flush, &u.flushing, "write a segment or checkpoint", r.store.Flush)
-	case u.trimTo > 0 && u.trimTo <= r.state.Stored:
-		through := u.trimTo
-		u.trimTo = 0
+	case through > u.trimmed && through <= r.state.Stored:
+		u.trimmed = through
 		r.step(work.Flush, &u.flushing, "trim the log", func() error { return r.log.Trim(through) })
 	case r.log.Due():
 		r.step(work.Flush, &u.flushing, "prepare a log file", r.log.Prepare)

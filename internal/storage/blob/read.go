@@ -70,10 +70,20 @@ func (s *Store) ReadChunk(ref Ref, i int) (chunk []byte, err error) {
 // ReadAll reads a whole blob and verifies it.
 func (s *Store) ReadAll(ref Ref) (data []byte, err error) {
 	err = s.read(ref, vfs.Direct, func(r *reader) error {
-		if data, err = readBlocks(r.file, 0, int(ref.Size)); err == nil && Sum(data, int(ref.ChunkBytes)) != ref {
-			data, err = nil, ErrDamaged
+		// One huge read would hold up the log's syncs for as long as it took. Hashing
+		// between small ones leaves the disk free half of the time.
+		blocks, sum := vfs.Aligned(int(padded(ref.Size))), newSummer(int(ref.ChunkBytes))
+		for at := int64(0); at < ref.Size; at += maxTransferBytes {
+			if err := readFull(r.file, blocks[at:min(at+maxTransferBytes, int64(len(blocks)))], at); err != nil {
+				return err
+			}
+			sum.write(blocks[at:min(at+maxTransferBytes, ref.Size)])
 		}
-		return err
+		if _, found := sum.finish(); found != ref {
+			return ErrDamaged
+		}
+		data = blocks[:ref.Size]
+		return nil
 	})
 	return data, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"strconv"
 	"strings"
 
@@ -33,12 +34,39 @@ type Ref struct {
 
 // Sum returns the name that data would be stored under.
 func Sum(data []byte, chunkBytes int) Ref {
-	var table Table
-	for at := 0; at < len(data); at += chunkBytes {
-		sum := sha256.Sum256(data[at:min(at+chunkBytes, len(data))])
-		table = append(table, sum[:]...)
+	sum := newSummer(chunkBytes)
+	sum.write(data)
+	_, ref := sum.finish()
+	return ref
+}
+
+// A summer names a blob that it sees a piece at a time.
+type summer struct {
+	chunkBytes int
+	size       int64
+	chunk      hash.Hash // of the chunk that is being filled
+	table      Table
+}
+
+func newSummer(chunkBytes int) summer { return summer{chunkBytes: chunkBytes, chunk: sha256.New()} }
+
+func (s *summer) write(p []byte) {
+	for len(p) > 0 {
+		room := s.chunkBytes - int(s.size%int64(s.chunkBytes))
+		n := min(room, len(p))
+		s.chunk.Write(p[:n])
+		if s.size, p = s.size+int64(n), p[n:]; n == room {
+			s.table = s.chunk.Sum(s.table)
+			s.chunk.Reset()
+		}
 	}
-	return table.ref(int64(len(data)), int32(chunkBytes))
+}
+
+func (s *summer) finish() (Table, Ref) {
+	if s.size > 0 && s.size%int64(s.chunkBytes) != 0 {
+		s.table = s.chunk.Sum(s.table)
+	}
+	return s.table, s.table.ref(s.size, int32(s.chunkBytes))
 }
 
 // Chunks returns the number of chunks. Only the last may be short.
@@ -89,10 +117,10 @@ func parseName(name string) (ref Ref, ok bool) {
 		return Ref{}, false
 	}
 	// A field that does not parse fails the comparison below.
-	hash, _ := hex.DecodeString(fields[0])
+	sum, _ := hex.DecodeString(fields[0])
 	size, _ := strconv.ParseUint(fields[1], 10, 63)
 	chunkBytes, _ := strconv.ParseUint(fields[2], 10, 31)
-	copy(ref.Hash[:], hash)
+	copy(ref.Hash[:], sum)
 	ref.Size, ref.ChunkBytes = int64(size), int32(chunkBytes)
 	return ref, withinBounds(size, chunkBytes) && ref.Path() == dir+"/"+name
 }

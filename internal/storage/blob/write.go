@@ -1,29 +1,24 @@
 package blob
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// maxWriteBytes bounds one write, and so how long a log sync can wait behind it.
-const maxWriteBytes = 512 << 10
+// maxTransferBytes bounds one read or write, and so how long a log sync can wait behind it.
+const maxTransferBytes = 256 << 10
 
 // A Writer streams a new blob to the disk. It is for one goroutine at a time,
 // and must end with Commit or Abort.
 type Writer struct {
-	store      *Store
-	path       string
-	file       vfs.File // nil once ended
-	chunkBytes int
-	size       int64
-	chunk      hash.Hash // of the chunk that is being filled
-	table      Table
-	buffer     []byte // aligned; what is not yet written
-	written    int64
+	store   *Store
+	path    string
+	file    vfs.File // nil once ended
+	sum     summer
+	buffer  []byte // aligned; what is not yet written
+	written int64
 }
 
 // Create starts a blob whose name is not yet known.
@@ -39,8 +34,8 @@ func (s *Store) Create(chunkBytes int) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := padded(min(8*chunkBytes, maxWriteBytes))
-	return &Writer{store: s, path: path, file: file, chunkBytes: chunkBytes, chunk: sha256.New(), buffer: vfs.Aligned(n)[:0:n]}, nil
+	n := padded(min(8*chunkBytes, maxTransferBytes))
+	return &Writer{store: s, path: path, file: file, sum: newSummer(chunkBytes), buffer: vfs.Aligned(n)[:0:n]}, nil
 }
 
 // Put stores data durably, unless the store already holds it.
@@ -61,19 +56,10 @@ func (s *Store) Put(data []byte, chunkBytes int) (Ref, error) {
 
 // Write appends p to the blob.
 func (w *Writer) Write(p []byte) (int, error) {
-	if !withinBounds(uint64(w.size)+uint64(len(p)), uint64(w.chunkBytes)) {
-		return 0, fmt.Errorf("a blob may have at most %d chunks: use chunks larger than %d bytes", MaxChunks, w.chunkBytes)
+	if !withinBounds(uint64(w.sum.size)+uint64(len(p)), uint64(w.sum.chunkBytes)) {
+		return 0, fmt.Errorf("a blob may have at most %d chunks: use chunks larger than %d bytes", MaxChunks, w.sum.chunkBytes)
 	}
-	for rest := p; len(rest) > 0; {
-		room := w.chunkBytes - int(w.size%int64(w.chunkBytes))
-		n := min(room, len(rest))
-		w.chunk.Write(rest[:n])
-		w.size, rest = w.size+int64(n), rest[n:]
-		if n == room {
-			w.table = w.chunk.Sum(w.table)
-			w.chunk.Reset()
-		}
-	}
+	w.sum.write(p)
 	if err := w.append(p); err != nil {
 		return 0, err
 	}
@@ -110,18 +96,16 @@ func (w *Writer) flush() error {
 // Commit makes the blob durable and returns its name.
 func (w *Writer) Commit() (Ref, error) {
 	defer w.Abort()
-	if w.size%int64(w.chunkBytes) != 0 {
-		w.table = w.chunk.Sum(w.table)
-	}
+	table, ref := w.sum.finish()
 	w.pad()
-	if err := w.append(w.table); err != nil {
+	if err := w.append(table); err != nil {
 		return Ref{}, err
 	}
 	w.pad()
 	if err := w.flush(); err != nil {
 		return Ref{}, err
 	}
-	ref, file := w.table.ref(w.size, int32(w.chunkBytes)), w.file
+	file := w.file
 	w.file = nil
 	return ref, w.store.publish(file, w.path, ref)
 }
