@@ -264,7 +264,7 @@ func (a *Agent) request() {
 // ask books a request for about size bytes on p's flow.
 func (a *Agent) ask(p *peer, size int) (ticket, claim) {
 	a.peers.engage(a.now, a.config, p)
-	t, deadline := p.flow.ask(a.now, size, a.config.Timeout)
+	t, r := p.flow.ask(a.now, size, a.config.Timeout)
 	t.Rate = a.pace(p)
-	return t, claim{by: p.slot, at: a.now, until: deadline}
+	return t, claim{by: p.slot, request: r}
 }

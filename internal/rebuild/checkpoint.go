@@ -187,6 +187,14 @@ func (a *Agent) forgotten(ref blob.Ref) bool {
 // slippedAway reports whether the target, or the log after it, can't be had.
 func (a *Agent) slippedAway() bool {
 	c := &a.copy
+	// The others may be too slow to say so, but they drop checkpoints at much the
+	// same time, unless they have leased it.
+	if w := a.wishes.find(c.next.Manifest); w != nil && !a.peers.leased(a.now, c.next) &&
+		a.peers.any(a.now, func(p *peer) bool {
+			return a.now < w.refusals[p.slot] && p.offer.Checkpoint.Base.Index > c.next.Base.Index
+		}) {
+		return true
+	}
 	if a.staging() && c.hasSegments() && a.pull.spans.starved(a.now, &a.peers) {
 		return true
 	}

@@ -70,7 +70,7 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 		return
 	}
 	piece := w.piece(m.Piece)
-	if piece == nil || piece.until == forever {
+	if piece == nil || piece.arrived {
 		return
 	}
 	if !m.Held {
@@ -79,7 +79,7 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 		}
 		return
 	}
-	piece.until = forever
+	piece.arrived = true
 	a.storing += len(m.Data)
 	a.host.Go(work.Receive, func() func() {
 		missing, whole, err := a.storePiece(w, m)

@@ -25,11 +25,12 @@ const (
 type flow struct {
 	throttle throttle
 
-	pending   []request
+	pending   []*request
 	bytes     int // that they will bring
 	tickets   uint64
 	askedAt   time.Duration
 	repliedAt time.Duration
+	latest    ticket        // that data has come for
 	response  time.Duration // the usual time from request to reply
 
 	meterAt    time.Duration // zero unless the window has been full ever since
@@ -58,12 +59,12 @@ func (f *flow) hasRoom() bool {
 // patience returns how long a reply may take before something is likely wrong.
 func (f *flow) patience(least time.Duration) time.Duration { return max(least, 3*f.response) }
 
-func (f *flow) ask(now time.Duration, bytes int, timeout time.Duration) (_ ticket, deadline time.Duration) {
+func (f *flow) ask(now time.Duration, bytes int, timeout time.Duration) (ticket, *request) {
 	f.tickets, f.bytes, f.askedAt = f.tickets+1, f.bytes+bytes, now
 	sending := time.Duration(float64(f.bytes) / f.throttle.rate * float64(time.Second))
-	deadline = now + f.patience(timeout) + 2*sending
-	f.pending = append(f.pending, request{f.tickets, bytes, now, deadline})
-	return ticket{Number: f.tickets, Sent: now}, deadline
+	r := &request{number: f.tickets, bytes: bytes, sent: now, deadline: now + f.patience(timeout) + 2*sending}
+	f.pending = append(f.pending, r)
+	return ticket{Number: r.number, Sent: now}, r
 }
 
 // answered takes a reply, even one that was given up for lost: a link too slow
@@ -74,11 +75,28 @@ func (f *flow) answered(now time.Duration, t ticket, bytes int, timeout time.Dur
 	}
 	f.meter(now, bytes)
 	f.repliedAt = now
-	f.response += (min(now-t.Sent, 2*f.patience(timeout), slowestTimeouts*timeout) - f.response) / 4
-	if i := slices.IndexFunc(f.pending, func(r request) bool { return r.number == t.Number }); i >= 0 {
+	if i := slices.IndexFunc(f.pending, func(r *request) bool { return r.number == t.Number }); i >= 0 {
 		f.bytes -= f.pending[i].bytes
 		f.pending = slices.Delete(f.pending, i, i+1)
 	}
+	// Data comes in order. A refusal or a stray repeat says nothing about the line.
+	if bytes == 0 || !f.latest.before(t) {
+		return
+	}
+	f.latest = t
+	slowest := slowestTimeouts * timeout
+	f.response += (min(now-t.Sent, 2*f.patience(timeout), slowest) - f.response) / 4
+	// Later requests are not lost, only in line. Asking again would lengthen the
+	// line, until a slow link carried nothing but repeats.
+	for _, r := range f.pending {
+		if t.before(ticket{Number: r.number, Sent: r.sent}) {
+			r.deadline = max(r.deadline, min(now+f.patience(timeout), r.sent+slowest))
+		}
+	}
+}
+
+func (t ticket) before(u ticket) bool {
+	return t.Sent < u.Sent || t.Sent == u.Sent && t.Number < u.Number
 }
 
 // meter keeps the rate within reach of what arrives. One that had run far ahead
@@ -103,7 +121,7 @@ func (f *flow) tick(now time.Duration) (stalled bool) {
 	if f.hasRoom() {
 		f.meterAt = 0
 	}
-	f.pending = slices.DeleteFunc(f.pending, func(r request) bool {
+	f.pending = slices.DeleteFunc(f.pending, func(r *request) bool {
 		if now < r.deadline {
 			return false
 		}

@@ -215,12 +215,16 @@ func (s *peers) newest(now time.Duration, beyond vsr.Index) (best storage.Checkp
 	return best
 }
 
+func (s *peers) leased(now time.Duration, c storage.Checkpoint) bool {
+	return s.any(now, func(p *peer) bool { return p.offer.Leased == c })
+}
+
 // substitute returns a later checkpoint that a donor has leased, if none has
 // leased the one that was asked for. Where checkpoints come faster than round
 // trips, any that the receiver names has gone by the time that the donor hears.
 func (s *peers) substitute(now time.Duration, asked storage.Checkpoint) (best storage.Checkpoint) {
 	able := func(p *peer) bool { return p.offer.Leased.Base.Index > asked.Base.Index }
-	if asked == noCheckpoint || s.any(now, func(p *peer) bool { return p.offer.Leased == asked }) {
+	if asked == noCheckpoint || s.leased(now, asked) {
 		return noCheckpoint
 	}
 	for _, p := range s.all {

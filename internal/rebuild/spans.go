@@ -50,7 +50,7 @@ func (s *spans) first() vsr.Index {
 func (s *spans) skip(i vsr.Index) {
 	s.list = slices.DeleteFunc(s.list, func(r span) bool { return r.last <= i })
 	if s.next = max(s.next, i+1); len(s.list) > 0 && s.list[0].first <= i && s.list[0].entries == nil {
-		if r := &s.list[0]; r.until == 0 { // donors may have trimmed its start
+		if r := &s.list[0]; r.request == nil { // donors may have trimmed its start
 			r.first = i + 1
 		}
 	}
@@ -111,7 +111,7 @@ func (s *spans) fill(entries []*vsr.Entry) {
 		return
 	}
 	r := &s.list[i]
-	r.entries, r.until = entries[:min(len(entries), int(r.last-r.first+1))], forever
+	r.entries, r.arrived = entries[:min(len(entries), int(r.last-r.first+1))], true
 	r.bytes = sizeOf(r.entries)
 	s.entryBytes += (r.bytes/len(r.entries) - s.entryBytes) / 2
 	if end := r.first + vsr.Index(len(r.entries)); end <= r.last {

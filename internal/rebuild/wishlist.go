@@ -15,18 +15,18 @@ const maxOpenBlobs = 32
 // A claim says that a donor has been asked for something. It lapses by itself,
 // so a lost request, a lost reply and a dead donor need no handling.
 type claim struct {
-	by        vsr.Slot
-	at, until time.Duration
+	by      vsr.Slot
+	request *request // nil if nobody has been asked
+	arrived bool     // and is being stored, or waits its turn
 }
 
-// forever is the end of a claim on what has arrived, and waits for the disk.
-const forever = time.Duration(1<<63 - 1)
-
-func (c claim) free(now time.Duration) bool { return now >= c.until }
+func (c claim) free(now time.Duration) bool {
+	return !c.arrived && (c.request == nil || now >= c.request.deadline)
+}
 
 // overdue reports whether another donor has had this for longer than the taker would need.
 func (c claim) overdue(now time.Duration, taker vsr.Slot, patience time.Duration) bool {
-	return c.until != forever && c.by != taker && now-c.at >= patience
+	return !c.arrived && c.request != nil && c.by != taker && now-c.request.sent >= patience
 }
 
 // A piece is a chunk, or the table, that is not yet on the disk.

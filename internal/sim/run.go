@@ -87,7 +87,6 @@ func (w *world) live() {
 	w.heal()
 	w.spawn(w.founder)
 	if w.chance(0.5) {
-		w.plan.requestGap = max(w.plan.requestGap, w.gentleGap())
 		w.spawn(w.load) // but an idle cluster must recover too
 	}
 	w.demandRecovery()
@@ -101,15 +100,6 @@ func (w *world) live() {
 		w.demandRecovery()
 	}
 	w.stopTasks()
-}
-
-// gentleGap spaces requests so that checkpoints fall about three election
-// timeouts apart. A copy takes several round trips, and must be given a
-// checkpoint that lasts that long. A real one lasts for hundreds.
-func (w *world) gentleGap() time.Duration {
-	requestBytes := int64(50 + 20*(w.plan.batch+1))
-	settings := w.oracle.truth.witness.State().Settings
-	return 3 * election * time.Duration(requestBytes) / time.Duration(min(settings.CheckpointBytes, w.plan.settings.CheckpointBytes))
 }
 
 // RunMany simulates count seeds from first on, so many at a time, and calls each
