@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -256,5 +257,19 @@ func (w *world) checkStore(p *process) {
 		if p.checkpoint = index; state.Checkpoint != truth.after[index].Checkpoint {
 			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
 		}
+		if !p.disk.everRotten && w.oracle.rand.Float64() < 3*w.plan.auditing {
+			w.checkCheckpoint(p, state.Checkpoint)
+		}
+	}
+}
+
+// checkCheckpoint cuts the power to a copy of the disk, and verifies a checkpoint
+// that is said to be durable. The log before it may now be trimmed.
+func (w *world) checkCheckpoint(p *process, c storage.Checkpoint) {
+	w.probes["sim: checkpoint checked against the disk"]++
+	report, err := storage.Verify(p.fs.Crash(w.oracle.rand))
+	// A copy of a later checkpoint may have deleted the segments that it expires.
+	if err != nil || report.Checkpoint.Base.Index < c.Base.Index || len(report.Problems) > 0 && report.Copying == 0 {
+		violate(durability, "%v's checkpoint at %v would not survive a power cut: %v, %q", p, c.Base.Point, err, report.Problems)
 	}
 }

@@ -76,12 +76,7 @@ var mutants = []mutant{
 		{"vsr/rollcall.go", "func (r *Replica) unanimous(opening *Entry) bool {", "func (r *Replica) unanimous(opening *Entry) bool {\nspare := opening.Roster.Seated() - r.quorum()"},
 		{"vsr/rollcall.go", `ack.durable < opening.Index) {`, "ack.durable < opening.Index) {\nif spare--; spare >= 0 { continue }"},
 	}},
-	{name: "init-founds-a-second-log", patches: []patch{
-		{"vsr/founding.go", `if t.Commit.Index > 0 {`, `if false {`},
-		{"vsr/founding.go", `if best != r.slot {`, `if false {`},
-		{"vsr/rollcall.go", ` || m.Founding && r.log.committed.Index > 0`, ``},
-		{"vsr/founding.go", `if roster.Log == (LogID{}) {`, `if true {`},
-	}},
+	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
 	// Reads, and what clients are told.
 	{name: "read-without-confirmation", patches: []patch{{"vsr/read.go", `if s.open && r.confirmed(s.begun) {`, `if s.open {`}}},
