@@ -142,6 +142,12 @@ func (w *world) gracefulStop(t *task, m *machine) {
 	if t.await(5*election, func() bool { return p.dead || p.replica.Stopped() }) && !p.dead {
 		w.probes["sim: orderly stop"]++
 	}
+	if t.await(election, func() bool { return p.dead || p.atRest() }) && !p.dead {
+		if err := p.replica.Close(); err != nil && !p.blown() {
+			violate(soundness, "%v failed to close: %v", p, err)
+		}
+		w.checkAnswers()
+	}
 	if !p.dead {
 		w.kill(m, killed)
 		w.revive(t, m.slot)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -152,6 +153,11 @@ func (p *process) finish(which work.Lane, then func()) {
 			p.input(then)
 		}
 	})
+}
+
+// atRest reports whether the process could close its files now.
+func (p *process) atRest() bool {
+	return p.paused == 0 && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return len(l.jobs) > 0 })
 }
 
 // abandonJobs lets a dead process's coroutines run out, on a disk that nobody has.
