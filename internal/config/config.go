@@ -94,13 +94,6 @@ type Protocol struct {
 	Vacate    Duration `toml:"vacate,omitempty"`    // of silence, before a replica loses its seat
 	Window    Size     `toml:"window,omitempty"`    // of the log kept in memory
 	Flight    Size     `toml:"flight,omitempty"`    // sent to one follower and not yet on its disk
-
-	// These choose between designs that are being compared.
-	Batching       string   `toml:"batching,omitempty"`
-	Depth          int      `toml:"depth,omitempty"`
-	Spacing        Duration `toml:"spacing,omitempty"`
-	ForwardSpacing Duration `toml:"forward_spacing,omitempty"`
-	Relay          bool     `toml:"relay,omitempty"`
 }
 
 // Debug holds aids to diagnosis.

@@ -22,8 +22,6 @@ const (
 	resultChannel
 	beaconChannel
 	rebuildChannel
-	relayChannel
-	relayedChannel
 )
 
 // An Attempt names one sending of one batch of a replica's clients' writes.
@@ -179,10 +177,6 @@ func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err
 		message = readBeacon(r)
 	case rebuildChannel:
 		message = Rebuild(r.Take(r.Len()))
-	case relayChannel:
-		message = Relay{vsr.Slot(r.Byte()), r.Bytes(), r.Bytes(), r.Take(r.Len())}
-	case relayedChannel:
-		message = Relayed{vsr.Slot(r.Byte()), r.Take(r.Len())}
 	default:
 		r.Fail()
 	}
@@ -226,14 +220,6 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		}
 	case Result:
 		r.onResult(m)
-	case Relay:
-		if r.config.Relay {
-			r.onRelay(slot, m)
-		}
-	case Relayed:
-		if r.config.Relay {
-			r.Receive(m.Origin, m.Frame, nil)
-		}
 	case Rebuild:
 		if sameLog {
 			err = r.agent.Receive(r.now, r.local(), slot, m)

@@ -123,7 +123,7 @@ func (r *Replica) forward() {
 	if !f.unsent || !r.state.InTouch {
 		return
 	}
-	if !r.state.Leading && r.now-f.lastSent < time.Duration(min(len(f.batches)-1, 32))*r.config.ForwardSpacing {
+	if !r.state.Leading && !spaced(r.now-f.lastSent, len(f.batches)-1, forwardSpacing) {
 		return
 	}
 	f.unsent, f.lastSent = false, r.now

@@ -64,14 +64,6 @@ type Config struct {
 	Store    storage.Options
 	Rebuild  rebuild.Config // but for Self and Sites
 
-	// Batching says when the primary cuts an entry: "disk" (the default), "eager",
-	// "depth" or "spaced". Depth and Spacing tune the last two.
-	Batching                string
-	Depth                   int
-	Spacing, ForwardSpacing time.Duration
-	// Relay sends entries to each other site once.
-	Relay bool
-
 	// ScrubBytesPerSecond is how fast stored data is reread in search of rot, and
 	// ScrubPause the rest between rounds: 8 MiB/s and 10 s.
 	ScrubBytesPerSecond int64
@@ -227,12 +219,8 @@ func (r *Replica) Flush() {
 		r.env.Go(work.Log, func() func() { return r.then("write the log", r.log.Write(*write), r.protocol.Written) })
 		r.preview(write.Entries)
 	}
-	if r.config.Relay && r.state.Leading {
-		r.dispatchRelaying(sends)
-	} else {
-		for _, send := range sends {
-			r.dispatch(send)
-		}
+	for _, send := range sends {
+		r.dispatch(send)
 	}
 	r.replies = r.replies[:0]
 

@@ -14,9 +14,19 @@ const (
 	queueBytes    = 64 << 20  // waiting to be proposed
 	backlogBytes  = 32 << 20  // of the log not yet on this replica's own disk
 
-	// diskWait is how long proposals wait for the primary's own write to finish.
-	diskWait = time.Millisecond
+	entrySpacing   = 150 * time.Microsecond
+	forwardSpacing = 20 * time.Microsecond
 )
+
+// spaced reports whether it is time for another batch: the more are under way, the
+// longer the gap. So a lone request waits for nothing, and no timer is needed, as
+// whatever is under way will come back. Under load the gap settles at the geometric
+// mean of the step and the round trip, which keeps it a small part of the latency
+// on any network, while the cost of a batch is paid far less often.
+func spaced(gap time.Duration, underWay int, step time.Duration) bool {
+	const maxSteps = 32
+	return gap >= time.Duration(min(underWay, maxSteps))*step
+}
 
 // sequencer turns forwarded batches into entries on the primary, and answers
 // them once they are executed.
@@ -75,9 +85,7 @@ func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt)
 	}
 }
 
-// sequence proposes what is queued. There is no linger: an entry is cut whenever
-// the log's last write has finished, so the disk sets the pace, and batches are
-// as small as the load allows.
+// sequence proposes what is queued, or turns it away if this is not the primary.
 func (r *Replica) sequence() {
 	s := &r.sequencer
 	if !r.state.Leading {
@@ -87,15 +95,7 @@ func (r *Replica) sequence() {
 		s.queue, s.queued = nil, 0
 		return
 	}
-	due := r.state.UnwrittenBytes == 0 || r.now-s.lastCut >= diskWait
-	switch uncommitted := r.state.Head.Index - r.state.Commit.Index; r.config.Batching {
-	case "eager":
-		due = true
-	case "depth":
-		due = int(uncommitted) < r.config.Depth
-	case "spaced":
-		due = r.now-s.lastCut >= time.Duration(min(uncommitted, 32))*r.config.Spacing
-	}
+	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
 		r.protocol.Accepting() && s.inFlight < pipelineBytes && r.state.UnwrittenBytes < backlogBytes {
 		r.cut()

@@ -36,8 +36,6 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
-		Batching: c.Protocol.Batching, Depth: c.Protocol.Depth, Relay: c.Protocol.Relay,
-		Spacing: c.Protocol.Spacing.Duration, ForwardSpacing: c.Protocol.ForwardSpacing.Duration,
 		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize)},
 		Store: storage.Options{
 			MemoryBytes: int64(c.Storage.Memory),
