@@ -206,6 +206,9 @@ func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	ours := bytes.Equal(standing.GetLogId(), c.logID)
 	ready := ours && usable(standing)
 	l.away = !ours || standing.GetReadiness() != pb.Readiness_READINESS_WAITING
+	if r := l.replica; r.hampered != standing.GetHampered() {
+		c.reassess(r, r.distance, standing.GetHampered())
+	}
 	if ready == l.ready {
 		return
 	}

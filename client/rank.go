@@ -13,6 +13,7 @@ import (
 type replica struct {
 	address  string
 	distance time.Duration // the shortest round trip seen, or unmeasured
+	hampered bool          // it has said that a neighbour would serve better
 	excuse   error         // why it could not be used at the last try
 
 	// The client does not go back to a replica that has just failed it, and stays
@@ -70,6 +71,7 @@ func (r *replica) shun(now instant) {
 }
 
 // rank orders replicas by site, nearest first, and within a site as given.
+// Hampered ones come last.
 func rank(replicas []*replica) (ranked []*replica) {
 	for rest := slices.Clone(replicas); len(rest) > 0; {
 		nearest := slices.MinFunc(rest, func(a, b *replica) int { return cmp.Compare(a.distance, b.distance) }).distance
@@ -81,6 +83,8 @@ func rank(replicas []*replica) (ranked []*replica) {
 			return near
 		})
 	}
+	hampered := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.hampered })
+	ranked = append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.hampered }), hampered...)
 	return ranked
 }
 
@@ -108,14 +112,11 @@ func (c *Client) startSurveys() {
 // for a passing reason, but ever more rarely.
 func (c *Client) survey(r *replica, tried chan<- bool) {
 	for samples := 0; c.life.Err() == nil; {
-		distance, ok := c.measure(r.address)
+		distance, hampered, ok := c.measure(r.address)
 		if ok {
 			samples++
 			c.mu.Lock()
-			before := rank(c.replicas)
-			if r.distance = min(r.distance, distance); !slices.Equal(before, rank(c.replicas)) && c.trouble == none {
-				c.rouse()
-			}
+			c.reassess(r, min(r.distance, distance), hampered)
 			c.mu.Unlock()
 		}
 		if tried != nil {
@@ -126,18 +127,27 @@ func (c *Client) survey(r *replica, tried chan<- bool) {
 	}
 }
 
-func (c *Client) measure(address string) (distance time.Duration, ok bool) {
+// reassess records news of a replica, and looks for a better one if need be.
+func (c *Client) reassess(r *replica, distance time.Duration, hampered bool) {
+	before := rank(c.replicas)
+	r.distance, r.hampered = distance, hampered
+	if !slices.Equal(before, rank(c.replicas)) && c.trouble == none {
+		c.rouse()
+	}
+}
+
+func (c *Client) measure(address string) (distance time.Duration, hampered, ok bool) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	conn, _, err := c.dial(ctx, address)
+	conn, standing, err := c.dial(ctx, address)
 	if err != nil {
-		return 0, false
+		return 0, false, false
 	}
 	context.AfterFunc(ctx, conn.close)
 	for range surveyPings - 1 {
 		if _, err := conn.ping(); err != nil {
-			return 0, false
+			return 0, false, false
 		}
 	}
-	return conn.roundTrip, true
+	return conn.roundTrip, standing.GetHampered(), true
 }

@@ -54,10 +54,10 @@ func (s *Server) refresh() *pb.Standing {
 	case report.Role.Votes():
 		readiness = pb.Readiness_READINESS_WAITING
 	}
-	if old := s.standing.Load(); old.GetReadiness() == readiness && bytes.Equal(old.GetLogId(), logID) {
+	if old := s.standing.Load(); old.GetReadiness() == readiness && old.GetHampered() == report.Hampered && bytes.Equal(old.GetLogId(), logID) {
 		return old
 	}
-	standing := &pb.Standing{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot)}
+	standing := &pb.Standing{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot), Hampered: report.Hampered}
 	s.standing.Store(standing)
 	for session := range s.sessions {
 		session.announce()

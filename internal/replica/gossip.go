@@ -132,6 +132,18 @@ func (r *Replica) reach() time.Duration {
 // clearlyNearer needs a wide margin, so that leadership doesn't chase noise.
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
 
+// hampered reports whether clients would do much better at a replica next door.
+func (r *Replica) hampered() bool {
+	reach := r.reach()
+	for slot, site := range r.config.Sites {
+		p := &r.gossip.peers[slot]
+		if site == r.config.Sites[r.config.Slot] && r.reachable(p) && p.Eligible && clearlyNearer(p.Reach, reach) {
+			return r.ready()
+		}
+	}
+	return false
+}
+
 // bestSuccessor returns the eligible follower that is nearest to a quorum, or
 // this replica's own slot if there is none.
 func (r *Replica) bestSuccessor() vsr.Slot {

@@ -28,8 +28,9 @@ type Replica struct {
 	Site        string `json:"site"`
 	Incarnation string `json:"incarnation"`
 	Role        Role   `json:"role"`
-	Ready       bool   `json:"ready"`   // serves clients
-	History     bool   `json:"history"` // its disk has been seated since it was last blank
+	Ready       bool   `json:"ready"`    // serves clients
+	Hampered    bool   `json:"hampered"` // but its link is much slower than a neighbour's
+	History     bool   `json:"history"`  // its disk has been seated since it was last blank
 
 	View    uint64   `json:"view"`
 	Primary int      `json:"primary"` // -1 if it hears none

@@ -139,6 +139,7 @@ const (
 	Overloaded
 	Forgetful // it commits, and reports that the outcome is unknown
 	Hung      // it holds requests until its mood changes, and then acts on them
+	Hampered  // it is sound, but says that its link is slow
 )
 
 // A Replica is an api.Backend.
@@ -181,7 +182,7 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mood {
-	case Sound:
+	case Sound, Hampered:
 		request(nil)
 	case Recovering, Adrift, Sulking:
 		request(replica.ErrNotReady)
@@ -243,6 +244,8 @@ func (r *Replica) Status() status.Replica {
 		report.Role, report.Ready = status.Recovering, false
 	case Adrift:
 		report.Role, report.Ready = status.Electing, false
+	case Hampered:
+		report.Hampered = true
 	default:
 	}
 	return report

@@ -385,8 +385,10 @@ type Standing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Readiness Readiness              `protobuf:"varint,1,opt,name=readiness,proto3,enum=ledgerlog.v1.Readiness" json:"readiness,omitempty"`
 	// Names one founding of the cluster. Empty until the replica knows it.
-	LogId         []byte `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Slot          uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	LogId []byte `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Slot  uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	// It serves, but over a much slower link than another replica in its site.
+	Hampered      bool `protobuf:"varint,4,opt,name=hampered,proto3" json:"hampered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Standing) GetSlot() uint32 {
 		return x.Slot
 	}
 	return 0
+}
+
+func (x *Standing) GetHampered() bool {
+	if x != nil {
+		return x.Hampered
+	}
+	return false
 }
 
 type Failure struct {
@@ -528,11 +537,12 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x122\n" +
-	"\bstanding\x18\x05 \x01(\v2\x16.ledgerlog.v1.StandingR\bstanding\"l\n" +
+	"\bstanding\x18\x05 \x01(\v2\x16.ledgerlog.v1.StandingR\bstanding\"\x88\x01\n" +
 	"\bStanding\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"}\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1a\n" +
+	"\bhampered\x18\x04 \x01(\bR\bhampered\"}\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
