@@ -28,7 +28,7 @@ func (v *devVerb) connect() (*client.Client, error) {
 
 type devUpVerb struct {
 	Replicas int `default:"5" enum:"3,5,7" help:"How many replicas a new cluster has."`
-	Port     int `default:"7400" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
+	Port     int `default:"7400" env:"LEDGERLOG_DEV_PORT" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
 }
 
 func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {

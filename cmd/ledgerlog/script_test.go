@@ -22,14 +22,23 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": 
 
 // TestScripts runs the scripts in testdata against real replica processes.
 func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+	params := scriptParams()
+	params.Dir = "testdata"
+	testscript.Run(t, params)
+}
+
+func scriptParams() testscript.Params {
+	return testscript.Params{
 		RequireExplicitExec: true,
-		Setup:               func(env *testscript.Env) error { env.Setenv("GORACE", "atexit_sleep_ms=0"); return nil },
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("LEDGERLOG_DEV_PORT", "0")
+			return nil
+		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "slay": slay, "rot": rot,
 		},
-	})
+	}
 }
 
 // await PATTERN COMMAND... repeats a command until its output matches.

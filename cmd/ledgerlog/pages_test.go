@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+var (
+	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
+	// What differs from run to run: times of day, durations and random ids.
+	incidental = regexp.MustCompile(`\d{4}-[\d-]+T[\d:.]+Z|\d+\.\d s|[0-9a-f]{32}|[0-9a-f]{8}-[0-9a-f-]{27}`)
+)
+
+// TestPages runs the commands in the documentation's console blocks, and expects
+// each line of output that is shown. This test's binary is also the program that
+// `go run ./cmd/ledgerlog` would build.
+func TestPages(t *testing.T) {
+	var scripts []string
+	for _, page := range []string{"../../README.md"} {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		script := filepath.Join(t.TempDir(), filepath.Base(page)+".txtar")
+		if err := os.WriteFile(script, []byte(scriptOf(t, string(text))), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		scripts = append(scripts, script)
+	}
+	params := scriptParams()
+	params.Files = scripts
+	testscript.Run(t, params)
+}
+
+func scriptOf(t *testing.T, page string) string {
+	var script strings.Builder
+	for _, block := range consoleBlock.FindAllStringSubmatch(page, -1) {
+		for _, step := range strings.Split("\n"+block[1], "\n$ ")[1:] {
+			command, output, _ := strings.Cut(step, "\n")
+			command = strings.Replace(command, "go run ./cmd/ledgerlog", "ledgerlog", 1)
+			switch {
+			case command == "ledgerlog dev":
+				script.WriteString("exec ledgerlog dev &dev&\nawait '5 of 5 replicas vote' ledgerlog status\n")
+			case strings.Contains(output, "ledgerlog: error:"):
+				fmt.Fprintln(&script, "! exec", command)
+			default:
+				fmt.Fprintln(&script, "exec", command)
+			}
+			script.WriteString(expectations(output))
+		}
+	}
+	if !strings.Contains(script.String(), "dev wipe") {
+		t.Fatalf("the page's demonstration was not found; its script is:\n%s", script.String())
+	}
+	return script.String() + "kill -INT dev\nwait dev\n"
+}
+
+func expectations(output string) (script string) {
+	for line := range strings.SplitSeq(output, "\n") {
+		stream, fixed := "stdout", incidental.Split(line, -1)
+		if strings.HasPrefix(line, "ledgerlog: error:") {
+			stream = "stderr"
+		}
+		for i := range fixed {
+			fixed[i] = regexp.QuoteMeta(fixed[i])
+		}
+		if line != "" {
+			script += fmt.Sprintf("%s '^%s$'\n", stream, strings.ReplaceAll(strings.Join(fixed, ".+"), "'", "''"))
+		}
+	}
+	return script
+}
