@@ -30,6 +30,7 @@ type Bench struct {
 
 // Run ends early if ctx does, and still reports on the load so far.
 func (b Bench) Run(ctx context.Context) (*Result, error) {
+	defer CollectRarely()()
 	meta, err := b.survey(ctx)
 	if err != nil {
 		return nil, err
@@ -107,7 +108,6 @@ func (b *Bench) measure(ctx context.Context, watcher *watcher) (*Result, error) 
 	command := b.Command
 	if w.processes() == 1 {
 		command = nil
-		defer CollectRarely()()
 	}
 	run, err := Start(ctx, b.Plan, command)
 	if err != nil {
