@@ -55,7 +55,7 @@ func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {
 }
 
 func welcome(cluster *dev.Cluster, dir string) {
-	fmt.Printf("%d replicas are running, with their data and logs in %s:\n\n", len(cluster.Config.Replicas), dir)
+	fmt.Printf("%d replicas are running, with their data and logs in %s. Each has a status page:\n\n", len(cluster.Config.Replicas), dir)
 	for slot, r := range cluster.Config.Replicas {
 		fmt.Printf("  replica %d  %-5s  http://%s\n", slot, r.Site, r.Client)
 	}
@@ -93,9 +93,14 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 	if int(v.Slot) >= len(reports) {
 		return fmt.Errorf("there is no replica %d: choose one from 0 to %d", v.Slot, len(reports)-1)
 	}
-	others := summarize(append(reports[:v.Slot:v.Slot], reports[v.Slot+1:]...))
-	if others.Voters <= len(reports)/2 {
-		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others.Voters)
+	others := 0
+	for slot, report := range reports {
+		if slot != int(v.Slot) && report.Err == nil && report.Status.Role.Votes() {
+			others++
+		}
+	}
+	if others <= len(reports)/2 {
+		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others)
 	}
 	if err := dev.Wipe(ctx, parent.Dir, v.Slot); err != nil {
 		return err
@@ -110,9 +115,9 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 			fmt.Printf("Replica %d votes again after %.1f s, at position %d.\n", v.Slot, time.Since(start).Seconds(), r.Position)
 			return nil
 		}
-		if line := strings.TrimSpace(fmt.Sprint(r.Role, " ", remark(r))); line != shown {
-			shown = line
-			fmt.Printf("  %5.1f s  %s\n", time.Since(start).Seconds(), line)
+		if stage := fmt.Sprint(r.Role, r.Rebuild.Phase, int(time.Since(start).Seconds())); stage != shown {
+			shown = stage
+			fmt.Printf("  %5.1f s  %s\n", time.Since(start).Seconds(), strings.TrimSpace(fmt.Sprint(r.Role, "  ", showProgress(&r.Rebuild))))
 		}
 	}
 	return ctx.Err()

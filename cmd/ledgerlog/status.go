@@ -4,20 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/monitor"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
 type statusVerb struct {
+	Watch bool   `short:"w" xor:"how" help:"Show it again every second, until interrupted."`
+	Serve string `xor:"how" placeholder:"HOST:PORT" help:"Serve the status page at a loopback address, so that the browser needs no certificate."`
 	format
 	target
 }
+
+// watchPeriod is also how long a replica has to answer, so that a frozen one
+// doesn't freeze the display.
+const watchPeriod = time.Second
 
 func (v *statusVerb) Run(ctx context.Context) error {
 	c, err := v.connect(pki.RoleRead)
@@ -25,87 +35,155 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	overview := summarize(c.Status(ctx))
-	if err := v.print(os.Stdout, overview); err != nil || overview.Available {
+	switch {
+	case v.Watch:
+		return v.watch(ctx, c)
+	case v.Serve != "":
+		return v.serve(ctx, c)
+	}
+	o := survey(ctx, c, v.Timeout)
+	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
 	}
 	return errors.New("the cluster is not taking writes")
 }
 
-// An overview is the cluster as its replicas describe it.
-type overview struct {
-	Cluster   string `json:"cluster"`
-	LogID     string `json:"log_id"`
-	Available bool   `json:"available"`
-	Slots     int    `json:"slots"`
-	Voters    int    `json:"voters"`
-	// Spare is how many more replicas may fail while commits go on.
-	Spare    int        `json:"spare"`
-	Position uint64     `json:"position"`
-	Replicas []reported `json:"replicas"`
-}
-
-type reported struct {
-	Address string `json:"address"`
-	Error   string `json:"error,omitempty"`
-	*status.Replica
-}
-
-func summarize(reports []client.Report) (o overview) {
-	for _, report := range reports {
-		r := reported{Address: report.Address, Replica: report.Status}
-		if report.Err != nil {
-			r.Error = report.Err.Error()
+func survey(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var reports []status.Report
+	for _, r := range c.Status(ctx) {
+		report := status.Report{Address: r.Address, Replica: r.Status}
+		if r.Err != nil {
+			report.Error = r.Err.Error()
 		}
-		if o.Replicas = append(o.Replicas, r); r.Replica == nil {
-			continue
-		}
-		o.Cluster, o.Slots, o.Position = r.Cluster, len(r.Peers), max(o.Position, r.Position)
-		if r.LogID != "" {
-			o.LogID = r.LogID
-		}
-		if r.Role.Votes() {
-			o.Voters++
-		}
-		o.Available = o.Available || r.Ready
+		reports = append(reports, report)
 	}
-	o.Spare = max(o.Voters-(o.Slots/2+1), 0)
-	return o
+	return status.Assess(reports...)
 }
+
+func (v *statusVerb) watch(ctx context.Context, c *client.Client) error {
+	const home = "\x1b[H\x1b[J" // and clear the screen
+	info, err := os.Stdout.Stat()
+	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
+	for ticks := time.Tick(watchPeriod); ; {
+		o := overview(survey(ctx, c, watchPeriod))
+		switch now := time.Now().Format(time.TimeOnly); {
+		case ctx.Err() != nil:
+			return nil
+		case v.JSON:
+			err = v.print(os.Stdout, o)
+		case terminal:
+			_, err = fmt.Printf("%s%s  %v\n", home, now, o)
+		default:
+			_, err = fmt.Printf("%s  %v\n\n", now, o)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+	}
+}
+
+func (v *statusVerb) serve(ctx context.Context, c *client.Client) error {
+	if !config.Loopback(v.Serve) {
+		return errors.New("the page would need no certificate, so give --serve a loopback address such as 127.0.0.1:8080")
+	}
+	listener, err := net.Listen("tcp", v.Serve)
+	if err != nil {
+		return err
+	}
+	page := monitor.Page(func(ctx context.Context) status.Overview { return survey(ctx, c, watchPeriod) })
+	server := &http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { server.Close() })
+	fmt.Printf("The status page is at http://%v/ until you press Ctrl-C.\n", listener.Addr())
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type overview status.Overview
 
 func (o overview) String() string {
 	var text strings.Builder
 	switch {
 	case o.Cluster == "":
-		text.WriteString("No replica answered.\n\n")
+		text.WriteString("No replica answered.\n")
 	case o.LogID == "":
-		fmt.Fprintf(&text, "Cluster %s has no log. If it is new, run `ledgerlog init`.\n\n", o.Cluster)
+		fmt.Fprintf(&text, "Cluster %s has no log. If it is new, start every replica and run `ledgerlog init`.\n", o.Cluster)
 	case o.Available:
-		fmt.Fprintf(&text, "Cluster %s is available: %d of %d replicas vote, and %d more may fail.\nLog %s, at position %d.\n\n",
-			o.Cluster, o.Voters, o.Slots, o.Spare, o.LogID, o.Position)
+		fmt.Fprintf(&text, "Cluster %s is available: %d of %d replicas vote, and %d more may fail.\n", o.Cluster, o.Voters, o.Slots, o.Spare)
+	case len(o.Awaiting) > 0:
+		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote. It awaits %s.\n", o.Cluster, o.Voters, o.Slots, status.Name(o.Awaiting))
 	default:
-		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote.\nLog %s, at position %d.\n\n",
-			o.Cluster, o.Voters, o.Slots, o.LogID, o.Position)
+		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote.\n", o.Cluster, o.Voters, o.Slots)
 	}
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tVIEW\tPOSITION\tLAG\t")
-	for _, r := range o.Replicas {
-		if r.Replica == nil {
-			fmt.Fprintf(table, "-\t-\t%s\tunreachable\t-\t-\t-\t%s\n", r.Address, strings.TrimPrefix(r.Error, r.Address+": "))
-			continue
+	if o.LogID != "" {
+		fmt.Fprintf(&text, "Log %s, in view %d, at position %d.\n", o.LogID, o.View, o.Position)
+	}
+	if len(o.Members) > 0 {
+		text.WriteString("\n" + o.table())
+	}
+	for _, m := range o.Members {
+		if m.Rebuild != nil {
+			fmt.Fprintf(&text, "\nReplica %d  %s\n%s", m.Slot, showProgress(m.Rebuild), showDonors(m.Rebuild))
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n",
-			r.Slot, r.Site, r.Address, r.Role, r.View, r.Position, o.Position-r.Position, remark(r.Replica))
 	}
-	table.Flush()
-	return strings.TrimRight(text.String(), " \n")
+	if len(o.Advice) > 0 {
+		text.WriteString("\n" + strings.Join(o.Advice, "\n"))
+	}
+	return strings.TrimSpace(text.String())
 }
 
-func remark(r *status.Replica) string {
-	b := r.Rebuild
-	if b.Phase == status.Idle || b.Phase == "" {
-		return r.Notice
+func (o overview) table() string {
+	var padded, text strings.Builder
+	table := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\t")
+	for _, m := range o.Members {
+		progress := fmt.Sprintf("%d\t%d", m.Position, m.Lag)
+		if m.Role == status.Unreachable {
+			progress = "-\t-"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, m.Address, m.Role, progress, m.Remark)
 	}
-	return strings.TrimSpace(fmt.Sprintf("%s: %s of %s at %s/s, %v left. %s", b.Phase, showBytes(b.BytesDone),
-		showBytes(b.BytesDone+b.BytesLeft), showBytes(b.BytesPerSecond), b.TimeLeft.Round(time.Second), r.Notice))
+	table.Flush()
+	for line := range strings.Lines(padded.String()) {
+		fmt.Fprintln(&text, strings.TrimRight(line, " \n"))
+	}
+	return text.String()
+}
+
+// showProgress draws a bar. The total is an estimate, and grows with the log.
+func showProgress(r *status.Rebuild) string {
+	const width = 24
+	if !r.Active() {
+		return ""
+	}
+	total := max(r.BytesDone+r.BytesLeft, 1)
+	done := min(max(float64(r.BytesDone)/float64(total), 0), 1)
+	filled, outlook := int(done*width), ""
+	if r.Outrun {
+		outlook = ", not gaining"
+	} else if r.TimeLeft > 0 {
+		outlook = fmt.Sprintf(", %v left", max(r.TimeLeft.Round(time.Second), time.Second))
+	}
+	return fmt.Sprintf("%s%s %3d%%  %s: %s of %s at %s/s%s", strings.Repeat("█", filled), strings.Repeat("░", width-filled),
+		int(100*done), r.Phase, showBytes(r.BytesDone), showBytes(total), showBytes(r.BytesPerSecond), outlook)
+}
+
+func showDonors(r *status.Rebuild) string {
+	var shares []string
+	for slot, bytes := range r.BytesByDonor {
+		if bytes > 0 {
+			shares = append(shares, fmt.Sprintf("%s from replica %d", showBytes(bytes), slot))
+		}
+	}
+	if len(shares) == 0 {
+		return ""
+	}
+	return "           " + strings.Join(shares, ", ") + "\n"
 }

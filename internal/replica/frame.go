@@ -66,6 +66,7 @@ type Beacon struct {
 	Reach      time.Duration // its round trip to the nearest quorum
 	Position   ledger.Position
 	Mark       Mark
+	Rebuild    *status.Rebuild // its progress, while it copies, so that any replica can show it
 }
 
 // A Mark is the state hash at one entry.
@@ -148,7 +149,11 @@ func readResult(r *wire.Reader) Result {
 
 func (m Beacon) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, []byte(m.Role)), m.Eligible)
-	return appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
+	b = appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
+	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
+		b = appendProgress(b, m.Rebuild)
+	}
+	return b
 }
 
 func readBeacon(r *wire.Reader) Beacon {
@@ -156,7 +161,31 @@ func readBeacon(r *wire.Reader) Beacon {
 	r.Require(len(m.Role) <= 32)
 	m.Sent, m.Echo, m.Reach = time.Duration(r.Uvarint()), time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
 	m.Position, m.Mark = ledger.Position(r.Uvarint()), Mark{vsr.Index(r.Uvarint()), r.Uvarint()}
+	if r.Bool() {
+		m.Rebuild = readProgress(r)
+	}
 	return m
+}
+
+func appendProgress(b []byte, p *status.Rebuild) []byte {
+	b = wire.AppendBool(wire.AppendBytes(b, []byte(p.Phase)), p.Outrun)
+	b = appendNumbers(b, uint64(p.BytesDone), uint64(p.BytesLeft), uint64(p.BytesPerSecond), uint64(p.TimeLeft), uint64(len(p.BytesByDonor)))
+	for _, bytes := range p.BytesByDonor {
+		b = appendNumbers(b, uint64(bytes))
+	}
+	return b
+}
+
+func readProgress(r *wire.Reader) *status.Rebuild {
+	p := &status.Rebuild{Phase: status.Phase(r.Bytes()), Outrun: r.Bool()}
+	p.BytesDone, p.BytesLeft, p.BytesPerSecond = int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	p.TimeLeft = time.Duration(r.Uvarint())
+	donors := r.Count(1)
+	r.Require(len(p.Phase) <= 32 && donors <= vsr.MaxSlots)
+	for range min(donors, vsr.MaxSlots) {
+		p.BytesByDonor = append(p.BytesByDonor, int64(r.Uvarint()))
+	}
+	return p
 }
 
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a

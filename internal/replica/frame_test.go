@@ -43,6 +43,9 @@ func sampleMessages() []any {
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
 		}},
 		Beacon{Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, Reach: 3, Position: 4, Mark: Mark{32, 6}},
+		Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
+			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, Outrun: true,
+		}},
 		Rebuild("opaque"),
 		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
 		progress,

@@ -163,6 +163,7 @@ func (r *Replica) onResult(m Result) {
 		}
 		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
+		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes
 		for _, req := range b.requests {
 			req.done(m.Receipts[:req.count:req.count], nil)

@@ -73,6 +73,9 @@ func (r *Replica) tickGossip() {
 	if n := len(g.marks); n > 0 {
 		self.Mark = g.marks[n-1]
 	}
+	if progress := r.agent.Progress(); progress.Active() {
+		self.Rebuild = &progress
+	}
 	for slot := range vsr.Slot(len(r.config.Sites)) {
 		if slot == r.config.Slot {
 			continue

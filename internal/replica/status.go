@@ -118,6 +118,7 @@ func (r *Replica) describePeer(slot int) status.Peer {
 		out.Reachable, out.Role, out.Position = true, r.role(), uint64(r.Position())
 	case r.reachable(p):
 		out.Reachable, out.Role, out.Position = true, p.Role, uint64(p.Position)
+		out.Rebuild = p.Rebuild
 		if p.samples > 0 {
 			out.RoundTrip = p.roundTrip()
 		}
@@ -156,8 +157,8 @@ func (r *Replica) diagnose(peers []status.Peer) (awaiting []int, notice string) 
 	case blank == len(peers):
 		return nil, "every replica is blank: if this is a new cluster, run `ledgerlog init`"
 	case len(awaiting) > 0:
-		return awaiting, fmt.Sprintf("too few voters, and no word from replicas %d: start them, on empty directories "+
-			"if their disks are gone, and the cluster will resume by itself", awaiting)
+		return awaiting, fmt.Sprintf("too few voters, and no word from %s: start what is stopped, on an empty directory "+
+			"if its disk is gone, and the cluster will resume by itself", status.Name(awaiting))
 	case s.Commit.Index == 0 && s.Head.Index > 0:
 		return nil, "founding was interrupted: run `ledgerlog init` again"
 	case reachable-blank < quorum:

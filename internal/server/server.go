@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/monitor"
 	"github.com/ledgerlog/ledgerlog/internal/node"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -78,6 +79,7 @@ func Run(ctx context.Context, o Options) error {
 		Plaintext:      allowsPlaintext(o.Config.Clients.Plaintext, ports.client),
 		MaxConnections: o.Config.Clients.MaxConnections,
 	})
+	monitor.Mount(door, replica.Status, credentials.Expires)
 	o.Logger.Info("listening", "cluster", o.Config.Name, "slot", o.Slot, "dir", o.Dir,
 		"peers", ports.peer.Addr(), "clients", ports.client.Addr())
 

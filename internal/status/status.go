@@ -1,5 +1,5 @@
-// Package status holds what a replica says about itself. It is plain data,
-// shared by the replica that fills it in and the tools that show it.
+// Package status holds what a replica says about itself, and what such accounts
+// add up to. It is shared by the replica that fills it in and the tools that show it.
 package status
 
 import "time"
@@ -71,6 +71,10 @@ type Counters struct {
 	Unknown     int64 `json:"unknown"`      // and those whose outcome it could not learn
 	Reads       int64 `json:"reads"`        // balances and look-ups answered
 	ViewChanges int64 `json:"view_changes"` // times that it saw a new primary take office
+
+	// CommitLatency is how long the committed operations took, from their arrival
+	// at this replica to their answer.
+	CommitLatency Histogram `json:"commit_latency"`
 }
 
 // A Peer is another replica as this one last heard it.
@@ -81,6 +85,7 @@ type Peer struct {
 	Role      Role          `json:"role,omitempty"`
 	Position  uint64        `json:"position"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
+	Rebuild   *Rebuild      `json:"rebuild,omitempty"` // while it copies
 }
 
 // An Event is a change of role, view or roster.
@@ -114,3 +119,6 @@ type Rebuild struct {
 	BytesServed    int64         `json:"bytes_served"` // to others, since the process started
 	Repaired       int64         `json:"repaired"`     // files mended from peers, likewise
 }
+
+// Active reports whether something is being copied.
+func (r *Rebuild) Active() bool { return r.Phase != Idle && r.Phase != "" }

@@ -1,0 +1,89 @@
+# Prometheus alert rules. They expect a scrape job named "ledgerlog", as in
+# prometheus.yml. Each is tested in alerts_test.yml; docs/runbooks.md says what to do.
+groups:
+  - name: ledgerlog
+    rules:
+      - alert: LedgerlogStalled
+        expr: max by (cluster) (ledgerlog_ready) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} takes no writes. `ledgerlog status` says whom it awaits."
+
+      # With every replica down, none is left to say that it is stalled.
+      - alert: LedgerlogSilent
+        expr: absent(up{job="ledgerlog"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No replica answers Prometheus."
+
+      - alert: LedgerlogNoSpareReplica
+        expr: max by (cluster) (ledgerlog_spare_replicas and ledgerlog_ready == 1) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "One more failure would stall {{ $labels.cluster }}."
+
+      - alert: LedgerlogWritesFailing
+        expr: |
+          sum by (cluster) (rate(ledgerlog_operations_total{result!="committed"}[2m]))
+            > 0.01 * sum by (cluster) (rate(ledgerlog_operations_total[2m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} refuses or leaves unanswered more than 1% of writes."
+
+      - alert: LedgerlogReplicaDown
+        expr: up{job="ledgerlog"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Start it, on an empty directory if its disk is gone."
+
+      - alert: LedgerlogReplicaStuck
+        expr: ledgerlog_ready == 0 unless ledgerlog_rebuild_active == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} neither serves nor copies."
+
+      - alert: LedgerlogRebuildOutrun
+        expr: avg_over_time(ledgerlog_rebuild_outrun[5m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} copies more slowly than the log grows."
+
+      - alert: LedgerlogDamageUnrepaired
+        expr: ledgerlog_damaged_files > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has damaged files that no peer has mended."
+
+      - alert: LedgerlogDiskRotting
+        expr: increase(ledgerlog_repaired_files_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had files repaired. Check its disk."
+
+      - alert: LedgerlogPrimaryFlapping
+        expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }} keeps changing its primary."
+
+      # Set this from your own links and disks.
+      - alert: LedgerlogSlowCommits
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(ledgerlog_commit_latency_seconds_bucket[2m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The 99th percentile of commits on {{ $labels.cluster }} is above 100 ms."
+
+      - alert: LedgerlogCertificateExpiring
+        expr: ledgerlog_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "Renew replica {{ $labels.slot }} of {{ $labels.cluster }} with `ledgerlog certs replica`."

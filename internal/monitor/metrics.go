@@ -1,0 +1,122 @@
+package monitor
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+func metrics(describe func() status.Replica, certificateExpiry func() time.Time) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+			s := scrape{out, describe()}
+			s.cluster()
+			s.clients()
+			s.storage()
+			s.rebuild()
+			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(certificateExpiry().Unix()))
+		}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+}
+
+// A scrape turns one status into metrics, each labelled with whose they are.
+type scrape struct {
+	out chan<- prometheus.Metric
+	status.Replica
+}
+
+func (s scrape) cluster() {
+	overview := assess(s.Replica)
+	s.gauge("ready", "Whether this replica serves clients.", truth(s.Ready))
+	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Recovering, status.RollCall, status.Blank} {
+		s.gauge("role", "Whether this replica is in the role.", truth(s.Role == role), "role", string(role))
+	}
+	s.gauge("voters", "Voters that this replica knows to be working.", float64(overview.Voters))
+	s.gauge("slots", "Replicas in the cluster's description.", float64(overview.Slots))
+	s.gauge("spare_replicas", "How many more replicas may fail while commits go on, as this one sees it.", float64(overview.Spare))
+	s.gauge("view", "The view that this replica is in.", float64(s.View))
+	s.counter("view_changes_total", "Times that it saw a new primary take office.", s.Counters.ViewChanges)
+	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))
+	for _, p := range s.Peers {
+		if peer := strconv.Itoa(p.Slot); p.Slot != s.Slot {
+			s.gauge("peer_reachable", "Whether it has lately heard the peer.", truth(p.Reachable), "peer", peer)
+			if p.RoundTrip > 0 {
+				s.gauge("peer_round_trip_seconds", "The shortest of the latest round trips to the peer.", p.RoundTrip.Seconds(), "peer", peer)
+			}
+		}
+	}
+}
+
+func (s scrape) clients() {
+	const writes = "Operations from this replica's clients, retries included, by how they ended."
+	s.counter("operations_total", writes, s.Counters.Committed, "result", "committed")
+	s.counter("operations_total", writes, s.Counters.Refused, "result", "refused")
+	s.counter("operations_total", writes, s.Counters.Unknown, "result", "unknown")
+	s.counter("reads_total", "Balances and look-ups answered.", s.Counters.Reads)
+
+	latency, count, buckets := s.Counters.CommitLatency, uint64(0), map[float64]uint64{}
+	for i, n := range latency.Counts {
+		if count += uint64(n); i < len(status.LatencyBounds) {
+			buckets[status.LatencyBounds[i].Seconds()] = count
+		}
+	}
+	description := s.describe("commit_latency_seconds", "From an operation's arrival at this replica to its receipt.")
+	s.out <- prometheus.MustNewConstHistogram(description, count, latency.Seconds, buckets)
+}
+
+func (s scrape) storage() {
+	s.gauge("position", "The last operation executed here.", float64(s.Position))
+	s.gauge("oldest_position", "The first operation retained, where the duplicate window begins.", float64(s.Oldest))
+	s.gauge("accounts", "Accounts that have been opened.", float64(s.Accounts))
+	s.gauge("retained_bytes", "The size of retained history.", float64(s.RetainedBytes))
+	s.counter("log_bytes_total", "Entries appended to the log.", s.Counters.LogBytes)
+	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))
+	s.counter("repaired_files_total", "Files mended from a peer.", s.Rebuild.Repaired)
+}
+
+func (s scrape) rebuild() {
+	r := &s.Rebuild
+	s.gauge("rebuild_active", "Whether this replica is copying from its peers.", truth(r.Active()))
+	s.gauge("rebuild_outrun", "Whether the log grows faster than the copy advances.", truth(r.Outrun))
+	s.gauge("rebuild_remaining_bytes", "What is left to copy.", float64(r.BytesLeft))
+	s.gauge("rebuild_remaining_seconds", "How long that should take; 0 if unknown.", r.TimeLeft.Seconds())
+	s.counter("rebuild_served_bytes_total", "Sent to replicas that were copying.", r.BytesServed)
+	for donor, bytes := range r.BytesByDonor {
+		if donor != s.Slot {
+			s.gauge("rebuild_received_bytes", "Received from the donor in the current copy, or the last.", float64(bytes), "donor", strconv.Itoa(donor))
+		}
+	}
+}
+
+// gauge and counter take further labels as names and values in turn.
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value int64, labels ...string) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.CounterValue, float64(value))
+}
+
+func (s scrape) describe(name, help string, more ...string) *prometheus.Desc {
+	labels := prometheus.Labels{"cluster": s.Cluster, "slot": strconv.Itoa(s.Slot), "site": s.Site}
+	for i := 0; i < len(more); i += 2 {
+		labels[more[i]] = more[i+1]
+	}
+	return prometheus.NewDesc("ledgerlog_"+name, help, nil, labels)
+}
+
+func truth(yes bool) float64 {
+	if yes {
+		return 1
+	}
+	return 0
+}

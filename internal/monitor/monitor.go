@@ -1,0 +1,77 @@
+// Package monitor shows a replica to those who watch it: health checks, metrics
+// and a status page, all on the client port.
+//
+// Everything here is worked out, when asked for, from the status that the replica
+// publishes anyway. Nothing here runs on the path of a commit or can hold it up.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// Mount adds the endpoints to a server that is not yet serving. Health checks need
+// no certificate, since few probes can present one, and so they say only yes or no.
+func Mount(door *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
+	handle := func(pattern string, role pki.Role, handler http.Handler) { door.Handle(pattern, role, brief(handler)) }
+	handle("GET /livez", api.Anyone, probe(func() bool { return true }))
+	handle("GET /readyz", api.Anyone, probe(door.Ready))
+	prefix, handler := grpchealth.NewHandler(health(door.Ready), connect.WithReadMaxBytes(1<<10))
+	handle(prefix, api.Anyone, handler)
+
+	handle("GET /metrics", pki.RoleRead, metrics(describe, certificateExpiry))
+	page := Page(func(context.Context) status.Overview { return assess(describe()) })
+	handle("GET /{$}", pki.RoleRead, page)
+	handle("GET /page/", pki.RoleRead, page)
+}
+
+func assess(self status.Replica) status.Overview { return status.Assess(status.Report{Replica: &self}) }
+
+// brief keeps a caller that stops sending or reading from holding on to a handler.
+func brief(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control, deadline := http.NewResponseController(w), time.Now().Add(30*time.Second)
+		control.SetReadDeadline(deadline)
+		control.SetWriteDeadline(deadline)
+		defer control.SetWriteDeadline(time.Time{})
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// A probe is a yes-or-no question over HTTP.
+type probe func() bool
+
+func (p probe) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	if p() {
+		fmt.Fprintln(w, "ok")
+	} else {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	}
+}
+
+// health answers gRPC's health checks with readiness, but for the service "liveness".
+type health func() bool
+
+func (ready health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	answer := &grpchealth.CheckResponse{Status: grpchealth.StatusServing}
+	switch r.Service {
+	case "liveness", rpc.AdminServiceName:
+	case "", rpc.LedgerServiceName:
+		if !ready() {
+			answer.Status = grpchealth.StatusNotServing
+		}
+	default:
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf(`there is no service %q: ask for "" or "liveness"`, r.Service))
+	}
+	return answer, nil
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// A watcher looks at replica 0, with some certificate or none.
+type watcher struct {
+	*cluster
+	http *http.Client
+}
+
+func (c *cluster) watcher(credentials *tls.Config) watcher {
+	transport := &http.Transport{TLSClientConfig: credentials, ForceAttemptHTTP2: true}
+	c.Cleanup(transport.CloseIdleConnections)
+	return watcher{c, &http.Client{Transport: transport}}
+}
+
+func (w watcher) url() string { return "https://" + w.config.Replicas[0].Client }
+
+// get returns the status code and the body, or else the error.
+func (w watcher) get(path string) string {
+	response, err := w.http.Get(w.url() + path)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	w.must(err)
+	return fmt.Sprint(response.StatusCode, " ", string(body))
+}
+
+func (w watcher) await(path, pattern string) {
+	w.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if got := w.get(path); regexp.MustCompile(pattern).MatchString(got) {
+			return
+		} else if time.Now().After(deadline) {
+			w.Fatalf("%s never matched %q: %s", path, pattern, got)
+		}
+	}
+}
+
+func (w watcher) expectHealth(service string, want grpchealth.Status) {
+	w.Helper()
+	got, err := grpchealth.NewClient(w.http, w.url(), connect.WithGRPC()).Check(w.Context(), &grpchealth.CheckRequest{Service: service})
+	if err != nil || got.Status != want {
+		w.Errorf("the health of %q is %+v, %v; want %v", service, got, err, want)
+	}
+}
+
+func TestARecoveringReplicaIsAliveButNotReady(t *testing.T) {
+	c := found(t)
+	anyone := c.watcher(&tls.Config{InsecureSkipVerify: true})
+	anyone.await("/readyz", "^200")
+	anyone.expectHealth("", grpchealth.StatusServing)
+
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.start(0) // alone, it can't finish recovering
+	anyone.await("/livez", "^200")
+	if got := anyone.get("/readyz"); !strings.HasPrefix(got, "503") {
+		t.Errorf("/readyz says %s", got)
+	}
+	anyone.expectHealth("", grpchealth.StatusNotServing)
+	anyone.expectHealth("liveness", grpchealth.StatusServing)
+	c.watcher(c.holding(c.config.Certs, "read")).await("/page/overview.json", `"available":false.*"awaiting":\[1,2\]`)
+
+	c.start(1)
+	c.start(2)
+	anyone.await("/readyz", "^200")
+}
+
+func TestMetricsAndThePageNeedTheReadRole(t *testing.T) {
+	c := found(t)
+	for credentials, want := range map[*tls.Config]string{
+		c.holding(c.config.Certs, "read"):      "200",
+		c.holding(c.config.Certs, "replica-1"): "403",
+		{InsecureSkipVerify: true}:             "403",
+	} {
+		for _, path := range []string{"/metrics", "/", "/page/status.js", "/page/overview.json"} {
+			if got := c.watcher(credentials).get(path); !strings.HasPrefix(got, want) {
+				t.Errorf("%s: got %.100s, want %s", path, got, want)
+			}
+		}
+	}
+}
+
+func TestMetricsCountCommitsAndBackEveryAlert(t *testing.T) {
+	c := found(t)
+	pinned, err := client.New(client.Options{Addresses: c.config.ClientAddresses()[:1], Timeout: 2 * time.Minute})
+	c.must(err)
+	defer pinned.Close()
+	_, err = pinned.OpenAccount(t.Context(), client.NewID(), "EUR", 0)
+	c.must(err)
+	reader := c.watcher(c.holding(c.config.Certs, "read"))
+	reader.await("/metrics", `ledgerlog_commit_latency_seconds_count\{cluster="test",site="",slot="0"\} [1-9]`)
+	reader.await("/metrics", `ledgerlog_spare_replicas\{.*\} 1\n`)
+
+	served := reader.get("/metrics")
+	for _, path := range []string{"../../deploy/alerts.yml"} {
+		text, err := os.ReadFile(path)
+		c.must(err)
+		for _, name := range regexp.MustCompile(`ledgerlog_\w+`).FindAllString(string(text), -1) {
+			if !strings.Contains(served, "\n"+name+"{") {
+				t.Errorf("%s speaks of %s, which is not served", path, name)
+			}
+		}
+	}
+	c.stops[2]()
+	reader.await("/metrics", `ledgerlog_spare_replicas\{.*\} 0\n`)
+}

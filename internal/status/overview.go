@@ -1,0 +1,234 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Report is what came of asking one address for its status.
+type Report struct {
+	Address string `json:"address,omitempty"`
+	Error   string `json:"error,omitempty"`
+	*Replica
+}
+
+// An Overview is the whole cluster, as far as some reports show it. The command
+// line, the status page and the metrics all take their verdict from it.
+type Overview struct {
+	Cluster   string `json:"cluster"`
+	LogID     string `json:"log_id"`
+	View      uint64 `json:"view"`
+	Position  uint64 `json:"position"`
+	Available bool   `json:"available"`
+	Slots     int    `json:"slots"`
+	// Voters leaves out a replica that has a seat but is cut off from a working
+	// primary, since that one would be no help.
+	Voters int `json:"voters"`
+	// Spare is how many more replicas may fail while commits go on.
+	Spare int `json:"spare"`
+	// Awaiting lists the slots without which a stalled cluster cannot go on.
+	Awaiting []int `json:"awaiting,omitempty"`
+	// Advice is what an operator should know or do, the most urgent first.
+	Advice []string `json:"advice,omitempty"`
+
+	Members  []Member `json:"members"` // by slot
+	Replicas []Report `json:"replicas"`
+}
+
+// A Member is one slot, by its own account if it gave one, or else by a peer's.
+type Member struct {
+	Slot     int      `json:"slot"`
+	Site     string   `json:"site"`
+	Address  string   `json:"address,omitempty"`
+	Role     Role     `json:"role"`
+	Counts   bool     `json:"counts"` // among the voters
+	Position uint64   `json:"position"`
+	Lag      uint64   `json:"lag"` // in operations
+	Rebuild  *Rebuild `json:"rebuild,omitempty"`
+	Remark   string   `json:"remark,omitempty"`
+}
+
+// Unreachable is the role of a member of which nobody has word.
+const Unreachable Role = "unreachable"
+
+// Assess adds up reports, of which one is enough.
+func Assess(reports ...Report) Overview {
+	o := Overview{Replicas: reports}
+	witness := bestInformed(reports)
+	if witness == nil {
+		for _, report := range reports {
+			o.advise("%s", report.Error)
+		}
+		return o
+	}
+	o.Cluster, o.LogID, o.View, o.Slots = witness.Cluster, witness.LogID, witness.View, len(witness.Peers)
+	o.Available = witness.Ready
+	for _, peer := range witness.Peers {
+		o.Members = append(o.Members, hearsay(peer))
+	}
+	strays := o.takeAccounts(witness)
+	o.count(witness)
+	if o.Available {
+		o.adviseAvailable()
+	} else if o.Awaiting = witness.Awaiting; witness.Notice != "" && (o.LogID != "" || len(o.Awaiting) > 0) {
+		o.advise("%s", sentence(witness.Notice))
+	}
+	for _, m := range o.Members {
+		if m.Rebuild != nil && m.Rebuild.Outrun {
+			o.advise("Replica %d copies more slowly than the log grows: raise the rebuild ceiling, mend its link, or lower the load.", m.Slot)
+		}
+	}
+	o.Advice = append(o.Advice, strays...)
+	return o
+}
+
+// bestInformed prefers a replica that serves, then one with history, then the
+// latest view, then its primary.
+func bestInformed(reports []Report) (best *Replica) {
+	for _, report := range reports {
+		r := report.Replica
+		if r != nil && (best == nil || cmp.Or(
+			prefer(r.Ready, best.Ready), prefer(r.History, best.History), prefer(r.LogID != "", best.LogID != ""),
+			cmp.Compare(r.View, best.View), prefer(r.Role == Primary, best.Role == Primary), cmp.Compare(r.Head, best.Head)) > 0) {
+			best = r
+		}
+	}
+	return best
+}
+
+func prefer(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+func hearsay(p Peer) Member {
+	if !p.Reachable {
+		return Member{Slot: p.Slot, Site: p.Site, Role: Unreachable}
+	}
+	return Member{Slot: p.Slot, Site: p.Site, Role: p.Role, Position: p.Position, Rebuild: p.Rebuild}
+}
+
+// takeAccounts puts each replica's own word in place of hearsay, and returns the
+// reports that fit no slot.
+func (o *Overview) takeAccounts(witness *Replica) (strays []string) {
+	// An address that doesn't answer can't name its slot, but the usual list is in order.
+	inOrder := len(o.Replicas) == o.Slots
+	for i, report := range o.Replicas {
+		inOrder = inOrder && (report.Replica == nil || report.Slot == i)
+	}
+	for i, report := range o.Replicas {
+		switch r := report.Replica; {
+		case r == nil && inOrder:
+			m := &o.Members[i]
+			m.Address, m.Remark = report.Address, strings.TrimPrefix(report.Error, report.Address+": ")
+			if m.Role != Unreachable {
+				m.Remark = "its peers hear it, but from here: " + m.Remark
+			}
+		case r == nil:
+			strays = append(strays, report.Error)
+		case r.Cluster != o.Cluster || r.Slot < 0 || r.Slot >= o.Slots || r.LogID != "" && r.LogID != o.LogID:
+			strays = append(strays, fmt.Sprintf("%s belongs to cluster %s with log %s, not to this one: check its address and its directory.",
+				report.Address, r.Cluster, r.LogID))
+		default:
+			m := &o.Members[r.Slot]
+			m.Address, m.Role, m.Position, m.Rebuild, m.Remark = report.Address, r.Role, r.Position, nil, remark(r, witness)
+			if r.Rebuild.Active() {
+				m.Rebuild = &r.Rebuild
+			}
+		}
+	}
+	return strays
+}
+
+func remark(r, witness *Replica) string {
+	switch {
+	case r.Notice != "" && r.Notice != witness.Notice:
+		return r.Notice
+	case r.Damaged > 0:
+		return fmt.Sprintf("%d damaged files await repair from its peers", r.Damaged)
+	case r.Hampered:
+		return "its link is much slower than its neighbour's, so clients are sent there"
+	case r.Role.Votes() && !r.Ready && witness.Ready:
+		return "serves no clients for now"
+	}
+	return ""
+}
+
+func (o *Overview) count(witness *Replica) {
+	for _, m := range o.Members {
+		o.Position = max(o.Position, m.Position)
+	}
+	for slot := range o.Members {
+		m := &o.Members[slot]
+		m.Counts = m.Role.Votes()
+		if witness.Primary >= 0 && o.Available {
+			heard := witness.Role != Primary || witness.Peers[slot].Reachable
+			m.Counts = m.Counts && heard && m.Role != Electing
+		}
+		if m.Counts {
+			o.Voters++
+		}
+		if m.Role != Unreachable {
+			m.Lag = o.Position - m.Position
+		}
+	}
+	if o.Available {
+		o.Spare = max(o.Voters-o.quorum(), 0)
+	}
+}
+
+func (o *Overview) quorum() int { return o.Slots/2 + 1 }
+
+func (o *Overview) adviseAvailable() {
+	var absent, cutOff []int
+	var sites []string
+	votes := map[string]int{}
+	for _, m := range o.Members {
+		switch {
+		case m.Counts:
+			votes[m.Site]++
+		case m.Role == Unreachable:
+			absent = append(absent, m.Slot)
+		case m.Role.Votes():
+			cutOff = append(cutOff, m.Slot)
+		}
+		if !slices.Contains(sites, m.Site) {
+			sites = append(sites, m.Site)
+		}
+	}
+	if len(absent) > 0 {
+		o.advise("No word from %s: start what is stopped, on an empty directory if its disk is gone.", Name(absent))
+	}
+	if len(cutOff) > 0 {
+		o.advise("The primary is out of touch with %s: check the network between them.", Name(cutOff))
+	}
+	vital := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return o.Voters-votes[site] >= o.quorum() })
+	if o.Spare == 0 {
+		o.advise("Stop no other replica: one more failure would stall the cluster.")
+	} else if len(sites) > 1 && len(vital) > 0 {
+		o.advise("Losing site %s would stall the cluster.", strings.Join(vital, " or "))
+	}
+}
+
+func (o *Overview) advise(format string, args ...any) {
+	o.Advice = append(o.Advice, fmt.Sprintf(format, args...))
+}
+
+func sentence(text string) string { return strings.ToUpper(text[:1]) + text[1:] + "." }
+
+// Name puts one slot or more in words, such as "replicas 0, 2 and 4".
+func Name(slots []int) string {
+	last := len(slots) - 1
+	if last == 0 {
+		return fmt.Sprint("replica ", slots[0])
+	}
+	others := strings.Trim(fmt.Sprint(slots[:last]), "[]")
+	return fmt.Sprintf("replicas %s and %d", strings.ReplaceAll(others, " ", ", "), slots[last])
+}

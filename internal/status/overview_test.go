@@ -1,0 +1,102 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// cluster returns the reports of five replicas in sites of two, two and one, with
+// a letter for each: Primary, Follower, Electing, Recovering, or - for none.
+func cluster(letters string) []Report {
+	roles := map[rune]Role{'P': Primary, 'F': Follower, 'E': Electing, 'R': Recovering}
+	var peers []Peer
+	for slot, letter := range letters {
+		site := []string{"east", "west", "north"}[slot/2]
+		peers = append(peers, Peer{Slot: slot, Site: site, Reachable: letter != '-', Role: roles[letter], Position: uint64(100 - slot)})
+	}
+	var reports []Report
+	for _, p := range peers {
+		report := Report{Address: fmt.Sprint("host", p.Slot)}
+		if p.Reachable {
+			report.Replica = &Replica{
+				Cluster: "test", LogID: "log", Slot: p.Slot, Role: p.Role, Position: p.Position, History: true,
+				Ready: p.Role == Primary || p.Role == Follower, Primary: strings.IndexByte(letters, 'P'), Peers: slices.Clone(peers),
+			}
+		} else {
+			report.Error = report.Address + ": refused"
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func TestAssess(t *testing.T) {
+	same := func(r []Report) []Report { return r }
+	for _, c := range []struct {
+		name, letters string
+		change        func([]Report) []Report
+		voters, spare int
+		advice        string
+	}{
+		{"sound", "PFFFF", same, 5, 2, ""},
+		{"one report is enough", "PFFFF", func(r []Report) []Report { return r[3:4] }, 5, 2, ""},
+		{"a rebuilder is not counted", "PFRFF", same, 4, 1, "Losing site east would"},
+		{"two are down", "PF--F", same, 3, 0, "No word from replicas 2 and 3"},
+		{"a voter hears no primary", "PFFFE", same, 4, 1, "out of touch with replica 4"},
+		{"the primary hears no voter", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[1].Reachable = false
+			return r
+		}, 4, 1, "out of touch with replica 1"},
+		{"only the operator is cut off", "PFFFF", func(r []Report) []Report {
+			r[4] = Report{Address: "host4", Error: "timed out"}
+			return r
+		}, 5, 2, ""},
+		{"a stranger is not counted", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[4].Reachable, r[4].LogID = false, "other"
+			return r
+		}, 4, 1, "host4 belongs to cluster test with log other"},
+		{"a peer's copy is outrun", "PFRFF", func(r []Report) []Report {
+			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, Outrun: true}
+			return r[:1]
+		}, 4, 1, "Replica 2 copies more slowly"},
+		{"stalled", "EE---", func(r []Report) []Report {
+			r[0].Notice = "start them"
+			return r
+		}, 2, 0, "Start them."},
+		{"nobody answers", "-----", same, 0, 0, "host3: refused"},
+	} {
+		o := Assess(c.change(cluster(c.letters))...)
+		advice := strings.Join(o.Advice, "\n")
+		if o.Voters != c.voters || o.Spare != c.spare || o.Available != strings.Contains(c.letters, "P") ||
+			!strings.Contains(advice, c.advice) || c.advice == "" && advice != "" {
+			t.Errorf("%s: available %v, %d voters, %d spare, advice %q", c.name, o.Available, o.Voters, o.Spare, advice)
+		}
+	}
+}
+
+func TestASilentAddressKeepsItsSlotAndSite(t *testing.T) {
+	members := Assess(cluster("PF-FF")...).Members
+	if want := (Member{Slot: 2, Site: "west", Address: "host2", Role: Unreachable, Remark: "refused"}); members[2] != want || members[4].Lag != 4 {
+		t.Errorf("got %+v", members)
+	}
+}
+
+func TestABucketIncludesItsBound(t *testing.T) {
+	var h Histogram
+	h.Observe(LatencyBounds[0], 1)
+	h.Observe(LatencyBounds[0]+1, 2)
+	h.Observe(time.Hour, 4)
+	if h.Counts[0] != 1 || h.Counts[1] != 2 || h.Counts[len(LatencyBounds)] != 4 || int(h.Seconds) != 4*3600 {
+		t.Errorf("got %+v", h)
+	}
+}
+
+func BenchmarkObserve(b *testing.B) {
+	var h Histogram
+	for i := 0; b.Loop(); i++ {
+		h.Observe(time.Duration(i%16384)*time.Microsecond, 50)
+	}
+}
