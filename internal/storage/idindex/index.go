@@ -51,6 +51,7 @@ type Index struct {
 	runs         []*run   // by position; none lies wholly within another
 	retired      []*run   // out of use, for Work to delete
 	expired      uint64   // positions before this are no longer wanted
+	copying      bool     // ids last came from AddSegment, not from Add
 	settled      uint64   // see Settle; zero if it was never called
 
 	sequence atomic.Uint64 // numbers the files
@@ -74,6 +75,7 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 		x.mu.Lock()
 		t := x.tableFor(first)
 		added := t.add(x.disk.seed, ids[:min(len(ids), pieceIDs)])
+		x.copying = false
 		x.growAfter(t)
 		x.retireOverlapping(span{first, first + uint64(added)})
 		x.mu.Unlock()
@@ -194,6 +196,9 @@ func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 	if len(ids) == 0 || x.onDisk(span{first, first + uint64(len(ids))}) {
 		return nil
 	}
+	x.mu.Lock()
+	x.copying = true
+	x.mu.Unlock()
 	segment := idList{first: first, keys: make([]key, 0, len(ids))}
 	segment.append(x.disk.seed, ids)
 	b, err := x.buildFromList(&segment)

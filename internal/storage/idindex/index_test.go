@@ -194,7 +194,7 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs := x.Stats().Runs; runs > crowdedRuns {
+	if runs := x.Stats().Runs; runs > crowdedRunsCopying {
 		t.Errorf("%d runs are left", runs)
 	}
 }
@@ -262,6 +262,17 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 			check(t, x.AddSegment(1, ids))
 			check(t, findAll(t, x, 1, ids))
 		}
+	}
+}
+
+func TestAPowerCutLosesNoRun(t *testing.T) {
+	rng, fs := newRand(), memfs.New()
+	ids := mixedIDs(rng, 4000)
+	x := open(t, fs, Options{BlockBytes: 256})
+	for end := 100; end <= len(ids); end += 100 { // enough to set off merges
+		check(t, x.AddSegment(uint64(end-99), ids[end-100:end]))
+		settle(t, x)
+		check(t, findAll(t, open(t, fs.Clone().Crash(rng), Options{BlockBytes: 256}), 1, ids[:end]))
 	}
 }
 

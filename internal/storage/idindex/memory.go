@@ -1,6 +1,8 @@
 package idindex
 
 import (
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -32,6 +34,18 @@ func (r *region) free() {
 		unmapMemory(r.bytes)
 	}
 	*r = region{}
+}
+
+// clear zeroes the memory a piece at a time. The runtime cannot interrupt a single
+// clear, which on untouched memory may take 200 ms, and a garbage collection that
+// began meanwhile would hold every goroutine in the process until it had ended.
+func (r *region) clear() {
+	for piece := range slices.Chunk(r.bytes, 256<<10) {
+		clear(piece)
+		if r.mapped {
+			runtime.Gosched()
+		}
+	}
 }
 
 // buffer returns heap memory, aligned if direct I/O could use it.

@@ -35,7 +35,7 @@ func (t *table) bytes() int64 { return int64(len(t.memory.bytes)) }
 func (t *table) free()        { t.memory.free() }
 
 func (t *table) reset() {
-	clear(t.memory.bytes)
+	t.memory.clear()
 	t.idList, t.sealed = idList{keys: t.keys[:0]}, false
 }
 

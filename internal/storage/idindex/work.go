@@ -8,8 +8,10 @@ import (
 
 const (
 	// crowdedRuns is the number of runs beyond which merges go at full speed.
-	// AddSegment earns no credit, so a rebuild merges only then, and many runs at once.
-	crowdedRuns = 32
+	crowdedRuns = 36
+	// AddSegment earns no credit, so a rebuild merges only when crowded, and many
+	// runs at once. Its limit is lower, so that no such burst is left for afterwards.
+	crowdedRunsCopying = 20
 	// minPacedIDs is the size of table that is too big to write out in one burst.
 	minPacedIDs = 1 << 16
 	maxMerges   = 8
@@ -161,7 +163,7 @@ func (x *Index) offerSpare(t *table) {
 func (x *Index) mergeRuns() (more bool, err error) {
 	c := &x.chores
 	x.mu.RLock()
-	crowded := len(x.runs) > crowdedRuns
+	crowded := len(x.runs) > crowdedRuns || x.copying && len(x.runs) > crowdedRunsCopying
 	inputs := slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool {
 		return c.mergeOf(r) >= 0 || !crowded && x.settled > 0 && r.span.end > x.settled
 	}))
