@@ -1,9 +1,9 @@
-// Trial measures the id index on a real disk, through the life of a replica: it
+// Indextrial measures the id index on a real disk, through the life of a replica: it
 // indexes a history newest first, as a rebuild does; reopens the index; and then
 // looks up and adds new ids, with 1% retries, while the oldest expire: first at a
 // steady rate in batches of 100, and then as fast as it can in batches of 1,000.
 //
-//	go run ./internal/storage/idindex/trial -dir /var/tmp -ids mixed -history 220e6
+//	go run ./scripts/indextrial -dir /var/tmp -ids mixed -history 220e6
 //
 // It fails if a retry is not found.
 package main
@@ -49,7 +49,7 @@ func main() {
 type trial struct {
 	dir    string
 	source idSource
-	index  index
+	index  *idindex.Index
 	wake   chan struct{}
 	done   chan struct{}
 
@@ -93,7 +93,7 @@ func (t *trial) open() error {
 	if err != nil {
 		return err
 	}
-	if t.index, err = openIndex(disk, idindex.Options{MemoryBytes: *memory << 20}); err != nil {
+	if t.index, err = idindex.Open(disk, [16]byte{1}, idindex.Options{MemoryBytes: *memory << 20}); err != nil {
 		return err
 	}
 	t.wake, t.done = make(chan struct{}, 1), make(chan struct{})
