@@ -17,6 +17,7 @@ type disk struct {
 
 	rots       []rot // that may still be there
 	everRotten bool
+	copied     bool     // a peer's checkpoint has been on its way here
 	promised   vsr.View // the highest view that a process on it has vouched for
 }
 

@@ -143,6 +143,7 @@ func (p *process) finish(which work.Lane, then func()) {
 		p.w.fell(p, p.ending)
 		return
 	}
+	p.w.checkStore(p)
 	// Continuations keep their order, yet the next job may run before this one's does.
 	p.w.after(p.delay(which)/4, func() {
 		l := &p.lanes[which]
@@ -201,6 +202,7 @@ type watchedFile struct {
 }
 
 func (fs watchedFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	fs.p.disk.copied = fs.p.disk.copied || strings.Contains(name, "copying")
 	return fs.watch(fs.FS.Create, name, mode)
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -153,7 +154,6 @@ func (w *world) observe(p *process) {
 			p.voted = true
 		}
 	}
-	w.checkStore(p)
 	w.checkAnswers()
 }
 
@@ -268,8 +268,14 @@ func (w *world) checkStore(p *process) {
 func (w *world) checkCheckpoint(p *process, c storage.Checkpoint) {
 	w.probes["sim: checkpoint checked against the disk"]++
 	report, err := storage.Verify(p.fs.Crash(w.oracle.rand))
-	// A copy of a later checkpoint may have deleted the segments that it expires.
-	if err != nil || report.Checkpoint.Base.Index < c.Base.Index || len(report.Problems) > 0 && report.Copying == 0 {
+	// A copy of a later checkpoint deletes the segments that it expires, and they
+	// stay deleted if the copy is given up.
+	for _, segment := range report.Segments {
+		if p.disk.copied && segment.End() <= w.oracle.truth.oldest() {
+			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == segment.Ref.Path()+" is missing" })
+		}
+	}
+	if err != nil || report.Checkpoint.Base.Index < c.Base.Index || len(report.Problems) > 0 {
 		violate(durability, "%v's checkpoint at %v would not survive a power cut: %v, %q", p, c.Base.Point, err, report.Problems)
 	}
 }

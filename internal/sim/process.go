@@ -115,6 +115,8 @@ func (w *world) start(m *machine, fuse int) {
 		p.replica = opened
 		p.disk.rots = slices.DeleteFunc(slices.Clone(p.disk.rots), rot.inLog)
 		w.checkStart(p)
+		w.observe(p)
+		w.checkStore(p)
 		p.flush()
 		w.after(w.span(tick), p.tick)
 	}
