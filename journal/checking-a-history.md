@@ -47,6 +47,9 @@ with the main check.
 - It took a replica that reported itself recovering for one that could not be counted. But a frozen
   process that wakes beside its replacement may still be the voter, and a run of three replicas was
   blamed for that. A slot with a twin is now excused, for as long as it has one.
+- Each process anchored its clock to the wall when it began. The machine was once suspended for 105 s in
+  the middle of the tests, and seven sound runs were blamed for stale reads. Processes now share one
+  anchor on the monotonic clock.
 - A dump that skipped the preloaded history never met an expiry, so retries of expired ids were blamed.
 - With a second of clock skew, Porcupine reached no verdict on 600 calls in 3 s. It now gets only
   histories on one clock.

@@ -183,15 +183,3 @@ func (m Meta) validate() error {
 	}
 	return m.Shape.Validate()
 }
-
-var started = time.Now()
-
-// Now is the clock of a history, in Unix nanoseconds. It never steps, and
-// processes on one machine agree on it.
-func Now() int64 { return started.UnixNano() + int64(time.Since(started)) }
-
-// machine names this process's clock.
-func machine() string {
-	name, _ := os.Hostname() // machines without a name are taken to be one
-	return name
-}

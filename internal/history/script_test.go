@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -123,5 +124,18 @@ func BenchmarkOperation(b *testing.B) {
 	var op Op
 	for n := harborline.Accounts; b.Loop(); n++ {
 		script.Operation(n, Original, &op)
+	}
+}
+
+// A process that began after the wall clock stepped finds another anchor.
+func TestAnAdoptedAnchorSetsTheClock(t *testing.T) {
+	own := ClockAnchor()
+	defer own.Adopt()
+	earlier := own - Anchor(90*time.Second)
+	earlier.Adopt()
+	before, now, after := machineClock(), Now(), machineClock()
+	const slack = int64(time.Millisecond)
+	if now -= int64(earlier); now < before-slack || now > after+slack || ClockAnchor() != earlier {
+		t.Errorf("the clock reads %d between %d and %d", now, before, after)
 	}
 }

@@ -12,12 +12,15 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
 )
 
 // An order goes from a run to a child process. The first holds the plan.
 type order struct {
 	Plan        *Plan
 	Part, Parts int
+	Clock       history.Anchor
 
 	Begin  int64
 	Change *Step
@@ -44,6 +47,7 @@ func Child(in io.Reader, out io.Writer) error {
 	if err := orders.Decode(&first); err != nil || first.Plan == nil {
 		return errors.New("this command is started by a run, which sends it a plan")
 	}
+	first.Clock.Adopt()
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
 	if err != nil {
 		return updates.Encode(update{Final: true, Error: err.Error()})

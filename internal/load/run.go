@@ -78,7 +78,7 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 
 func newPart(ctx context.Context, plan Plan, command []string, i, parts int) (part, error) {
 	if len(command) > 0 {
-		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts})
+		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts, Clock: history.ClockAnchor()})
 	}
 	g, err := newGenerator(ctx, plan, i, parts)
 	if err != nil {

@@ -16,3 +16,9 @@ func startWriteback(file *os.File, offset, length int64) {
 		_ = unix.SyncFileRange(int(file.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE) // only a hint
 	}
 }
+
+func machineClock() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it fails only for an unknown clock
+	return now.Nano()
+}
