@@ -23,16 +23,22 @@ import (
 // dialTimeout bounds everything up to a connection's first answer.
 const dialTimeout = 3 * time.Second
 
-// maxDials bounds the connections that a process is opening to one address. It
-// matters to a process with thousands of clients: if they all dialled at once, the
-// handshakes would starve it, its sound links would seem dead too, and it would
-// never recover. While a client awaits its turn, a false alarm has time to pass.
-const maxDials = 32
+// maxDials bounds the connections that a process is opening to one address, by how
+// sure it is that it needs them. This matters to a process with thousands of
+// clients. If they all dialled at every election, the handshakes would starve it and
+// the replicas, sound links would seem dead too, and it would never recover. While a
+// client awaits its turn, a false alarm has time to pass.
+var maxDials = [...]int64{none: 1, stalled: 2, unwilling: 4, mute: 8, unlinked: 16}
 
-var dialsByAddress sync.Map // of *semaphore.Weighted
+var dialQueues sync.Map // from dialQueue to *semaphore.Weighted
 
-func dialTurns(address string) *semaphore.Weighted {
-	turns, _ := dialsByAddress.LoadOrStore(address, semaphore.NewWeighted(maxDials))
+type dialQueue struct {
+	address string
+	why     trouble
+}
+
+func (q dialQueue) turns() *semaphore.Weighted {
+	turns, _ := dialQueues.LoadOrStore(q, semaphore.NewWeighted(maxDials[q.why]))
 	return turns.(*semaphore.Weighted)
 }
 
@@ -48,8 +54,8 @@ type connection struct {
 func (conn *connection) close() { conn.socket.Close() }
 
 // dial opens an exchange and learns the replica's standing.
-func (c *Client) dial(ctx context.Context, address string) (*connection, *pb.Standing, error) {
-	turns := dialTurns(address)
+func (c *Client) dial(ctx context.Context, address string, why trouble) (*connection, *pb.Standing, error) {
+	turns := dialQueue{address, why}.turns()
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}

@@ -280,7 +280,7 @@ func TestACrowdOfClientsTakesTurnsToDial(t *testing.T) {
 		m.mu.Lock()
 		dialled := len(m.wires)
 		m.mu.Unlock()
-		if m.thaw(); dialled != 32 {
+		if m.thaw(); dialled != 16 {
 			w.Errorf("%d dialled at once", dialled)
 		}
 		for _, c := range clients {

@@ -30,7 +30,7 @@ func (c *Client) navigate() {
 		case <-c.alarm:
 		default:
 		}
-		targets, urgent := c.targets(c.now()), c.trouble != none
+		targets, why := c.targets(c.now()), c.trouble
 		c.navigating = len(targets) > 0
 		// One move is made at once. A run of them means that moving doesn't help.
 		pause := c.nextMove.since(c.now())
@@ -41,8 +41,8 @@ func (c *Client) navigate() {
 		case pause > 0:
 			sleep(c.life, pause)
 		default:
-			if l := c.race(targets, urgent); l != nil {
-				c.adopt(l, urgent)
+			if l := c.race(targets, why); l != nil {
+				c.adopt(l, why)
 			}
 		}
 	}
@@ -86,14 +86,14 @@ func (c *Client) targets(now instant) []*replica {
 
 // race returns a link to the first target that is ready, or nil if the errand
 // changes first. Each target starts when the one before it stumbles or is slow.
-func (c *Client) race(targets []*replica, urgent bool) *link {
+func (c *Client) race(targets []*replica, why trouble) *link {
 	ctx, cancel := context.WithCancel(c.life)
 	defer cancel()
 	won, stumbled := make(chan *link), make(chan struct{}, len(targets))
 	for headStart := stagger; ; {
 		var slow <-chan time.Time
 		if len(targets) > 0 {
-			go c.court(ctx, targets[0], urgent, won, stumbled)
+			go c.court(ctx, targets[0], why, won, stumbled)
 			targets, slow = targets[1:], time.After(headStart)
 		}
 		select {
@@ -111,9 +111,9 @@ func (c *Client) race(targets []*replica, urgent bool) *link {
 }
 
 // court tries one replica until it is ready or the race is over.
-func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- *link, stumbled chan<- struct{}) {
+func (c *Client) court(ctx context.Context, r *replica, why trouble, won chan<- *link, stumbled chan<- struct{}) {
 	limit := maxDialDelay
-	if !urgent {
+	if why == none {
 		c.mu.Lock()
 		wait := r.shunnedUntil.since(c.now())
 		c.mu.Unlock()
@@ -130,7 +130,7 @@ func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- 
 		}
 	}
 	for failures := 0; ctx.Err() == nil; failures++ {
-		conn, err := c.dialReady(ctx, r, stumble)
+		conn, err := c.dialReady(ctx, r, why, stumble)
 		if err == nil {
 			select {
 			case won <- newLink(conn, r):
@@ -145,8 +145,8 @@ func (c *Client) court(ctx context.Context, r *replica, urgent bool, won chan<- 
 }
 
 // dialReady connects, and waits for the replica to say that it is ready.
-func (c *Client) dialReady(ctx context.Context, r *replica, stumble func(error)) (*connection, error) {
-	conn, standing, err := c.dial(ctx, r.address)
+func (c *Client) dialReady(ctx context.Context, r *replica, why trouble, stumble func(error)) (*connection, error) {
+	conn, standing, err := c.dial(ctx, r.address, why)
 	if err != nil {
 		return nil, err
 	}
@@ -231,10 +231,10 @@ func (c *Client) hopeless() error {
 // adopt makes l the current link, unless the need has passed. A predecessor that
 // still speaks is left to answer what it has taken, so that a planned move sends
 // nothing twice.
-func (c *Client) adopt(l *link, urgent bool) {
+func (c *Client) adopt(l *link, why trouble) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.life.Err() != nil || urgent && c.trouble == none {
+	if c.life.Err() != nil || why != none && c.trouble == none {
 		l.close()
 		return
 	}

@@ -111,8 +111,8 @@ func (c *Client) startSurveys() {
 // survey measures one replica again and again, since any one sample may be slow
 // for a passing reason, but ever more rarely.
 func (c *Client) survey(r *replica, tried chan<- bool) {
-	for samples := 0; c.life.Err() == nil; {
-		distance, hampered, ok := c.measure(r.address)
+	for samples, why := 0, unlinked; c.life.Err() == nil; why = none {
+		distance, hampered, ok := c.measure(r.address, why)
 		if ok {
 			samples++
 			c.mu.Lock()
@@ -136,10 +136,10 @@ func (c *Client) reassess(r *replica, distance time.Duration, hampered bool) {
 	}
 }
 
-func (c *Client) measure(address string) (distance time.Duration, hampered, ok bool) {
+func (c *Client) measure(address string, why trouble) (distance time.Duration, hampered, ok bool) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	conn, standing, err := c.dial(ctx, address)
+	conn, standing, err := c.dial(ctx, address, why)
 	if err != nil {
 		return 0, false, false
 	}

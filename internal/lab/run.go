@@ -163,6 +163,9 @@ func (l *lab) setUp(ctx context.Context) error {
 		Workload: s.Load, Preloaded: l.report.Preload.Operations,
 		Routes: l.routes, ReplicaSites: s.Sites,
 	}
+	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "climb" || step.TimesCapacity > 0 }) {
+		l.plan.Surge = s.Load.Rate * surgeFactor
+	}
 	if s.ClientTLS {
 		l.plan.Certificates = l.workspace.path("certs")
 	}

@@ -63,3 +63,7 @@ func (d *deed) climb() error {
 	d.offer(load.Step{Rate: usual})
 	return nil
 }
+
+// surgeFactor is how many times its usual rate a load must be able to offer, in a
+// scenario that seeks the cluster's capacity.
+const surgeFactor = 25

@@ -76,7 +76,7 @@ func (g *generator) connect(ctx context.Context) error {
 
 func (g *generator) makePacers() error {
 	w := g.plan.Workload
-	var busiest float64
+	busiest := g.plan.Surge
 	for _, step := range w.allSteps() {
 		busiest = max(busiest, step.Rate*step.Mix.calls())
 	}

@@ -19,6 +19,10 @@ type Plan struct {
 	// none, or at least those that open the accounts.
 	Preloaded uint64
 
+	// Surge is the most calls a second that [Run.Change] may ask for, if that is
+	// more than the workload lists. The generator hires its pacers at the start.
+	Surge float64
+
 	// Routes gives, for each site that has clients, every replica's address as
 	// reached from there, by slot.
 	Routes       map[string][]string
