@@ -35,6 +35,7 @@ type Attempt struct {
 type Forward struct {
 	Attempt
 	To    vsr.Incarnation // nobody else may take it, or refuse it
+	View  vsr.View        // it may be proposed in no other
 	Kind  vsr.Kind
 	Count int // of operations
 	Body  []byte
@@ -94,12 +95,12 @@ func (a Attempt) append(b []byte) []byte { return appendNumbers(b, a.Session, a.
 func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 
 func (m Forward) append(b []byte) []byte {
-	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.Kind))
+	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Kind))
 }
 
 // readForward checks the body too: what enters the log must be executable.
 func readForward(r *wire.Reader) Forward {
-	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), Kind: vsr.Kind(r.Byte())}
+	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint()), Kind: vsr.Kind(r.Byte())}
 	m.Body = r.Take(r.Len())
 	var err error
 	switch m.Kind {

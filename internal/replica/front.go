@@ -139,7 +139,7 @@ func (r *Replica) forward() {
 		b.doubtful = b.doubtful || b.inFlight
 		b.serial, b.sent, b.view, b.inFlight = f.serial, r.now, r.state.View, true
 
-		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, Kind: b.kind, Count: b.count}
+		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view, Kind: b.kind, Count: b.count}
 		if r.state.Leading {
 			m.Body = bytes.Join(b.parts, nil)
 			r.onForward(r.config.Slot, m)

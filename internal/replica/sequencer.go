@@ -55,9 +55,13 @@ func (r *Replica) onForward(origin vsr.Slot, m Forward) {
 	if m.To != r.protocol.Self().Incarnation || !s.firstSight(m.Attempt) {
 		return
 	}
-	if p := (proposal{origin, m}); s.queued > queueBytes {
+	switch p := (proposal{origin, m}); {
+	case m.View != r.state.View:
+		// Its origin has sent it again since, and that attempt may have committed long ago.
+		r.answer(p, NotPrimary, nil)
+	case s.queued > queueBytes:
 		r.answer(p, Overloaded, nil)
-	} else {
+	default:
 		s.queue, s.queued = append(s.queue, p), s.queued+len(m.Body)
 	}
 }
@@ -95,6 +99,11 @@ func (r *Replica) sequence() {
 		s.queue, s.queued = nil, 0
 		return
 	}
+	// What this replica proposed in an earlier view, beyond today's log, has been
+	// replaced. It will never be executed, and must not keep the pipeline full.
+	for n := len(s.proposed); n > 0 && s.proposed[n-1].point.Index > r.state.Head.Index; n-- {
+		s.proposed, s.inFlight = s.proposed[:n-1], s.inFlight-s.proposed[n-1].bytes
+	}
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
 		r.protocol.Accepting() && s.inFlight < pipelineBytes && r.state.UnwrittenBytes < backlogBytes {
@@ -119,10 +128,6 @@ func (r *Replica) cut() {
 	}
 	s.queue, s.queued = slices.Delete(s.queue, 0, len(parts)), s.queued-size
 
-	// Whatever this replica proposed here in an earlier view has been replaced.
-	for n := len(s.proposed); n > 0 && s.proposed[n-1].point.Index >= entry.Index; n-- {
-		s.proposed, s.inFlight = s.proposed[:n-1], s.inFlight-s.proposed[n-1].bytes
-	}
 	s.proposed, s.inFlight = append(s.proposed, proposedEntry{entry.Point, size, proposals}), s.inFlight+size
 	s.lastCut = r.now
 }

@@ -199,6 +199,17 @@ func (s *script) send(name string, p *process) *request {
 	return s.write(p, s.writes[name])
 }
 
+// flood sends requests of about a mebibyte until one is refused.
+func (s *script) flood(p *process) {
+	op := ledger.Op{Kind: ledger.Transfer, ID: s.newID(), Debit: s.newID(), Credit: s.newID(), Amount: 1, Memo: make([]byte, 1024)}
+	ops := slices.Repeat([]*operation{s.clients.operation(op)}, 1024)
+	for ended := false; !ended; {
+		r := s.write(p, ops...)
+		s.runFor(tick / 4)
+		ended = r.ended
+	}
+}
+
 func (s *script) report(what string, r *request, success func() string) {
 	switch ended := s.runUntil(10*election, func() bool { return r.ended }); {
 	case !ended:
@@ -278,6 +289,8 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			s.twin(m.slot, d, s.slots(words[1]))
 		case "untwin":
 			s.untwin(m.slot, false)
+		case "flood":
+			s.flood(p)
 		case "stop":
 			p.input(p.replica.Stop)
 		case "pause":

@@ -175,7 +175,9 @@ func (r *Replica) onConfirmation(t testimony) {
 	if call.nonce == 0 || t.Nonce != call.nonce || !call.answers[slot].given() {
 		return
 	}
-	if t.from.Incarnation != call.answers[slot].from.Incarnation || t.View != r.promise.View {
+	// An answerer can regain a seat without leaving this view, if a second process
+	// in the caller's slot has been elected in it.
+	if t.from.Incarnation != call.answers[slot].from.Incarnation || t.View != r.promise.View || t.from.Voter {
 		r.probe("roll-call answer has gone stale")
 		return
 	}

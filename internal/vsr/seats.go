@@ -20,8 +20,10 @@ func (r *Replica) taken(asker Sender) bool {
 		u := r.upstream
 		return r.inTouch() && asker.Slot == r.owner(r.promise.View) && u.incarnation != 0 && u.incarnation != asker.Incarnation
 	}
+	// A new primary presumes every holder alive for a while, which is no evidence.
 	f := &r.lead.followers[asker.Slot]
-	return f.process != asker.Incarnation && r.log.roster().Has(asker.Slot, f.process) && !r.silent(f)
+	answered := f.ack.from.Incarnation == f.process
+	return f.process != asker.Incarnation && r.log.roster().Has(asker.Slot, f.process) && answered && !r.silent(f)
 }
 
 func (r *Replica) onSeatRequest(from Sender, m SeatRequest) {

@@ -68,6 +68,7 @@ var mutants = []mutant{
 	{name: "no-second-ask", patches: []patch{
 		{"vsr/rollcall.go", "r.nonce(), true\n\t\tr.sendCall()", "r.nonce(), true\nr.closeRollCall()"},
 	}},
+	{name: "reseated-answerer-confirms", patches: []patch{{"vsr/rollcall.go", ` || t.from.Voter {`, ` {`}}},
 	{name: "pending-vacate-unlists-a-slot", patches: []patch{
 		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
 	}},
@@ -83,6 +84,7 @@ var mutants = []mutant{
 	{name: "read-before-view-is-settled", patches: []patch{{"vsr/read.go", ` && r.established() {`, ` {`}}},
 	{name: "read-joins-an-earlier-round", patches: []patch{{"vsr/read.go", `r.reads.wanted = r.reads.asked + 1`, `r.reads.wanted = r.reads.answered + 1`}}},
 	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > r.applied() || `, ``}}},
+	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.
@@ -92,11 +94,12 @@ var mutants = []mutant{
 	}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
-	// Stalls. The last three were real.
+	// Stalls. The last four were real.
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || r.silent(f))`, `r.silent(f)`}}},
+	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }
