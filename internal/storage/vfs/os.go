@@ -19,15 +19,17 @@ func OS(dir string) (FS, error) {
 	if err := makeDurableDir(root); err != nil {
 		return nil, err
 	}
-	return osFS(root), nil
+	return osFS{root, new(reaper)}, nil
 }
 
-// An osFS is the absolute path of its root.
-type osFS string
+type osFS struct {
+	root   string // absolute
+	reaper *reaper
+}
 
-func (fs osFS) String() string { return string(fs) }
+func (fs osFS) String() string { return fs.root }
 
-func (fs osFS) path(name string) string { return filepath.Join(string(fs), filepath.FromSlash(name)) }
+func (fs osFS) path(name string) string { return filepath.Join(fs.root, filepath.FromSlash(name)) }
 
 func (fs osFS) Create(name string, mode Mode) (File, error) {
 	// Truncating in place would also empty the file under every open handle and
@@ -54,7 +56,7 @@ func (fs osFS) open(name string, flags int, mode Mode) (File, error) {
 	return osFile{file}, nil
 }
 
-func (fs osFS) Remove(name string) error { return os.Remove(fs.path(name)) }
+func (fs osFS) Remove(name string) error { return fs.reaper.remove(fs.path(name)) }
 
 func (fs osFS) Rename(from, to string) error { return os.Rename(fs.path(from), fs.path(to)) }
 
@@ -76,7 +78,7 @@ func (fs osFS) SyncDir(dir string) error { return syncDir(fs.path(dir)) }
 // Lock locks the directory itself, so there is no lock file to delete by
 // mistake, and the lock dies with its process.
 func (fs osFS) Lock() (io.Closer, error) {
-	dir, err := os.Open(string(fs))
+	dir, err := os.Open(fs.root)
 	if err != nil {
 		return nil, err
 	}

@@ -2,5 +2,12 @@
 
 package vfs
 
+import "os"
+
 // Other systems go through the page cache, and use the standard library's Sync.
 const directFlag = 0
+
+// They also free a deleted file all at once.
+type reaper struct{}
+
+func (*reaper) remove(path string) error { return os.Remove(path) }
