@@ -78,7 +78,8 @@ func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Sit
 
 func clientsOf(site string) link.Node { return link.Node{Name: "clients-" + site, Site: site} }
 
-func (m *member) running() bool { return m.life.alive() && !m.life.paused }
+// running may be asked of a member that has yet to be started, by another's watcher.
+func (m *member) running() bool { return m.life != nil && m.life.alive() && !m.life.paused }
 
 // role returns what the member last said, or "" if it cannot say.
 func (m *member) role() status.Role {

@@ -86,6 +86,9 @@ func (w *workspace) close() error { return errors.Join(os.RemoveAll(w.dir), w.lo
 // freeAddress returns an address that nothing listens on, and that it has not
 // returned before.
 func (w *workspace) freeAddress() (string, error) {
+	// A child that was forked meanwhile would hold the listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for {
 		listener, err := net.Listen("tcp", w.host+":0")
 		if err != nil {
