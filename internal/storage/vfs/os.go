@@ -122,8 +122,16 @@ func syncDir(path string) error {
 
 type osFile struct{ *os.File }
 
-func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
+// readPieceBytes bounds one read. Whatever else shares the disk, another replica's
+// log perhaps, waits for all of it.
+const readPieceBytes = 512 << 10
+
+func (f osFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	for n < len(p) && err == nil {
+		var got int
+		got, err = f.File.ReadAt(p[n:min(len(p), n+readPieceBytes)], offset+int64(n))
+		n += got
+	}
 	if n%BlockSize != 0 && errors.Is(err, syscall.EINVAL) {
 		// A direct read met the end of the file, and was retried from there.
 		err = io.EOF
