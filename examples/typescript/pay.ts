@@ -1,0 +1,52 @@
+// Opens two accounts and pays one from the other, twice over, through a stock gRPC
+// client that is generated from the schema. Start `ledgerlog dev`, and then:
+//
+//   cd examples/typescript && npm ci && npm start
+
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
+import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { createGrpcTransport } from "@connectrpc/connect-node";
+import { LedgerService, Outcome } from "./gen/ledgerlog/v1/ledger_pb.js";
+
+const addresses = process.env.LEDGERLOG_ADDRESS ?? "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+const certs = process.env.LEDGERLOG_CERTS ?? "../../.ledgerlog-dev/certs";
+const [ca, cert, key] = ["ca.crt", "write.crt", "write.key"].map((name) => readFileSync(`${certs}/${name}`));
+
+const replicas = addresses.split(",").map((address) =>
+  createClient(LedgerService, createGrpcTransport({
+    baseUrl: `https://${address}`,
+    nodeOptions: { ca, cert, key },
+    defaultTimeoutMs: 5000,
+  })));
+
+const final = [Code.InvalidArgument, Code.PermissionDenied, Code.AlreadyExists, Code.OutOfRange, Code.FailedPrecondition];
+
+// Any replica will do, and every write carries its own id. So all that a client
+// needs for a failure is to send the same request to the next one.
+async function call<T>(request: (ledger: Client<typeof LedgerService>) => Promise<T>): Promise<T> {
+  for (let attempt = 0; ; attempt++) {
+    try {
+      return await request(replicas[attempt % replicas.length]);
+    } catch (error) {
+      if (attempt === 20 || final.includes(ConnectError.from(error).code)) throw error;
+      await setTimeout(50 * attempt);
+    }
+  }
+}
+
+const bank = randomUUID(), alice = randomUUID();
+await call((ledger) => ledger.openAccount({ id: bank, currency: "EUR", overdraft: -1n }));
+await call((ledger) => ledger.openAccount({ id: alice, currency: "EUR" }));
+
+// The id is what makes it happen once. Store it before the first attempt.
+const wages = { id: randomUUID(), debit: bank, credit: alice, amount: 2500n };
+for (let i = 0; i < 2; i++) {
+  const { receipt } = await call((ledger) => ledger.transfer(wages));
+  if (receipt?.outcome !== Outcome.APPLIED) throw new Error(`the ledger declined: ${Outcome[receipt?.outcome ?? 0]}`);
+  console.log(`paid at position ${receipt.position}; duplicate: ${receipt.duplicate}`);
+}
+
+const { account } = await call((ledger) => ledger.getBalance({ id: alice }));
+console.log(`alice has ${account?.balance}`);
