@@ -1,0 +1,20 @@
+# From the top of the repository: docker build -f deploy/Dockerfile -t ledgerlog .
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY client client
+COPY cmd/ledgerlog cmd/ledgerlog
+COPY internal internal
+COPY proto proto
+RUN CGO_ENABLED=0 go build -trimpath -o /image/ledgerlog ./cmd/ledgerlog && mkdir /image/data
+
+FROM scratch
+COPY --from=build /image/ledgerlog /ledgerlog
+COPY --from=build --chown=65532:65532 /image/data /data
+USER 65532:65532
+ENV LEDGERLOG_CONFIG=/etc/ledgerlog/cluster.toml LEDGERLOG_DIR=/data
+VOLUME /data
+EXPOSE 7400 7401
+ENTRYPOINT ["/ledgerlog"]
+CMD ["start", "--listen-client", ":7400", "--listen-peer", ":7401"]

@@ -1,0 +1,77 @@
+# promtool test rules deploy/alerts_test.yml
+# Each case lists every alert that fires, so it also shows that the others don't.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a rebuild under load, with a spare replica, wakes nobody
+    interval: 1m
+    input_series:
+      - &up { series: 'up{job="ledgerlog"}', values: 1x20 }
+      - &ready { series: 'ledgerlog_ready{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="0"}', values: 1x20 }
+      - &unready { series: 'ledgerlog_ready{cluster="c",slot="1"}', values: 0x20 }
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="1"}', values: 0x20 }
+      - { series: 'ledgerlog_rebuild_active{cluster="c",slot="1"}', values: 1x20 }
+      - &committed { series: 'ledgerlog_operations_total{cluster="c",result="committed"}', values: 0+1000x20 }
+      - { series: 'ledgerlog_operations_total{cluster="c",result="refused"}', values: 0+1x20 }
+      - { series: 'ledgerlog_certificate_expiry_timestamp_seconds{cluster="c"}', values: 9000000x20 }
+    promql_expr_test:
+      - &firing
+        expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: nobody answers
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerlog"}', values: 0x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogSilent"}', value: 1 }
+          - { labels: '{alertname="LedgerlogReplicaDown"}', value: 1 }
+
+  - name: no quorum
+    interval: 1m
+    input_series: [*up, *unready]
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogStalled"}', value: 1 }
+          - { labels: '{alertname="LedgerlogReplicaStuck"}', value: 1 }
+
+  - name: a bare quorum that is overloaded
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - *committed
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_operations_total{cluster="c",result="refused"}', values: 0+100x20 }
+      - { series: 'ledgerlog_commit_latency_seconds_bucket{cluster="c",le="0.1"}', values: 0+900x20 }
+      - { series: 'ledgerlog_commit_latency_seconds_bucket{cluster="c",le="0.5"}', values: 0+1000x20 }
+      - { series: 'ledgerlog_commit_latency_seconds_bucket{cluster="c",le="+Inf"}', values: 0+1000x20 }
+      - { series: 'ledgerlog_view_changes_total{cluster="c"}', values: 0+1x20 }
+      - { series: 'ledgerlog_rebuild_outrun{cluster="c",slot="1"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogNoSpareReplica"}', value: 1 }
+          - { labels: '{alertname="LedgerlogWritesFailing"}', value: 1 }
+          - { labels: '{alertname="LedgerlogSlowCommits"}', value: 1 }
+          - { labels: '{alertname="LedgerlogPrimaryFlapping"}', value: 1 }
+          - { labels: '{alertname="LedgerlogRebuildOutrun"}', value: 1 }
+
+  - name: neglect
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_damaged_files{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_repaired_files_total{cluster="c",slot="0"}', values: 0x10 1x10 }
+      - { series: 'ledgerlog_certificate_expiry_timestamp_seconds{cluster="c"}', values: 86400x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogDamageUnrepaired"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskRotting"}', value: 1 }
+          - { labels: '{alertname="LedgerlogCertificateExpiring"}', value: 1 }
