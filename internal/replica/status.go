@@ -72,7 +72,8 @@ func (r *Replica) record(what string, pairs ...any) {
 	r.logger.Info(what, pairs...)
 	var details []string
 	for pair := range slices.Chunk(pairs, 2) {
-		details = append(details, fmt.Sprintf("%v %v", pair[0], pair[1]))
+		detail := fmt.Sprintf("%v %v", pair[0], pair[1])
+		details = append(details, strings.TrimPrefix(detail, strings.TrimPrefix(what, "new ")+" ")) // not "new view: view 5"
 	}
 	event := status.Event{Time: r.env.Wall(), Text: what + ": " + strings.Join(details, ", ")}
 	r.events = append(r.events[max(0, len(r.events)-keptEvents+1):], event)

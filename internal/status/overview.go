@@ -64,7 +64,6 @@ func Assess(reports ...Report) Overview {
 		return o
 	}
 	o.Cluster, o.LogID, o.View, o.Slots = witness.Cluster, witness.LogID, witness.View, len(witness.Peers)
-	o.Available = witness.Ready
 	for _, peer := range witness.Peers {
 		o.Members = append(o.Members, hearsay(peer))
 	}
@@ -149,7 +148,7 @@ func (o *Overview) takeAccounts(witness *Replica) (strays []string) {
 
 func remark(r, witness *Replica) string {
 	switch {
-	case r.Notice != "" && r.Notice != witness.Notice:
+	case r.Notice != "" && (r.Notice != witness.Notice || witness.Primary >= 0):
 		return r.Notice
 	case r.Damaged > 0:
 		return fmt.Sprintf("%d damaged files await repair from its peers", r.Damaged)
@@ -162,9 +161,13 @@ func remark(r, witness *Replica) string {
 }
 
 func (o *Overview) count(witness *Replica) {
+	roles := map[Role]int{}
 	for _, m := range o.Members {
 		o.Position = max(o.Position, m.Position)
+		roles[m.Role]++
 	}
+	// A replica that is rebuilding serves nobody, but hears whether the others do.
+	o.Available = witness.Ready || !witness.Role.Votes() && roles[Primary] == 1 && 1+roles[Follower] >= o.quorum()
 	for slot := range o.Members {
 		m := &o.Members[slot]
 		m.Counts = m.Role.Votes()

@@ -44,6 +44,7 @@ func TestAssess(t *testing.T) {
 		{"sound", "PFFFF", same, 5, 2, ""},
 		{"one report is enough", "PFFFF", func(r []Report) []Report { return r[3:4] }, 5, 2, ""},
 		{"a rebuilder is not counted", "PFRFF", same, 4, 1, "Losing site east would"},
+		{"a rebuilder speaks for the rest", "PFRFF", func(r []Report) []Report { return r[2:3] }, 4, 1, "Losing site east would"},
 		{"two are down", "PF--F", same, 3, 0, "No word from replicas 2 and 3"},
 		{"a voter hears no primary", "PFFFE", same, 4, 1, "out of touch with replica 4"},
 		{"the primary hears no voter", "PFFFF", func(r []Report) []Report {

@@ -114,7 +114,7 @@ function showVerdict(o) {
   if (o.available) {
     announce(o.voters === o.slots ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.`, o.advice);
   } else if (o.log_id) {
-    announce("bad", o.replicas.length > 1 || o.voters <= o.slots / 2 ? "Stalled" : "Not serving", `${votes}.`, o.advice);
+    announce("bad", "Stalled", `${votes}${o.replicas.length === 1 ? ", as far as this one hears" : ""}.`, o.advice);
   } else {
     announce("warn", "No log", "If this cluster is new, start every replica and run ledgerlog init.", o.advice);
   }
@@ -175,8 +175,8 @@ function show(o) {
   chart($("throughput"), ["rate"], compact);
   chart($("latency"), ["p99", "p50"], milliseconds);
   showEvents(o);
-  $("facts").textContent = [`Log ${o.log_id || "unknown"}`, `view ${o.view}`, `${count(fullest.accounts)} accounts`,
-    `${bytes(fullest.retained_bytes)} of history, from position ${count(fullest.oldest)}`].join(" · ");
+  const holdings = ` · ${count(fullest.accounts)} accounts · ${bytes(fullest.retained_bytes)} of history, from position ${count(fullest.oldest)}`;
+  $("facts").textContent = `Log ${o.log_id || "unknown"} · view ${o.view}${fullest.ready ? holdings : ""}`;
 }
 
 async function ask() {
