@@ -22,7 +22,7 @@ var (
 // `go run ./cmd/ledgerlog` would build.
 func TestPages(t *testing.T) {
 	var scripts []string
-	for _, page := range []string{"../../README.md"} {
+	for _, page := range []string{"../../README.md", "../../docs/tutorial.md"} {
 		text, err := os.ReadFile(page)
 		if err != nil {
 			t.Fatal(err)

@@ -92,3 +92,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTheDocumentationHasEveryKeyAndAValidExample(t *testing.T) {
+	page, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, table := range keysBeside(nil) {
+		for _, key := range keysBeside([]string{table}) {
+			if key != "replica" && !strings.Contains(string(page), "`"+key+"`") && !strings.Contains(string(page), "`["+key+"]`") {
+				t.Errorf("docs/configuration.md lacks %s", key)
+			}
+		}
+	}
+	if _, err := Load("../../deploy/cluster.toml"); err != nil {
+		t.Error(err)
+	}
+}

@@ -112,7 +112,7 @@ func TestMetricsCountCommitsAndBackEveryAlert(t *testing.T) {
 	reader.await("/metrics", `ledgerlog_spare_replicas\{.*\} 1\n`)
 
 	served := reader.get("/metrics")
-	for _, path := range []string{"../../deploy/alerts.yml"} {
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		c.must(err)
 		for _, name := range regexp.MustCompile(`ledgerlog_\w+`).FindAllString(string(text), -1) {
