@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -62,6 +63,7 @@ type Store interface {
 	Pin(storage.Checkpoint) bool
 	Unpin(storage.Checkpoint)
 	Aim(storage.Checkpoint) (storage.Plan, error)
+	Forgo(before ledger.Position)
 	IndexCopied() (more bool, err error)
 	Abandon()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -33,6 +34,11 @@ type checkpointCopy struct {
 	// before it settles it urges the primary, once, to make a new one.
 	urgedAt   time.Duration
 	urgedPast vsr.Index // the aim at that time
+
+	// This replica's own segments that an aim has expired can go, once a quorum of
+	// peers has come as far as that aim.
+	spareBefore ledger.Position
+	spareAt     vsr.Index
 
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
@@ -118,6 +124,7 @@ func (a *Agent) steerCopy() {
 		c.held++
 	}
 	a.index()
+	a.makeRoom()
 	if a.forgotten(c.next.Manifest) || !c.hasSegments() && a.forgotten(c.plan.Segments[c.held]) {
 		a.listWishes()
 	}
@@ -148,6 +155,24 @@ func (a *Agent) steerCopy() {
 	case c.hasSegments():
 		c.settled = true
 		a.redirect()
+	}
+}
+
+// makeRoom gives up the segments that only this replica's old state needs. One
+// donor's word is not enough for that. If its disk were lost, the log would have to
+// be executed again, and those who hold it might all have thrown away the history
+// that tells a retry from a new id.
+func (a *Agent) makeRoom() {
+	c := &a.copy
+	if c.spareAt == 0 {
+		c.spareBefore, c.spareAt = c.plan.Oldest, c.aim.Base.Index
+	}
+	if c.spareAt != 0 && a.peers.reached(a.now, c.spareAt) > len(a.config.Sites)/2 {
+		if c.spareBefore > a.state.Oldest && a.state.Position > 0 {
+			a.host.Probe("rebuild: gave up expired segments")
+		}
+		a.store.Forgo(c.spareBefore)
+		c.spareAt = 0
 	}
 }
 

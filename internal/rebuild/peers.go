@@ -215,6 +215,16 @@ func (s *peers) newest(now time.Duration, beyond vsr.Index) (best storage.Checkp
 	return best
 }
 
+// reached counts the peers that have a durable checkpoint at or after an entry.
+func (s *peers) reached(now time.Duration, i vsr.Index) (count int) {
+	for _, p := range s.all {
+		if p.fresh(now) && p.offer.Checkpoint.Base.Index >= i {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *peers) leased(now time.Duration, c storage.Checkpoint) bool {
 	return s.any(now, func(p *peer) bool { return p.offer.Leased == c })
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
@@ -358,6 +359,7 @@ func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
 func (n *node) Blobs() *blob.Store         { return n.blobs }
 func (n *node) Unpin(storage.Checkpoint)   { n.pinned = noCheckpoint }
 func (n *node) IndexCopied() (bool, error) { return false, nil }
+func (n *node) Forgo(ledger.Position)      {}
 func (n *node) Abandon()                   { n.aim = noCheckpoint }
 func (n *node) First() vsr.Index           { return n.first }
 func (n *node) Last() vsr.Index            { return n.commit }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -110,6 +111,9 @@ func (s *script) newCluster(words []string) {
 	if slices.Contains(words, "tiny") {
 		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 2<<10
 		p.replica.Protocol.WindowBytes = 1
+	}
+	if slices.Contains(words, "deep") {
+		p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes = 0, 1
 	}
 	if slices.Contains(words, "narrow") {
 		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1
@@ -238,7 +242,8 @@ func (s *script) networkCommand(verb string, words []string) bool {
 		s.rules[words[0]] = s.intercept(func(p *packet) bool {
 			prepare, _ := p.message.(vsr.Prepare)
 			return from.has(p.from.slot) && to.has(p.to) &&
-				(slices.Contains(kinds, kindOf(p.message)) || slices.Contains(kinds, "Entries") && len(prepare.Entries) > 0)
+				(slices.Contains(kinds, kindOf(p.message)) || slices.Contains(kinds, "Entries") && len(prepare.Entries) > 0 ||
+					slices.Contains(kinds, "Copy") && p.bulk && s.aiming(p.to))
 		})
 	case "lift":
 		for _, name := range words {
@@ -254,6 +259,12 @@ func (s *script) networkCommand(verb string, words []string) bool {
 		return false
 	}
 	return true
+}
+
+// aiming reports whether a slot holds the manifest of a checkpoint that it is copying.
+func (s *script) aiming(slot vsr.Slot) bool {
+	report, err := storage.Inspect(s.machines[slot].disk.fs.Clone())
+	return err == nil && report.Copying != 0
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {

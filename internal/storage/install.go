@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
@@ -12,10 +13,6 @@ import (
 // be held, and lists its other blobs. They are safe from collection, whole or in
 // part and across restarts, until the aim ends or the store's own execution
 // passes it.
-//
-// Segments that the checkpoint has expired are deleted at once, even those of the
-// store's own state, or a replica that was long away would need twice the disk.
-// Should that state need one after all, it answers [ErrDamaged].
 func (s *Store) Aim(c Checkpoint) (Plan, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -30,11 +27,23 @@ func (s *Store) Aim(c Checkpoint) (Plan, error) {
 	s.shelf.aim = k
 	s.mu.Unlock()
 
-	plan := Plan{State: k.manifest.State()}
+	plan := Plan{State: k.manifest.State(), Oldest: k.manifest.Oldest}
 	for _, listed := range slices.Backward(k.manifest.Segments) {
 		plan.Segments = append(plan.Segments, listed.Ref)
 	}
 	return plan, s.collect()
+}
+
+// Forgo lets Flush delete the store's own segments before a position, as far as
+// the aim has expired them, or a replica that was long away would need twice the
+// disk. Should its state need one after all, it answers [ErrDamaged]: it can no
+// longer be relied on to execute the log.
+func (s *Store) Forgo(before ledger.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if before > s.shelf.forgone {
+		s.shelf.forgone, s.shelf.untidy = before, true
+	}
 }
 
 func (s *Store) loadCopied(c Checkpoint) (*kept, error) {

@@ -345,6 +345,7 @@ func (r *trial) copy(count int) error {
 	if err != nil {
 		return err
 	}
+	r.store.Forgo(plan.Oldest)
 	for _, ref := range slices.DeleteFunc(append(plan.Segments, plan.State...), r.store.Blobs().Has) {
 		if count--; count < 0 {
 			return nil

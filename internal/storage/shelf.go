@@ -45,6 +45,8 @@ type shelf struct {
 	aim      *kept   // being copied from peers
 	pinned   []*kept // being copied by peers; once for each pin
 	untidy   bool    // something has left the shelf since the last collection
+
+	forgone ledger.Position // see Forgo
 }
 
 func (h *shelf) add(k *kept) {
@@ -108,7 +110,7 @@ func (s *Store) collect() error {
 	if err := checkpoint.Sweep(s.fs, markers); err != nil {
 		return err
 	}
-	needed := s.neededSegments(h.newest, h.aim)
+	needed := s.neededSegments(&h)
 	if h.aim != nil {
 		whole = append(whole, h.aim)
 	}
@@ -128,22 +130,23 @@ func (s *Store) collect() error {
 }
 
 // neededSegments returns those of the newest checkpoint, those written since and
-// those of the aim, less any that the aim has expired. So a segment goes only
-// when a manifest on this disk records its expiry.
-func (s *Store) neededSegments(newest, aim *kept) map[blob.Hash]bool {
+// those of the aim, less any that are forgone and that the aim has expired. So a
+// segment goes only when a manifest on this disk records its expiry.
+func (s *Store) neededSegments(h *shelf) map[blob.Hash]bool {
 	needed := map[blob.Hash]bool{}
-	for _, k := range [...]*kept{newest, aim} {
+	spare := func(end ledger.Position) bool { return end <= h.forgone && h.aim.expired(end) }
+	for _, k := range [...]*kept{h.newest, h.aim} {
 		if k == nil {
 			continue
 		}
 		for _, listed := range k.manifest.Segments {
-			if !aim.expired(listed.End()) {
+			if !spare(listed.End()) {
 				needed[listed.Ref.Hash] = true
 			}
 		}
 	}
 	for _, each := range s.flusher.unlisted {
-		if !aim.expired(each.End()) {
+		if !spare(each.End()) {
 			needed[each.ref.Load().Hash] = true
 		}
 	}

@@ -242,6 +242,25 @@ func TestACopyOutlastsARestart(t *testing.T) {
 	}
 }
 
+func TestOwnSegmentsStayUntilForgone(t *testing.T) {
+	forgetful := small
+	forgetful.RetainBytes = 1
+	entries := payments(&chain{}, forgetful, 60)
+	donor, s := open(t, memfs.New(), tiny), open(t, memfs.New(), tiny)
+	applyAll(t, donor, entries...)
+	applyAll(t, s, entries[:20]...)
+	c, own := donor.State().Checkpoint, s.shelf.newest.manifest.Segments[0].Ref
+	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	plan := must(s.Aim(c))
+	if settle(t, s); !s.blobs.Has(own) {
+		t.Fatal("aiming was enough to delete a segment")
+	}
+	s.Forgo(plan.Oldest)
+	if settle(t, s); s.blobs.Has(own) || len(s.Damaged()) > 0 {
+		t.Errorf("the segment is still held, or %v are missed", s.Damaged())
+	}
+}
+
 func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	log := &chain{}
 	s := open(t, memfs.New(), tiny)

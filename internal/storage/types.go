@@ -58,6 +58,7 @@ func ReadCheckpoint(r *wire.Reader) Checkpoint {
 type Plan struct {
 	Segments []blob.Ref // newest first
 	State    []blob.Ref
+	Oldest   ledger.Position // the first that it retains
 }
 
 // State is a store's condition at one moment.

@@ -94,12 +94,13 @@ var mutants = []mutant{
 	}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
-	// Stalls. The last four were real.
+	// Stalls. The last five were real.
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || r.silent(f))`, `r.silent(f)`}}},
+	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }

@@ -1,0 +1,70 @@
+# What reading found that random schedules had not
+
+**Why.** Thousands of simulated schedules passed, but the roll call's second question had itself been
+found by reading, after millions of schedules of a model had missed the need for it. So an independent
+review went through the code with one aim: a schedule, within the promises, that breaks one.
+
+## Found
+
+Each has a script in `internal/sim/testdata/scripts` that failed before its fix. All but the fourth
+also have a mutant. The first, third, fourth and fifth were fixed in 9df8f3f.
+
+1. **Two primaries in one view** (`twin-leads-the-calls-view`). A confirmation showed "same incarnation,
+   same view", which was taken to mean "not reseated since it answered". But a view belongs to a slot.
+   A second process in the caller's slot can be elected in the call's view, and reseat one forgetful
+   answerer after another. The caller then opened that view too, with a longer log that lacked an
+   acknowledged write, and that log won every later roll call. In the script the others knew the write
+   to be committed and would not drop it, so the cluster stalled for ever. Now an answerer that has
+   become a voter doesn't confirm. The argument in `docs/protocol.md` had the same gap.
+2. **One lost disk could end a cluster** (`expired-too-soon`). A replica that began to copy a checkpoint
+   at once deleted its own segments that the checkpoint had expired. It could still acknowledge entries,
+   but could no longer execute a retry of an id in those segments. With both followers in that state,
+   wiping the primary left the whole log and nobody able to execute it. Now those segments go only when
+   f+1 peers have that checkpoint or a later one, of whom one survives. Two other ways were weighed and
+   not built. Never deleting early needs twice the disk after every long absence. Withholding
+   acknowledgements until the copy ends makes a roll call wait on it. The cost of the way chosen: a replica
+   that was long away needs room for both histories while fewer than f+1 peers are up to date.
+3. **A primary that never proposed again** (`replaced-proposals`). Entries that another primary had
+   replaced still counted against the 8 MiB pipeline, and were cleared only when the next entry was
+   proposed, which a full pipeline prevents. Random runs never have that much in flight.
+4. **A sound replica exited** with "slot taken" (`short-reigns`). A new primary presumes each seat's holder
+   alive for one election timeout. A run of short-lived primaries added that up to the five seconds after
+   which a claimant gives up. Now the holder must have answered that primary.
+5. **One request took effect twice** (`late-forward`). A replica forwards a batch again to each new
+   primary. The first attempt could arrive in a later view of the same process, and commit again: an id
+   that had expired meanwhile was applied anew. A change of settings, which has no id, would have undone a
+   later one. Now an attempt is good only in the view for which it was sent.
+
+Also corrected: "until the damage is repaired" holds only for damage that a running replica finds. One
+that starts on a damaged log has forgotten, and counts among the f until it votes again.
+
+## Examined, and nothing found
+
+This is reasoning, not proof.
+
+- **Elections.** The derived last-normal view when a follower learns committed entries of an older view;
+  competing uncommitted roster changes; voters that don't know they were unseated; a primary unseated by its
+  own commit; votes delayed across a wipe.
+- **The roll call.** Whether the first committed entry beyond the best log is always on listed disks, also
+  when an earlier call seated unlisted ones; two calls at once; a stale call replayed to a blank disk;
+  repeated and interrupted foundings.
+- **Commit from anyone.** `Learn`, `Installed` and commit points in reports, during a campaign, a call or a
+  write. Donors serve only what is committed and durable, and nothing while the log awaits a reset.
+- **Reads and pulses.** A deposed primary, a round across a new incarnation, and repeated replies.
+- **Refusals**, from the sequencer through the front and the API to the client's own retries.
+- **The log on disk.** A crash between an install and the reset; torn replacements; trimmed files that come
+  back; file numbers after a restart.
+- **The search for retries.** Previews across expiry and installs, an index that is ahead of the store, merges
+  of overlapping runs, and the two execution jobs.
+- **The node's loop.** Hand-over between goroutines, and requests that arrive while it closes.
+
+Not read: the transport, the blob and segment formats, the ledger's arithmetic, and the rebuild's pacing.
+
+## Seen and left
+
+- A request that is delayed for longer than history is retained, on its way from a client or within one
+  view, is a new operation when it arrives. No bounded retention can tell otherwise.
+- A vacancy that has reached one follower, followed by the loss of two other replicas, stalls three live
+  voters: the follower has the best log, and too few seats in it. Three were then at fault at once.
+- When a node closes, a read that is already on its lane gets no answer; its connection is closed instead.
+  Closing also waits for a lane that is stuck on a dead disk, though the node has gone silent by then.
