@@ -62,6 +62,8 @@ Not read: the transport, the blob and segment formats, the ledger's arithmetic, 
 
 ## Seen and left
 
+These come from reading alone; none was reproduced.
+
 - A request that is delayed for longer than history is retained, on its way from a client or within one
   view, is a new operation when it arrives. No bounded retention can tell otherwise.
 - A vacancy that has reached one follower, followed by the loss of two other replicas, stalls three live
