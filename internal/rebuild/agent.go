@@ -255,7 +255,8 @@ func (a *Agent) request() {
 		first, second = second, first
 	}
 	for _, p := range a.peers.all {
-		if !p.fresh(a.now) || a.peers.reserved(a.now, p) {
+		// A copy that has been overtaken can't wait to see what a near donor does alone.
+		if !p.fresh(a.now) || !a.copy.hurried && a.peers.reserved(a.now, p) {
 			continue
 		}
 		for p.flow.hasRoom() && (first(p) || second(p)) {
