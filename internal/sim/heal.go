@@ -67,7 +67,11 @@ func (w *world) calmDown() {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
-	// A link that is narrower than the live log is a fault too.
+	// A link that is narrower than the live log is a fault too, and so is a disk
+	// that takes so long over each tiny chunk that it can't copy that fast.
+	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {
+		w.plan.jobTime[lane] = min(w.plan.jobTime[lane], tick/20)
+	}
 	w.net.loss, w.net.duplicate, w.net.straggle, w.net.bulkRate = 0, 0, 0, 0
 }
 
