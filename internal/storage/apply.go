@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,10 +80,31 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 
 // settleRetries gives a receipt to each operation whose id is in a view's history
 // at or after a position.
+//
+// A search waits for the index's files and then for the segments. So a large group
+// that must search a long history is shared among goroutines, which wait together.
 func (s *Store) settleRetries(g *group, v *view, from ledger.Position) error {
-	return s.search(&g.search, v, from, g.ids, func(i int, first *segment.Record) {
-		g.receipts[i] = retry(&g.ops[i], &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
-	})
+	shares := 1
+	if v.last() >= from+minSharedHistory {
+		shares = min(len(g.ids)/minShareIDs+1, len(g.searches))
+	}
+	settle := func(share int) error {
+		start, end := share*len(g.ids)/shares, (share+1)*len(g.ids)/shares
+		return s.search(&g.searches[share], v, from, g.ids[start:end], func(i int, first *segment.Record) {
+			receipt := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome}
+			g.receipts[start+i] = retry(&g.ops[start+i], &first.Op, receipt)
+		})
+	}
+	if shares == 1 {
+		return settle(0)
+	}
+	var errs [maxShares]error
+	sideBySide(shares, func(share int) { errs[share] = settle(share) })
+	// A failing disk matters more to the caller than what it can wait out.
+	if i := slices.IndexFunc(errs[:], isFatal); i >= 0 {
+		return errs[i]
+	}
+	return cmp.Or(errs[:]...)
 }
 
 // retry returns the receipt for an operation whose id was used before.

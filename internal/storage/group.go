@@ -28,11 +28,11 @@ type group struct {
 	twins    []int32          // the group's first operation with the same id; usually itself
 	receipts []ledger.Receipt // zero until settled
 
-	parties [ledger.Stride]ledger.Parties // of the operations that are about to be executed
-	slots   []int32                       // findTwins's hash table
-	search  search
-	fresh   [][16]byte // ids that are recorded and not yet indexed
-	staged  []task
+	parties  [ledger.Stride]ledger.Parties // of the operations that are about to be executed
+	slots    []int32                       // findTwins's hash table
+	searches [maxShares]search
+	fresh    [][16]byte // ids that are recorded and not yet indexed
+	staged   []task
 }
 
 // A member is an entry of a group.

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
@@ -78,7 +77,7 @@ func (s *Store) Preview() error {
 		err := s.preview(pass)
 		close(pass[0].done)
 		// Apply will meet the same damage, and knows what to do about it.
-		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBusy) {
+		if isFatal(err) {
 			return err
 		}
 	}

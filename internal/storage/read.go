@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -41,7 +40,7 @@ var (
 // overtaken reports whether a read may have failed only because what it needed
 // has expired since its view was taken.
 func (s *Store) overtaken(v *view, err error) bool {
-	return (errors.Is(err, ErrDamaged) || errors.Is(err, ErrBusy)) && s.view.Load().oldest() > v.oldest()
+	return !isFatal(err) && s.view.Load().oldest() > v.oldest()
 }
 
 // recordBytes is what a record counts for, besides its memo.

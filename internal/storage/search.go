@@ -14,6 +14,11 @@ const (
 	maxReaders = 16
 	// minParallelBytes keeps reads of tiny segments, the simulator's, in a fixed order.
 	minParallelBytes = 1 << 20
+
+	// These say when, and how far, one group's search is shared; see settleRetries.
+	minSharedHistory = 1 << 20
+	minShareIDs      = 1024
+	maxShares        = 8
 )
 
 // A search is the working memory for finding operations by id.
@@ -95,16 +100,20 @@ func (s *Store) readCandidates(memory *search, v *view) {
 		return
 	}
 	readers := min(len(memory.slow), maxReaders)
-	share := func(reader int) {
+	sideBySide(readers, func(reader int) {
 		for i := reader; i < len(memory.slow); i += readers {
 			s.readCandidate(v, memory.slow[i])
 		}
-	}
+	})
+}
+
+// sideBySide does the first share of some work itself, and waits for the others.
+func sideBySide(shares int, work func(share int)) {
 	var others sync.WaitGroup
-	for reader := 1; reader < readers; reader++ {
-		others.Go(func() { share(reader) })
+	for share := 1; share < shares; share++ {
+		others.Go(func() { work(share) })
 	}
-	share(0)
+	work(0)
 	others.Wait()
 }
 

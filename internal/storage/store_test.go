@@ -417,3 +417,27 @@ func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
 		t.Errorf("executing 100 operations again took %d reads, and %d segments were indexed again", reads, refills)
 	}
 }
+
+// TestALongHistoryIsSearchedSideBySide is large enough for the searches and the
+// reads to be shared among goroutines, which no tiny store's are.
+func TestALongHistoryIsSearchedSideBySide(t *testing.T) {
+	settings := DefaultSettings()
+	settings.SegmentBytes = 2 * minParallelBytes
+	s, log := open(t, memfs.New(), Options{MemoryBytes: 1 << 20}), &chain{}
+	applyAll(t, s, payments(log, settings, 0)...)
+	ops, next := make([]ledger.Op, 9000), uint64(2)
+	for next < minSharedHistory+9000 {
+		for i := range ops {
+			ops[i], next = transfer(next, 0, 1), next+1
+		}
+		applyAll(t, s, log.operations(ops...))
+	}
+	for i := range ops {
+		ops[i] = transfer(2+uint64(i)*200, 0, 1) // the last third are new
+	}
+	for i, got := range applyAll(t, s, log.operations(ops...)) {
+		if n := 2 + uint64(i)*200; got.Duplicate != (n < next) || got.Duplicate && got.Position != ledger.Position(n+1) {
+			t.Fatalf("operation %d of %d got %+v", n, next, got)
+		}
+	}
+}

@@ -76,6 +76,11 @@ func isDamage(err error) bool {
 	return errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrMissing) || errors.Is(err, segment.ErrDamaged)
 }
 
+// isFatal reports whether an error is one that no repair or wait will end.
+func isFatal(err error) bool {
+	return err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBusy)
+}
+
 // asDamage makes such an error match [ErrDamaged], and leaves any other alone.
 func asDamage(err error) error {
 	if isDamage(err) {
