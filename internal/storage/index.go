@@ -49,6 +49,15 @@ func (s *Store) openIndex(log vsr.LogID) (*idindex.Index, error) {
 	return l.get(), nil
 }
 
+// warmIndex opens the index for a log that is known to be busy.
+func (s *Store) warmIndex(k *kept) error {
+	index, err := s.openIndex(k.Base.Roster.Log)
+	if err == nil && k.large() {
+		index.Warm()
+	}
+	return err
+}
+
 // settleIndex tells the index of a checkpoint that is durable.
 func (s *Store) settleIndex(k *kept) error {
 	index, err := s.openIndex(k.Base.Roster.Log)

@@ -74,7 +74,7 @@ func (s *Store) IndexCopied() (more bool, err error) {
 	if aim == nil {
 		return false, nil
 	}
-	if _, err := s.openIndex(aim.Base.Roster.Log); err != nil {
+	if err := s.warmIndex(aim); err != nil {
 		return false, err
 	}
 	for _, listed := range slices.Backward(aim.manifest.Segments) {

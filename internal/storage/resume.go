@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"slices"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -12,26 +14,32 @@ func (s *Store) resume() error {
 	if err != nil || len(held) == 0 {
 		return err
 	}
-	chosen := 0
-	for ; chosen < len(held); chosen++ {
-		if s.machine, err = s.restoreWhole(held[chosen]); !isDamage(err) {
-			break
-		}
-		s.options.Probe("store: damaged checkpoint passed over")
+	var warming sync.WaitGroup
+	var warmErr error
+	if held[0].large() {
+		warming.Go(func() { warmErr = s.warmIndex(held[0]) })
 	}
-	if chosen == len(held) {
-		// Checkpoints share most of their bytes, so one flipped bit can spoil them
-		// all. To start empty would be to forget the log as well.
-		s.options.Probe("store: opened without its accounts")
-		chosen, err = 0, s.resumeWithoutAccounts(held[0])
-	}
-	if err != nil {
-		return err
+	chosen, err := s.resumeFromOneOf(held)
+	if warming.Wait(); err != nil || warmErr != nil {
+		return errors.Join(err, warmErr)
 	}
 	for _, k := range slices.Backward(held[chosen:]) {
 		s.shelf.add(k)
 	}
 	return s.settleIndex(held[chosen])
+}
+
+func (s *Store) resumeFromOneOf(held []*kept) (chosen int, err error) {
+	for i, k := range held {
+		if s.machine, err = s.restoreWhole(k); !isDamage(err) {
+			return i, err
+		}
+		s.options.Probe("store: damaged checkpoint passed over")
+	}
+	// Checkpoints share most of their bytes, so one flipped bit can spoil them all.
+	// To start empty would be to forget the log as well.
+	s.options.Probe("store: opened without its accounts")
+	return 0, s.resumeWithoutAccounts(held[0])
 }
 
 // readMarkers restores the aim, and returns the checkpoints whose manifests are

@@ -17,7 +17,7 @@ const (
 
 	// These say when, and how far, one group's search is shared; see settleRetries.
 	minSharedHistory = 1 << 20
-	minShareIDs      = 1024
+	minShareIDs      = 512
 	maxShares        = 8
 )
 

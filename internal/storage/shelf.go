@@ -34,6 +34,10 @@ func (k *kept) marker(copying bool) checkpoint.Marker {
 	return checkpoint.Marker{Index: k.Base.Index, Manifest: k.Manifest, Copying: copying}
 }
 
+// large reports whether the checkpoint's log has been busy enough to be worth
+// goroutines and memory spent ahead of need. The simulator's never have.
+func (k *kept) large() bool { return k.manifest.End() > minSharedHistory }
+
 // expired reports whether the checkpoint, which may be nil, has let go of all
 // positions before end.
 func (k *kept) expired(end ledger.Position) bool { return k != nil && end <= k.manifest.Oldest }

@@ -418,19 +418,28 @@ func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
 	}
 }
 
-// TestALongHistoryIsSearchedSideBySide is large enough for the searches and the
-// reads to be shared among goroutines, which no tiny store's are.
+// TestALongHistoryIsSearchedSideBySide is large enough for the restart, the
+// searches and the reads to be shared among goroutines, which no tiny store's are.
 func TestALongHistoryIsSearchedSideBySide(t *testing.T) {
 	settings := DefaultSettings()
 	settings.SegmentBytes = 2 * minParallelBytes
-	s, log := open(t, memfs.New(), Options{MemoryBytes: 1 << 20}), &chain{}
+	fs, log, options := memfs.New(), &chain{}, Options{MemoryBytes: 1 << 20}
+	s := open(t, fs, options)
 	applyAll(t, s, payments(log, settings, 0)...)
 	ops, next := make([]ledger.Op, 9000), uint64(2)
 	for next < minSharedHistory+9000 {
 		for i := range ops {
-			ops[i], next = transfer(next, 0, 1), next+1
+			if ops[i] = transfer(next, 0, 1); next%8 == 0 {
+				ops[i] = opening(next)
+			}
+			next++
 		}
 		applyAll(t, s, log.operations(ops...))
+	}
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	s = open(t, fs.Clone(), options)
+	if accounts, _, err := s.Accounts([]ledger.ID{numbered(next/8*8 - 8)}); err != nil || accounts[0] == nil {
+		t.Fatalf("after a restart, the last account is %v, %v", accounts, err)
 	}
 	for i := range ops {
 		ops[i] = transfer(2+uint64(i)*200, 0, 1) // the last third are new

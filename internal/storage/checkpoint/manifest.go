@@ -134,22 +134,3 @@ func Read(blobs *blob.Store, ref blob.Ref) (*Manifest, error) {
 	}
 	return Decode(b)
 }
-
-// ReadAccounts loads and verifies the manifest's accounts.
-func (m *Manifest) ReadAccounts(blobs *blob.Store) (*ledger.Accounts, error) {
-	restorer := ledger.NewRestorer(m.Accounts())
-	for _, part := range m.Parts {
-		terms, err := blobs.ReadAll(part.Terms)
-		if err != nil {
-			return nil, err
-		}
-		balances, err := blobs.ReadAll(part.Balances)
-		if err != nil {
-			return nil, err
-		}
-		if err := restorer.Add(terms, balances); err != nil {
-			return nil, err
-		}
-	}
-	return restorer.Finish()
-}

@@ -129,10 +129,23 @@ func (x *Index) tableFor(position uint64) *table {
 // growAfter makes the next table larger if t looks like filling up. So tables grow
 // until one holds a segment, and none is ever rehashed.
 func (x *Index) growAfter(t *table) {
-	if larger := min(cap(t.keys)*tableGrowth, x.budget.tableIDs()); larger > x.capacity && len(t.keys) > cap(t.keys)/4*3 {
+	filling := cap(t.keys) / 4 * 3
+	if t.memory.mapped {
+		filling = cap(t.keys) / 4 // the next takes long to get ready
+	}
+	if larger := min(cap(t.keys)*tableGrowth, x.budget.tableIDs()); larger > x.capacity && len(t.keys) > filling {
 		x.capacity = larger
 		x.wantSpare()
 	}
+}
+
+// Warm gets a table of the largest size ready. It is for a caller who knows that
+// ids will come fast from the start, faster than growing tables could be prepared.
+func (x *Index) Warm() {
+	x.mu.Lock()
+	x.capacity = x.budget.tableIDs()
+	x.mu.Unlock()
+	_, _ = x.prepareSpare() // it touches only memory
 }
 
 // lacksSpare reports whether Work should get the next table ready. The first touch
