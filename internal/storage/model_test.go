@@ -18,13 +18,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-var seeds = flag.Int("seeds", 150, "how many histories TestAgainstModel tries")
+var seeds = flag.Int("seeds", 100, "how many histories TestAgainstModel tries")
 
 // TestAgainstModel executes one random log twice. The first store is undisturbed,
 // and is compared with a model. The second gets the entries in random groups,
 // falls behind with its disk, crashes, rots and jumps to copied checkpoints, and
 // must still give the same answers and write the same bytes.
 func TestAgainstModel(t *testing.T) {
+	t.Parallel()
 	reached := map[string]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 	// These say when, and how far, one group's search is shared; see settleRetries.
 	minSharedHistory = 1 << 20
 	minShareIDs      = 512
-	maxShares        = 8
+	maxShares        = 16
 )
 
 // A search is the working memory for finding operations by id.

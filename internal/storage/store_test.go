@@ -421,6 +421,7 @@ func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
 // TestALongHistoryIsSearchedSideBySide is large enough for the restart, the
 // searches and the reads to be shared among goroutines, which no tiny store's are.
 func TestALongHistoryIsSearchedSideBySide(t *testing.T) {
+	t.Parallel()
 	settings := DefaultSettings()
 	settings.SegmentBytes = 2 * minParallelBytes
 	fs, log, options := memfs.New(), &chain{}, Options{MemoryBytes: 1 << 20}
