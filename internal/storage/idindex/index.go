@@ -74,6 +74,13 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 	for len(ids) > 0 {
 		x.mu.Lock()
 		t := x.tableFor(first)
+		if t == nil {
+			// Work was too late with the spare. Its first touch must hold up no reader.
+			capacity := x.capacity
+			x.mu.Unlock()
+			x.offerSpare(newTable(capacity))
+			continue
+		}
 		added := t.add(x.disk.seed, ids[:min(len(ids), pieceIDs)])
 		x.copying = false
 		x.growAfter(t)
@@ -105,7 +112,9 @@ func (x *Index) Settle(end uint64) {
 	}
 }
 
-// tableFor returns a table that has room for position as its next.
+// tableFor returns a table that has room for position as its next, or nil if that
+// would take much fresh memory. It takes a spare that has been outgrown, since a
+// segment may end just after the capacity has risen.
 func (x *Index) tableFor(position uint64) *table {
 	if n := len(x.tables); n > 0 && !x.tables[n-1].sealed {
 		if t := x.tables[n-1]; t.span().end != position {
@@ -115,9 +124,11 @@ func (x *Index) tableFor(position uint64) *table {
 		}
 	}
 	t := x.spare
-	if t != nil && t.room() == x.capacity {
-		x.spare = nil
-	} else {
+	switch x.spare = nil; {
+	case t != nil:
+	case x.capacity*tableBytesPerID >= minMappedBytes:
+		return nil
+	default:
 		t = newTable(x.capacity)
 	}
 	t.first = position
