@@ -64,7 +64,7 @@ type Options struct {
 // A Client talks to one cluster. It is safe for concurrent use.
 //
 // Calls gather in batches (batch.go), which wait in a queue (queue.go) until the
-// current link (link.go) takes them. One timer enforces deadlines and watches the
+// current link (link.go) wants them (pace.go). One timer enforces deadlines and watches the
 // link (watch.go), and a goroutine finds a better link when there is need of
 // one (navigate.go). A single lock guards all of it, and no callback runs under it.
 type Client struct {

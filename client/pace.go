@@ -1,25 +1,17 @@
 package client
 
-import (
-	"fmt"
-	"os"
-)
+// lanes is about how many requests of one verb a busy link has under way.
+const lanes = 8
 
-// The policies on trial, chosen by LEDGERLOG_BATCHING: "eager 0", "window N" or "share N".
-var policy, policyBound = func() (name string, bound int) {
-	name, bound = "share", 8
-	_, _ = fmt.Sscan(os.Getenv("LEDGERLOG_BATCHING"), &name, &bound)
-	return name, bound
-}()
-
-// wants reports whether a batch should leave now, or gather more calls.
+// wants reports whether a batch should leave now, rather than gather more calls.
+//
+// It needs no timer. While few requests are under way, a call leaves at once.
+// Beyond that, a batch leaves when it holds its share of all that is under way, which
+// comes about as calls arrive or as answers do. So whatever the rate and the
+// distance, requests leave evenly, some eight to a round trip, and a call waits on
+// average for a sixteenth of one. A plain window of eight would let them bunch up
+// behind the answers, and then hold calls for most of a round trip.
 func (c *Client) wants(l *link, b *batch) bool {
-	owed := &l.owed[b.verb]
-	switch {
-	case policy == "eager", c.open[b.verb] != b, owed.batches < policyBound:
-		return true
-	case policy == "window":
-		return false
-	}
-	return b.count*policyBound >= owed.items
+	owed, sealed := &l.owed[b.verb], c.open[b.verb] != b
+	return sealed || owed.batches < lanes || b.count*lanes >= owed.items
 }

@@ -32,6 +32,10 @@ func TestBatching(t *testing.T) {
 			answered.Wait()
 			slices.Sort(added)
 			requests, _ := w.machines[0].Seen()
+			roundTrip, roundTrips := w.machines[0].roundTrip, calls/test.perSecond*1000/test.roundTrip
+			if added[calls/2] > roundTrip/12 || added[calls*99/100] > roundTrip/4 || float64(requests) > 12*roundTrips+50 {
+				w.Fail()
+			}
 			w.Logf("%v/s over %v ms: %.1f calls a request, adding %v at p50 and %v at p99",
 				test.perSecond, test.roundTrip, calls/float64(requests), added[calls/2].Round(time.Microsecond), added[calls*99/100].Round(time.Microsecond))
 		})
