@@ -54,7 +54,9 @@ func survey(ctx context.Context, c *client.Client, timeout time.Duration) status
 	var reports []status.Report
 	for _, r := range c.Status(ctx) {
 		report := status.Report{Address: r.Address, Replica: r.Status}
-		if r.Err != nil {
+		if errors.Is(r.Err, context.DeadlineExceeded) {
+			report.Error = r.Address + ": no answer in time: it is frozen, starting or cut off"
+		} else if r.Err != nil {
 			report.Error = r.Err.Error()
 		}
 		reports = append(reports, report)

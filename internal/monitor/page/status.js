@@ -25,7 +25,7 @@ function draw(tag, attributes, text = "") {
 
 const count = n => n === undefined ? "–" : Math.round(n).toLocaleString("en");
 const compact = n => n.toLocaleString("en", { notation: "compact" });
-const milliseconds = n => n === undefined ? "–" : `${n < 10 ? +n.toFixed(1) : Math.round(n)} ms`;
+const milliseconds = n => n === undefined ? "–" : n >= 1000 ? `${+(n / 1000).toFixed(1)} s` : `${n < 10 ? +n.toFixed(1) : Math.round(n)} ms`;
 
 function bytes(n) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
