@@ -20,6 +20,8 @@ which all replicas agree. By arithmetic, for a transfer with a 32-byte memo amon
 | With the position implied, and the time only where it changes | 85 |
 | **With ordinals, and the memo's length only where it changes**, block overhead included | 58 |
 
+`BenchmarkScanIDs` measures 58.4.
+
 The price is that a segment can't be read without the accounts (its ids can, which is all that indexing needs),
 and two cache misses a record for a tail. General compression was not tried: what is left is mostly id and
 memo, and a compressor's output may change between releases, which would break the byte-for-byte promise.
