@@ -19,6 +19,8 @@ linters:
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
         path-except: ^internal/(vsr|replica|rebuild|ledger|storage)/
+      - linters: [forbidigo]
+        path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
         path: _test\.go$
 

@@ -5,6 +5,9 @@ speaking, and to notice a dead path soon without mistaking a slow one for it. Th
 benchmarks are those of `1cc616c`; figures are from `go test ./internal/transport -bench .`, one
 run over loopback on a 32-core machine that was compiling other things.
 
+A third connection, for urgent messages, came later ([thin-links.md](thin-links.md)), and so did writing
+small frames on the sender's goroutine ([wake-ups.md](wake-ups.md)).
+
 **Each side dials its own connections.** One shared connection for each pair would need a rule for
 which one wins, and a twin process with the same certificate could win it. Here frames for a slot go
 only to the slot's address, and a reply goes back the way its request came.
