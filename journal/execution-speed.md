@@ -4,7 +4,7 @@
 
 Execution is the one serial path: at a million transfers a second it has a microsecond for each, and any pause
 in it is a pause for every client. The first version took 550 ns an operation with time-ordered ids and 910 with
-random ones, in a benchmark that never touched the disk. Real retries are of any age, and one that is older than
+random ones, in a benchmark whose retries were all recent. Real retries are of any age, and one that is older than
 memory waits for three reads in a row.
 
 All figures are for ten million accounts, Zipf 1.1, on a 32-core virtual machine with one disk that was busy with
