@@ -51,12 +51,12 @@ a twentieth of the round trip.
 
 ## Two collapses, both of the client's making
 
-**A crowd that panics.** With 10,000 clients in a process, a pause of some hundred milliseconds made all of
-them think their replicas dead. They dialled all the others, the dialling starved the machine, and more links
+**A crowd that panics.** As we reconstruct it from the logs: with 10,000 clients in a process, a pause of
+some hundred milliseconds made all of them think their replicas dead. They dialled all the others, the dialling starved the machine, and more links
 looked dead. `many-connections` fell to 19,000/s with six view changes, and had not recovered when the run
 ended. Now a client does not count its own lateness against a replica, and a process opens few connections to one
 address at a time, fewer the less sure it is of the need (`369d295`, `897f87e`). Our first bound, 32 dials whatever the
-reason, was too generous: one election still set off 18 s of churn. A replica also lets TLS handshakes use
+reason, was too generous: one election still kept the link emulator churning for 18 s. A replica also lets TLS handshakes use
 only half its processors (`955d051`); that one is a precaution, not the answer to a measurement.
 
 **Overload.** At three times capacity, commits fell to 15,000/s with the replicas nearly idle. The load
@@ -71,7 +71,7 @@ shows the storm's old retries being read from the disk that all five shared; the
 
 - Reusing a batch's memory halved the garbage, from 800 to 420 bytes a transfer at both ends together,
   and took single calls from 2.8 to 1.9 µs (`153ee63`; `BenchmarkSingleCalls`, two runs each).
-- A new goroutine for each burst of answers spent a seventh of the door's time growing its stack, so writers
+- A new goroutine for each burst of answers spent up to a seventh of the door's time growing its stack, so writers
   are now lent from a pool. With 2,000 connections this made no measurable difference.
 - Looking for a 500 ms gap that we took for the clients', a trace showed the id index faulting in a table under
   its lock at the first segment's end, with the replica's loop waiting behind it (`c410ae2`, `602b5cd`).
@@ -85,5 +85,13 @@ At `5a490a5`, unchecked, with clients in plain text as the scenarios have them:
 | `many-connections`, 40 s | 120,000/s | 7.2 / 21 ms | 2.3 cores, 2.2 GB |
 | `peak`, 20 s | 997,000/s | 19 / 94 ms | 2.8 cores |
 
-The runs of `many-connections` before it had a p99 of 118 to 1,250 ms, or collapsed. In `steady` the front door
-is about a fifth of a core on each replica.
+The runs of `many-connections` before it had a p99 of 118 to 1,250 ms, or collapsed; most met the
+index's freeze. In `steady` the front door
+takes 0.2 to 0.3 of a core on each replica.
+
+Checked against the promises, at the same commit, with none broken and no request lost:
+
+- `rolling-restart`: the longest gap was 44 ms.
+- `hostile/crowd`, 40,000 TLS connections whose primary is frozen and later killed: the longest gap was 571 ms,
+  but **the last of the primary's own 8,000 clients took about 3 s to move**, which is the price of taking turns
+  to dial. Ten seconds after the kill, p99 was 80 ms against that scenario's target of 50. We did not find out why.

@@ -3,7 +3,7 @@ package api
 import "sync/atomic"
 
 // A crew lends sessions their writers. A new goroutine would do, but would have
-// to grow its stack on the way through TLS, at a seventh of the door's whole cost.
+// to grow its stack on the way through TLS, at up to a seventh of the door's whole cost.
 // There is always one more to hire, so stuck clients cannot use the crew up.
 type crew struct {
 	jobs    chan *session
