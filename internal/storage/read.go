@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -21,7 +20,6 @@ func (s *Store) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, erro
 		v, found := s.view.Load(), make([]*ledger.Record, len(ids))
 		err := s.search(memory, v, v.oldest(), keys, func(i int, record *segment.Record) {
 			found[i] = new(record.Record)
-			found[i].Op.Memo = bytes.Clone(record.Op.Memo)
 		})
 		if err == nil {
 			return found, v.last(), nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 
@@ -120,5 +121,7 @@ func sideBySide(shares int, work func(share int)) {
 func (s *Store) readCandidate(v *view, c *candidate) {
 	records, err := s.read(v, c.record[:0], c.position, 1, 0)
 	copy(c.record[:], records)
+	// The memo would keep its whole block in memory until the search ended.
+	c.record[0].Op.Memo = bytes.Clone(c.record[0].Op.Memo)
 	c.err = err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -449,5 +450,38 @@ func TestALongHistoryIsSearchedSideBySide(t *testing.T) {
 		if n := 2 + uint64(i)*200; got.Duplicate != (n < next) || got.Duplicate && got.Position != ledger.Position(n+1) {
 			t.Fatalf("operation %d of %d got %+v", n, next, got)
 		}
+	}
+}
+
+// A block of long memos is 1,600 times the size of the shortest operation. Were
+// each kept for as long as the search, one small batch of ids that conflict would
+// exhaust every replica's memory at once, and again at every restart.
+func TestASearchDoesNotKeepTheBlocksThatItRead(t *testing.T) {
+	fs, log := memfs.New(), &chain{}
+	s := open(t, fs, Options{})
+	applyAll(t, s, payments(log, DefaultSettings(), 0)...)
+	ops, ids := make([]ledger.Op, 2048), make([][16]byte, 2048)
+	for i := range ops {
+		ops[i] = transfer(2+uint64(i), 0, 1)
+		ops[i].Memo, ids[i] = make([]byte, ledger.MaxMemoBytes), ops[i].ID
+	}
+	applyAll(t, s, log.operations(ops...), log.next(vsr.KindCheckpoint, nil))
+	s = open(t, fs.Clone(), Options{})
+	settle(t, s)
+
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before, held, found := live(), int64(0), 0
+	check(t, s.search(new(search), s.view.Load(), 1, ids, func(int, *segment.Record) {
+		if found++; found == 1 {
+			held = live() - before
+		}
+	}))
+	if each := held / int64(len(ids)); found != len(ids) || each > 4*ledger.MaxMemoBytes {
+		t.Errorf("it found %d of %d ids, and held %d bytes for each", found, len(ids), each)
 	}
 }
