@@ -21,11 +21,12 @@ const Anyone pki.Role = ""
 var procedures = map[string]struct {
 	role   pki.Role
 	stream bool // its request has no end
+	paged  bool // it holds a page of the log until the caller has taken it
 }{
 	rpc.LedgerServiceGetBalanceProcedure:  {role: pki.RoleRead},
 	rpc.LedgerServiceLookupProcedure:      {role: pki.RoleRead},
-	rpc.LedgerServiceReadLogProcedure:     {role: pki.RoleRead},
-	rpc.LedgerServiceTailProcedure:        {role: pki.RoleRead},
+	rpc.LedgerServiceReadLogProcedure:     {role: pki.RoleRead, paged: true},
+	rpc.LedgerServiceTailProcedure:        {role: pki.RoleRead, paged: true},
 	rpc.LedgerServiceExchangeProcedure:    {role: pki.RoleRead, stream: true}, // and each write is checked
 	rpc.LedgerServiceOpenAccountProcedure: {role: pki.RoleWrite},
 	rpc.LedgerServiceTransferProcedure:    {role: pki.RoleWrite},
@@ -63,6 +64,12 @@ func (s *Server) handleService(prefix string, handler http.Handler) {
 		role, f := s.authorize(r, procedure.role)
 		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); f == nil && kind == "application/x-www-form-urlencoded" {
 			f = failf(pb.Reason_REASON_INVALID, "send JSON with Content-Type: application/json; in curl, use --json in place of -d")
+		}
+		if f == nil && procedure.paged {
+			defer s.pagedCalls.Add(-1)
+			if s.pagedCalls.Add(1) > maxLogReaders {
+				f = failf(pb.Reason_REASON_OVERLOADED, "%d callers are reading the log at this replica: use another, or try again shortly", maxLogReaders)
+			}
 		}
 		if f != nil {
 			errors.Write(w, r, rpcError(f)) //nolint:errcheck // the client has gone

@@ -91,6 +91,7 @@ type Server struct {
 	standing   atomic.Pointer[pb.Standing]
 	bodyBytes  atomic.Int64 // of the single requests that are under way
 	logReaders atomic.Int64
+	pagedCalls atomic.Int64
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}

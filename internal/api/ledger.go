@@ -20,7 +20,8 @@ const (
 	messagePageBytes = 64 << 10
 	// pageWait is how long a reader at the end of the log waits for more.
 	pageWait = time.Second
-	// maxLogReaders bounds the pages that are being read or waited for.
+	// maxLogReaders bounds the pages that are being read or waited for, and
+	// separately the Tail and ReadLog calls, each of which may hold one unsent.
 	maxLogReaders = 1024
 )
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 const (
@@ -110,4 +111,41 @@ func TestTailOverGRPC(t *testing.T) {
 	if next != 301 || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
 		t.Errorf("it ended before %d with %v", next, stream.Err())
 	}
+}
+
+// One connection carries hundreds of streams, and a reader that takes nothing
+// costs itself nothing, while the replica holds a page for it.
+func TestReadersThatTakeNothingAreBounded(t *testing.T) {
+	const bound = 1024
+	d := open(t, api.Options{Plaintext: true})
+	d.replica.Log.Commit(transfers(4, ledger.MaxMemoBytes))
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{Protocols: &protocols, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 512}}
+	defer transport.CloseIdleConnections()
+	stuck := rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, "http://"+d.address, connect.WithGRPC())
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	for range bound {
+		stream, err := stuck.Tail(ctx, connect.NewRequest(&pb.TailRequest{}))
+		d.must(err)
+		stream.ResponseHeader() // waits for the page to be on its way
+	}
+
+	readLog := func() (status int) {
+		status, _ = d.post(service+"ReadLog", "{}")
+		return status
+	}
+	if stream, err := stuck.Tail(ctx, connect.NewRequest(&pb.TailRequest{})); err != nil || stream.Receive() ||
+		connect.CodeOf(stream.Err()) != connect.CodeResourceExhausted {
+		t.Error("one more tail was not refused")
+	}
+	if status := readLog(); status != http.StatusTooManyRequests {
+		t.Errorf("one more page got status %d", status)
+	}
+	if page := d.ask(d.bare(), &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_READ_LOG, Payload: []byte{1}}); page.GetFailure() != nil {
+		t.Errorf("the exchange's readers suffered too: %v", page.GetFailure())
+	}
+	leave()
+	d.eventually("their places were free again", func() bool { return readLog() == http.StatusOK })
 }
