@@ -70,3 +70,26 @@ These come from reading alone; none was reproduced.
   voters: the follower has the best log, and too few seats in it. Three were then at fault at once.
 - When a node closes, a read that is already on its lane gets no answer; its connection is closed instead.
   Closing also waits for a lane that is stuck on a dead disk, though the node has gone silent by then.
+
+## A second review
+
+Another independent reader took most of what the first had left: the ledger, the store and its id index, blobs,
+segments and the reaper, the client, the front door, certificates, and the transport's connections. It found no
+way to lose a write, apply an id twice or give a wrong answer. It found two ways for a client to exhaust a
+replica's memory. Each has a test that failed before its fix.
+
+1. **A search kept every block that it read** (`TestASearchDoesNotKeepTheBlocksThatItRead`). A record's memo
+   pointed into its block, and all records are held until the search ends. With memos of 1 KiB that was 41 KB
+   for each id, and an operation that conflicts with one can be 21 bytes. By arithmetic, one preview of 2 MiB
+   could hold 4 GB, on every replica at once. Now the memo is copied.
+2. **Readers that took nothing had no bound** (`TestReadersThatTakeNothingAreBounded`). The bound on readers of the
+   log covered reading a page, but not holding it, and one connection carries hundreds of streams. Now there are
+   at most 1,024 `Tail` and `ReadLog` calls. Stuck ones can use those up, but the exchange's readers are counted apart.
+
+The simulator has one thread, so a throwaway test also ran all the store's lanes and two readers as goroutines: on
+a real disk, with off-heap tables, retention, retries, restarts and installs, against a second store's receipts.
+It passed for 46 million operations (124 restarts, 62 installs), and for 3.7 million under the race detector.
+
+Seen and left, from reading alone: requests that have only partly arrived on an exchange are bounded for each stream
+(1 MiB on a connection of its own, 4 MiB over gRPC), but not in all. A holder of any client certificate who sends
+gigabytes and finishes no message can have a replica keep them.
