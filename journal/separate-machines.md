@@ -1,0 +1,93 @@
+# Five separate machines
+
+On one machine the replicas share a disk, a page cache and a clock, and the links are proxies that never
+lose a packet. So the promises and the figures were checked again where none of that holds.
+
+**The machines.** Five virtual machines of four cores (AMD EPYC), in sites of 2, 2 and 1, and one more in
+each site for its clients. Round trips were set to 2 ms between the first two sites and 12 ms to the third,
+with 1 Gbit/s each way. A sync took 0.32 ms and a direct read 0.11 ms. The network is tunnelled in user
+space: that took up to 0.8 of a core on each machine, and under load a TCP handshake took 1.6 ms within a
+site and 3.1 ms between the near two (p99 4.5 and 5.6). Up to a fifth of a core was at times stolen by the
+host. Clients used TLS. All load came from `ledgerlog bench --history`, and every history was checked.
+
+## Faults
+
+One schedule, at 120,000 transfers a second with a million accounts, three log readers and a deadline of
+2 s. The client reached every replica throughout, so it could also ask a deposed primary.
+
+| At | Fault |
+|---|---|
+| 15 s | The primary's site is cut off for 8 s. |
+| 32 s | All three sites are cut off from each other for 8 s. |
+| 50 s | For 8 s, one site hears nothing but is still heard. |
+| 66 s | Two machines lose power, with their unsynced writes, for 8 s. |
+| 90 s | All five lose power for 6 s. |
+| 112 s | All five are frozen for 4 s. |
+| 125 s | A machine is destroyed. A blank one takes its place a minute or more later. |
+| then | While it rebuilds, the first site is cut off for 6 s. Then all five lose power again. |
+
+| Commit | Acknowledged | Lost | Voting again after each power cut of all five | Verdict |
+|---|---|---|---|---|
+| 955d051 | 18,903,682 | 0 | over 29 s; 31 s | **P5 broken** |
+| 050b748 | 32,713,099 | 0 | 2.6 s; 1.7 s | all kept |
+| 44210c5 | 32,736,507 | 0 | 1.3 s; 1.7 s | all kept |
+
+In the last run 2.2 million calls were sent while no quorum could talk, and 1.1 million more while a quorum
+needed a replica that was recovering. None was answered before that ended. The blank machine voted 11 s after
+it started, although it spent six of them without a primary.
+
+**The first run failed P5.** After a restart, a replica executed its own log at 900 entries a second, while
+the live log grew by 2,200. The index on disk already held the ids that were being replayed, so every one
+passed the filter and cost a read: 87,000 reads a second. The two that had lost power fell further behind
+for as long as they ran. The fix is bfe7a53.
+
+In the second run there was one change of view with no fault behind it, with a gap of about half a second.
+Its cause was not established.
+
+**Random faults** (10b0493): 265 s with a fault every 8 s or so, and 40,000 transfers a second from each
+site, whose clients were cut off along with it. There were nine partitions, four of them one-way; three
+power cuts of all five; five wipes; pauses; disks held to 100 operations a second; three full disks; packets
+lost, repeated and reordered; and clocks set up to 28 hours apart. 33.6 million writes were acknowledged,
+and none was lost. The longest outage was just over 10 s: a power cut of all five, and then a partition
+before the restart had finished. The checker blamed P5 for that until it was given the times of the faults.
+
+## Speed
+
+`steady` and `rebuild` had the reference load, with 4 GB retained. Each site's clients had accounts of their
+own, 10 million in all, and the second run came on top of an earlier 10 million. The wiped follower was in
+the second site, with its link capped at 1 Gbit/s. Latencies are in milliseconds.
+
+| Commit | Clients | Steady p50 | Steady p99 | Rebuild p99 | Votes after | Ideal |
+|---|---|---|---|---|---|---|
+| 2f6238d | primary's site | 6.1 | 15.5 | 16.3 | 44.7 s | 37.4 s |
+| | rebuilder's site | 8.3 | 17.5 | **219** | | |
+| | far site | 19.2 | 31.2 | 30.6 | | |
+| dd5fece | primary's site | 6.4 | 13.9 | 16.6 | **55.9 s** | 39.1 s |
+| | rebuilder's site | 8.8 | 15.9 | **117** | | |
+| | far site | 19.1 | 30.7 | 31.0 | | |
+
+**`steady` misses its targets here, and the network is most of the reason.** A commit needs a round trip
+from the client and one to the second site, which were 4.7 ms at p50 before any work was done. The busiest
+replica used one core, and 2.2 GB. p99.9 was 22 to 350 ms, by run and site: a few times a minute, some
+connection stalled for 0.1 to 0.5 s. Several of the worst fell in the same second as a TCP retransmission
+timeout; the others are unexplained. The generator was never more than 7 ms late.
+
+**`rebuild` met its time in one run of two, and missed its p99 in the rebuilder's own site in both.** In most
+seconds clients noticed nothing. But that site had a bad second or two when its replica was killed and half its
+clients had to move, and later a stall of 0.5 or 0.6 s, which together are more than 1% of a
+50-second rebuild. In the second run that stall came with a retransmission timeout on the near donor, whose
+link then carried the copy, the site's clients and every commit. Whether the copy caused the loss is not
+known. The copy ran at 96 and 82 MB/s, of the 115 that the link had to spare; the rebuilder used under one core.
+The primary supplied nothing. With no load and no cap, the same rebuild took 21 s.
+
+| `peak`: no delay or cap, 10 million accounts, 60 s | Transfers a second | p50 | p99 |
+|---|---|---|---|
+| 501d4a2, time-ordered ids, 1,000,000 offered | 994,000 | 88 | **226** |
+| dd5fece, likewise | 981,000 | 95 | **237** |
+| dd5fece, 800,000 offered, half of the ids random, 100,000 accounts, no retries or look-ups; not checked | 800,000 | 12 | 56 |
+
+**`peak` is limited by the primary's execution, on a machine that is nearly full.** The lane that executes was
+inside `Store.Apply` in 100 of 100 samples. The primary's machine was 13% idle: the replica used 1.6 cores, and
+the kernel and the tunnel most of the rest, while it wrote 370 MB/s and read 110. So a million a second is about
+what these machines can do, and at that rate a queue stands. p50 was 20 to 70 ms for the first 15 s, and rose as
+history grew.
