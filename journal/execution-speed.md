@@ -31,6 +31,13 @@ At `peak`, execution is busy for less than half of the time, and waits for previ
 replicas share it, and a read there takes 1 to 10 ms behind their writes. That is why `peak` held its rate but
 missed its p99 of 50 ms. `peak-random` held 500,000/s at a p99 of 25 ms.
 
+| History, random ids | Offered and held | p99 | Peak memory of a replica | |
+|---|---|---|---|---|
+| the accounts alone | 500,000/s for 30 s | 25 ms | 2.1 GB | `59ea6ad`, with timers added |
+| 20 GB, 347 million ids, shared by hard link | 400,000/s for 60 s | 18 ms | 3.3 GB | `471e0f8` |
+
+These are the scenarios' fixed rates, not capacities, and none of these runs recorded a history for the checker.
+
 ## Wrong guesses
 
 **"Resolve the whole group, then execute it."** The lines fetched for 1,500 operations had left the nearest caches by
