@@ -171,9 +171,7 @@ func (r *Replica) placeLeadership(reach time.Duration) {
 			rank++
 		}
 	}
-	if !r.stopping {
-		r.protocol.SetRank(rank)
-	}
+	r.protocol.SetRank(rank)
 
 	best := r.bestSuccessor()
 	switch {

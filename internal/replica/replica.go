@@ -262,7 +262,7 @@ func (r *Replica) Found(settings storage.Settings, done func(vsr.LogID, error)) 
 func (r *Replica) Stop() {
 	r.readClock()
 	r.stopping = true
-	r.protocol.SetRank(4 * vsr.MaxSlots)
+	r.protocol.Retire()
 	r.protocol.HandOver(r.bestSuccessor())
 }
 
@@ -270,8 +270,10 @@ func (r *Replica) Stop() {
 func (r *Replica) Stopped() bool {
 	// A primary that has just resigned stays to vote for its successor.
 	electing := r.state.Voter && !r.state.InTouch && r.ready()
-	return r.stopping && !r.state.Leading && !electing &&
-		len(r.front.batches) == 0 && len(r.sequencer.proposed) == 0 && len(r.readers.waiting) == 0
+	// What it proposed and did not commit is the next primary's to answer.
+	proposed := r.sequencer.proposed
+	executing := len(proposed) > 0 && proposed[0].point.Index <= r.state.Commit.Index
+	return r.stopping && !r.state.Leading && !electing && !executing && len(r.front.batches) == 0 && len(r.readers.waiting) == 0
 }
 
 // SetRebuildCeiling limits bulk copying at this end; zero lifts the limit.

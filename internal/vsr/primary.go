@@ -243,8 +243,10 @@ func (r *Replica) replicate(slot Slot, beat bool) {
 
 // tickPrimary steps down when this primary is no longer of use.
 func (r *Replica) tickPrimary() {
-	if r.supported() {
-		r.patience.contactEnds = max(r.patience.contactEnds, r.now+r.tuning.Election/2)
+	for slot := range r.others {
+		if since := r.answeredAt(slot); r.supported(since) {
+			r.patience.contactEnds = max(r.patience.contactEnds, since+r.tuning.Election)
+		}
 	}
 	slowDisk := r.writingFor() > r.tuning.Election && r.log.committed.Index > r.log.durable
 	switch {
@@ -261,14 +263,23 @@ func (r *Replica) tickPrimary() {
 	}
 }
 
-// supported reports whether enough followers to commit have answered a recent
-// message. Going by when it was sent keeps a primary that was frozen from being
-// fooled by the answers that queued up meanwhile.
-func (r *Replica) supported() bool {
+// answeredAt returns when the last message was sent that a slot has answered in a
+// way that supports this primary. Until the view is open, there are no voters.
+func (r *Replica) answeredAt(slot Slot) time.Duration {
+	if r.log.opening() != nil {
+		return r.lead.followers[slot].heard
+	}
+	return r.lead.followers[slot].ack.heard
+}
+
+// supported reports whether enough followers to commit have answered a message
+// that was sent since a time. Going by when it was sent keeps a primary that was
+// frozen from being fooled by the answers that queued up meanwhile.
+func (r *Replica) supported(since time.Duration) bool {
 	if r.log.opening() != nil {
 		for slot := range r.others {
 			// Another process in the slot may be answering, but it can't stand in.
-			if f, seat := &r.lead.followers[slot], r.log.roster().Seats[slot]; seat != 0 && (f.process != seat || r.silent(f)) {
+			if f, seat := &r.lead.followers[slot], r.log.roster().Seats[slot]; seat != 0 && (f.process != seat || f.heard < since) {
 				return false
 			}
 		}
@@ -279,7 +290,7 @@ func (r *Replica) supported() bool {
 		if slot == r.slot {
 			ack = acknowledgement{from: r.Self(), heard: r.now}
 		}
-		return ack.from.voice().when(r.now-ack.heard <= r.tuning.Election/2)
+		return ack.from.voice().when(ack.heard >= since)
 	})
 }
 

@@ -71,6 +71,6 @@ func (r *Replica) abandoned(f *follower, seated Incarnation) bool {
 func (r *Replica) canSpare(spare Slot) bool {
 	return r.quorumOf(func(slot Slot) voice {
 		ack := r.ackOf(slot)
-		return ack.from.voice().when(slot != spare && r.now-ack.heard <= 2*r.tuning.Heartbeat+r.tuning.Election/4)
+		return ack.from.voice().when(slot != spare && r.now-ack.heard <= r.tuning.Election)
 	})
 }

@@ -11,6 +11,7 @@ type patience struct {
 	contactEnds time.Duration // a primary counts as working until then
 	quietUntil  time.Duration // another replica's attempt is given until then
 	rank        int           // how many replicas would make a better primary
+	retired     bool          // it is about to stop, and would make no primary at all
 	anointed    bool          // the last primary named this one as its successor
 	attempts    int           // elections and roll calls since the last working primary
 }
@@ -23,7 +24,7 @@ type campaign struct {
 func (r *Replica) inTouch() bool { return r.now < r.patience.contactEnds }
 
 func (r *Replica) keepContact() {
-	r.patience = patience{contactEnds: r.now + r.tuning.Election, rank: r.patience.rank}
+	r.patience = patience{contactEnds: r.now + r.tuning.Election, rank: r.patience.rank, retired: r.patience.retired}
 }
 
 func (r *Replica) loseContact() { r.patience.contactEnds = min(r.patience.contactEnds, r.now) }
@@ -38,6 +39,9 @@ func (r *Replica) PeerDown(slot Slot) {
 
 // SetRank says how many replicas are better placed to lead. They get to stand first.
 func (r *Replica) SetRank(rank int) { r.patience.rank = rank }
+
+// Retire keeps this replica from ever taking office again. It still votes.
+func (r *Replica) Retire() { r.patience.retired = true }
 
 // deferTo gives a named successor the first go.
 func (r *Replica) deferTo(successor Slot) {
@@ -65,7 +69,7 @@ func (r *Replica) mayStand() bool {
 	if !p.anointed {
 		turn += time.Duration(p.rank) * r.tuning.Heartbeat / 4
 	}
-	return r.now >= max(turn, p.quietUntil) && r.writingFor() <= r.tuning.Election
+	return !p.retired && r.now >= max(turn, p.quietUntil) && r.writingFor() <= r.tuning.Election
 }
 
 // reviewPreVote starts an election if the poll shows that it would be won, and

@@ -100,7 +100,7 @@ var mutants = []mutant{
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
-	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || r.silent(f))`, `r.silent(f)`}}},
+	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || f.heard < since)`, `f.heard < since`}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }
