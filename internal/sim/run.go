@@ -76,9 +76,7 @@ func (w *world) live() {
 	}
 	w.spawn(w.load)
 	w.spawn(w.storm)
-	if w.chance(0.9) {
-		w.strike(&fault{run: (*world).movingTarget}, pick(w.rand, w.machines...))
-	}
+	w.strike(&fault{run: (*world).movingTarget}, pick(w.rand, w.machines...))
 	w.runFor(w.plan.storm)
 
 	if w.chance(0.5) {

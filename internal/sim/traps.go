@@ -122,7 +122,7 @@ func (w *world) movingTarget(t *task, m *machine) {
 		w.kill(m, powerLost)
 	}
 	t.await(3*election, func() bool { return w.primary() != nil })
-	w.compact(t, 4)
+	w.compact(t, 6)
 	w.start(m, 0)
 	p, pieces := m.process, 1+w.rand.IntN(5)
 	if p == nil {
@@ -135,7 +135,7 @@ func (w *world) movingTarget(t *task, m *machine) {
 		return packet.bulk && packet.to == m.slot && pieces < 0
 	})
 	t.await(5*election, func() bool { return pieces < 0 || p.dead || p.state.Voter })
-	w.compact(t, 1+w.rand.IntN(4))
+	w.compact(t, 2+w.rand.IntN(3))
 	w.lift(stall)
 	w.release(stall, nil)
 }

@@ -27,7 +27,7 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 20000, "how many seeds a mutant may survive")
+	seeds = flag.Int("seeds", 50000, "how many seeds a mutant may survive")
 	both  = flag.Bool("both", false, "try the seeds even if a script catches the mutant")
 )
 
