@@ -19,7 +19,7 @@ we built; this is why.
   durable would save only the balances, and only after a crash in the last stage.
 - **A fresh checkpoint at the end** (8af7d88). At the baseline the last ten seconds went on executing
   up to 256 MB of log. Now the rebuilder asks the primary for a checkpoint about two seconds before
-  its segments end. It votes 1 to 2 s after its last chunk.
+  its segments end. It votes 1 to 4 s after its last chunk.
 
 ## What we got wrong
 
