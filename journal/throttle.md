@@ -57,10 +57,11 @@ All of these were checked, and kept every promise:
 | `rolling-wipe` | 2ae5d97 | Five rebuilds of 1.25 GB, in 11.9 to 13.5 s each. |
 | `second-failure` | 2ae5d97 | Commits went on after the second failure, stopped after the third, and resumed about 8 s after those two were started. |
 
-**`rebuild-20g` has no full result.** Its one run (44210c5, a quiet machine, unchecked) finished, but
+**`rebuild-20g` has no full result.** Its first run (44210c5, a quiet machine, unchecked) finished, but
 was cut off before its report was saved. The rebuilder's own log shows 101 to 120 MiB/s throughout,
 for 175 to 180 s, where the ideal is about 176. We have no p99 for it, and not the rebuilder's memory.
-In a separate run with the same 20 GB and no wipe, replicas peaked at 2.8 GB, and one that was killed
+A second run (6befd42) was stopped at 90% copied, after 154 s, because the test machine's disk was
+nearly full: the scenario needs over 40 GB beside its 25 GB preload. In a separate run with the same 20 GB and no wipe, replicas peaked at 2.8 GB, and one that was killed
 voted again after 6.6 s.
 
 ## 2 TB at 1 Gbit/s
