@@ -24,7 +24,8 @@
 
 `ledgerlab sim --seeds 100000` at a286f1d: **all passed.** 40,034 clusters of three, 49,933 of five and 10,033 of
 seven; 76 simulated hours in 14 min 51 s, on at most six cores of a busy machine. Earlier attempts found the bugs
-below. After the last change to a trap, seeds 1 to 10,600 passed again. `go test` runs seeds 1 to 600, and CI 300 more
+below. After the last change to a trap, seeds 1 to 10,600 passed again. All 100,000 passed again at 6befd42, the last
+change to the code, with compaction overtaking a copy in 54% of them. `go test` runs seeds 1 to 600, and CI 300 more
 for each core.
 
 ```
