@@ -5,7 +5,7 @@ failed, and held the record against each promise with [the checker](checking-a-h
 the commits from 955d051 to 44210c5.
 
 **No run lost an acknowledged write or gave a wrong answer. Four ways of stalling were found. Three are
-fixed, and the last was open at 44210c5.**
+fixed, and the last was open at 44210c5.** It has since been fixed too; [the last check](final-promise-check.md) has what remains.
 
 ## What was run
 
@@ -44,7 +44,7 @@ more than f disks forget (but for one accident, below).
 | Replay after a restart read the disk once for every id. | 31 s without a commit on separate machines; up to 98 s in `power-cut`, `amnesia` and `chaos`. | Fixed in bfe7a53. All pass. |
 | A backlog kept primaries from holding office, and late batches were sent again on top of it. | 15 s in `hostile/flood`; 15 and 23 s in `hostile/chaos` with three replicas, seeds 6 and 2. | Already being fixed, as 3a8f0a1. All three passed after it. |
 | A rebuild never ended when checkpoints came faster than a few round trips. | `hostile/treadmill`: "99% copied" for a minute. The simulator had met this too, and its load had been eased to let it pass; the review of that change led here. | Fixed in fb97c68. The simulator has its full load back. |
-| When the quorum's round trip nears half of `election`, each primary resigns within a third of a second. And a replica that has been told to stop still stands for election, so it stopped only after its 10 s limit. | 13 s in `hostile/chaos` with three replicas, seed 6, at 44210c5. With one replica down and 200 ms added to another, there were 14 views in 12 s; with 170 ms, none. | **Open at 44210c5.** |
+| When the quorum's round trip nears half of `election`, each primary resigns within a third of a second. And a replica that has been told to stop still stands for election, so it stopped only after its 10 s limit. | 13 s in `hostile/chaos` with three replicas, seed 6, at 44210c5. With one replica down and 200 ms added to another, there were 14 views in 12 s; with 170 ms, none. | Open at 44210c5; fixed in e95f0f1. At 6befd42 that run passes, with a longest gap of 4.0 s, and `hostile/far-quorum` has no change of view with 200 or 300 ms added. |
 
 The lab's chaos follows the seed, but real processes don't repeat exactly: seed 6 failed for two different
 reasons, and passed once in between.
