@@ -57,12 +57,18 @@ All of these were checked, and kept every promise:
 | `rolling-wipe` | 2ae5d97 | Five rebuilds of 1.25 GB, in 11.9 to 13.5 s each. |
 | `second-failure` | 2ae5d97 | Commits went on after the second failure, stopped after the third, and resumed about 8 s after those two were started. |
 
-**`rebuild-20g` has no full result.** Its first run (44210c5, a quiet machine, unchecked) finished, but
-was cut off before its report was saved. The rebuilder's own log shows 101 to 120 MiB/s throughout,
-for 175 to 180 s, where the ideal is about 176. We have no p99 for it, and not the rebuilder's memory.
-A second run (6befd42) was stopped at 90% copied, after 154 s, because the test machine's disk was
-nearly full: the scenario needs over 40 GB beside its 25 GB preload. In a separate run with the same 20 GB and no wipe, replicas peaked at 2.8 GB, and one that was killed
-voted again after 6.6 s.
+**`rebuild-20g`**, once, at 6befd42, with 347 million operations and random ids. The history was checked,
+and all 26.8 million acknowledged writes were there. Two earlier attempts gave no report: one was cut off,
+and one nearly filled the disk, of which the scenario needs about 70 GB.
+
+| Votes after (ideal) | p99 in ms, steady → rebuild: east | west | south | Worst second: east, west, south |
+|---|---|---|---|---|
+| 176 s (177) | 9.5 → 10.1 | 12.2 → 12.8 | 22.9 → 23.6 | **338**, **340**, **352** |
+
+It copied 20.4 GB, none from the primary. The largest replica peaked at 3.02 GiB, and an intact one that was
+killed voted again after 5.2 s. It can beat the ideal because retention spares it the oldest segments. The
+worst second is not the kill alone this time: commits paused for 330 ms in every site, with no change of view,
+and we don't know why. p99.9 during the rebuild was 183 ms, against 28 ms before it.
 
 ## 2 TB at 1 Gbit/s
 
