@@ -40,7 +40,7 @@ type Node struct {
 	lanes   [work.Lanes]*queue[work.Job]
 	workers sync.WaitGroup
 	frames  chan struct{} // one token for each frame that waits for the loop
-	backlog atomic.Int64  // bytes of client requests that waits for the loop
+	backlog atomic.Int64  // bytes of client requests that wait for the loop
 
 	published atomic.Pointer[snapshot]
 	advanced  signal // the position, or the readiness, has changed
