@@ -70,7 +70,7 @@ The first write was acknowledged just over 10 s after the start. A roll call sea
 and commits only when all of them hold everything, so three current disks waited while two copied. That is how
 [the protocol](../docs/protocol.md#the-roll-call) is written, and it resumed by itself. But the wait must grow with the
 image's age, up to a whole rebuild, where a blank disk would not have been awaited. The lab's images are only seconds
-old, on a small ledger. The guarantees and runbooks now say this. The run was not repeated.
+old, on a small ledger. The run was not repeated. (The protocol [has since changed](stalest-disk.md).)
 
 **`hostile/crowd` fails on eight cores, in the rehearsal and in the check. Open.** Five replicas, the links and 40,000
 TLS clients shared the machine, which managed only 25,000 to 37,000 of the 120,000 transfers a second before any fault.

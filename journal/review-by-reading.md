@@ -68,6 +68,7 @@ These come from reading alone; none was reproduced.
   view, is a new operation when it arrives. No bounded retention can tell otherwise.
 - A vacancy that has reached one follower, followed by the loss of two other replicas, stalls three live
   voters: the follower has the best log, and too few seats in it. Three were then at fault at once.
+  It has since been reproduced, and [stated as a limit](stalest-disk.md#a-vacancy-that-is-half-replicated-a-limit-not-a-fix).
 - When a node closes, a read that is already on its lane gets no answer; its connection is closed instead.
   Closing also waits for a lane that is stuck on a dead disk, though the node has gone silent by then.
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"math/bits"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -127,7 +126,7 @@ func (w *world) demandFromQuorum() {
 		}
 		return false
 	}
-	if bits.OnesCount8(uint8(core)) < quorum || broken() {
+	if core.size() < quorum || broken() {
 		return
 	}
 	w.note("faults end for %v only", core)
@@ -142,6 +141,31 @@ func (w *world) demandFromQuorum() {
 	}
 	if !broken() {
 		w.probes["sim: a bare quorum carries on"]++
+	}
+}
+
+// demandRestart cuts the power to a sound cluster, and puts some old images back.
+// The rest must take writes again although those can copy nothing.
+func (w *world) demandRestart() {
+	// Rot may be lurking in logs, but in no more of them than the promise allows.
+	w.note("the power fails once more")
+	var stale slotSet
+	for _, m := range w.machines {
+		w.kill(m, powerLost)
+		if len(m.images) > 0 && w.mayForget(m.slot) && w.chance(0.5) {
+			w.restore(m, pick(w.rand, m.images...))
+			stale |= only(m.slot)
+		}
+	}
+	w.heal()
+	w.intercept(func(p *packet) bool { return stale.has(p.to) && kindOf(p.message) == "Rebuild" })
+	for slot := range w.some(1, w.everyone()&^stale).each {
+		w.demand("the current disks take writes", w.persist(slot, w.writing(w.newAccount())))
+	}
+	for slot := range stale.each {
+		if p := w.machines[slot].process; p != nil && p.state.History && p.state.Behind {
+			w.probes["sim: writes resume before an old image has caught up"]++
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -177,6 +178,7 @@ type slotSet uint8
 
 func only(slot vsr.Slot) slotSet         { return 1 << slot }
 func (s slotSet) has(slot vsr.Slot) bool { return s&only(slot) != 0 }
+func (s slotSet) size() int              { return bits.OnesCount8(uint8(s)) }
 
 func (s slotSet) each(yield func(vsr.Slot) bool) {
 	for slot := range vsr.Slot(vsr.MaxSlots) {

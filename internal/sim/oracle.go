@@ -22,6 +22,7 @@ type oracle struct {
 	primaries map[vsr.View]vsr.Incarnation
 	votes     map[ballot]bool
 	acks      map[ballot]vsr.Index
+	calls     map[vsr.Incarnation]roll // by caller
 
 	truth *truth
 	// Checks draw from a source of their own, so that adding one changes no run.
@@ -34,6 +35,9 @@ type ballot struct {
 	view  vsr.View
 }
 
+// A roll is which slots have answered one call, and which of those had no history.
+type roll struct{ answered, blank slotSet }
+
 // observed is what the oracle last saw of a process.
 type observed struct {
 	state       vsr.State
@@ -45,7 +49,7 @@ type observed struct {
 
 func newOracle(p plan) oracle {
 	return oracle{
-		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{},
+		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{}, calls: map[vsr.Incarnation]roll{},
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
 		truth: newTruth(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.storm))),
 	}
@@ -92,6 +96,11 @@ func (w *world) overhear(packet *packet) {
 			w.checkDurable(p, "a vote", m.View, vsr.Point{}, true)
 		}
 	case vsr.RollAnswer:
+		call := o.calls[m.Caller]
+		if call.answered |= only(p.slot); !m.History || m.Log != o.committed.Roster.Log {
+			call.blank |= only(p.slot)
+		}
+		o.calls[m.Caller] = call
 		if m.View > p.disk.promised {
 			w.checkDurable(p, "a roll-call answer", m.View, vsr.Point{}, m.History)
 		}
@@ -198,6 +207,9 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 	}
 	for i := range fresh {
 		e := fresh[len(fresh)-1-i]
+		if fresh[0].Kind == vsr.KindRollCall {
+			w.checkOverlap(p, fresh[0], &o.committed.Roster)
+		}
 		o.log = append(o.log, e)
 		if o.committed.Advance(e); e.Kind.SetsRoster() {
 			for _, seat := range e.Roster.Seats {
@@ -225,8 +237,24 @@ func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
 		}
 		most = max(most, holders)
 	}
-	if most <= w.plan.slots/2 || e.Kind >= vsr.KindRollCall && most < e.Roster.Seated() {
+	if most <= w.plan.slots/2 || e.Kind == vsr.KindFounding && most < e.Roster.Seated() {
 		violate(noQuorum, "%v committed the %v entry %v, which only %d seated incarnations vouch for", p, e.Kind, e.Point, most)
+	}
+}
+
+// checkOverlap checks that a roll call which went by an earlier roster would find
+// a roll-call entry that has just committed, whichever f disks had forgotten.
+func (w *world) checkOverlap(p *process, e *vsr.Entry, earlier *vsr.Roster) {
+	witnesses := w.oracle.calls[p.state.Incarnation].blank &^ seatsOf(e.Roster)
+	for slot := range seatsOf(e.Roster).each {
+		seat := e.Roster.Seats[slot]
+		if w.oracle.acks[ballot{seat, e.View}] >= e.Index || seat == p.state.Incarnation && p.state.Durable >= e.Index {
+			witnesses |= only(slot)
+		}
+	}
+	if listed := seatsOf(earlier); (witnesses&listed).size() <= w.plan.slots/2 {
+		violate(durability, "%v committed the roll-call entry %v, and of the earlier roster %v only %v hold it or are blank",
+			p, e.Point, listed, witnesses&listed)
 	}
 }
 

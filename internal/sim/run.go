@@ -89,11 +89,7 @@ func (w *world) live() {
 	}
 	w.demandRecovery()
 	if w.chance(0.2) {
-		// Rot may be lurking in logs, but in no more of them than the promise allows.
-		w.note("the power fails once more")
-		for _, m := range w.machines {
-			w.kill(m, powerLost)
-		}
+		w.demandRestart()
 		w.heal()
 		w.demandRecovery()
 	}

@@ -27,9 +27,9 @@ const (
 // SetsRoster reports whether entries of this kind carry a roster.
 func (k Kind) SetsRoster() bool { return k >= KindSeat }
 
-// unanimous reports whether an entry of this kind commits only when all whom it
-// seats hold it.
-func (k Kind) unanimous() bool { return k >= KindRollCall }
+// seatsAfresh reports whether an entry of this kind replaces the whole roster, and
+// so is committed by those whom it seats.
+func (k Kind) seatsAfresh() bool { return k >= KindRollCall }
 
 func (k Kind) String() string {
 	return [...]string{"invalid", "operations", "settings", "checkpoint", "noop", "seat", "roll-call", "founding"}[k]

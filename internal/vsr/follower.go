@@ -76,6 +76,7 @@ func (r *Replica) acknowledge() {
 		Head: r.log.head(), Durable: r.log.pointAt(shared), Commit: r.log.committed.Point,
 	}
 	if r.mayAcknowledge() {
+		r.recovery.offered = true
 		r.send(r.owner(r.promise.View), PrepareOK{Progress: progress, Round: u.round})
 	} else {
 		r.send(r.owner(r.promise.View), progress)

@@ -83,7 +83,7 @@ func (w *window) roster() Roster {
 // opening returns the roll call's or founding's entry if the log ends in one
 // that is not yet committed.
 func (w *window) opening() *Entry {
-	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.unanimous() && w.rosters[n-1].Point == w.head() {
+	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.seatsAfresh() && w.rosters[n-1].Point == w.head() {
 		return w.rosters[n-1]
 	}
 	return nil

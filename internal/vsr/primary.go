@@ -150,9 +150,7 @@ func (r *Replica) ackOf(slot Slot) acknowledgement {
 // yet normal in this view could still elect a log without it.
 func (r *Replica) advanceCommit() {
 	if opening := r.log.opening(); opening != nil {
-		if r.unanimous(opening) {
-			r.commit(opening.Index)
-		}
+		r.commitOpening(opening)
 		return
 	}
 	for holder := range Slot(r.slots) {
@@ -276,14 +274,8 @@ func (r *Replica) answeredAt(slot Slot) time.Duration {
 // that was sent since a time. Going by when it was sent keeps a primary that was
 // frozen from being fooled by the answers that queued up meanwhile.
 func (r *Replica) supported(since time.Duration) bool {
-	if r.log.opening() != nil {
-		for slot := range r.others {
-			// Another process in the slot may be answering, but it can't stand in.
-			if f, seat := &r.lead.followers[slot], r.log.roster().Seats[slot]; seat != 0 && (f.process != seat || f.heard < since) {
-				return false
-			}
-		}
-		return true
+	if opening := r.log.opening(); opening != nil {
+		return r.openingSupported(opening, since)
 	}
 	return r.quorumOf(func(slot Slot) voice {
 		ack := r.ackOf(slot)

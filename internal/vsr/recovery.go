@@ -16,6 +16,7 @@ type recovery struct {
 	admitted bool // step 1 is done
 	pulling  bool // in step 2, the stream has not been reached
 	fit      bool // the host holds everything retained, and has executed most of it
+	offered  bool // it was fit, and asked for a seat or acknowledged the entry that gives one
 	nextPoll time.Duration
 
 	caller   Incarnation // whose roll call this incarnation was born of, if any
@@ -63,8 +64,10 @@ func (r *Replica) reviewRecovery() bool {
 	}
 
 	r.logID, r.recovery.admitted = primary.from.Log, true
+	r.recovery.caller = 0 // a roll call that it answered is over
 	r.enterView(latest)
 	if poll.forSeat && r.wantsSeat() {
+		r.recovery.offered = true
 		r.send(primary.from.Slot, SeatRequest{View: latest})
 	}
 	r.poll, r.recovery.nextPoll = nil, r.now+r.tuning.Heartbeat
@@ -90,6 +93,13 @@ func (r *Replica) reviewTaken() {
 	}
 }
 
+// recovered reports whether this replica may take up a seat. A roll call seats
+// disks however far behind they are, and commits without the slowest.
+func (r *Replica) recovered() bool {
+	s := &r.recovery
+	return s.offered || s.fit && !s.pulling
+}
+
 // reviewSeat is the only place where a replica gains its vote.
 func (r *Replica) reviewSeat() {
 	committed := &r.log.committed
@@ -99,10 +109,14 @@ func (r *Replica) reviewSeat() {
 		r.probe("unseated voter starts over")
 		r.reincarnate()
 	case r.voter:
+	case seated && !r.recovered():
 	case seated && committed.RosterAt.Index <= r.log.durable:
 		// From its first vote on, a roll call must take this disk seriously.
 		r.promise.History = true
 		if r.stored.History {
+			if !r.recovery.offered && r.lead == nil {
+				r.probe("roll call's seat is taken up late")
+			}
 			r.voter, r.poll, r.upstream.owed = true, nil, true
 			r.recovery = recovery{admitted: true, pulling: r.recovery.pulling, fit: r.recovery.fit}
 		}

@@ -190,9 +190,8 @@ func (r *Replica) onConfirmation(t testimony) {
 	r.closeRollCall()
 }
 
-// closeRollCall seats the listed answerers that have history and the caller, and
-// others with history only as far as a quorum needs them: all whom it seats must
-// catch up before anything commits, and an unlisted disk may be days behind.
+// closeRollCall seats every answerer that has history. One that is far behind
+// delays nobody: its seat is kept for it, and it votes once it has caught up.
 func (r *Replica) closeRollCall() {
 	answers := &r.call.answers
 	if r.call.founding {
@@ -201,13 +200,10 @@ func (r *Replica) closeRollCall() {
 	}
 	roster := Roster{Log: r.logID}
 	for slot, t := range answers {
-		if t.History && (r.log.listed(Slot(slot)) || Slot(slot) == r.slot) {
-			roster.Seats[slot] = t.from.Incarnation
-		}
-	}
-	for slot, t := range answers {
-		if t.History && roster.Seats[slot] == 0 && roster.Seated() < r.quorum() {
-			r.probe("roll call seats an unlisted disk")
+		if t.History {
+			if !r.log.listed(Slot(slot)) {
+				r.probe("roll call seats an unlisted disk")
+			}
 			roster.Seats[slot] = t.from.Incarnation
 		}
 	}
@@ -215,14 +211,64 @@ func (r *Replica) closeRollCall() {
 	r.takeOffice(Entry{Kind: KindRollCall, Roster: &roster}, nil)
 }
 
-// unanimous reports whether all whom an opening entry seats have acknowledged
-// it. They are not voters yet, so this is no quorum and goes by no voice.
-func (r *Replica) unanimous(opening *Entry) bool {
-	for slot := range Slot(r.slots) {
-		ack := r.ackOf(slot)
-		if seat := opening.Roster.Seats[slot]; seat != 0 && (ack.from.Incarnation != seat || ack.durable < opening.Index) {
+// enough reports whether an opening entry would commit if just these of the
+// processes that it seats held it. They are not voters yet, so this goes by no voice.
+//
+// A later roll call may go by a log that ends before this entry, and then hears
+// only the slots of one of the earlier rosters. So the entry needs a quorum of
+// each roster that may be the last committed one, as well as of its own. A slot
+// of theirs that it doesn't seat answered "no history". That one counts: it is
+// among the f that have forgotten until it is seated, and then holds this entry.
+func (r *Replica) enough(opening *Entry, holds func(Slot) bool) bool {
+	covers := func(roster *Roster, needed int) bool {
+		for slot, seat := range roster.Seats {
+			if seat != 0 && (opening.Roster.Seats[slot] == 0 || holds(Slot(slot))) {
+				needed--
+			}
+		}
+		return needed <= 0
+	}
+	if opening.Kind == KindFounding {
+		return covers(opening.Roster, r.slots)
+	}
+	for _, e := range r.log.rosters {
+		if !covers(e.Roster, r.quorum()) {
 			return false
 		}
 	}
-	return true
+	return covers(&r.log.committed.Roster, r.quorum())
+}
+
+// commitOpening commits an opening entry once enough have acknowledged it.
+func (r *Replica) commitOpening(opening *Entry) {
+	holds := func(slot Slot) bool {
+		ack := r.ackOf(slot)
+		return opening.Roster.Has(slot, ack.from.Incarnation) && ack.durable >= opening.Index
+	}
+	// A fit caller lacks only its own sync, which is quicker than an election.
+	if !r.enough(opening, holds) || r.recovery.fit && !holds(r.slot) {
+		return
+	}
+	if r.commit(opening.Index); !r.voter {
+		r.probe("roll call's caller is the one behind")
+		r.resign(r.slot)
+	}
+}
+
+// openingSupported reports whether an opening entry is worth waiting for, going
+// by who has answered a message that was sent since a time.
+func (r *Replica) openingSupported(opening *Entry, since time.Duration) bool {
+	answers := func(slot Slot) bool {
+		// Another process in the slot may be answering, but it can't stand in.
+		f := &r.lead.followers[slot]
+		return slot == r.slot || opening.Roster.Has(slot, f.process) && f.heard >= since
+	}
+	for slot := range r.others {
+		// One has restarted. Only a new call can seat it, and it may be hours ahead
+		// of those that would have to take its place.
+		if opening.Roster.Seats[slot] != 0 && !answers(slot) && r.now < r.lead.followers[slot].claim.expires {
+			return false
+		}
+	}
+	return r.enough(opening, answers)
 }

@@ -16,7 +16,7 @@ type State struct {
 	Leader  Incarnation // the primary's, once heard
 	Leading bool
 	// RollCall says that it has called or answered a roll call, or a founding,
-	// and has no seat yet.
+	// and has neither a vote nor word of a working cluster yet.
 	RollCall bool
 	// Behind says that committed entries must be fetched from peers and given to
 	// [Replica.Learn], because the primary will not push them.

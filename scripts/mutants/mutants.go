@@ -73,10 +73,11 @@ var mutants = []mutant{
 		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
 	}},
 	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if t.History && t.Head.Beats(r.log.head()) {`, `if t.History && false {`}}},
-	{name: "roll-call-commits-on-a-quorum", patches: []patch{
-		{"vsr/rollcall.go", "func (r *Replica) unanimous(opening *Entry) bool {", "func (r *Replica) unanimous(opening *Entry) bool {\nspare := opening.Roster.Seated() - r.quorum()"},
-		{"vsr/rollcall.go", `ack.durable < opening.Index) {`, "ack.durable < opening.Index) {\nif spare--; spare >= 0 { continue }"},
-	}},
+	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
+	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
+	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
+	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offered || s.fit && !s.pulling`, `return s != nil`}}},
+	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `covers(opening.Roster, r.slots)`, `covers(opening.Roster, r.quorum())`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
 	// Reads, and what clients are told.
@@ -94,13 +95,20 @@ var mutants = []mutant{
 	}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
-	// Stalls. The last five were real.
+	// Stalls. The last six were real.
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
+	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Seats[slot] == 0 || holds`, `holds`}}},
+	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.fit && !holds(r.slot)`, `!holds(r.slot)`}}},
+	{name: "roll-call-ignores-a-restart", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.now < r.lead.followers[slot].claim.expires`, `false`}}},
+	{name: "one-death-ends-a-roll-call", stalls: true, patches: []patch{{"vsr/rollcall.go", ` && r.now < r.lead.followers[slot].claim.expires`, ``}}},
+	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {
+		return covers(opening.Roster, r.slots)`, `if true {
+		return covers(opening.Roster, opening.Roster.Seated())`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
-	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/primary.go", `(f.process != seat || f.heard < since)`, `f.heard < since`}}},
+	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }
