@@ -136,7 +136,7 @@ func (r *Replica) diagnose(peers []status.Peer) (awaiting []int, notice string) 
 	if s.InTouch || r.now-r.front.lastContact < r.tuning.Election {
 		return nil, ""
 	}
-	voters, blank, reachable := 0, 0, 0
+	voters, electing, blank, reachable := 0, 0, 0, 0
 	for _, p := range peers {
 		switch {
 		case !p.Reachable:
@@ -145,15 +145,19 @@ func (r *Replica) diagnose(peers []status.Peer) (awaiting []int, notice string) 
 			}
 			continue
 		case p.Role.Votes():
-			voters++
+			if voters++; p.Role == status.Electing {
+				electing++
+			}
 		case p.Role == status.Blank:
 			blank++
 		}
 		reachable++
 	}
 	quorum := len(peers)/2 + 1
+	// Voters who can't elect for this long include one whose seat is being vacated.
+	deadlocked := electing == voters && r.now-r.front.lastContact > 10*r.tuning.Election
 	switch {
-	case voters >= quorum:
+	case voters >= quorum && !deadlocked:
 		return nil, ""
 	case blank == len(peers):
 		return nil, "every replica is blank: if this is a new cluster, run `ledgerlog init`"
