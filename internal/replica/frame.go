@@ -36,6 +36,7 @@ type Forward struct {
 	Attempt
 	To    vsr.Incarnation // nobody else may take it, or refuse it
 	View  vsr.View        // it may be proposed in no other
+	Seen  ledger.Position // the last that its sender had executed when the batch arrived
 	Kind  vsr.Kind
 	Count int // of operations
 	Body  []byte
@@ -49,6 +50,7 @@ const (
 	Committed Verdict = iota
 	Overloaded
 	NotPrimary
+	Stale
 )
 
 // Result answers a Forward.
@@ -95,12 +97,13 @@ func (a Attempt) append(b []byte) []byte { return appendNumbers(b, a.Session, a.
 func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 
 func (m Forward) append(b []byte) []byte {
-	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Kind))
+	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Seen), uint64(m.Kind))
 }
 
 // readForward checks the body too: what enters the log must be executable.
 func readForward(r *wire.Reader) Forward {
-	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint()), Kind: vsr.Kind(r.Byte())}
+	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint())}
+	m.Seen, m.Kind = ledger.Position(r.Uvarint()), vsr.Kind(r.Byte())
 	m.Body = r.Take(r.Len())
 	var err error
 	switch m.Kind {
@@ -135,7 +138,7 @@ func (m Result) append(b []byte) []byte {
 
 func readResult(r *wire.Reader) Result {
 	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte())}
-	r.Require(m.Verdict <= NotPrimary)
+	r.Require(m.Verdict <= Stale)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt
 	for i := range m.Receipts {

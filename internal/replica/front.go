@@ -53,6 +53,7 @@ type batch struct {
 	bytes    int
 	count    int
 	arrived  time.Duration
+	seen     ledger.Position // the last that had been executed here by then
 
 	serial   uint64 // of the latest attempt; zero before the first
 	sent     time.Duration
@@ -109,7 +110,7 @@ func (r *Replica) enqueue(kind vsr.Kind, body []byte, req request) {
 	}
 	if b == nil || b.serial != 0 || b.kind != kind || kind != vsr.KindOperations || b.bytes+len(body) > entryBytes {
 		f.serial++
-		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now()}
+		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: r.Position()}
 		f.batches = append(f.batches, b)
 	}
 	b.requests, b.parts = append(b.requests, req), append(b.parts, body)
@@ -139,7 +140,7 @@ func (r *Replica) forward() {
 		b.doubtful = b.doubtful || b.inFlight
 		b.serial, b.sent, b.view, b.inFlight = f.serial, r.now, r.state.View, true
 
-		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view, Kind: b.kind, Count: b.count}
+		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view, Seen: b.seen, Kind: b.kind, Count: b.count}
 		if r.state.Leading {
 			m.Body = bytes.Join(b.parts, nil)
 			r.onForward(r.config.Slot, m)
@@ -173,9 +174,13 @@ func (r *Replica) onResult(m Result) {
 	case m.Verdict == NotPrimary:
 		b.inFlight = false // it waits for the next view
 	default:
+		refusal := ErrOverloaded
+		if m.Verdict == Stale {
+			refusal = ErrNotReady
+		}
 		b.inFlight = false
 		f.batches = slices.Delete(f.batches, i, i+1)
-		r.failBatch(b, ErrOverloaded)
+		r.failBatch(b, refusal)
 	}
 }
 
