@@ -23,6 +23,7 @@ type batch struct {
 	stale    bool    // the payload holds calls that have ended
 
 	attempts  int
+	sent      instant // of the latest attempt
 	notBefore instant // of the next attempt
 	inFlight  bool
 	doubtful  bool // an attempt ended with no clear refusal

@@ -7,7 +7,8 @@
 // Share one [Client] among all goroutines. It holds one connection, to a near and
 // ready replica, and merges concurrent calls into batches. When that replica
 // fails it moves to another and sends again whatever was unanswered, which is
-// safe because an operation's id makes it happen once.
+// safe because an operation's id makes it happen once. While it is busy it keeps
+// a second connection open, and then moves within a few round trips.
 //
 // A write ends in one of three ways. It gets a [Receipt], whose outcome says what
 // the ledger made of it. It fails with [ErrRefused], and certainly did not commit.
@@ -66,7 +67,8 @@ type Options struct {
 // Calls gather in batches (batch.go), which wait in a queue (queue.go) until the
 // current link (link.go) wants them (pace.go). One timer enforces deadlines and watches the
 // link (watch.go), and a goroutine finds a better link when there is need of
-// one (navigate.go). A single lock guards all of it, and no callback runs under it.
+// one (navigate.go). A busy client has the next link ready (spare.go), and is quick
+// to move to it (dodge.go). A single lock guards all of it, and no callback runs under it.
 type Client struct {
 	options Options
 	epoch   time.Time       // the zero instant, which is long ago
@@ -80,6 +82,7 @@ type Client struct {
 	replicas []*replica
 	link     *link         // takes new batches; nil if there is none
 	retired  *link         // its predecessor, while that still owes answers
+	spare    *link         // its successor, if the client is busy
 	trouble  trouble       // why navigate should replace the link
 	obstacle error         // the latest reason that a call might be waiting
 	changed  chan struct{} // closed and replaced when Connect should look again
@@ -94,6 +97,9 @@ type Client struct {
 	sequence    uint64     // of batches and of requests
 	retryBudget int
 	throttles   [verbs]throttle
+	traffic     traffic
+	gap         estimate // how long it takes for the next answer to come
+	latency     estimate // and for a write to be answered
 
 	timer  *time.Timer
 	wakeAt instant // when the timer will fire, or never
@@ -213,6 +219,7 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	c.end()
 	c.drop(c.retired)
+	c.drop(c.spare)
 	c.drop(c.link)
 	failed := c.failQueue(ErrClosed)
 	if c.timer != nil {

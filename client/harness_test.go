@@ -144,6 +144,13 @@ func (m *machine) kill() {
 	}
 }
 
+// dials counts the connections that were made to it since it was started.
+func (m *machine) dials() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.wires)
+}
+
 // freeze holds everything on the wire, in both directions, until thaw.
 func (m *machine) freeze() {
 	m.thaw()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -30,8 +31,12 @@ type link struct {
 	heard    instant // the last message of any kind
 	progress instant // the last answer to a batch, or when the wait for one began
 	failed   instant // the last batch that it could not serve, though it claimed to be ready
-	pinged   instant // the ping that is unanswered, or zero
+	pinged   instant // when it was pinged for its silence, if it has been silent since
+	asked    instant // the oldest ping that is unanswered, or zero
 	pingDue  bool
+	probe    probe
+
+	listening atomic.Int64 // the instant since which the reader has run no callback; zero during one
 
 	// A replica may be stuck on one verb while it answers the others.
 	owed [verbs]struct {
@@ -41,25 +46,39 @@ type link struct {
 	}
 }
 
-// pingTag is never a batch's: those count up from 1.
-const pingTag = 1 << 63
+// These tags are never a batch's: those count up from 1.
+const (
+	pingTag = 1<<63 + iota
+	probeTag
+)
 
 func newLink(conn *connection, r *replica) *link {
-	return &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}, wake: make(chan struct{}, 1)}
+	l := &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}, wake: make(chan struct{}, 1)}
+	l.listening.Store(1)
+	return l
 }
 
 // kick wakes the writer if it might have work.
-func (c *Client) kick() {
-	l := c.link
+func (c *Client) kick() { c.kickLink(c.link) }
+
+func (c *Client) kickLink(l *link) {
 	if l == nil || l.writing {
 		return
 	}
-	if l.pingDue || l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
+	if l.pingDue || l.probe.due || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
 		if l.writing = true; l.parked {
 			l.wake <- struct{}{}
 		} else {
 			go c.writeRequests(l)
 		}
+	}
+}
+
+// ping asks a link for a sign of life, unless it owes one already.
+func (c *Client) ping(l *link, now instant) {
+	if l != nil && l.asked == 0 {
+		l.asked, l.pingDue = now, true
+		c.kickLink(l)
 	}
 }
 
@@ -96,9 +115,6 @@ func (c *Client) writeOnce(l *link) (wrote, stay bool) {
 // take moves batches from the queue, which has just been swept, into flight, and
 // appends their frames.
 func (c *Client) take(l *link, now instant, frames []byte) []byte {
-	if l != c.link {
-		return frames
-	}
 	frame := func(tag uint64, verb pb.Verb, payload []byte) {
 		r := &l.request
 		r.Tag, r.Verb, r.Payload, r.LogId = tag, verb, payload, c.logID
@@ -107,6 +123,13 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 	if l.pingDue {
 		l.pingDue = false
 		frame(pingTag, pb.Verb_VERB_PING, nil)
+	}
+	if l.probe.due {
+		l.probe.due = false
+		frame(probeTag, pb.Verb_VERB_PROBE, nil)
+	}
+	if l != c.link {
+		return frames
 	}
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
 		if !l.ready || b.notBefore > now || len(frames) >= MaxBatchBytes || !c.wants(l, b) {
@@ -124,14 +147,14 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 func (c *Client) launch(l *link, tag uint64, b *batch, now instant) {
 	if len(l.flights) == 0 {
 		l.progress = now
-		c.wakeBy(now.add(pingAfter))
+		c.wakeBy(now.add(c.tolerableSilence(l)))
 	}
 	owed := &l.owed[b.verb]
 	if owed.batches == 0 {
 		owed.progress = now
 	}
 	owed.batches, owed.items = owed.batches+1, owed.items+b.count
-	b.attempts, b.inFlight, l.flights[tag] = b.attempts+1, true, b
+	b.attempts, b.sent, b.inFlight, l.flights[tag] = b.attempts+1, now, true, b
 }
 
 func (c *Client) readAnswers(l *link) {
@@ -155,19 +178,24 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	now := c.now()
 	l.heard, l.pinged = now, 0
 	b, failed, err := c.settle(l, response, decoded, now)
-	if l == c.retired && len(l.flights) == 0 {
+	switch {
+	case l == c.retired && len(l.flights) == 0:
+		c.release(l, now)
+	case l == c.spare && !l.ready && l.away:
 		c.drop(l)
-	} else if l == c.link && (b == nil || c.trouble != none) {
+	case l == c.link && (b == nil || c.trouble != none):
 		c.assess(now)
 	}
 	c.kick()
 	c.rest()
+	l.listening.Store(0)
 	c.mu.Unlock()
 	failed.tell()
 	if b != nil {
 		b.deliver(decoded)
 		b.recycle()
 	}
+	l.listening.Store(int64(c.now()))
 	return err
 }
 
@@ -179,14 +207,22 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	}
 	b, f := l.flights[response.GetTag()], response.GetFailure()
 	switch {
+	case response.GetTag() == probeTag:
+		c.probed(l, f == nil, now)
+		return nil, nil, nil
 	case b == nil && f != nil:
 		return nil, nil, causeOf(l.replica.address, f)
 	case b == nil:
+		if response.GetTag() == pingTag && l.asked != 0 {
+			l.replica.echo.add(now.since(l.asked))
+			l.asked = 0
+		}
 		return nil, nil, nil
 	case f == nil:
 		if err := decoded.decode(b.verb, b.count, response); err != nil {
 			return nil, nil, fmt.Errorf("its answer does not fit the request: %w", err)
 		}
+		c.timeAnswer(l, b, now)
 	}
 	delete(l.flights, response.GetTag())
 	b.inFlight, l.progress, l.owed[b.verb].progress = false, now, now
@@ -201,6 +237,18 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	return b, nil, nil
 }
 
+// timeAnswer learns what is usual. A reader of the log waits for as long as nothing
+// is written, which says nothing of the replica.
+func (c *Client) timeAnswer(l *link, b *batch, now instant) {
+	if b.verb == pb.Verb_VERB_READ_LOG {
+		return
+	}
+	if c.gap.add(now.since(l.progress)); b.verb == pb.Verb_VERB_SUBMIT {
+		c.latency.add(now.since(b.sent))
+	}
+	c.countAnswer(now)
+}
+
 // note records what a replica says of itself.
 func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	ours := bytes.Equal(standing.GetLogId(), c.logID)
@@ -212,7 +260,7 @@ func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	if ready == l.ready {
 		return
 	}
-	if l.ready, l.failed, l.changed = ready, 0, now; !ready {
+	if l.ready, l.failed, l.changed = ready, 0, now; !ready && l != c.spare {
 		c.obstacle = notReady(l.replica.address, standing)
 	}
 	c.hasten()
@@ -257,5 +305,7 @@ func (c *Client) drop(l *link) {
 	case c.retired:
 		c.retired = nil
 		c.kick()
+	case c.spare:
+		c.spare = nil
 	}
 }

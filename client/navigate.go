@@ -40,6 +40,7 @@ func (c *Client) navigate() {
 			return
 		case pause > 0:
 			sleep(c.life, pause)
+		case c.fallBack():
 		default:
 			if l := c.race(targets, why); l != nil {
 				c.adopt(l, why)
@@ -228,9 +229,7 @@ func (c *Client) hopeless() error {
 	return c.replicas[0].excuse
 }
 
-// adopt makes l the current link, unless the need has passed. A predecessor that
-// still speaks is left to answer what it has taken, so that a planned move sends
-// nothing twice.
+// adopt makes a new link the current one, unless the need has passed.
 func (c *Client) adopt(l *link, why trouble) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -238,17 +237,30 @@ func (c *Client) adopt(l *link, why trouble) {
 		l.close()
 		return
 	}
-	now, old, trouble := c.now(), c.link, c.trouble
+	c.moveTo(l, c.now())
+	go c.readAnswers(l)
+}
+
+// moveTo makes l the current link. A predecessor that still speaks is left to
+// answer what it has taken, so that a planned move sends nothing twice.
+func (c *Client) moveTo(l *link, now instant) {
+	if l == c.spare {
+		c.spare = nil
+	} else if c.spare != nil && c.spare.replica == l.replica {
+		c.drop(c.spare)
+	}
+	old, trouble := c.link, c.trouble
 	c.drop(c.retired)
 	c.link, c.retired, c.trouble = l, old, none
 	if old != nil && trouble != none {
 		old.replica.shun(now)
 	}
-	if old != nil && (trouble == mute || trouble == stalled || len(old.flights) == 0) {
+	if trouble == mute || trouble == stalled {
 		c.drop(old)
+	} else if old != nil && len(old.flights) == 0 {
+		c.release(old, now)
 	}
 	l.heard, l.replica.excuse = now, nil
-	go c.readAnswers(l)
 	c.wakeBy(now.add(pingAfter))
 	c.hasten()
 	c.announce()

@@ -13,6 +13,7 @@ import (
 type replica struct {
 	address  string
 	distance time.Duration // the shortest round trip seen, or unmeasured
+	echo     estimate      // how long it takes to answer a ping
 	hampered bool          // it has said that a neighbour would serve better
 	excuse   error         // why it could not be used at the last try
 

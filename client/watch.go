@@ -13,7 +13,7 @@ import (
 // How long the client bears with a replica. These cost only time: a wrong guess
 // sends a batch twice, and the cluster commits it once.
 const (
-	// pingAfter is the silence, while calls wait, after which the client pings.
+	// pingAfter is the longest silence, while calls wait, before the client pings.
 	pingAfter = 80 * time.Millisecond
 	// patience is how long a ping, or an election, may take, besides round trips.
 	patience = 200 * time.Millisecond
@@ -82,7 +82,7 @@ func (c *Client) tick() {
 	}
 	c.wakeAt = never
 	failed := c.sweep(now, nil)
-	next := c.watch(now)
+	next := min(c.watch(now), c.dodge(now))
 	for _, l := range []*link{c.link, c.retired} {
 		if l == nil {
 			continue
@@ -131,12 +131,23 @@ func (c *Client) watch(now instant) (next instant) {
 		return now.add(time.Second)
 	}
 	if l.pinged == 0 {
-		if due := max(l.heard, l.progress).add(pingAfter); due > now {
+		if due := max(l.heard, l.progress).add(c.tolerableSilence(l)); due > now {
 			return due
 		}
-		l.pinged, l.pingDue = now, true
+		l.pinged = now
+		c.ping(l, now)
+		c.ping(c.spare, now)
 	}
 	return now.add(pingAfter / 2)
+}
+
+// tolerableSilence is shorter for a client that has somewhere to go. It doubles with
+// each ping that is answered while the calls are not.
+func (c *Client) tolerableSilence(l *link) time.Duration {
+	if c.spare == nil {
+		return pingAfter
+	}
+	return min(max(c.gap.limit(), l.heard.since(l.progress)), pingAfter)
 }
 
 // excuse does not count against a replica the time by which the client's own timer

@@ -37,7 +37,7 @@ import (
 // give it ownership of the answer; done must not block. [replica.ErrNotReady] and
 // [replica.ErrOverloaded] are refusals. After any other error a write may commit.
 type Backend interface {
-	// Submit takes count valid operations, joined.
+	// Submit takes count valid operations, joined. There may be none.
 	Submit(ops []byte, count int, done func([]ledger.Receipt, error))
 	Read(query replica.Query, done func(replica.Answer, error))
 	// Tail waits for at least one record.

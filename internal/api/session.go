@@ -92,6 +92,8 @@ func (s *session) handle(request *pb.ExchangeRequest) {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
 			r.failure = s.submit(r.tag, payload)
+		case pb.Verb_VERB_PROBE:
+			s.commit(r.tag, nil, 0)
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
 			r.failure = s.read(r.tag, r.verb, payload)
 		case pb.Verb_VERB_READ_LOG:
@@ -107,10 +109,11 @@ func (s *session) handle(request *pb.ExchangeRequest) {
 
 func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
 	ours, theirs := s.server.standing.Load().GetLogId(), request.GetLogId()
+	writes := request.GetVerb() == pb.Verb_VERB_SUBMIT || request.GetVerb() == pb.Verb_VERB_PROBE
 	switch {
 	case len(request.GetPayload()) > exchange.MaxPayloadBytes:
 		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", exchange.MaxPayloadBytes)
-	case request.GetVerb() == pb.Verb_VERB_SUBMIT && !s.role.Allows(pki.RoleWrite):
+	case writes && !s.role.Allows(pki.RoleWrite):
 		return needs(pki.RoleWrite, s.role)
 	case request.GetVerb() == pb.Verb_VERB_PING, len(theirs) == 0, bytes.Equal(ours, theirs):
 		return nil
@@ -129,12 +132,16 @@ func (s *session) submit(tag uint64, ops []byte) *pb.Failure {
 	if count == 0 || count > exchange.MaxOps {
 		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", exchange.MaxOps, count)
 	}
+	s.commit(tag, ops, count)
+	return nil
+}
+
+func (s *session) commit(tag uint64, ops []byte, count int) {
 	if cost := requestCost + len(ops); s.charge(cost) {
 		s.server.backend.Submit(ops, count, func(receipts []ledger.Receipt, err error) {
 			s.post(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err})
 		})
 	}
-	return nil
 }
 
 func (s *session) read(tag uint64, verb pb.Verb, payload []byte) *pb.Failure {

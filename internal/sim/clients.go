@@ -280,6 +280,8 @@ func (w *world) load(t *task) {
 func (w *world) anyRequest(p *process) {
 	c := &w.clients
 	switch draw := w.rand.IntN(100); {
+	case draw < 2:
+		w.write(p) // of nothing, which is how a client probes
 	case draw < 65 || len(c.sent) == 0:
 		ops := make([]*operation, 1+w.rand.IntN(w.plan.batch))
 		for i := range ops {

@@ -56,6 +56,9 @@ const (
 	Verb_VERB_LOOKUPS Verb = 4
 	// A uvarint position, answered as ReadLog is, with a list of records.
 	Verb_VERB_READ_LOG Verb = 5
+	// No payload. A write of nothing: it is answered, with nothing, when a write
+	// would have been. It shows whether writes get through at this replica.
+	Verb_VERB_PROBE Verb = 6
 )
 
 // Enum value maps for Verb.
@@ -67,6 +70,7 @@ var (
 		3: "VERB_BALANCES",
 		4: "VERB_LOOKUPS",
 		5: "VERB_READ_LOG",
+		6: "VERB_PROBE",
 	}
 	Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -75,6 +79,7 @@ var (
 		"VERB_BALANCES":    3,
 		"VERB_LOOKUPS":     4,
 		"VERB_READ_LOG":    5,
+		"VERB_PROBE":       6,
 	}
 )
 
@@ -552,14 +557,16 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slot*t\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot*\x84\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tVERB_PING\x10\x01\x12\x0f\n" +
 	"\vVERB_SUBMIT\x10\x02\x12\x11\n" +
 	"\rVERB_BALANCES\x10\x03\x12\x10\n" +
 	"\fVERB_LOOKUPS\x10\x04\x12\x11\n" +
-	"\rVERB_READ_LOG\x10\x05*f\n" +
+	"\rVERB_READ_LOG\x10\x05\x12\x0e\n" +
+	"\n" +
+	"VERB_PROBE\x10\x06*f\n" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +

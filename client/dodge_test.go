@@ -1,0 +1,174 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+)
+
+// busy returns a client of the first machine that has earned a spare.
+func (w *world) busy() *client.Client {
+	c := w.connected(client.Options{InOrder: true})
+	w.stream(c, 2*time.Second)
+	return c
+}
+
+// writesSeen counts the operations that have reached any replica.
+func (w *world) writesSeen() (total int) {
+	for _, m := range w.machines {
+		_, ops := m.Seen()
+		total += ops
+	}
+	return total
+}
+
+func hang(m *machine) { m.Set(apitest.Hung) }
+
+func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrips []float64
+		strike     func(*machine)
+		within     time.Duration
+	}{
+		"frozen":                      {threeSites, (*machine).freeze, 16 * time.Millisecond},
+		"hung":                        {threeSites, hang, 16 * time.Millisecond},
+		"killed, alone in its site":   {[]float64{0.2, 12}, (*machine).kill, 14 * time.Millisecond},
+		"frozen, alone in its site":   {[]float64{0.2, 12}, (*machine).freeze, 28 * time.Millisecond},
+		"hung, alone in its site":     {[]float64{0.2, 12}, hang, 40 * time.Millisecond},
+		"frozen, and all are far off": {[]float64{40, 40}, (*machine).freeze, 140 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, test.roundTrips, func(w *world) {
+				c := w.busy()
+				time.AfterFunc(100*time.Millisecond, func() { test.strike(w.machines[0]) })
+				if s := w.stream(c, time.Second); s.slowest > test.within {
+					w.Errorf("a call took %v", s.slowest)
+				}
+			})
+		})
+	}
+}
+
+func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
+	for name, fault := range map[string]struct{ strike, mend func(*machine) }{
+		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }},
+		"the client's own network does": {(*machine).freeze, (*machine).thaw},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, threeSites, func(w *world) {
+				c := w.busy()
+				before := w.writesSeen()
+				for _, m := range w.machines {
+					time.AfterFunc(100*time.Millisecond, func() { fault.strike(m) })
+					time.AfterFunc(250*time.Millisecond, func() { fault.mend(m) })
+				}
+				w.stream(c, time.Second)
+				if sent := w.writesSeen() - before; sent != 1000 || c.Address() != w.machines[0].address {
+					w.Errorf("1,000 writes were sent %d times, and the client is at %s", sent, c.Address())
+				}
+			})
+		})
+	}
+}
+
+func TestASlowCallbackIsNotBlamedOnTheReplica(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		c := w.busy()
+		c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func([]client.Receipt, error) { time.Sleep(60 * time.Millisecond) })
+		if s := w.stream(c, time.Second); s.duplicates > 0 {
+			w.Errorf("%d writes were sent twice", s.duplicates)
+		}
+	})
+}
+
+func TestABacklogIsNotSentTwiceInHaste(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		c, backlog := w.busy(), make([]client.Op, 5000) // more than a tenth of what was answered
+		for i := range backlog {
+			backlog[i] = payment().Op()
+		}
+		w.machines[0].freeze()
+		time.AfterFunc(100*time.Millisecond, w.machines[0].thaw)
+		_, err := c.Submit(w.Context(), backlog)
+		w.must(err)
+		if _, sent := w.machines[1].Seen(); sent > 0 {
+			w.Errorf("%d writes were sent to the spare", sent)
+		}
+	})
+}
+
+// The frozen replica commits the write when it wakes, so it must not be called refused.
+func TestAWriteThatWasLeftBehindStaysInDoubt(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		c, transfer := w.busy(), payment()
+		w.machines[0].freeze()
+		w.machines[1].Set(apitest.Overloaded)
+		_, err := c.Transfer(w.within(50*time.Millisecond), transfer)
+		w.machines[0].thaw()
+		time.Sleep(time.Second)
+		if _, sent := w.machines[1].Seen(); sent == 0 || !errors.Is(err, client.ErrUnknown) || w.position(transfer.ID) == 0 {
+			w.Errorf("got %v after %d tries at the spare, and the write is at %d", err, sent, w.position(transfer.ID))
+		}
+	})
+}
+
+func TestAFalseAlarmIsSoonUndone(t *testing.T) {
+	inWorld(t, []float64{0.2, 12}, func(w *world) {
+		c := w.busy()
+		for range 5 {
+			w.machines[0].freeze()
+			time.AfterFunc(50*time.Millisecond, w.machines[0].thaw)
+			if w.stream(c, 500*time.Millisecond); c.Address() != w.machines[0].address {
+				w.Fatal("the client has not come back")
+			}
+			w.stream(c, 2*time.Second)
+		}
+	})
+}
+
+func TestAReplicaThatWakesUpSickIsLeftAsQuickly(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		c, m := w.busy(), w.machines[0]
+		m.freeze()
+		time.AfterFunc(100*time.Millisecond, func() { hang(m); m.thaw() })
+		if s := w.stream(c, 5*time.Second); s.slowest > 16*time.Millisecond {
+			w.Errorf("a call took %v", s.slowest)
+		}
+	})
+}
+
+func TestOnlyABusyClientKeepsASpare(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		c, other := w.connected(client.Options{InOrder: true}), w.machines[1]
+		for range 100 {
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if other.dials() != 0 {
+			w.Fatal("a quiet client has dialled a second replica")
+		}
+		if w.stream(c, 5*time.Second); other.dials() != 1 {
+			w.Fatalf("a busy client has dialled a second replica %d times", other.dials())
+		}
+		time.Sleep(time.Minute)
+		other.mu.Lock()
+		defer other.mu.Unlock()
+		if _, err := other.wires[0].Write(nil); err == nil {
+			w.Error("an idle client has kept its spare")
+		}
+	})
+}
+
+func TestASpareDoesNotHoldUpADrain(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		w.busy()
+		ctx := w.within(100 * time.Millisecond)
+		if w.machines[1].server.Drain(ctx); ctx.Err() != nil {
+			w.Error("the client did not let go")
+		}
+	})
+}
