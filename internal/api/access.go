@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"mime"
@@ -38,57 +39,77 @@ var procedures = map[string]struct {
 // role allows it. It must be called before [Server.Serve].
 func (s *Server) Handle(pattern string, needed pki.Role, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if _, f := s.authorize(r, needed); f != nil {
-			http.Error(w, f.GetMessage(), http.StatusForbidden)
-			return
-		}
-		handler.ServeHTTP(w, r)
+		s.attend(r, func(t *tab) {
+			if _, f := s.authorize(r, needed); f != nil {
+				http.Error(w, f.GetMessage(), http.StatusForbidden)
+			} else if f := awaitBody(w, r, t); f != nil {
+				http.Error(w, f.GetMessage(), http.StatusBadRequest)
+			} else {
+				handler.ServeHTTP(w, r)
+			}
+		})
 	})
 }
 
 // A caller is what a remote call's handler knows of its HTTP request.
 type caller struct {
 	role    pki.Role
+	tab     *tab
 	control *http.ResponseController
+
+	// A stream is read from body, and each message is shown to the RPC library, whole,
+	// through message. See [awaitBody] for why.
+	body    io.Reader
+	message bytes.Reader
 }
 
 type callerKey struct{}
 
+func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
 func (s *Server) handleService(prefix string, handler http.Handler) {
 	errors := connect.NewErrorWriter()
 	s.mux.HandleFunc(prefix, func(w http.ResponseWriter, r *http.Request) {
-		procedure, ok := procedures[r.URL.Path]
-		if !ok {
-			procedure.role = pki.RoleAdmin
-		}
-		role, f := s.authorize(r, procedure.role)
-		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); f == nil && kind == "application/x-www-form-urlencoded" {
-			f = failf(pb.Reason_REASON_INVALID, "send JSON with Content-Type: application/json; in curl, use --json in place of -d")
-		}
-		if f == nil && procedure.paged {
-			defer s.pagedCalls.Add(-1)
-			if s.pagedCalls.Add(1) > maxLogReaders {
-				f = failf(pb.Reason_REASON_OVERLOADED, "%d callers are reading the log at this replica: use another, or try again shortly", maxLogReaders)
+		s.attend(r, func(t *tab) {
+			if f := s.call(w, r, t, handler); f != nil {
+				errors.Write(w, r, rpcError(f)) //nolint:errcheck // the client has gone
 			}
-		}
-		if f != nil {
-			errors.Write(w, r, rpcError(f)) //nolint:errcheck // the client has gone
-			return
-		}
-		control := http.NewResponseController(w)
-		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{role, control}))
-		if !procedure.stream {
-			body := &meteredBody{ReadCloser: r.Body, server: s, control: control}
-			defer func() { s.bodyBytes.Add(-body.charged) }()
-			control.SetReadDeadline(time.Now().Add(greetingTimeout))
-			r.Body = body
-		}
-		if !procedure.stream && r.URL.Path != rpc.LedgerServiceTailProcedure {
-			control.SetWriteDeadline(time.Now().Add(stuckLimit))
-			defer control.SetWriteDeadline(time.Time{})
-		}
-		handler.ServeHTTP(w, r)
+		})
 	})
+}
+
+// call runs a remote call, or says why not.
+func (s *Server) call(w http.ResponseWriter, r *http.Request, t *tab, handler http.Handler) *pb.Failure {
+	procedure, ok := procedures[r.URL.Path]
+	if !ok {
+		procedure.role = pki.RoleAdmin
+	}
+	role, f := s.authorize(r, procedure.role)
+	if f != nil {
+		return f
+	}
+	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind == "application/x-www-form-urlencoded" {
+		return failf(pb.Reason_REASON_INVALID, "send JSON with Content-Type: application/json; in curl, use --json in place of -d")
+	}
+	if procedure.paged {
+		defer t.leave(callingForPages)
+		if !t.join(callingForPages) {
+			return failf(pb.Reason_REASON_OVERLOADED, "%d callers are reading the log at this replica: use another, or try again shortly", maxLogReaders)
+		}
+	}
+	c := &caller{role: role, tab: t, control: http.NewResponseController(w)}
+	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c))
+	if procedure.stream {
+		c.body, r.Body = r.Body, io.NopCloser(&c.message)
+	} else if f := awaitBody(w, r, t); f != nil {
+		return f
+	}
+	if !procedure.stream && r.URL.Path != rpc.LedgerServiceTailProcedure {
+		c.control.SetWriteDeadline(time.Now().Add(stuckLimit))
+		defer c.control.SetWriteDeadline(time.Time{})
+	}
+	handler.ServeHTTP(w, r)
+	return nil
 }
 
 // authorize returns the caller's role, or why it is not enough.
@@ -118,32 +139,4 @@ func (s *Server) authorize(r *http.Request, needed pki.Role) (pki.Role, *pb.Fail
 
 func needs(needed, held pki.Role) *pb.Failure {
 	return failf(pb.Reason_REASON_DENIED, "this needs a certificate with the %s role, and yours has the %s role", needed, held)
-}
-
-const (
-	// maxBodyBytes bounds the single requests that are under way, taken together.
-	maxBodyBytes = 256 << 20
-	// smallBodyBytes is a request that is let in even beyond that bound, so that
-	// large ones cannot shut out the rest.
-	smallBodyBytes = 4 << 10
-)
-
-// A meteredBody counts a request against the server's memory as it arrives.
-type meteredBody struct {
-	io.ReadCloser
-	server  *Server
-	control *http.ResponseController
-	charged int64
-}
-
-func (b *meteredBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.charged += int64(n)
-	if b.server.bodyBytes.Add(int64(n)) > maxBodyBytes && b.charged > smallBodyBytes {
-		return n, rpcError(failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly"))
-	}
-	if err == io.EOF {
-		b.control.SetReadDeadline(time.Time{})
-	}
-	return n, err
 }

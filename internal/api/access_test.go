@@ -88,6 +88,7 @@ var attempts = map[pki.Role]map[string]attempt{
 		"json open":     overHTTP("/ledgerlog.v1.LedgerService/OpenAccount"),
 		"json transfer": overHTTP("/ledgerlog.v1.LedgerService/Transfer"),
 		"json submit":   overHTTP("/ledgerlog.v1.LedgerService/Submit"),
+		"grpc probe":    overStream(pb.Verb_VERB_PROBE, nil),
 		"grpc write":    overStream(pb.Verb_VERB_SUBMIT, transfers(1, 0)),
 		"client write": overClient(func(ctx context.Context, c *client.Client) error {
 			_, err := c.OpenAccount(ctx, client.NewID(), "EUR", 0)

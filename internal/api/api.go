@@ -63,6 +63,9 @@ type Options struct {
 	Plaintext bool
 	// MaxConnections bounds the open connections. Zero means 16,384.
 	MaxConnections int
+	// MaxHeldBytes bounds the memory that clients' requests and answers take, all
+	// together. Zero means 512 MiB.
+	MaxHeldBytes int64
 	// Settings are those with which Init founds the cluster.
 	Settings storage.Settings
 }
@@ -88,10 +91,8 @@ type Server struct {
 	closed  context.Context
 	close   context.CancelFunc
 
-	standing   atomic.Pointer[pb.Standing]
-	bodyBytes  atomic.Int64 // of the single requests that are under way
-	logReaders atomic.Int64
-	pagedCalls atomic.Int64
+	standing atomic.Pointer[pb.Standing]
+	budget   *budget
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -102,6 +103,7 @@ func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, 1<<14)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
+	s.budget = &budget{limit: cmp.Or(options.MaxHeldBytes, 512<<20), logger: options.Logger, accounts: map[string]*account{}}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.leaving, s.leave = context.WithCancel(s.closed)
 	s.writers.jobs, s.writers.disband = make(chan *session), s.closed.Done()
@@ -119,10 +121,13 @@ func New(options Options) *Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
+	// A connection keeps a buffer as large as the largest frame that it was promised.
+	http2 := &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: stuckLimit, MaxReadFrameSize: 16 << 10}
 	s.http = &http.Server{
+		ConnContext:       withLine,
 		Handler:           s.mux,
 		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: stuckLimit},
+		HTTP2:             http2,
 		ReadHeaderTimeout: greetingTimeout,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -40,10 +39,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	bare := &bareCarrier{conn: conn, socket: conn, reader: exchange.NewReader(conn, exchange.MaxRequestBytes)}
-	if secured, ok := conn.(*tls.Conn); ok {
-		bare.socket = secured.NetConn()
-	}
+	bare := &bareCarrier{conn: conn, socket: lineOf(r).socket, reader: exchange.NewReader(conn, exchange.MaxRequestBytes)}
 	greeting := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + exchange.UpgradeProtocol + "\r\n\r\n"
 	early := buffered.Reader.Buffered() > 0
 	if early {
@@ -53,10 +49,13 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		bare.abort()
 		return
 	}
+	bare.tab = s.openTab(r)
+	bare.reader.Meter = bare.tab
 	// A new goroutine lets go of HTTP's buffers, and of the stack that the handshake grew.
 	go func() {
 		defer bare.abort()
-		s.serve(bare, role)
+		defer bare.tab.close()
+		s.serve(bare, role, bare.tab)
 	}()
 }
 
@@ -65,18 +64,20 @@ type bareCarrier struct {
 	conn   net.Conn
 	socket net.Conn // beneath TLS, whose Close may block
 	reader *exchange.Reader
+	tab    *tab
 	unsent *exchange.Buffer // nil between writes
 }
 
 func (c *bareCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
-	if err == nil {
-		return nil, true
-	}
+	return mistakeIn(err), err == nil
+}
+
+func mistakeIn(err error) *pb.Failure {
 	if mistake, ok := errors.AsType[*exchange.FrameError](err); ok {
-		return failf(pb.Reason_REASON_INVALID, "%v", mistake), false
+		return failf(pb.Reason_REASON_INVALID, "%v", mistake)
 	}
-	return nil, false
+	return nil
 }
 
 func (c *bareCarrier) send(response *pb.ExchangeResponse, last bool) error {
@@ -87,7 +88,9 @@ func (c *bareCarrier) send(response *pb.ExchangeResponse, last bool) error {
 	if !last && len(c.unsent.Bytes) < 256<<10 {
 		return nil
 	}
+	c.tab.Take(cap(c.unsent.Bytes)) // if that cuts the client off, the write fails
 	_, err := c.conn.Write(c.unsent.Bytes)
+	c.tab.Give(cap(c.unsent.Bytes))
 	c.unsent.Release()
 	c.unsent = nil
 	return err
@@ -97,25 +100,31 @@ func (c *bareCarrier) abort() { c.socket.Close() }
 
 // Exchange carries a session over gRPC.
 func (s ledgerService) Exchange(ctx context.Context, stream *connect.BidiStream[pb.ExchangeRequest, pb.ExchangeResponse]) error {
-	caller := ctx.Value(callerKey{}).(caller)
-	carrier := &streamCarrier{stream: stream, control: caller.control}
-	s.serve(carrier, caller.role)
+	caller := callerOf(ctx)
+	carrier := &streamCarrier{caller: caller, stream: stream, reader: exchange.NewReader(caller.body, maxMessageBytes)}
+	carrier.reader.Meter = caller.tab
+	s.serve(carrier, caller.role, caller.tab)
 	return carrier.err
 }
 
 type streamCarrier struct {
-	stream  *connect.BidiStream[pb.ExchangeRequest, pb.ExchangeResponse]
-	control *http.ResponseController
-	err     error
+	*caller
+	stream *connect.BidiStream[pb.ExchangeRequest, pb.ExchangeResponse]
+	reader *exchange.Reader
+	err    error
 }
 
 func (c *streamCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
 	request.Reset()
-	err := c.stream.Conn().Receive(request)
+	err := c.reader.Next(func(frame []byte) error {
+		c.message.Reset(frame)
+		defer c.message.Reset(nil)
+		return c.stream.Conn().Receive(request)
+	})
 	if !errors.Is(err, io.EOF) {
 		c.err = err
 	}
-	return nil, err == nil
+	return mistakeIn(err), err == nil
 }
 
 func (c *streamCarrier) send(response *pb.ExchangeResponse, _ bool) error {

@@ -20,9 +20,6 @@ const (
 	messagePageBytes = 64 << 10
 	// pageWait is how long a reader at the end of the log waits for more.
 	pageWait = time.Second
-	// maxLogReaders bounds the pages that are being read or waited for, and
-	// separately the Tail and ReadLog calls, each of which may hold one unsent.
-	maxLogReaders = 1024
 )
 
 // ledgerService serves the calls that are written out as ordinary messages.
@@ -60,6 +57,9 @@ func (s ledgerService) submit(ctx context.Context, operations []*pb.Operation) (
 	if err != nil {
 		return nil, invalid(err)
 	}
+	if !callerOf(ctx).tab.Take(len(ops) + len(operations)*operationCost) {
+		return nil, errCutOff
+	}
 	receipts, err := await(ctx, func(done func([]ledger.Receipt, error)) { s.backend.Submit(ops, len(operations), done) })
 	if err != nil {
 		return nil, rpcError(writeFailure(err))
@@ -96,9 +96,13 @@ func (s ledgerService) Lookup(ctx context.Context, r *connect.Request[pb.LookupR
 }
 
 func (s ledgerService) ReadLog(ctx context.Context, r *connect.Request[pb.ReadLogRequest]) (*connect.Response[pb.ReadLogResponse], error) {
-	records, err := s.readPage(ctx, ledger.Position(r.Msg.GetFrom()), messagePageBytes)
+	tab := callerOf(ctx).tab
+	records, err := s.readPage(ctx, tab, ledger.Position(r.Msg.GetFrom()), messagePageBytes)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
+	}
+	if !tab.Take(costOfPage(records)) {
+		return nil, errCutOff
 	}
 	if limit := r.Msg.GetLimit(); limit > 0 {
 		records = records[:min(uint32(len(records)), limit)]
@@ -109,8 +113,9 @@ func (s ledgerService) ReadLog(ctx context.Context, r *connect.Request[pb.ReadLo
 // Tail reads a page only when the last has been sent, so a stuck reader holds one
 // page and nothing else. If retention passes it meanwhile, it is told so.
 func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailRequest], stream *connect.ServerStream[pb.TailResponse]) error {
+	tab := callerOf(ctx).tab
 	for from := ledger.Position(r.Msg.GetFrom()); s.leaving.Err() == nil; {
-		records, err := s.readPage(ctx, from, messagePageBytes)
+		records, err := s.readPage(ctx, tab, from, messagePageBytes)
 		if err == nil && len(records) == 0 && !s.Ready() {
 			break // the log may be growing elsewhere
 		}
@@ -120,18 +125,31 @@ func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailReque
 		if len(records) == 0 {
 			continue
 		}
+		cost := costOfPage(records)
+		if !tab.Take(cost) {
+			return errCutOff
+		}
 		if err := stream.Send(&pb.TailResponse{Records: showRecords(records)}); err != nil {
 			return err
 		}
+		tab.Give(cost)
 		from = records[len(records)-1].Position + 1
 	}
 	return rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica is stopping or out of touch: resume at another"))
 }
 
+// costOfPage is about what records take, with the messages that are made of them.
+func costOfPage(records []ledger.Record) (cost int) {
+	for i := range records {
+		cost += operationCost + 3*len(records[i].Op.Memo)
+	}
+	return cost
+}
+
 // readPage returns the next records, or none if there are none for a while.
-func (s *Server) readPage(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
-	defer s.logReaders.Add(-1)
-	if s.logReaders.Add(1) > maxLogReaders {
+func (s *Server) readPage(ctx context.Context, t *tab, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	defer t.leave(readingAPage)
+	if !t.join(readingAPage) {
 		return nil, replica.ErrOverloaded
 	}
 	wait, cancel := context.WithTimeout(ctx, pageWait)

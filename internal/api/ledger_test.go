@@ -47,7 +47,7 @@ func TestJSON(t *testing.T) {
 		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1,"memo":"` + strings.Repeat("x", 1025) + `"}`, 400, "shorten it"},
 		{"Submit", `{"operations":[{"transfer":` + rent + `},{}]}`, 400, "operation 1: give either"},
 		{"Submit", `{"operations":[` + strings.Repeat(`{},`, 8192) + `{}]}`, 400, "1 to 8192 operations"},
-		{"Submit", strings.Repeat(" ", 5<<20), 429, "larger than configured max"},
+		{"Submit", strings.Repeat(" ", 5<<20), 400, "send smaller batches"},
 		{"Lookup", "{\"id\":\"\xff\"}", 400, "invalid UTF-8"},
 		{"Lookup", `{"id":"t2"}`, 200, `{"position":"3"}`},
 	} {

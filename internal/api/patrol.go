@@ -29,6 +29,7 @@ func (s *Server) patrol() {
 		select {
 		case <-often.C:
 			s.refresh()
+			s.budget.rounds.Add(1)
 		case <-seldom.C:
 			s.evictStuck()
 		case <-s.closed.Done():

@@ -21,21 +21,23 @@ const (
 	accountCost  = 128
 	recordCost   = 256 + ledger.MaxOpBytes
 	pageCost     = 4 * packedPageBytes
+	// A reader that waits for room has a request in hand, and HTTP/2 buffers more behind it.
+	waitingCost = maxMessageBytes + 1<<20
 )
 
 // A session is one exchange with one client.
 //
 // One goroutine reads requests and hands them to the backend. Answers come back
 // on the backend's goroutines, which must not wait for a client, so they only go
-// into the outbox. A writer is borrowed while that is not empty, and
-// sends all that it
-// finds there at once. An idle session thus costs one goroutine and one small
+// into the outbox. A writer is borrowed while that is not empty, and sends all
+// that it finds there at once. An idle session thus costs one goroutine and one small
 // buffer. A client that stops reading stops its own reader, at sessionBytes, and
-// nobody else's.
+// nobody else's. What all sessions hold together is bounded through their tabs.
 type session struct {
 	server  *Server
 	carrier carrier
 	role    pki.Role
+	tab     *tab
 	ended   atomic.Bool
 
 	mu        sync.Mutex
@@ -55,6 +57,7 @@ type reply struct {
 	tag      uint64
 	verb     pb.Verb
 	cost     int
+	unused   int // of the cost: it was reserved, but never put on the tab
 	receipts []ledger.Receipt
 	answer   *replica.Answer
 	records  []ledger.Record
@@ -63,8 +66,8 @@ type reply struct {
 }
 
 // serve runs a session until the client ends it or is cut off.
-func (s *Server) serve(carrier carrier, role pki.Role) {
-	session := &session{server: s, carrier: carrier, role: role}
+func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
+	session := &session{server: s, carrier: carrier, role: role, tab: tab}
 	session.settled.L = &session.mu
 	defer s.delist(session)
 	defer session.finish()
@@ -171,24 +174,43 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	if n <= 0 || n != len(payload) {
 		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
-	if s.charge(pageCost) {
+	// Most readers wait at the end of the log, and hold nothing meanwhile.
+	if s.reserve(pageCost) {
 		go func() {
-			records, err := s.server.readPage(s.server.closed, ledger.Position(from), packedPageBytes)
-			s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, records: records, err: err})
+			records, err := s.server.readPage(s.server.closed, s.tab, ledger.Position(from), packedPageBytes)
+			if used := min(requestCost+costOfPage(records), pageCost); s.take(used) {
+				s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, unused: pageCost - used, records: records, err: err})
+			}
 		}()
 	}
 	return nil
 }
 
 // charge waits for room, and returns false if the session has died.
-func (s *session) charge(cost int) bool {
+func (s *session) charge(cost int) bool { return s.reserve(cost) && s.take(cost) }
+
+func (s *session) reserve(cost int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.held+cost > sessionBytes {
+		s.mu.Unlock() // the backend must not wait while room is made
+		s.take(waitingCost)
+		defer s.tab.Give(waitingCost)
+		s.mu.Lock()
+	}
 	for s.held+cost > sessionBytes && !s.dead {
 		s.settled.Wait()
 	}
 	s.held += cost
 	return !s.dead
+}
+
+func (s *session) take(cost int) bool {
+	taken := s.tab.Take(cost)
+	if !taken {
+		s.abort()
+	}
+	return taken
 }
 
 // post never blocks.
@@ -252,12 +274,18 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 func (s *session) send(replies []reply) (cost int, err error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	for i := range replies {
-		s.encode(e, &replies[i])
+	taken := 0
+	defer func() { s.tab.Give(taken) }()
+	for i, borrowed := 0, 0; i < len(replies); i++ {
+		// Scratch space is as large as whoever had it last made it.
+		if s.encode(e, &replies[i]); cap(e.payload) > borrowed {
+			s.tab.Take(cap(e.payload) - borrowed)
+			taken, borrowed = taken+cap(e.payload)-borrowed, cap(e.payload)
+		}
 		if err := s.carrier.send(&e.response, i == len(replies)-1); err != nil {
 			return 0, err
 		}
-		cost += replies[i].cost
+		cost, taken = cost+replies[i].cost, taken+replies[i].cost-replies[i].unused
 	}
 	return cost, nil
 }

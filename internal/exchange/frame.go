@@ -57,17 +57,37 @@ func (e *FrameError) Error() string { return e.Problem }
 // A Reader takes framed messages from a stream. Between messages it holds only
 // a small buffer, since a replica may have tens of thousands.
 type Reader struct {
+	// Meter is told of the memory that a larger message takes as it arrives.
+	Meter Meter
+
 	in    *bufio.Reader
 	limit int
 }
 
+// A Meter counts memory.
+type Meter interface {
+	// Take returns false if there is no more to be had.
+	Take(bytes int) bool
+	Give(bytes int)
+}
+
+type unmetered struct{}
+
+func (unmetered) Take(int) bool { return true }
+func (unmetered) Give(int)      {}
+
 // NewReader reads messages of up to limit bytes.
 func NewReader(in io.Reader, limit int) *Reader {
-	return &Reader{in: bufio.NewReaderSize(in, 4096), limit: limit}
+	return &Reader{Meter: unmetered{}, in: bufio.NewReaderSize(in, 4096), limit: limit}
 }
 
 // Read decodes the next message, which then shares no memory with the Reader.
 func (r *Reader) Read(message proto.Message) error {
+	return r.Next(func(frame []byte) error { return decode(frame, message) })
+}
+
+// Next waits for a whole frame, and lends it to use.
+func (r *Reader) Next(use func(frame []byte) error) error {
 	header, err := r.in.Peek(headerBytes)
 	if err != nil {
 		return err
@@ -81,30 +101,36 @@ func (r *Reader) Read(message proto.Message) error {
 	}
 	total := headerBytes + int(size)
 	if total > r.in.Size() {
-		return r.readLarge(message, total)
+		return r.readLarge(total, use)
 	}
 	frame, err := r.in.Peek(total)
 	if err != nil {
 		return err
 	}
 	defer r.in.Discard(total) //nolint:errcheck // the bytes are buffered
-	return decode(frame, message)
+	return use(frame)
 }
 
 // readLarge grows its buffer only as bytes arrive, so that a length that is
 // merely claimed costs nothing.
-func (r *Reader) readLarge(message proto.Message, total int) error {
+func (r *Reader) readLarge(total int, use func([]byte) error) error {
 	buffer := NewBuffer()
 	defer buffer.Release()
+	taken := 0
+	defer func() { r.Meter.Give(taken) }()
 	for len(buffer.Bytes) < total {
 		have := len(buffer.Bytes)
 		room := slices.Grow(buffer.Bytes, min(total-have, max(have, r.in.Size())))
+		more := cap(room) - taken
+		if taken += more; !r.Meter.Take(more) {
+			return &FrameError{"there is no memory for this message"}
+		}
 		n, err := io.ReadFull(r.in, room[have:min(total, cap(room))])
 		if buffer.Bytes = room[:have+n]; err != nil {
 			return err
 		}
 	}
-	return decode(buffer.Bytes, message)
+	return use(buffer.Bytes)
 }
 
 func decode(frame []byte, message proto.Message) error {

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	// callCost is about what an open call takes: its stack, headers and buffers. A
+	// connection's first is free, since the number of connections has its own bound.
+	callCost = 48 << 10
+	// operationCost is what an operation takes as a message, and then its receipt.
+	operationCost = 512
+	// smallBodyBytes is a request that is let in whatever its certificate holds.
+	smallBodyBytes = 4 << 10
+)
+
+// errCutOff never reaches the client, whose connection is gone.
+var errCutOff = errors.New("cut off, for holding too much of the replica's memory")
+
+// A line is what a request knows of its connection.
+type line struct {
+	socket net.Conn // beneath TLS, whose Close may block
+	calls  atomic.Int32
+}
+
+type lineKey struct{}
+
+func withLine(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, lineKey{}, &line{socket: conn})
+}
+
+func lineOf(r *http.Request) *line { return r.Context().Value(lineKey{}).(*line) }
+
+// openTab puts a request down to its certificate. Those without one share an account.
+func (s *Server) openTab(r *http.Request) *tab {
+	name := "no certificate"
+	if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 {
+		if identity, err := pki.Identify(r.TLS.PeerCertificates[0]); err == nil {
+			name = identity.String()
+		}
+	}
+	return s.budget.open(name, lineOf(r).socket)
+}
+
+// attend gives a handler a tab for as long as it runs.
+func (s *Server) attend(r *http.Request, handle func(*tab)) {
+	t, calls := s.openTab(r), &lineOf(r).calls
+	defer t.close()
+	defer calls.Add(-1)
+	if calls.Add(1) == 1 || t.Take(callCost) {
+		handle(t)
+	}
+}
+
+// awaitBody reads a whole request, on the tab, and leaves it in place of the body.
+// The RPC library must never be left to wait for a client: it would do so with a
+// buffer from its pool in hand, which may be of megabytes however little has come.
+func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
+	const envelopeBytes = 5
+	if r.Body == http.NoBody {
+		return nil
+	}
+	control := http.NewResponseController(w)
+	control.SetReadDeadline(time.Now().Add(greetingTimeout))
+	var body []byte
+	for {
+		if had := cap(body); len(body) == had {
+			if had > smallBodyBytes && t.greedy() {
+				return failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly")
+			}
+			// Decoding will make a copy.
+			if body = slices.Grow(body, max(had, 512)); !t.Take(2 * (cap(body) - had)) {
+				return failf(pb.Reason_REASON_OVERLOADED, "%v", errCutOff)
+			}
+		}
+		n, err := r.Body.Read(body[len(body):cap(body)])
+		switch body = body[:len(body)+n]; {
+		case len(body) > maxMessageBytes+envelopeBytes:
+			return failf(pb.Reason_REASON_INVALID, "the request is over %d bytes: send smaller batches", maxMessageBytes)
+		case err == io.EOF:
+			control.SetReadDeadline(time.Time{})
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			return nil
+		case err != nil:
+			return failf(pb.Reason_REASON_INVALID, "the request did not arrive whole within %v: %v", greetingTimeout, err)
+		}
+	}
+}
