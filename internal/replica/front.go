@@ -35,6 +35,7 @@ type front struct {
 	batches []*batch // oldest first
 	unsent  bool     // some batch may need sending
 	bytes   int
+	late    int // of those bytes, in batches that may have been lost
 
 	lastSent     time.Duration
 	answered     [2]int // bytes, in this admission window and the last
@@ -81,7 +82,7 @@ func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, erro
 	switch {
 	case !r.ready() || r.stopping:
 		refusal = ErrNotReady
-	case f.bytes > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
+	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
 	default:
 		r.enqueue(vsr.KindOperations, ops, request{count, done})
@@ -224,9 +225,12 @@ func (r *Replica) tickFront() {
 	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > 5*r.tuning.Election })
 	// A late batch may have gone down with a connection, and its clients will then
 	// try again. More likely it is in a queue, and sending it again would add to that.
-	if len(f.batches) > 0 && r.state.InTouch {
-		if b := f.batches[0]; b.view == r.state.View && r.now-b.sent > 2*r.tuning.Election {
-			f.floor = admissionRestartBytes
+	// So little is admitted after it, but not nothing: only an answer can tell which.
+	f.late = 0
+	for _, b := range f.batches {
+		if !r.state.InTouch || b.view != r.state.View || r.now-b.sent <= 2*r.tuning.Election {
+			break
 		}
+		f.floor, f.late = admissionRestartBytes, f.late+b.bytes
 	}
 }
