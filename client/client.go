@@ -98,8 +98,8 @@ type Client struct {
 	retryBudget int
 	throttles   [verbs]throttle
 	traffic     traffic
-	gap         estimate // how long it takes for the next answer to come
-	latency     estimate // and for a write to be answered
+	gap         estimate        // how long it takes for the next answer to come
+	latency     [verbs]estimate // and for a request to be answered
 
 	timer  *time.Timer
 	wakeAt instant // when the timer will fire, or never

@@ -10,9 +10,10 @@ import (
 // before it speaks again, so there is no need to stay away for long.
 const briefShun = 250 * time.Millisecond
 
-// A probe is a write of nothing, sent on the spare when the link's writes are
-// overdue. It goes the whole way through the log. So if it comes back promptly and
-// they don't, the cluster is sound and the link's replica is not.
+// A probe is sent on the spare when the link's answers are overdue. For writes it is
+// a write of nothing, which goes the whole way through the log, and for balances it
+// asks for no account's. So if it comes back promptly and they don't, the cluster is
+// sound and the link's replica is not.
 type probe struct {
 	sent     instant
 	due      bool    // it is yet to be written
@@ -32,9 +33,10 @@ func (c *Client) dodge(now instant) (next instant) {
 	if l == nil || c.spare == nil || len(l.flights) == 0 {
 		return never
 	}
-	overtaken, next := c.pursue(l, now)
-	if verdict := min(l.silentAt(), overtaken); verdict > now {
-		return min(verdict, next)
+	writes, nextForWrites := c.pursue(l, pb.Verb_VERB_SUBMIT, now)
+	reads, nextForReads := c.pursue(l, pb.Verb_VERB_BALANCES, now)
+	if verdict := min(l.silentAt(), writes, reads); verdict > now {
+		return min(verdict, nextForWrites, nextForReads)
 	}
 	cost := 0
 	for _, owed := range l.owed {
@@ -71,12 +73,17 @@ func (l *link) silentAt() instant {
 	return max(l.pinged, listening).add(l.replica.echo.limit())
 }
 
-// pursue probes while the link's writes are overdue. It returns when they will
-// count as overtaken, and when to look again.
-func (c *Client) pursue(l *link, now instant) (overtaken, next instant) {
-	owed, p := &l.owed[pb.Verb_VERB_SUBMIT], &c.spare.probe
-	switch due := max(owed.progress, p.sent).add(c.latency.limit()); {
-	case owed.batches == 0 || c.latency.mean == 0 || p.out:
+// pursue probes while the link's answers to a verb are overdue. It returns when they
+// will count as overtaken, and when to look again.
+func (c *Client) pursue(l *link, verb pb.Verb, now instant) (overtaken, next instant) {
+	owed, p := &l.owed[verb], &c.spare.probes[verb]
+	wait := c.latency[verb].limit()
+	if verb != pb.Verb_VERB_SUBMIT {
+		// Reads wait for the replica's own execution, whose every hiccup is not worth a move.
+		wait = max(wait, pingAfter)
+	}
+	switch due := max(owed.progress, p.sent).add(wait); {
+	case owed.batches == 0 || c.latency[verb].mean == 0 || p.out:
 		return never, never
 	case p.overtook != 0 && p.sent > owed.progress:
 		if l.listening.Load() == 0 {
@@ -93,12 +100,12 @@ func (c *Client) pursue(l *link, now instant) (overtaken, next instant) {
 }
 
 // probed takes the answer to a probe. One that was slow too shows nothing.
-func (c *Client) probed(l *link, succeeded bool, now instant) {
-	p := &l.probe
+func (c *Client) probed(l *link, verb pb.Verb, succeeded bool, now instant) {
+	p := &l.probes[verb]
 	if p.out = false; l != c.spare {
 		return
 	}
-	if succeeded && now.since(p.sent) <= c.latency.limit()+2*l.roundTrip {
+	if succeeded && now.since(p.sent) <= c.latency[verb].limit()+2*l.roundTrip {
 		p.overtook = now
 	}
 	c.wakeBy(now.add(slack))

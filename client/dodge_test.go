@@ -52,6 +52,25 @@ func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		c := w.busy()
+		read := func() time.Duration {
+			start := time.Now()
+			_, _, err := c.Balance(w.Context(), client.NewID())
+			w.must(err)
+			return time.Since(start)
+		}
+		read()
+		w.machines[0].Set(apitest.Lagging)
+		go w.stream(c, time.Second)
+		if took := read(); took > 100*time.Millisecond {
+			w.Errorf("a read took %v", took)
+		}
+		time.Sleep(2 * time.Second)
+	})
+}
+
 func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 	for name, fault := range map[string]struct{ strike, mend func(*machine) }{
 		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }},

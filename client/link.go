@@ -34,7 +34,7 @@ type link struct {
 	pinged   instant // when it was pinged for its silence, if it has been silent since
 	asked    instant // the oldest ping that is unanswered, or zero
 	pingDue  bool
-	probe    probe
+	probes   [pb.Verb_VERB_BALANCES + 1]probe // by the verb that they stand in for
 
 	listening atomic.Int64 // the instant since which the reader has run no callback; zero during one
 
@@ -49,7 +49,8 @@ type link struct {
 // These tags are never a batch's: those count up from 1.
 const (
 	pingTag = 1<<63 + iota
-	probeTag
+	writeProbeTag
+	readProbeTag
 )
 
 func newLink(conn *connection, r *replica) *link {
@@ -65,7 +66,8 @@ func (c *Client) kickLink(l *link) {
 	if l == nil || l.writing {
 		return
 	}
-	if l.pingDue || l.probe.due || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
+	probeDue := l.probes[pb.Verb_VERB_SUBMIT].due || l.probes[pb.Verb_VERB_BALANCES].due
+	if l.pingDue || probeDue || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
 		if l.writing = true; l.parked {
 			l.wake <- struct{}{}
 		} else {
@@ -124,9 +126,13 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		l.pingDue = false
 		frame(pingTag, pb.Verb_VERB_PING, nil)
 	}
-	if l.probe.due {
-		l.probe.due = false
-		frame(probeTag, pb.Verb_VERB_PROBE, nil)
+	if p := &l.probes[pb.Verb_VERB_SUBMIT]; p.due {
+		p.due = false
+		frame(writeProbeTag, pb.Verb_VERB_PROBE, nil)
+	}
+	if p := &l.probes[pb.Verb_VERB_BALANCES]; p.due {
+		p.due = false
+		frame(readProbeTag, pb.Verb_VERB_BALANCES, make([]byte, len(ID{})))
 	}
 	if l != c.link {
 		return frames
@@ -207,8 +213,11 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	}
 	b, f := l.flights[response.GetTag()], response.GetFailure()
 	switch {
-	case response.GetTag() == probeTag:
-		c.probed(l, f == nil, now)
+	case response.GetTag() == writeProbeTag:
+		c.probed(l, pb.Verb_VERB_SUBMIT, f == nil, now)
+		return nil, nil, nil
+	case response.GetTag() == readProbeTag:
+		c.probed(l, pb.Verb_VERB_BALANCES, f == nil, now)
 		return nil, nil, nil
 	case b == nil && f != nil:
 		return nil, nil, causeOf(l.replica.address, f)
@@ -243,9 +252,8 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 	if b.verb == pb.Verb_VERB_READ_LOG {
 		return
 	}
-	if c.gap.add(now.since(l.progress)); b.verb == pb.Verb_VERB_SUBMIT {
-		c.latency.add(now.since(b.sent))
-	}
+	c.gap.add(now.since(l.progress))
+	c.latency[b.verb].add(now.since(b.sent))
 	c.countAnswer(now)
 }
 

@@ -140,6 +140,7 @@ const (
 	Forgetful // it commits, and reports that the outcome is unknown
 	Hung      // it holds requests until its mood changes, and then acts on them
 	Hampered  // it is sound, but says that its link is slow
+	Lagging   // it is sound for writes, and hung for reads
 )
 
 // A Replica is an api.Backend.
@@ -182,7 +183,7 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mood {
-	case Sound, Hampered:
+	case Sound, Hampered, Lagging:
 		request(nil)
 	case Recovering, Adrift, Sulking:
 		request(replica.ErrNotReady)
@@ -214,7 +215,15 @@ func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, erro
 
 // Read implements api.Backend.
 func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
-	r.act(func(err error) { done(r.Log.read(query), err) })
+	r.mu.Lock()
+	lagging := r.mood == Lagging
+	if lagging {
+		r.held = append(r.held, func() { r.Read(query, done) })
+	}
+	r.mu.Unlock()
+	if !lagging {
+		r.act(func(err error) { done(r.Log.read(query), err) })
+	}
 }
 
 // Tail implements api.Backend.
