@@ -197,5 +197,9 @@ Each change is to what "healed" means, or to a check. An independent check revie
 - The livelock on thin links (`thin-links.md`): its protocol links have no bandwidth.
 - A slow replay after a power cut, which showed only at full size on slow disks.
 - Random seeds had not caught "no second ask" or "a pending vacancy unlists a slot" after 4,000 tries, and took 3,300
-  for "votes counted by slot". The scripts carry those. Passing seeds are evidence, not proof.
+  for "votes counted by slot". The scripts carried those. Passing seeds are evidence, not proof.
+  Of the first 2,000 seeds, 15 now catch the first, by a lost entry, and 111 the second. The trap for stale answers had never
+  worked: it needs a quiet cluster for longer than most storms last, a peer's poll deposed its caller, and its entry was sent
+  into a cut. A tenth of the seeds now end with one long trap on a sound cluster. The second is caught by a new trap and a check
+  of the rule itself, that a roll call has heard the roster that was truly committed, and not by a lost write.
 - It costs 42 ms of CPU a seed; we had hoped for 30. The profile is flat: a quarter is allocation.

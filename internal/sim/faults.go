@@ -44,6 +44,7 @@ var faults = []*fault{
 	{"amnesia", (*world).amnesiaTrap},
 	{"rip van winkle", (*world).sleeper},
 	{"stale roll call", (*world).staleRollCall},
+	{"half vacancy", (*world).halfVacancy},
 	{"forgotten vote", (*world).forgottenVote},
 	{"duel", (*world).duel},
 }

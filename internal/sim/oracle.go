@@ -152,7 +152,7 @@ func (w *world) observe(p *process) {
 			violate(durability, "%v fell from view %d and commit %v to view %d and commit %v", p, before.View, before.Commit, now.View, now.Commit)
 		}
 		if now.Leading && (!before.Leading || now.View != before.View) {
-			w.checkElection(p)
+			w.checkElection(p, before)
 		}
 		if now.Commit != before.Commit {
 			w.checkCommit(p, before)
@@ -166,13 +166,14 @@ func (w *world) observe(p *process) {
 	w.checkAnswers()
 }
 
-func (w *world) checkElection(p *process) {
+func (w *world) checkElection(p *process, before vsr.State) {
 	o, state := &w.oracle, &p.state
 	if rival := o.primaries[state.View]; rival != 0 && rival != state.Incarnation && o.committed.Index > 0 {
 		violate(order, "%v leads view %d, which has had a primary before", p, state.View)
 	}
 	if o.primaries[state.View] = state.Incarnation; !state.Voter {
-		return // a roll call or a founding, whose entry needs everyone
+		w.checkRoll(p, before.Head)
+		return
 	}
 	votes := 0
 	for _, seat := range state.Roster.Seats {
@@ -182,6 +183,20 @@ func (w *world) checkElection(p *process) {
 	}
 	if votes <= w.plan.slots/2 {
 		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
+	}
+}
+
+// checkRoll checks that a roll call has heard every slot of the last roster in its
+// log that has committed, whether or not the caller knows that it has.
+func (w *world) checkRoll(p *process, head vsr.Point) {
+	o := &w.oracle
+	for e := o.entries[head.Hash]; e != nil; e = o.entries[e.Parent] {
+		if e.Kind.SetsRoster() && e.Index <= o.committed.Index && o.log[e.Index-1].Point == e.Point {
+			if silent := seatsOf(e.Roster) &^ o.calls[p.state.Incarnation].answered &^ only(p.slot); silent != 0 {
+				violate(noQuorum, "%v closed a roll call without hearing from %v, seated by %v", p, silent, e.Point)
+			}
+			return
+		}
 	}
 }
 

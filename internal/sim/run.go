@@ -10,7 +10,7 @@
 //	process.go, lanes.go     what a replica runs on
 //	network.go               and talks over
 //	plan.go                  what a seed settles in advance
-//	faults.go, traps.go      what goes wrong
+//	faults.go, *traps.go     what goes wrong
 //	amnesia.go               the limit within which the promises hold
 //	clients.go, model.go     the promises as a client sees them
 //	oracle.go, truth.go      and as only the simulator can
@@ -90,6 +90,11 @@ func (w *world) live() {
 	w.demandRecovery()
 	if w.chance(0.2) {
 		w.demandRestart()
+		w.heal()
+		w.demandRecovery()
+	}
+	if w.chance(0.1) {
+		w.encore()
 		w.heal()
 		w.demandRecovery()
 	}

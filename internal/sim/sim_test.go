@@ -38,7 +38,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range []string{
 		"view change", "vote shows a better log", "follower replaces uncommitted entries", "unseated voter starts over",
 		"roll call closes", "roll call fails", "roll-call answer has gone stale", "founding is repeated",
-		"roll call's seat is taken up late", "sim: writes resume before an old image has caught up",
+		"roll call's seat is taken up late", "roll call's caller is the one behind",
+		"sim: writes resume before an old image has caught up",
 		"checkpoint replaces the log", "rebuild: a checkpoint slipped away", "rebuild: repaired a blob",
 		"store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",

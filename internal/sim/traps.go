@@ -247,67 +247,6 @@ func (w *world) sleeper(t *task, m *machine) {
 	p.startClock()
 }
 
-// staleRollCall holds back a roll call while the cluster recovers without it, and
-// then has it answered by one forgetful disk after another.
-func (w *world) staleRollCall(t *task, m *machine) {
-	for _, m := range w.machines {
-		m.images = []*disk{w.image(m)}
-	}
-	calls := w.intercept(func(p *packet) bool { return kindOf(p.message) == "RollCall" })
-	a := w.waylay("roll call begins", (*process).stopClock)
-	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
-	silence := w.intercept(func(p *packet) bool {
-		kind := kindOf(p.message)
-		return kind == "Prepare" || kind == "Pulse" || kind == "StartViewChange"
-	})
-	t.sleep(election)
-	w.kill(m, killed)
-	w.start(m, 0)
-	t.await(15*election, func() bool { return a.victim != nil })
-	t.sleep(tick)
-	w.lift(silence)
-	if caller := a.victim; caller != nil {
-		mend := w.cut(only(caller.slot), w.everyone())
-		deaf := w.intercept(func(p *packet) bool {
-			kind := kindOf(p.message)
-			return p.to == caller.slot && (kind == "Prepare" || kind == "Pulse")
-		})
-		t.await(10*election, func() bool { return w.primary() != nil })
-		w.awaitWrite(t)
-		w.answerInTurn(t, caller, calls)
-		mend()
-		t.sleep(w.aWhile())
-		w.lift(deaf)
-		caller.startClock()
-	}
-	w.lift(calls)
-}
-
-func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
-	left := w.everyone() &^ only(caller.slot)
-	for turn := w.plan.slots - 1; turn > 0; turn-- {
-		next := w.some(1, left)
-		left &^= next
-		for slot := range next.each {
-			m := w.machines[slot]
-			if !w.mayForget(slot) {
-				return
-			}
-			if turn > w.plan.slots/2 || len(m.images) == 0 {
-				w.wipe(m)
-			} else {
-				w.restore(m, m.images[0])
-			}
-			w.start(m, 0)
-			w.release(calls, func(p *packet) bool { return p.to == slot })
-			if t.sleep(2 * tick); turn > w.plan.slots/2 && w.mayForget(slot) {
-				w.wipe(m)
-				w.reseat(t, slot)
-			}
-		}
-	}
-}
-
 // duel lets each new primary reach only a few followers before it is cut off, so
 // that uncommitted entries of many views pile up and contend.
 func (w *world) duel(t *task, _ *machine) {
