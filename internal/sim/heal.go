@@ -144,17 +144,23 @@ func (w *world) demandFromQuorum() {
 	}
 }
 
-// demandRestart cuts the power to a sound cluster, and puts some old images back.
-// The rest must take writes again although those can copy nothing.
+// demandRestart cuts the power to a sound cluster, and rots some disks or puts old
+// images back. The rest must take writes again although those can copy nothing.
 func (w *world) demandRestart() {
 	// Rot may be lurking in logs, but in no more of them than the promise allows.
 	w.note("the power fails once more")
 	var stale slotSet
 	for _, m := range w.machines {
 		w.kill(m, powerLost)
-		if len(m.images) > 0 && w.mayForget(m.slot) && w.chance(0.5) {
+		if !w.mayForget(m.slot) || w.chance(0.5) {
+			continue
+		}
+		if stale |= only(m.slot); len(m.images) > 0 && w.chance(0.8) {
 			w.restore(m, pick(w.rand, m.images...))
-			stale |= only(m.slot)
+			continue
+		}
+		for range 20 {
+			w.rot(m, "blobs/") // its log is current, so it may be the caller
 		}
 	}
 	w.heal()
