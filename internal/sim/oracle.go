@@ -267,7 +267,7 @@ func (w *world) checkOverlap(p *process, e *vsr.Entry, earlier *vsr.Roster) {
 			witnesses |= only(slot)
 		}
 	}
-	if listed := seatsOf(earlier); (witnesses&listed).size() <= w.plan.slots/2 {
+	if listed := seatsOf(earlier); (witnesses & listed).size() <= w.plan.slots/2 {
 		violate(durability, "%v committed the roll-call entry %v, and of the earlier roster %v only %v hold it or are blank",
 			p, e.Point, listed, witnesses&listed)
 	}
