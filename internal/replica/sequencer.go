@@ -59,9 +59,9 @@ func (r *Replica) onForward(origin vsr.Slot, m Forward) {
 	case m.View != r.state.View:
 		// Its origin has sent it again since, and that attempt may have committed long ago.
 		r.answer(p, NotPrimary, nil)
-	case m.Seen+1 < r.executor.stored.Oldest:
+	case r.store.Lapsed(m.Seen+1, r.env.Wall().UnixNano()):
 		// Its origin has slept through all of retained history. Meanwhile the client may
-		// have had the batch committed by another way, and its ids may have expired.
+		// have had the batch committed by another way, and its ids may expire before it runs.
 		r.probe("batch older than history is refused")
 		r.answer(p, Stale, nil)
 	case s.queued > queueBytes:

@@ -112,6 +112,9 @@ func (s *script) newCluster(words []string) {
 		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 2<<10
 		p.replica.Protocol.WindowBytes = 1
 	}
+	if slices.Contains(words, "aging") {
+		p.settings.RetainAge = 10 * election
+	}
 	if slices.Contains(words, "deep") {
 		p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes = 0, 1
 	}
@@ -329,6 +332,12 @@ func (s *script) condition(words []string) func() bool {
 		return func() bool { return s.oracle.committed.Index > before }
 	case "committed":
 		return func() bool { return len(s.writes[words[1]].receipts) > 0 }
+	case "repeated":
+		return func() bool {
+			same := func(r ledger.Record) bool { return r.Op.ID == s.writes[words[1]].ID }
+			records := s.oracle.truth.records
+			return slices.ContainsFunc(records[slices.IndexFunc(records, same)+1:], same)
+		}
 	case "roster":
 		return func() bool { return seatsOf(&s.oracle.committed.Roster) == s.slots(words[1]) }
 	case "held":

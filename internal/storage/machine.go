@@ -114,8 +114,7 @@ func (m *machine) seal() (*sealed, *segment.Builder) {
 func (m *machine) expire() (count int) {
 	for _, oldest := range m.sealed {
 		tooMuch := m.settings.RetainBytes > 0 && m.sealedBytes-oldest.Size >= m.settings.RetainBytes
-		tooOld := m.settings.RetainAge > 0 && m.applied.Time-oldest.LastTime >= int64(m.settings.RetainAge)
-		if !tooMuch && !tooOld {
+		if !tooMuch && !m.settings.tooOld(oldest.Span, m.applied.Time) {
 			break
 		}
 		m.sealedBytes, count = m.sealedBytes-oldest.Size, count+1

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -80,4 +81,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 		return Settings{}, fmt.Errorf("settings: %w", err)
 	}
 	return s, s.Validate()
+}
+
+// tooOld reports whether a segment may expire for its age, at a time in Unix nanoseconds.
+func (s Settings) tooOld(span segment.Span, now int64) bool {
+	return s.RetainAge > 0 && now-span.LastTime >= int64(s.RetainAge)
 }

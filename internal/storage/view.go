@@ -43,6 +43,20 @@ func (v *view) oldest() ledger.Position {
 	return v.sealed[0].First
 }
 
+// Lapsed reports whether a position has expired, or is so old by a time in Unix
+// nanoseconds that any entry may expire it. A quiet log holds such history until
+// its next entry.
+func (s *Store) Lapsed(p ledger.Position, now int64) bool {
+	switch v := s.view.Load(); {
+	case p < v.oldest():
+		return true
+	case p < v.open.First:
+		return v.settings.tooOld(v.holder(p).Span, now)
+	default:
+		return p <= v.last() && v.settings.tooOld(v.open.Span, now)
+	}
+}
+
 // holder returns the sealed segment that has a position.
 func (v *view) holder(p ledger.Position) *sealed {
 	return v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > p })]
