@@ -12,6 +12,12 @@ const (
 	baseMemory = time.Minute
 	// doubtTime is the longest that a delay may last and still pass for noise.
 	doubtTime = 150 * time.Millisecond
+	// A delay must last this many times the path's jitter, up to maxPatience, before
+	// the rate is cut for it.
+	patiencePerJitter = 60
+	maxPatience       = 80 * time.Millisecond
+	// noticeTime is about how long a queue grows before the probes show it.
+	noticeTime = 100 * time.Millisecond
 	// leastRate keeps a flow alive enough to learn that its path has cleared.
 	leastRate = 64 << 10
 
@@ -36,6 +42,11 @@ const (
 // noticed, and drained, at about a millisecond. As in CUBIC, the rate grows faster
 // the further it is from that knee: below it, to undo a deep cut, and above it,
 // because the capacity has risen or the last queue was only a busy processor.
+//
+// On a busy machine a few slow probes in a row are common, and a cut for each would
+// outrun the growth. But a real queue never lets one quick probe through. So the
+// first answer to a delay is only to take back the latest growth, which stops a
+// queue of our making from growing, and the cut waits to see whether it stays.
 type throttle struct {
 	rate float64 // bytes a second
 
@@ -44,6 +55,8 @@ type throttle struct {
 	baseAt time.Duration
 	jitter time.Duration // the usual step from one round trip to the next
 	steps  int           // how many it is the mean of
+
+	fullSince time.Duration // zero unless the path seems full
 
 	knee     float64 // the rate at the last cut; zero if there has been none
 	cutAt    time.Duration
@@ -94,10 +107,16 @@ func (t *throttle) observe(now, trip time.Duration) {
 // and a yielding one is to lose any contest for a bottleneck.
 func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
 	if t.full() {
-		t.drain(now, yielding)
+		if t.fullSince == 0 {
+			t.fullSince = now
+			t.rate = max(t.rate/(1+t.growth(yielding)*noticeTime.Seconds()), leastRate)
+		}
+		if now-t.fullSince >= min(patiencePerJitter*t.jitter, maxPatience) {
+			t.drain(now, yielding)
+		}
 		return
 	}
-	if now < t.doubt.until {
+	if t.fullSince = 0; now < t.doubt.until {
 		t.rate, t.knee, t.doubt.until, t.undoneAt = t.doubt.rate, t.doubt.knee, 0, now
 	}
 	if t.cutQueue = 0; hungry {

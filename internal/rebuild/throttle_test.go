@@ -2,7 +2,10 @@ package rebuild
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +20,8 @@ type path struct {
 	jitter       time.Duration
 	stalls       float64 // the chance that a probe begins 60 ms of slow ones
 	stalledUntil time.Duration
-	limits       map[vsr.Slot]float64 // what a donor can send at most
+	limits       map[vsr.Slot]float64         // what a donor can send at most
+	noise        func(vsr.Slot) time.Duration // more delay for a donor's next probe
 	strained     bool
 	config       Config
 
@@ -94,6 +98,9 @@ func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	if p.now < p.stalledUntil {
 		arrival += 15 * step
 	}
+	if p.noise != nil && p.now%tick == 0 {
+		arrival += p.noise(slot)
+	}
 	if o := (offer{Sent: p.now, Live: int64(p.live)}); p.now%tick == 0 {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.peers.hear(p.now, donor, o) })
 	}
@@ -146,6 +153,24 @@ func TestABusyProcessorCostsLittleOfTheLink(t *testing.T) {
 	p := newPath(gigabit, 2)
 	p.stalls = 0.01
 	p.run(60*time.Second).expect(t, 0.8, 2*time.Millisecond)
+}
+
+// The file holds the delays, in steps, of successive probes to a real donor: a virtual
+// machine of four cores, two thirds busy, whose link was not full.
+func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
+	text, err := os.ReadFile("testdata/busy-donor.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	delays := strings.Fields(string(text))
+	for _, donors := range [][]vsr.Slot{{2}, {1, 2, 4}, {0, 1, 4}} {
+		p := newPath(gigabit, donors...)
+		p.noise = func(slot vsr.Slot) time.Duration {
+			steps, _ := strconv.Atoi(delays[(int(p.now/tick)+200*int(slot))%len(delays)])
+			return time.Duration(steps) * step
+		}
+		p.run(40*time.Second).expect(t, 0.88, 5*time.Millisecond)
+	}
 }
 
 func TestTheThrottleFollowsTheCapacity(t *testing.T) {
