@@ -134,6 +134,19 @@ func TestTimeOrderedIDsSkipOldRunsDespiteBadClocks(t *testing.T) {
 	}
 }
 
+func TestTimeOrderedRunsAreMergedOnlyWhenMany(t *testing.T) {
+	const segmentIDs = 1000
+	rng, x := newRand(), open(t, memfs.New(), Options{})
+	ids := generate(5*tolerableRuns*segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+uint64(i)) })
+	few := tolerableRuns / 2 * segmentIDs
+	if feed(t, x, 1, ids[:few], segmentIDs); len(x.runs) < tolerableRuns/2 {
+		t.Errorf("%d segments left %d runs", tolerableRuns/2, len(x.runs))
+	}
+	if feed(t, x, uint64(few+1), ids[few:], segmentIDs); len(x.runs) > tolerableRuns+2 {
+		t.Errorf("%d runs were left unmerged", len(x.runs))
+	}
+}
+
 func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	const history = 200_000
 	ids := randomIDs(newRand(), history+5000)
