@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"hash/maphash"
-	"math"
-)
+import "math"
 
 // An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
 // never closed, so it is a short, permanent name that all replicas agree on.
@@ -32,11 +29,12 @@ type terms struct {
 
 type balancePage [pageAccounts]int64
 
-// A Directory maps ordinals to ids. It is a value that later openings don't
+// A Directory maps ordinals to ids, and back. It is a value that later openings don't
 // disturb, so any goroutine may read it without a lock.
 type Directory struct {
 	pages []*[pageAccounts]terms
 	count int
+	table *table
 }
 
 // Len returns the number of accounts.
@@ -56,8 +54,8 @@ func (d *Directory) terms(o Ordinal) *terms {
 // balances, whose pages are copied on write while a [Snapshot] is open. No page
 // holds a pointer, so the collector does not look at ten million accounts.
 //
-// Get and Resolve only read, and may run beside each other. The caller keeps the
-// other methods apart from them and from one another.
+// Get only reads, and may run beside itself. The caller keeps the
+// other methods apart from it and from one another.
 type Accounts struct {
 	directory Directory
 	balances  []*balancePage
@@ -67,16 +65,10 @@ type Accounts struct {
 
 	termsArena   arena[[pageAccounts]terms]
 	balanceArena arena[balancePage]
-
-	// seed is secret, so that a client can't choose ids that collide. It decides
-	// where a word lies in the table and nothing that can be observed, so it may
-	// differ between replicas and between runs of one simulation.
-	seed  maphash.Seed
-	table table
 }
 
 // NewAccounts returns an empty ledger.
-func NewAccounts() *Accounts { return &Accounts{seed: maphash.MakeSeed()} }
+func NewAccounts() *Accounts { return &Accounts{directory: Directory{table: newTable()}} }
 
 // Directory returns the accounts that have been opened so far.
 func (a *Accounts) Directory() Directory { return a.directory }
@@ -97,50 +89,51 @@ func (a *Accounts) Balance(o Ordinal) int64 {
 	return a.balances[page][row]
 }
 
-func (a *Accounts) hash(id *ID) uint64 { return maphash.Bytes(a.seed, id[:]) }
-
 func (a *Accounts) find(id *ID) Ordinal {
-	return a.table.find(a.hash(id), func(o Ordinal) bool { return a.directory.terms(o).id == *id })
+	d := &a.directory
+	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return d.terms(o).id == *id })
 }
 
-// Execute carries out a first-time operation. The parties are what Resolve gave
-// for it, or zero; they are completed with any account opened since.
-func (a *Accounts) Execute(op *Op, parties *Parties) Outcome {
+// Execute carries out a first-time operation. The route is what Resolve gave for
+// it, or zero, and is left with the parties that exist.
+func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 	if op.Kind == OpenAccount {
 		if a.find(&op.ID) != 0 {
 			return AccountExists
 		}
 		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency}, 0)
-		a.table.insert(a.hash(&op.ID), Ordinal(a.directory.count))
+		a.directory.table.insert(a.directory.table.hash(&op.ID), Ordinal(a.directory.count))
 		return Applied
 	}
-	if !parties.Known() {
-		*parties = Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}
+	oneCurrency := true
+	if !route.Known() {
+		if route.Parties = (Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}); route.Known() {
+			*route, oneCurrency = a.directory.route(route.Parties)
+		}
 	}
 	switch {
 	case op.Debit == op.Credit:
 		return SameAccount
-	case parties.Debit == 0:
+	case route.Debit == 0:
 		return UnknownDebitAccount
-	case parties.Credit == 0:
+	case route.Credit == 0:
 		return UnknownCreditAccount
+	case !oneCurrency:
+		return CurrencyMismatch
 	}
-	return a.move(*parties, op.Amount)
+	return a.move(route, op.Amount)
 }
 
-func (a *Accounts) move(parties Parties, amount int64) Outcome {
-	debit, credit := a.directory.terms(parties.Debit), a.directory.terms(parties.Credit)
-	from, to := a.Balance(parties.Debit), a.Balance(parties.Credit)
+func (a *Accounts) move(route *Route, amount int64) Outcome {
+	from, to := a.Balance(route.Debit), a.Balance(route.Credit)
 	switch {
-	case debit.currency != credit.currency:
-		return CurrencyMismatch
 	case from < math.MinInt64+amount || to > math.MaxInt64-amount:
 		return Overflow
-	case debit.overdraft != Unlimited && from-amount < -debit.overdraft:
+	case route.overdraft != Unlimited && from-amount < -route.overdraft:
 		return InsufficientFunds
 	}
-	*a.writable(parties.Debit) = from - amount
-	*a.writable(parties.Credit) = to + amount
+	*a.writable(route.Debit) = from - amount
+	*a.writable(route.Credit) = to + amount
 	return Applied
 }
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -25,8 +27,8 @@ func transfer(debit, credit int, amount int64) *Op {
 func populated(count int) *Accounts {
 	a := NewAccounts()
 	for n := 1; n <= count; n++ {
-		a.Execute(opening(n, euro, Unlimited), new(Parties))
-		a.Execute(transfer(n-1, n, int64(n)), new(Parties))
+		a.Execute(opening(n, euro, Unlimited), new(Route))
+		a.Execute(transfer(n-1, n, int64(n)), new(Route))
 	}
 	return a
 }
@@ -56,7 +58,7 @@ func TestOutcomes(t *testing.T) {
 		{transfer(2, 4, 1), Applied},
 		{transfer(2, 4, 1), Overflow}, // of the debit
 	} {
-		if got := a.Execute(step.op, new(Parties)); got != step.want {
+		if got := a.Execute(step.op, new(Route)); got != step.want {
 			t.Fatalf("step %d: got %v, want %v", i, got, step.want)
 		}
 	}
@@ -72,14 +74,11 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 		ops[i] = *transfer(i+1, 1, 1)
 	}
 	// A stranger's word in the table, with the very tag of account count+1.
-	a.table.insert(a.hash(&ops[count].Debit), 7)
-	parties, resolved := make([]Parties, len(ops)), 0
-	for i := 0; i < len(ops); i += Stride {
-		var some [Stride]Parties
-		a.Resolve(ops[i:min(i+Stride, len(ops))], &some)
-		copy(parties[i:], some[:])
-	}
-	for i, p := range parties {
+	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7)
+	routes, resolved := make([]Route, len(ops)), 0
+	a.Directory().Resolve(ops, routes)
+	for i, route := range routes {
+		p := route.Parties
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
 			resolved++
 		} else if p != (Parties{}) {
@@ -91,13 +90,36 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	}
 }
 
+// Under the race detector, this also shows that resolving takes no lock.
+func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
+	const count = 1000
+	a, ops := populated(count), make([]Op, 20*count)
+	for i := range ops {
+		ops[i] = *transfer(i+1, 1, 1)
+	}
+	directory, routes := a.Directory(), make([]Route, len(ops))
+	var opener sync.WaitGroup
+	opener.Go(func() {
+		for n := count + 1; n <= len(ops); n++ {
+			a.Execute(opening(n, euro, 0), new(Route))
+		}
+	})
+	for range 2 { // during, and after
+		directory.Resolve(ops, routes)
+		if !routes[count-1].Known() || slices.ContainsFunc(routes[count:], Route.Known) {
+			t.Error("the directory did not keep to the accounts that it was taken with")
+		}
+		opener.Wait()
+	}
+}
+
 func TestSnapshotsStandStill(t *testing.T) {
 	const count = 3*pageAccounts + 7
 	a := populated(count)
 	churn := func(extra int) {
-		a.Execute(opening(extra, euro, 0), new(Parties))
+		a.Execute(opening(extra, euro, 0), new(Route))
 		for n := 1; n <= count; n += 100 {
-			a.Execute(transfer(n, extra, 5), new(Parties))
+			a.Execute(transfer(n, extra, 5), new(Route))
 		}
 	}
 	first := a.Snapshot()

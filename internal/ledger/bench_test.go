@@ -19,15 +19,16 @@ func BenchmarkTransfer(b *testing.B) {
 			accounts[i] = int32(draw())
 		}
 		b.Run(name, func(b *testing.B) {
-			ops, parties := make([]Op, batch), new([batch]Parties)
+			ops, routes := make([]Op, batch), make([]Route, batch)
 			for done := 0; done < b.N; done += batch {
 				for i := range ops {
 					at := 2 * (done + i) % len(accounts)
 					ops[i] = *transfer(int(accounts[at]), int(accounts[at+1]), 1)
 				}
-				a.Resolve(ops, parties)
+				a.Directory().Resolve(ops, routes)
+				a.Warm(ops, routes)
 				for i := range ops {
-					a.Execute(&ops[i], &parties[i])
+					a.Execute(&ops[i], &routes[i])
 				}
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 )
 
 // A Kind says what an operation does.
@@ -191,3 +192,20 @@ func CountOps(b []byte) (int, error) {
 	}
 	return count, nil
 }
+
+// Split yields the place and the encoding of each valid operation that is joined in b.
+func Split(b []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var op Op
+		for place := 0; len(b) > 0; place++ {
+			rest, err := DecodeOp(b, &op)
+			if err != nil || !yield(place, b[:len(b)-len(rest)]) {
+				return
+			}
+			b = rest
+		}
+	}
+}
+
+// IDOf returns the id of an encoded operation.
+func IDOf(op []byte) ID { return ID(op[1:]) }

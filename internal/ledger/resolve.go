@@ -2,18 +2,36 @@ package ledger
 
 import "runtime"
 
-// Stride is how many operations are resolved together: enough to keep a core's
-// memory requests overlapping, and few enough that what they fetch is still in its
-// first cache when they are executed.
+// Stride is how many operations are resolved or warmed together: enough to keep a
+// core's memory requests overlapping, and few enough that what they fetch is still
+// in its first cache when it is used.
 const Stride = 32
 
-// Resolve finds the parties of up to Stride operations, as far as they exist now.
-//
-// Among millions of accounts, each one costs three cache misses: its slot, its
-// terms and its balance. One operation at a time, they would be waited for one
-// after another. So each step is a tight loop over many operations, whose loads
-// don't depend on each other and overlap. Execute then finds all in the cache.
-func (a *Accounts) Resolve(ops []Op, parties *[Stride]Parties) {
+// A Route is all that a transfer needs to know of its accounts but their balances.
+// None of it ever changes, so it can be found long before the transfer's turn.
+// The zero Route leaves Execute to find out.
+type Route struct {
+	Parties         // two accounts of one currency
+	overdraft int64 // the debit account's
+}
+
+func (d *Directory) route(p Parties) (Route, bool) {
+	debit := d.terms(p.Debit)
+	return Route{p, debit.overdraft}, debit.currency == d.terms(p.Credit).currency
+}
+
+// Resolve finds a route for each operation, where this directory has one.
+func (d Directory) Resolve(ops []Op, routes []Route) {
+	clear(routes)
+	for i := 0; i < len(ops) && d.count > 0; i += Stride {
+		d.resolveStride(ops[i:min(i+Stride, len(ops))], routes[i:])
+	}
+}
+
+// Among millions of accounts, finding one costs two cache misses: its slot and its
+// terms. One operation at a time, they would be waited for one after another. So
+// each step is a tight loop over many operations, whose loads overlap.
+func (d *Directory) resolveStride(ops []Op, routes []Route) {
 	var (
 		hashBuffer  [2 * Stride]uint64
 		guessBuffer [2 * Stride]Ordinal
@@ -21,32 +39,42 @@ func (a *Accounts) Resolve(ops []Op, parties *[Stride]Parties) {
 	)
 	hashes, guesses := hashBuffer[:2*len(ops)], guessBuffer[:2*len(ops)]
 	for i := range ops {
-		if op := &ops[i]; op.Kind == Transfer {
-			hashes[2*i], hashes[2*i+1] = a.hash(&op.Debit), a.hash(&op.Credit)
-		} else {
-			hashes[2*i] = a.hash(&op.ID) // warms the slot that it will fill
-		}
+		hashes[2*i], hashes[2*i+1] = d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
 	}
 	for _, hash := range hashes {
-		touched += uint64(a.table.first(hash))
+		touched += uint64(d.table.first(hash))
 	}
 	for i, hash := range hashes {
-		guesses[i] = a.table.find(hash, func(Ordinal) bool { return true })
+		// The table may be ahead of this directory.
+		guesses[i] = d.table.find(hash, func(o Ordinal) bool { return int(o) <= d.count })
 	}
 	for _, guess := range guesses {
 		if guess != 0 {
-			touched += uint64(a.directory.terms(guess).overdraft + a.Balance(guess))
+			touched += uint64(d.terms(guess).overdraft)
 		}
 	}
 	runtime.KeepAlive(touched)
 
-	// A tag can match the wrong account. That leaves zero, and Execute looks again.
+	// A tag can match the wrong account. That leaves no route, and Execute looks again.
 	for i := range ops {
-		p := Parties{Debit: guesses[2*i], Credit: guesses[2*i+1]}
-		if op := &ops[i]; op.Kind != Transfer || !p.Known() ||
-			a.directory.terms(p.Debit).id != op.Debit || a.directory.terms(p.Credit).id != op.Credit {
-			p = Parties{}
+		op, p := &ops[i], Parties{Debit: guesses[2*i], Credit: guesses[2*i+1]}
+		if op.Kind == Transfer && p.Known() && d.terms(p.Debit).id == op.Debit && d.terms(p.Credit).id == op.Credit {
+			if route, ok := d.route(p); ok {
+				routes[i] = route
+			}
 		}
-		parties[i] = p
 	}
+}
+
+// Warm fetches what up to Stride operations are about to need, all at once.
+func (a *Accounts) Warm(ops []Op, routes []Route) {
+	touched := int64(0)
+	for i := range ops {
+		if route := &routes[i]; route.Known() {
+			touched += a.Balance(route.Debit) + a.Balance(route.Credit)
+		} else if table := a.directory.table; ops[i].Kind == OpenAccount {
+			touched += int64(table.first(table.hash(&ops[i].ID)))
+		}
+	}
+	runtime.KeepAlive(touched)
 }

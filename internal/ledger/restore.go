@@ -22,7 +22,7 @@ func NewRestorer(count int) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
 	a.termsArena.reserve(pages)
 	a.balanceArena.reserve(2 * pages) // half for the copies that a snapshot causes
-	a.table.reserve(count)
+	a.directory.table.reserve(count)
 	return &Restorer{accounts: a, count: count}
 }
 
@@ -67,7 +67,7 @@ func (a *Accounts) fillShards(first, count uint64) error {
 	batch := make([]entrant, 0, 2*Stride)
 	for i := range a.directory.count {
 		ordinal := Ordinal(i + 1)
-		if hash := a.hash(&a.directory.terms(ordinal).id); hash%shardCount-first < count {
+		if hash := a.directory.table.hash(&a.directory.terms(ordinal).id); hash%shardCount-first < count {
 			batch = append(batch, entrant{hash, ordinal})
 		}
 		if len(batch) == cap(batch) {
@@ -84,15 +84,15 @@ func (a *Accounts) fillShards(first, count uint64) error {
 func (a *Accounts) enter(batch []entrant) error {
 	touched := slot(0)
 	for _, e := range batch {
-		touched += a.table.first(e.hash)
+		touched += a.directory.table.first(e.hash)
 	}
 	runtime.KeepAlive(touched)
 	for _, e := range batch {
 		id := a.directory.ID(e.ordinal)
-		if a.table.find(e.hash, func(o Ordinal) bool { return a.directory.ID(o) == id }) != 0 {
+		if a.directory.table.find(e.hash, func(o Ordinal) bool { return a.directory.ID(o) == id }) != 0 {
 			return fmt.Errorf("account %v is listed twice", id)
 		}
-		a.table.insert(e.hash, e.ordinal)
+		a.directory.table.insert(e.hash, e.ordinal)
 	}
 	return nil
 }

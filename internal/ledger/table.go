@@ -1,6 +1,10 @@
 package ledger
 
-import "math/bits"
+import (
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+)
 
 // A table finds an account's ordinal from the hash of its id. It holds no ids
 // and no pointers, only words: half of the hash as a tag, and the ordinal.
@@ -8,18 +12,33 @@ import "math/bits"
 // One table of ten million accounts would stop execution for a tenth of a second
 // whenever it doubled. So it is cut into shards that double one by one, and each
 // does so at a load of its own, or they would all reach theirs together.
+//
+// One goroutine inserts, and any may search meanwhile.
 type table struct {
-	shards [shardCount]shard
+	// seed is secret, so that a client can't choose ids that collide. It decides
+	// where a word lies in the table and nothing that can be observed, so it may
+	// differ between replicas and between runs of one simulation.
+	seed   maphash.Seed
+	shards [shardCount]atomic.Pointer[shard]
+	counts [shardCount]int
 }
+
+func newTable() *table {
+	t, empty := &table{seed: maphash.MakeSeed()}, make(shard, 1)
+	for i := range t.shards {
+		t.shards[i].Store(&empty)
+	}
+	return t
+}
+
+func (t *table) hash(id *ID) uint64 { return maphash.Bytes(t.seed, id[:]) }
 
 const shardCount = 256
 
 // A shard is probed linearly from the slot that the top bits of a tag choose.
 // Tags therefore lie nearly in order, and doubling is one sequential pass.
-type shard struct {
-	slots []slot // a power of two of them, or none
-	count int
-}
+// It has a power of two of slots, and is never full.
+type shard []atomic.Uint64
 
 // A slot is a tag above an ordinal. Zero is empty.
 type slot uint64
@@ -28,35 +47,33 @@ func (s slot) ordinal() Ordinal { return Ordinal(s) }
 
 func (s slot) matches(hash uint64) bool { return (uint64(s)^hash)>>32 == 0 }
 
-func (s *shard) home(hash uint64) int { return int(hash >> 32 * uint64(len(s.slots)) >> 32) }
+func (s shard) home(hash uint64) int { return int(hash >> 32 * uint64(len(s)) >> 32) }
 
 // first returns the slot at which a search for hash begins.
 func (t *table) first(hash uint64) slot {
-	s := &t.shards[hash%shardCount]
-	if len(s.slots) == 0 {
-		return 0
-	}
-	return s.slots[s.home(hash)]
+	s := *t.shards[hash%shardCount].Load()
+	return slot(s[s.home(hash)].Load())
 }
 
 // find returns the first ordinal with hash's tag that accept takes, or zero.
 func (t *table) find(hash uint64, accept func(Ordinal) bool) Ordinal {
-	s := &t.shards[hash%shardCount]
-	for i := s.home(hash); i < len(s.slots) && s.slots[i] != 0; i = (i + 1) & (len(s.slots) - 1) {
-		if found := s.slots[i]; found.matches(hash) && accept(found.ordinal()) {
+	s := *t.shards[hash%shardCount].Load()
+	for i := s.home(hash); ; i = (i + 1) & (len(s) - 1) {
+		if found := slot(s[i].Load()); found == 0 || found.matches(hash) && accept(found.ordinal()) {
 			return found.ordinal()
 		}
 	}
-	return 0
 }
 
 func (t *table) insert(hash uint64, ordinal Ordinal) {
-	s := &t.shards[hash%shardCount]
+	i := int(hash % shardCount)
+	s := *t.shards[i].Load()
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
-	if s.count++; s.count*4*shardCount > len(s.slots)*(2*shardCount+int(hash%shardCount)) {
-		s.resize(max(4, 2*len(s.slots)))
+	if t.counts[i]++; t.counts[i]*4*shardCount > len(s)*(2*shardCount+i) {
+		s = s.doubled()
+		t.shards[i].Store(new(s))
 	}
-	s.place(slot(hash>>32<<32) | slot(ordinal))
+	s.place(hash>>32<<32 | uint64(ordinal))
 }
 
 // reserve spares an empty table the doublings on its way to count accounts.
@@ -69,26 +86,27 @@ func (t *table) reserve(count int) {
 	for i := range t.shards {
 		total += size(i)
 	}
-	slots := touchedBlock[slot](total)
+	slots := shard(touchedBlock[atomic.Uint64](total))
 	for i := range t.shards {
-		t.shards[i].slots, slots = slots[:size(i)], slots[size(i):]
+		t.shards[i].Store(new(slots[:size(i)]))
+		slots = slots[size(i):]
 	}
 }
 
-func (s *shard) resize(size int) {
-	old := s.slots
-	s.slots = block[slot](size)
-	for _, moved := range old {
-		if moved != 0 {
-			s.place(moved)
+func (s shard) doubled() shard {
+	larger := shard(block[atomic.Uint64](max(4, 2*len(s))))
+	for i := range s {
+		if moved := s[i].Load(); moved != 0 {
+			larger.place(moved)
 		}
 	}
+	return larger
 }
 
-func (s *shard) place(value slot) {
-	i := s.home(uint64(value))
-	for s.slots[i] != 0 {
-		i = (i + 1) & (len(s.slots) - 1)
+func (s shard) place(value uint64) {
+	i := s.home(value)
+	for s[i].Load() != 0 {
+		i = (i + 1) & (len(s) - 1)
 	}
-	s.slots[i] = value
+	s[i].Store(value)
 }

@@ -71,25 +71,28 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 	}
 	s.previews.drop(g.entries[len(g.entries)-1].Index + 1)
 	v := s.view.Load()
-	if err := s.settleRetries(g, v, g.adoptPreviews(v.oldest())); err != nil {
+	if err := s.examine(g, v, g.adoptPreviews(v.oldest())); err != nil {
 		return err
 	}
 	g.findTwins()
 	return nil
 }
 
-// settleRetries gives a receipt to each operation whose id is in a view's history
-// at or after a position.
+// examine gives a receipt to each operation whose id is in a view's history at or
+// after a position, and finds the routes unless previews have.
 //
 // A search waits for the index's files and then for the segments. So a large group
 // that must search a long history is shared among goroutines, which wait together.
-func (s *Store) settleRetries(g *group, v *view, from ledger.Position) error {
+func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 	shares := 1
 	if v.last() >= from+minSharedHistory {
 		shares = min(len(g.ids)/minShareIDs+1, len(g.searches))
 	}
 	settle := func(share int) error {
 		start, end := share*len(g.ids)/shares, (share+1)*len(g.ids)/shares
+		if len(g.previews) == 0 {
+			v.accounts.Resolve(g.ops[start:end], g.routes[start:end])
+		}
 		return s.search(&g.searches[share], v, from, g.ids[start:end], func(i int, first *segment.Record) {
 			receipt := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome}
 			g.receipts[start+i] = retry(&g.ops[start+i], &first.Op, receipt)
@@ -150,7 +153,7 @@ func (s *Store) execute() (count int) {
 func (s *Store) executeOp(i int, time int64) {
 	g := &s.group
 	if i%ledger.Stride == 0 {
-		s.machine.accounts.Resolve(g.ops[i:min(i+ledger.Stride, len(g.ops))], &g.parties)
+		s.machine.accounts.Warm(g.ops[i:min(i+ledger.Stride, len(g.ops))], g.routes[i:])
 	}
 	receipt := &g.receipts[i]
 	switch twin := int(g.twins[i]); {
@@ -158,7 +161,7 @@ func (s *Store) executeOp(i int, time int64) {
 	case twin != i:
 		*receipt = retry(&g.ops[i], &g.ops[twin], g.receipts[twin])
 	default:
-		*receipt = s.machine.execute(&g.ops[i], g.parties[i%ledger.Stride], time)
+		*receipt = s.machine.execute(&g.ops[i], g.routes[i], time)
 		g.fresh = append(g.fresh, g.ids[i])
 	}
 	s.machine.hash.addReceipt(receipt)

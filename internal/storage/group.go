@@ -25,11 +25,11 @@ type group struct {
 	// These have an element for each operation.
 	ops      []ledger.Op
 	ids      [][16]byte
-	twins    []int32          // the group's first operation with the same id; usually itself
+	twins    []int32 // the group's first operation with the same id; usually itself
+	routes   []ledger.Route
 	receipts []ledger.Receipt // zero until settled
 
-	parties  [ledger.Stride]ledger.Parties // of the operations that are about to be executed
-	slots    []int32                       // findTwins's hash table
+	slots    []int32 // findTwins's hash table
 	searches [maxShares]search
 	fresh    [][16]byte // ids that are recorded and not yet indexed
 	staged   []task
@@ -66,6 +66,7 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 // size makes room for what is worked out about the operations that were added.
 func (g *group) size() {
 	g.twins, g.receipts = resize(g.twins, len(g.ops)), resize(g.receipts, len(g.ops))
+	g.routes = resize(g.routes, len(g.ops))
 	clear(g.receipts)
 }
 
@@ -78,6 +79,7 @@ func (g *group) adoptPreviews(oldest ledger.Position) ledger.Position {
 	through := g.previews[0].through
 	for i, e := range g.entries {
 		through = min(through, g.previews[i].through)
+		copy(g.routes[e.from:e.to], g.previews[i].routes)
 		for _, found := range g.previews[i].hits {
 			if found.receipt.Position >= oldest {
 				g.receipts[e.from+found.op] = found.receipt

@@ -69,9 +69,10 @@ func (m *machine) view() *view {
 }
 
 // execute carries out and records a first-time operation.
-func (m *machine) execute(op *ledger.Op, parties ledger.Parties, time int64) ledger.Receipt {
+func (m *machine) execute(op *ledger.Op, route ledger.Route, time int64) ledger.Receipt {
 	position := m.open.Span().End()
-	outcome := m.accounts.Execute(op, &parties)
+	outcome := m.accounts.Execute(op, &route)
+	parties := route.Parties
 	m.open.Append(op, parties, outcome, time)
 	if parties.Known() {
 		m.hash.add(uint64(m.accounts.Balance(parties.Debit)) ^ bits.RotateLeft64(uint64(m.accounts.Balance(parties.Credit)), 32))

@@ -16,9 +16,9 @@ const (
 	previewBytes = 2 << 20
 )
 
-// A preview is the search for an entry's ids, done while it is being replicated.
+// A preview is the search for an entry's ids and accounts, done while it is being replicated.
 //
-// That search is half of the work of execution, and the only part that can wait
+// That search is most of the work of execution, and the only part that can wait
 // for the disk. But nearly all of it is about history that was final long before
 // the entry commits. So it is done early, and Apply searches only the few
 // positions that have been assigned since. A preview changes no outcome: an entry
@@ -30,6 +30,7 @@ type preview struct {
 	ok      bool
 	through ledger.Position // the last position that was searched
 	hits    []hit
+	routes  []ledger.Route
 }
 
 // A hit is an operation whose id was found, by its place in the entry.
@@ -107,11 +108,12 @@ func (s *Store) preview(pass []*preview) error {
 		}
 	}
 	g.size()
-	if err := s.settleRetries(g, v, v.oldest()); err != nil {
+	if err := s.examine(g, v, v.oldest()); err != nil {
 		return err
 	}
+	routes := slices.Clone(g.routes)
 	for i, each := range pass {
-		each.ok, each.through = true, v.last()
+		each.ok, each.through, each.routes = true, v.last(), routes[g.entries[i].from:g.entries[i].to]
 		for op, receipt := range g.receipts[g.entries[i].from:g.entries[i].to] {
 			if receipt.Position != 0 {
 				each.hits = append(each.hits, hit{op, receipt})

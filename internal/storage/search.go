@@ -18,7 +18,7 @@ const (
 
 	// These say when, and how far, one group's search is shared; see settleRetries.
 	minSharedHistory = 1 << 20
-	minShareIDs      = 512
+	minShareIDs      = 1024
 	maxShares        = 16
 )
 

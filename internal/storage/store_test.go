@@ -301,7 +301,7 @@ func TestVerifyFindsRotAndForgery(t *testing.T) {
 	expect(rotten, "missing")
 
 	// Money moves, and every checksum is right, but history does not say why.
-	s.machine.accounts.Execute(new(transfer(999, 0, 1)), new(ledger.Parties))
+	s.machine.accounts.Execute(new(transfer(999, 0, 1)), new(ledger.Route))
 	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
 	expect(fs, "but history gives")
 }

@@ -158,7 +158,7 @@ func (a *auditor) check(record *segment.Record) error {
 		}
 	}
 	if a.replayed != nil {
-		if outcome := a.replayed.Execute(&record.Op, new(ledger.Parties)); outcome != record.Outcome {
+		if outcome := a.replayed.Execute(&record.Op, new(ledger.Route)); outcome != record.Outcome {
 			return fmt.Errorf("position %d is recorded as %v, but executing it gives %v", record.Position, record.Outcome, outcome)
 		}
 	}

@@ -23,7 +23,7 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	blobs := must(blob.Open(fs))
 	for n := range 200 {
 		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
-		accounts.Execute(&op, new(ledger.Parties))
+		accounts.Execute(&op, new(ledger.Route))
 	}
 	write := func(earlier []Part) *Manifest {
 		w := Writer{Manifest: Manifest{Oldest: 1}, Accounts: accounts.Snapshot(), ChunkBytes: 64}
@@ -35,7 +35,7 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 		return must(Read(blobs, must(w.Finish(blobs))))
 	}
 	before := write(nil)
-	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Parties))
+	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Route))
 	after := write(before.Parts)
 	fresh := slices.DeleteFunc(after.State(), func(ref blob.Ref) bool { return slices.Contains(before.State(), ref) })
 	if len(after.Parts) != 4 || !slices.Equal(fresh, []blob.Ref{after.Parts[1].Balances}) {
