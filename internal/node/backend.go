@@ -28,7 +28,8 @@ func (n *Node) admit(bytes int, request func()) error {
 
 // Submit is [replica.Replica.Submit]. It never waits, and done must not either.
 func (n *Node) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
-	if err := n.admit(len(ops), func() { n.replica.Submit(ops, count, done) }); err != nil {
+	suspects := n.replica.Store().Suspects(ops)
+	if err := n.admit(len(ops), func() { n.replica.Submit(ops, count, suspects, done) }); err != nil {
 		done(nil, err)
 	}
 }

@@ -58,6 +58,7 @@ type Result struct {
 	Attempt
 	Verdict  Verdict
 	Receipts []ledger.Receipt
+	Oldest   ledger.Position // this and all later ones were retained when it was executed
 }
 
 // A Beacon is what replicas tell each other several times a second. Nothing that
@@ -122,7 +123,7 @@ const duplicateFlag = 0x80
 
 // append writes each receipt as its difference from the last: three bytes, mostly.
 func (m Result) append(b []byte) []byte {
-	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(len(m.Receipts)))
+	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(m.Oldest), uint64(len(m.Receipts)))
 	var last ledger.Receipt
 	for _, receipt := range m.Receipts {
 		outcome := byte(receipt.Outcome)
@@ -137,7 +138,7 @@ func (m Result) append(b []byte) []byte {
 }
 
 func readResult(r *wire.Reader) Result {
-	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte())}
+	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Oldest: ledger.Position(r.Uvarint())}
 	r.Require(m.Verdict <= Stale)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt

@@ -35,7 +35,8 @@ type front struct {
 	batches []*batch // oldest first
 	unsent  bool     // some batch may need sending
 	bytes   int
-	late    int // of those bytes, in batches that may have been lost
+	late    int             // of those bytes, in batches that may have been lost
+	oldest  ledger.Position // the first retained, by the latest answer
 
 	lastSent     time.Duration
 	answered     [2]int // bytes, in this admission window and the last
@@ -75,8 +76,9 @@ func (r *Replica) ready() bool {
 }
 
 // Submit commits operations, which must be valid and which it keeps, and calls
-// done with one receipt for each.
-func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
+// done with one receipt for each. The suspects are from [storage.Store.Suspects],
+// which the caller runs so as to spare the loop.
+func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done func([]ledger.Receipt, error)) {
 	f := &r.front
 	var refusal error
 	switch {
@@ -84,8 +86,13 @@ func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, erro
 		refusal = ErrNotReady
 	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
+	case len(suspects) == 0 || r.screen.stuck:
+		r.enqueue(vsr.KindOperations, ops, r.Position(), request{count, done})
+		return
+	case r.screen.full():
+		refusal = ErrOverloaded
 	default:
-		r.enqueue(vsr.KindOperations, ops, request{count, done})
+		r.screen.add(&screened{ops, r.Position(), make([]ledger.Receipt, count), done}, suspects)
 		return
 	}
 	r.counters.Refused += int64(count)
@@ -99,11 +106,11 @@ func (r *Replica) Configure(settings storage.Settings, done func(error)) {
 	} else if !r.ready() {
 		done(ErrNotReady)
 	} else {
-		r.enqueue(vsr.KindSettings, settings.Encode(), request{0, func(_ []ledger.Receipt, err error) { done(err) }})
+		r.enqueue(vsr.KindSettings, settings.Encode(), r.Position(), request{0, func(_ []ledger.Receipt, err error) { done(err) }})
 	}
 }
 
-func (r *Replica) enqueue(kind vsr.Kind, body []byte, req request) {
+func (r *Replica) enqueue(kind vsr.Kind, body []byte, seen ledger.Position, req request) {
 	f := &r.front
 	var b *batch
 	if n := len(f.batches); n > 0 {
@@ -111,11 +118,11 @@ func (r *Replica) enqueue(kind vsr.Kind, body []byte, req request) {
 	}
 	if b == nil || b.serial != 0 || b.kind != kind || kind != vsr.KindOperations || b.bytes+len(body) > entryBytes {
 		f.serial++
-		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: r.Position()}
+		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: seen}
 		f.batches = append(f.batches, b)
 	}
 	b.requests, b.parts = append(b.requests, req), append(b.parts, body)
-	b.bytes, b.count = b.bytes+len(body), b.count+req.count
+	b.bytes, b.count, b.seen = b.bytes+len(body), b.count+req.count, min(b.seen, seen)
 	f.bytes, f.unsent = f.bytes+len(body), true
 }
 
@@ -163,7 +170,7 @@ func (r *Replica) onResult(m Result) {
 		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
 			f.floor = min(f.floor+b.bytes, admissionMinBytes)
 		}
-		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
+		f.oldest, f.worstLatency = m.Oldest, max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes

@@ -6,6 +6,7 @@
 // A write travels like this:
 //
 //	front.go      takes it from a client, and forwards it to the primary
+//	screen.go     on the way, answers it from this disk if it is an old retry
 //	sequencer.go  on the primary, batches it into an entry and proposes that
 //	execute.go    applies the entry once committed, which yields the receipt
 //
@@ -88,6 +89,7 @@ type Replica struct {
 	now   time.Duration
 	state vsr.State // as of the last Flush
 
+	screen    screen
 	front     front
 	sequencer sequencer
 	readers   readers
@@ -161,6 +163,7 @@ func (r *Replica) Close() error {
 	var errs []error
 	if r.agent != nil {
 		r.stopping = true
+		r.release(len(r.screen.queue))
 		r.abandonWrites(func(*batch) bool { return true })
 		r.abandonReads(func(*read) bool { return true })
 		r.agent.Close()
@@ -189,6 +192,7 @@ func (r *Replica) Tick() {
 	r.protocol.Tick()
 	r.agent.Tick(r.now, r.local())
 	r.front.worstLatency = 0
+	r.tickScreen()
 	r.tickFront()
 	r.tickReaders()
 	r.tickExecutor()
@@ -211,6 +215,7 @@ func (r *Replica) Flush() {
 	r.readClock()
 	r.protocol.Settle()
 	r.observe()
+	r.recall()
 	r.forward()
 	r.sequence()
 
@@ -273,7 +278,8 @@ func (r *Replica) Stopped() bool {
 	// What it proposed and did not commit is the next primary's to answer.
 	proposed := r.sequencer.proposed
 	executing := len(proposed) > 0 && proposed[0].point.Index <= r.state.Commit.Index
-	return r.stopping && !r.state.Leading && !electing && !executing && len(r.front.batches) == 0 && len(r.readers.waiting) == 0
+	return r.stopping && !r.state.Leading && !electing && !executing &&
+		len(r.screen.queue) == 0 && len(r.front.batches) == 0 && len(r.readers.waiting) == 0
 }
 
 // SetRebuildCeiling limits bulk copying at this end; zero lifts the limit.

@@ -86,7 +86,7 @@ func (s *sequencer) firstSight(a Attempt) bool {
 }
 
 func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
-	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts}
+	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts, Oldest: r.executor.stored.Oldest}
 	if p.origin == r.config.Slot {
 		r.onResult(m)
 	} else {

@@ -101,16 +101,16 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 }
 
 func (w *world) write(p *process, ops ...*operation) *request {
-	r := w.begin(p)
+	r, oldest := w.begin(p), w.oracle.truth.oldest()
 	var body []byte
 	for _, o := range ops {
 		body = o.Append(body)
 		o.open++
 	}
 	p.input(func() {
-		p.replica.Submit(body, len(ops), func(receipts []ledger.Receipt, err error) {
+		p.replica.Submit(body, len(ops), p.replica.Store().Suspects(body), func(receipts []ledger.Receipt, err error) {
 			r.receipts = slices.Clone(receipts)
-			w.end(r, err, func() { w.checkWrite(r, ops) })
+			w.end(r, err, func() { w.checkWrite(r, ops, oldest) })
 		})
 	})
 	return r
@@ -120,7 +120,8 @@ func refusal(err error) bool {
 	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded)
 }
 
-func (w *world) checkWrite(r *request, ops []*operation) {
+// checkWrite is given the first position that was retained when the request began.
+func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position) {
 	w.traceWrite(r, ops)
 	switch {
 	case refusal(r.err):
@@ -140,6 +141,8 @@ func (w *world) checkWrite(r *request, ops []*operation) {
 	w.probes["sim: write acknowledged"]++
 	for i, receipt := range r.receipts {
 		switch o := ops[i]; {
+		case !slices.Contains(o.receipts, receipt) && w.oracle.truth.recalls(&o.Op, receipt, oldest):
+			w.probes["sim: retry answered without the log"]++
 		case len(o.receipts) == 0:
 			violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
 		case !slices.Contains(o.receipts, receipt):

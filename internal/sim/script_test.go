@@ -317,6 +317,10 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			p.startClock()
 		case "hang":
 			p.hang(work.Log)
+		case "hang-reads":
+			p.hang(work.Screen)
+		case "hang-execution":
+			p.hang(work.Apply)
 		case "unhang":
 			p.unhang(work.Log)
 		default:
@@ -348,6 +352,8 @@ func (s *script) condition(words []string) func() bool {
 		return func() bool { return s.probes[name] > before }
 	case "reached":
 		return func() bool { return s.probes[strings.Join(words[1:], " ")] > 0 }
+	case "damaged":
+		return func() bool { return s.process(words[1]).replica.Store().State().Damaged > 0 }
 	case "leader": // any of them
 		set := s.slots(words[1])
 		return func() bool {

@@ -44,6 +44,20 @@ func (t *truth) oldestAt(at ledger.Position) (least, most ledger.Position) {
 	return t.after[first].Oldest, t.after[end-1].Oldest
 }
 
+// recalls reports whether a receipt is the very one that the log would have given an
+// operation as a retry, at some time since history began at oldest.
+func (t *truth) recalls(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Position) bool {
+	if receipt.Position < oldest || receipt.Position > t.position() {
+		return false
+	}
+	first := &t.records[receipt.Position-1]
+	want := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: ledger.IDConflict}
+	if first.Op.Equal(op) {
+		want.Outcome, want.Duplicate = first.Outcome, true
+	}
+	return first.Op.ID == op.ID && receipt == want
+}
+
 // execute takes the next committed entry.
 func (w *world) execute(e *vsr.Entry) {
 	t := w.oracle.truth

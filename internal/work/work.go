@@ -15,6 +15,7 @@ const (
 	Log     Lane = iota // writes and syncs the log
 	Apply               // executes committed entries
 	Preview             // looks for the ids of entries that have yet to commit
+	Screen              // reads for the old retries among new requests
 	Read                // answers balance reads
 	Lookup              // answers look-ups by id, which may touch the disk
 	Flush               // writes segments and checkpoints

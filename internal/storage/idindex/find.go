@@ -3,6 +3,7 @@ package idindex
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 )
 
@@ -77,6 +78,27 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	return nil
 }
 
+// Suspects returns, in order, the places of the ids for which Find would read the disk.
+// It may run beside Close.
+func (x *Index) Suspects(ids [][16]byte) (places []int) {
+	s := searches.Get().(*search)
+	defer searches.Put(s)
+	for start := 0; start < len(ids); start += pieceIDs {
+		s.prepare(x.disk.seed, ids[start:min(start+pieceIDs, len(ids))])
+		x.mu.RLock()
+		for _, r := range x.runs {
+			s.askRun(r)
+		}
+		x.mu.RUnlock()
+		for _, r := range s.reads {
+			places = append(places, start+r.index)
+		}
+		clear(s.reads)
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
 func (s *search) prepare(seed uint64, ids [][16]byte) {
 	s.keys, s.found, s.reads, s.probes = s.keys[:0], s.found[:0], s.reads[:0], 0
 	for c := range s.questions {
@@ -106,24 +128,27 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 		}
 	}
 	for _, r := range x.runs {
-		if !r.span.overlaps(within) {
-			continue
-		}
-		s.ask(r, scattered, s.questions[scattered])
-		if r.times.overlaps(s.earliest, s.latest) {
-			s.timely = s.timely[:0]
-			for _, q := range s.questions[timed] {
-				if r.times.overlaps(q.tick, q.tick) {
-					s.timely = append(s.timely, q)
-				}
-			}
-			s.ask(r, timed, s.timely)
+		if r.span.overlaps(within) {
+			s.askRun(r)
 		}
 	}
 	for i := range s.reads {
 		s.reads[i].run.readers.Add(1)
 	}
 	return true
+}
+
+func (s *search) askRun(r *run) {
+	s.ask(r, scattered, s.questions[scattered])
+	if r.times.overlaps(s.earliest, s.latest) {
+		s.timely = s.timely[:0]
+		for _, q := range s.questions[timed] {
+			if r.times.overlaps(q.tick, q.tick) {
+				s.timely = append(s.timely, q)
+			}
+		}
+		s.ask(r, timed, s.timely)
+	}
 }
 
 // ask puts questions to a section's filters, and lists reads for those that pass all.
