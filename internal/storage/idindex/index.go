@@ -72,6 +72,10 @@ type Index struct {
 func (x *Index) Add(first uint64, ids [][16]byte) {
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
+		if piece := ids[:min(len(ids), pieceIDs)]; x.addBesideReaders(first, piece) {
+			first, ids = first+uint64(len(piece)), ids[len(piece):]
+			continue
+		}
 		x.mu.Lock()
 		t := x.tableFor(first)
 		if t == nil {
@@ -88,6 +92,23 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 		x.mu.Unlock()
 		first, ids = first+uint64(added), ids[added:]
 	}
+}
+
+// addBesideReaders adds ids if that changes nothing but the newest table's contents,
+// as it nearly always does. Execution then waits for no search to end.
+func (x *Index) addBesideReaders(first uint64, ids [][16]byte) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if len(x.tables) == 0 || x.copying {
+		return false
+	}
+	t, added := x.tables[len(x.tables)-1], span{first, first + uint64(len(ids))}
+	if t.sealed || t.span().end != first || t.room() < len(ids) || x.nextCapacity(t, len(t.keys)+len(ids)) > x.capacity ||
+		slices.ContainsFunc(x.runs, func(r *run) bool { return r.span.overlaps(added) }) {
+		return false
+	}
+	t.add(x.disk.seed, ids)
+	return true
 }
 
 func (x *Index) retireOverlapping(s span) {
@@ -140,14 +161,22 @@ func (x *Index) tableFor(position uint64) *table {
 // growAfter makes the next table larger if t looks like filling up. So tables grow
 // until one holds a segment, and none is ever rehashed.
 func (x *Index) growAfter(t *table) {
-	filling := cap(t.keys) / 4 * 3
-	if t.memory.mapped {
-		filling = cap(t.keys) / 4 // the next takes long to get ready
-	}
-	if larger := min(cap(t.keys)*tableGrowth, x.budget.tableIDs()); larger > x.capacity && len(t.keys) > filling {
+	if larger := x.nextCapacity(t, len(t.keys)); larger > x.capacity {
 		x.capacity = larger
 		x.wantSpare()
 	}
+}
+
+// nextCapacity returns what should follow t once it holds this many ids.
+func (x *Index) nextCapacity(t *table, ids int) int {
+	filling := len(t.all) / 4 * 3
+	if t.memory.mapped {
+		filling = len(t.all) / 4 // the next takes long to get ready
+	}
+	if ids <= filling {
+		return 0
+	}
+	return min(len(t.all)*tableGrowth, x.budget.tableIDs())
 }
 
 // Warm gets a table of the largest size ready. It is for a caller who knows that
@@ -163,7 +192,7 @@ func (x *Index) Warm() {
 // of fresh memory can take 4 ms a MiB in a virtual machine, which Add cannot afford.
 // A sealed table will do, as it becomes the spare once it has been written out.
 func (x *Index) lacksSpare() bool {
-	willDo := func(t *table) bool { return cap(t.keys) == x.capacity && (t.sealed || t == x.spare) }
+	willDo := func(t *table) bool { return len(t.all) == x.capacity && (t.sealed || t == x.spare) }
 	return x.capacity*tableBytesPerID >= minMappedBytes && !slices.ContainsFunc(x.allTables(), willDo)
 }
 

@@ -31,7 +31,7 @@ func (x *Index) Stats() Stats {
 		WrittenBytes: c.written.Load(), Damaged: c.damaged.Load(),
 	}
 	for _, t := range x.allTables() {
-		stats.IDs += int64(len(t.keys))
+		stats.IDs += t.count.Load()
 		stats.MemoryBytes += t.bytes()
 	}
 	for _, r := range x.runs {

@@ -1,5 +1,7 @@
 package idindex
 
+import "sync/atomic"
+
 const (
 	offsetBits      = 21
 	offsetMask      = 1<<offsetBits - 1
@@ -12,8 +14,12 @@ const (
 // A table holds recent ids in memory: a list in order of position, and over it
 // a hash table that is at most half full. A slot is four bytes, a tag from the
 // hash and an offset into the list, so a miss seldom needs more than one cache line.
+//
+// One goroutine adds to it, and others may call span and find meanwhile.
 type table struct {
 	idList
+	all    []key        // the list's whole capacity
+	count  atomic.Int64 // of the keys that have their slots
 	slots  []uint32
 	memory region
 	sealed bool // takes no more ids, and may be written out
@@ -23,13 +29,16 @@ type table struct {
 func newTable(capacity int) *table {
 	memory := allocate(capacity * tableBytesPerID)
 	half := len(memory.bytes) / 2
+	all := view[key](memory.bytes[:half])
 	return &table{
-		idList: idList{keys: view[key](memory.bytes[:half])[:0]},
+		idList: idList{keys: all[:0]},
+		all:    all,
 		slots:  view[uint32](memory.bytes[half:]),
 		memory: memory,
 	}
 }
 
+func (t *table) span() span   { return span{t.first, t.first + uint64(t.count.Load())} }
 func (t *table) room() int    { return cap(t.keys) - len(t.keys) }
 func (t *table) bytes() int64 { return int64(len(t.memory.bytes)) }
 func (t *table) free()        { t.memory.free() }
@@ -37,6 +46,7 @@ func (t *table) free()        { t.memory.free() }
 func (t *table) reset() {
 	t.memory.clear()
 	t.idList, t.sealed = idList{keys: t.keys[:0]}, false
+	t.count.Store(0)
 }
 
 func (t *table) home(k key) int { return int(k.among(int64(len(t.slots)))) }
@@ -49,6 +59,9 @@ func tagOf(k key) uint32 { return uint32(k>>16)<<offsetBits | 1<<31 }
 func (t *table) add(seed uint64, ids [][16]byte) int {
 	start := len(t.keys)
 	t.append(seed, ids[:min(len(ids), t.room())])
+	for _, k := range t.keys[start:] {
+		prefetch(&t.slots[t.home(k)])
+	}
 	mask := len(t.slots) - 1
 	for offset := start; offset < len(t.keys); offset++ {
 		k := t.keys[offset]
@@ -56,8 +69,9 @@ func (t *table) add(seed uint64, ids [][16]byte) int {
 		for t.slots[slot] != 0 {
 			slot = (slot + 1) & mask
 		}
-		t.slots[slot] = tagOf(k) | uint32(offset)
+		atomic.StoreUint32(&t.slots[slot], tagOf(k)|uint32(offset))
 	}
+	t.count.Store(int64(len(t.keys)))
 	return len(t.keys) - start
 }
 
@@ -69,8 +83,12 @@ func (t *table) find(keys []key, found []candidate) []candidate {
 	mask := len(t.slots) - 1
 	for i, k := range keys {
 		tag := tagOf(k)
-		for slot := t.home(k); t.slots[slot] != 0; slot = (slot + 1) & mask {
-			if offset := t.slots[slot] ^ tag; offset <= offsetMask && t.keys[offset] == k {
+		for slot := t.home(k); ; slot = (slot + 1) & mask {
+			word := atomic.LoadUint32(&t.slots[slot])
+			if word == 0 {
+				break
+			}
+			if offset := word ^ tag; offset <= offsetMask && t.all[offset] == k {
 				found = append(found, candidate{i, t.first + uint64(offset)})
 			}
 		}

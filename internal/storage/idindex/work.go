@@ -75,11 +75,12 @@ func (x *Index) Work() error {
 // deleteRetired deletes one run that is out of use. If a crash undoes that, the
 // run is retired again after the restart.
 func (x *Index) deleteRetired() (more bool, err error) {
-	x.mu.Lock()
-	if len(x.retired) == 0 {
-		x.mu.Unlock()
+	x.mu.RLock() // even to wait for the whole lock holds up Add
+	none := len(x.retired) == 0
+	if x.mu.RUnlock(); none {
 		return false, nil
 	}
+	x.mu.Lock()
 	r := x.retired[0]
 	x.retired = slices.Delete(x.retired, 0, 1)
 	x.mu.Unlock()
