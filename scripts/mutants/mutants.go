@@ -88,7 +88,6 @@ var mutants = []mutant{
 	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
 	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `case r.store.Lapsed(m.Seen+1, r.env.Wall().UnixNano()):`, `case false:`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `m.Seen+1, r.env.Wall().UnixNano()`, `m.Seen+1, 0`}}},
-	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `case m.Seen+1 < r.executor.stored.Oldest:`, `case false:`}}},
 	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `case receipt.Position < oldest:`, `case false:`}}},
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 
