@@ -215,6 +215,13 @@ func (x *Index) allTables() []*table {
 func (x *Index) Seal() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	// A checkpoint can end a segment just after the last, whose table has yet to
+	// become the spare. Add would then stop for as long as a new one takes to make.
+	if n := len(x.tables); n > 1 && x.spare == nil && x.tables[n-2].sealed {
+		if t := x.tables[n-1]; t.memory.mapped && t.room() > len(t.keys) {
+			return
+		}
+	}
 	x.seal()
 }
 

@@ -233,6 +233,22 @@ func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	}
 }
 
+func TestAShortSegmentNeedsNoNewTable(t *testing.T) {
+	x, ids := open(t, memfs.New(), Options{MemoryBytes: 256 << 20}), randomIDs(newRand(), 2*minPacedIDs)
+	x.Warm()
+	at := 0
+	for _, segment := range []int{minPacedIDs, 10, 10} {
+		x.Add(uint64(1+at), ids[at:at+1])
+		_, _ = x.prepareSpare()
+		x.Add(uint64(2+at), ids[at+1:at+segment])
+		x.Seal()
+		if at += segment; x.spare == nil && x.tables[len(x.tables)-1].sealed {
+			t.Fatalf("after %d ids, the next would have to wait for a table", at)
+		}
+	}
+	check(t, findAll(t, x, 1, ids[:at]))
+}
+
 func TestAFullIndexDrainsWithoutFurtherIDs(t *testing.T) {
 	x := open(t, memfs.New(), Options{MemoryBytes: 128 << 20})
 	rng := newRand()
