@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -152,6 +153,10 @@ func (l *Log) Prepare() error {
 	return nil
 }
 
+// zeros is made once. Memory that has only ever been read is the kernel's shared
+// page, and to reuse it for anything else interrupts every core, once for each page.
+var zeros = sync.OnceValue(func() []byte { return vfs.Aligned(prewriteBytes) })
+
 func (l *Log) growSpare() (err error) {
 	if l.growing == nil {
 		l.mu.Lock()
@@ -164,7 +169,7 @@ func (l *Log) growSpare() (err error) {
 	file := l.growing
 	from := file.size &^ (vfs.BlockSize - 1)
 	if step := min(l.spareBytes()-from, prewriteBytes); step > 0 {
-		if _, err := file.WriteAt(vfs.Aligned(int(step)), from); err != nil {
+		if _, err := file.WriteAt(zeros()[:step], from); err != nil {
 			return err
 		}
 		if file.size = from + step; step == prewriteBytes {
