@@ -22,6 +22,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
+// ErrHungDisk reports that a node stopped without closing its files.
+var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, which is not answering: check it, or replace it with a blank one")
+
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {
 	Replica       replica.Config // but for Rand
@@ -35,6 +38,7 @@ type Node struct {
 	replica   *replica.Replica // belongs to the loop
 	transport *transport.Transport
 	began     time.Time
+	patience  time.Duration // with the lanes, when stopping
 
 	loop    *loop
 	lanes   [work.Lanes]*queue[work.Job]
@@ -70,6 +74,7 @@ func Start(config Config) (*Node, error) {
 	}
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	n.patience = 5 * config.Replica.Protocol.WithDefaults().Stall
 	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {
 		n.lanes[lane] = newQueue[work.Job]()
@@ -167,7 +172,8 @@ func (n *Node) publish() {
 }
 
 // close goes silent first, so that the others move on even if a lane is stuck on
-// a dead disk.
+// a dead disk. Nor does it wait for ever for such a lane: stopping saves nothing
+// that a crash would lose.
 func (n *Node) close() {
 	n.err = n.replica.Err()
 	n.replica.Stop()
@@ -180,8 +186,17 @@ func (n *Node) close() {
 	for _, lane := range n.lanes {
 		lane.close()
 	}
-	n.workers.Wait()
-	n.err = errors.Join(n.err, n.replica.Close())
+	closed := make(chan error, 1)
+	go func() {
+		n.workers.Wait()
+		closed <- n.replica.Close()
+	}()
+	select {
+	case err := <-closed:
+		n.err = errors.Join(n.err, err)
+	case <-time.After(n.patience):
+		n.err = errors.Join(n.err, ErrHungDisk)
+	}
 	close(n.done)
 }
 

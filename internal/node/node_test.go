@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -26,6 +28,7 @@ type cluster struct {
 	addresses []string
 	disks     []*memfs.FS
 	nodes     []*node.Node
+	stall     time.Duration // for nodes yet to start; zero is the default
 }
 
 func check(t *testing.T, err error) {
@@ -64,13 +67,13 @@ func (c *cluster) listen(address string) net.Listener {
 	return listener
 }
 
-func (c *cluster) start(slot int, disk *memfs.FS, listener net.Listener) *node.Node {
+func (c *cluster) start(slot int, disk vfs.FS, listener net.Listener) *node.Node {
 	credentials, err := pki.Load(c.certs, pki.ReplicaName(vsr.Slot(slot)))
 	check(c.t, err)
 	n, err := node.Start(node.Config{
 		Replica: replica.Config{
 			Cluster: "test", Slot: vsr.Slot(slot), Sites: []string{"a", "a", "b"}, FS: disk,
-			Protocol: vsr.Tuning{Taken: time.Second},
+			Protocol: vsr.Tuning{Taken: time.Second, Stall: c.stall},
 		},
 		PeerAddresses: c.addresses, PeerListener: listener, Credentials: credentials,
 	})
@@ -136,6 +139,37 @@ func TestEveryReplicaIsWipedInTurn(t *testing.T) {
 		if again := c.open(i%3, uint64(i+1)); again != first || first.Position != ledger.Position(i+1) {
 			t.Fatalf("operation %d was first answered %+v, and now %+v", i+1, first, again)
 		}
+	}
+}
+
+// A hangingFS stops answering when told to, until the end of the test.
+type hangingFS struct {
+	vfs.FS
+	hang *atomic.Bool
+	end  chan struct{}
+}
+
+func (fs hangingFS) SyncDir(dir string) error {
+	if fs.hang.CompareAndSwap(true, false) {
+		<-fs.end
+	}
+	return fs.FS.SyncDir(dir)
+}
+
+func TestAHungDiskDoesNotPreventStopping(t *testing.T) {
+	c := newCluster(t)
+	disk := hangingFS{c.disks[2], new(atomic.Bool), make(chan struct{})}
+	defer close(disk.end)
+	check(t, c.nodes[2].Shutdown(t.Context()))
+	c.stall = time.Second
+	c.nodes[2] = c.start(2, disk, c.listen(c.addresses[2]))
+	c.awaitVotes()
+	disk.hang.Store(true)
+	for account := uint64(1); disk.hang.Load(); account++ {
+		c.open(0, account)
+	}
+	if err := c.nodes[2].Shutdown(t.Context()); !errors.Is(err, node.ErrHungDisk) {
+		t.Fatalf("stopping returned %v", err)
 	}
 }
 
