@@ -57,6 +57,7 @@ func Run(ctx context.Context, o Options) error {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
 	}
 	limitProcessors()
+	go limitGarbage(ctx)
 	settings, err := foundingSettings(o.Config)
 	if err != nil {
 		return err
