@@ -76,6 +76,7 @@ type Storage struct {
 	Memory      Size `toml:"memory,omitempty"`       // history that is not yet in a segment
 	IndexMemory Size `toml:"index_memory,omitempty"` // the id index
 	WALFileSize Size `toml:"wal_file_size,omitempty"`
+	ScrubRate   Size `toml:"scrub_rate,omitempty"` // bytes a second, reread in search of rot
 }
 
 // Rebuild bounds the rate of copying, in bytes a second.

@@ -10,12 +10,20 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-const scrubStepBytes = 256 << 10
+const (
+	scrubStepBytes = 256 << 10
+
+	// turnLength has room for a few steps, and for a tick to begin them.
+	turnLength = TickInterval
+	// maxChoreLagBytes is two seconds of log at 120,000 transfers a second.
+	maxChoreLagBytes = 24 << 20
+)
 
 // upkeep schedules the background work of the store and the log, in short steps,
 // with at most one queued on each lane.
 type upkeep struct {
-	flushing, compacting, scrubbing bool
+	flushing, compacting chore
+	scrubbing            bool
 
 	checkpoint vsr.Index // the newest seen
 	trimTo     vsr.Index // the one before it
@@ -23,6 +31,12 @@ type upkeep struct {
 
 	nextScrub time.Duration
 	scrubFrom vsr.Index // the next log entry to check; zero while the store has its turn
+}
+
+// A chore is one lane's share of the upkeep.
+type chore struct {
+	busy     bool
+	caughtUp int64 // the bytes appended to the log when it last had nothing to do
 }
 
 func (r *Replica) tickUpkeep() {
@@ -37,26 +51,48 @@ func (r *Replica) maintain() {
 	if newest := stored.Checkpoint.Base.Index; newest > u.checkpoint {
 		u.trimTo, u.checkpoint = u.checkpoint, newest
 	}
-	switch through := min(u.trimTo, r.agent.KeepLogAfter()); {
-	case u.flushing:
+	through := min(u.trimTo, r.agent.KeepLogAfter())
+	trimDue := through > u.trimmed && through <= r.state.Stored
+	switch {
+	case !r.mayStep(&u.flushing, stored.FlushDue || trimDue || r.log.Due()):
 	case stored.FlushDue:
 		r.step(work.Flush, &u.flushing, "write a segment or checkpoint", r.store.Flush)
-	case through > u.trimmed && through <= r.state.Stored:
+	case trimDue:
 		u.trimmed = through
 		r.step(work.Flush, &u.flushing, "trim the log", func() error { return r.log.Trim(through) })
-	case r.log.Due():
+	default:
 		r.step(work.Flush, &u.flushing, "prepare a log file", r.log.Prepare)
 	}
-	if !u.compacting && stored.CompactDue {
+	if r.mayStep(&u.compacting, stored.CompactDue) {
 		r.step(work.Compact, &u.compacting, "maintain the id index", r.store.Compact)
 	}
 }
 
-func (r *Replica) step(lane work.Lane, busy *bool, what string, do func() error) {
-	*busy = true
+// mayStep reports whether a chore should take a step now.
+//
+// Replicas execute the same log, so the same chore falls due on all of them at the
+// same moment. If all did it then, it would slow every log write that a commit could
+// wait for. So they take turns, by the time of day, and the quorum goes round the
+// one that is busy. Clocks that disagree only make the turns overlap. Nobody waits
+// for a turn while execution does, or once the log has run well ahead.
+func (r *Replica) mayStep(c *chore, due bool) bool {
+	if c.busy {
+		return false
+	}
+	if !due {
+		c.caughtUp = r.state.AppendedBytes
+		return false
+	}
+	turn := r.env.Wall().UnixNano() / int64(turnLength) % int64(len(r.config.Sites))
+	return turn == int64(r.config.Slot) || !r.state.Voter || r.executor.waiting ||
+		r.state.AppendedBytes-c.caughtUp > maxChoreLagBytes
+}
+
+func (r *Replica) step(lane work.Lane, c *chore, what string, do func() error) {
+	c.busy = true
 	r.env.Go(lane, func() func() {
 		return r.then(what, do(), func() {
-			*busy, r.executor.waiting = false, r.executor.blocked
+			c.busy, r.executor.waiting = false, r.executor.blocked
 			r.maintain()
 		})
 	})
@@ -69,14 +105,16 @@ func (r *Replica) scrub() {
 	if u.scrubbing || r.now < u.nextScrub || r.agent.Busy() {
 		return
 	}
-	u.nextScrub = r.now + time.Second*scrubStepBytes/time.Duration(r.config.ScrubBytesPerSecond)
+	// Steps begin at ticks, so a high rate needs longer ones.
+	step := max(scrubStepBytes, r.config.ScrubBytesPerSecond/int64(time.Second/(4*TickInterval)))
+	u.nextScrub = r.now + time.Duration(float64(step)/float64(r.config.ScrubBytesPerSecond)*float64(time.Second))
 	if u.scrubFrom != 0 {
 		r.scrubLog()
 		return
 	}
 	u.scrubbing = true
 	r.env.Go(work.Scrub, func() func() {
-		wrapped, err := r.store.Scrub(scrubStepBytes)
+		wrapped, err := r.store.Scrub(step)
 		return r.then("scrub the store", err, func() {
 			if u.scrubbing = false; wrapped {
 				u.scrubFrom = 1

@@ -41,6 +41,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			MemoryBytes: int64(c.Storage.Memory),
 			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},
 		},
+		ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
 		Rebuild: rebuild.Config{
 			Ceiling: int64(c.Rebuild.Ceiling), Floor: int64(c.Rebuild.Floor), Unthrottled: c.Rebuild.Unthrottled,
 		},
