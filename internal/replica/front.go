@@ -126,13 +126,14 @@ func (r *Replica) enqueue(kind vsr.Kind, body []byte, seen ledger.Position, req 
 	f.bytes, f.unsent = f.bytes+len(body), true
 }
 
-// forward sends the primary every batch that it has not been sent.
-func (r *Replica) forward() {
+// forward sends the primary every batch that it has not been sent. That costs next
+// to nothing when an acknowledgement is leaving anyway; otherwise batches are spaced.
+func (r *Replica) forward(accompanied bool) {
 	f := &r.front
 	if !f.unsent || !r.state.InTouch {
 		return
 	}
-	if !r.state.Leading && !spaced(r.now-f.lastSent, len(f.batches)-1, forwardSpacing) {
+	if !r.state.Leading && !accompanied && !spaced(r.now-f.lastSent, len(f.batches)-1, forwardSpacing) {
 		return
 	}
 	f.unsent, f.lastSent = false, r.now

@@ -216,7 +216,7 @@ func (r *Replica) Flush() {
 	r.protocol.Settle()
 	r.observe()
 	r.recall()
-	r.forward()
+	r.forward(false)
 	r.sequence()
 
 	sends, write := r.protocol.Drain()
@@ -230,6 +230,9 @@ func (r *Replica) Flush() {
 	r.replies = r.replies[:0]
 
 	r.observe()
+	if len(sends) > 0 && !r.state.Leading {
+		r.forward(true)
+	}
 	r.execute()
 	r.serveReads()
 }

@@ -15,7 +15,7 @@ const (
 	backlogBytes  = 32 << 20  // of the log not yet on this replica's own disk
 
 	entrySpacing   = 150 * time.Microsecond
-	forwardSpacing = 20 * time.Microsecond
+	forwardSpacing = 80 * time.Microsecond
 )
 
 // spaced reports whether it is time for another batch: the more are under way, the

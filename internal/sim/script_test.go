@@ -364,6 +364,11 @@ func (s *script) condition(words []string) func() bool {
 			}
 			return false
 		}
+	case "follows": // it has the log with which its view began
+		return func() bool {
+			p := s.process(words[1])
+			return p.state.InTouch && p.state.Commit.View == p.state.View
+		}
 	case "votes", "down": // all of them
 		set := s.slots(words[1])
 		return func() bool {

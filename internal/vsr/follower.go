@@ -37,7 +37,8 @@ func (r *Replica) onPrepare(from Sender, m Prepare) {
 		return
 	}
 	u := &r.upstream
-	u.owed = u.owed || m.Beat || m.Round > u.round
+	// A round that comes with entries is confirmed when they are acknowledged.
+	u.owed = u.owed || m.Beat || m.Round > u.round && len(m.Entries) == 0
 	u.round, u.sent = max(u.round, m.Round), max(u.sent, m.Sent)
 
 	last, joined := m.Previous, r.log.has(m.Previous)

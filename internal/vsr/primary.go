@@ -2,6 +2,9 @@ package vsr
 
 import "time"
 
+// busyEntries is how many must be uncommitted for another to be expected soon.
+const busyEntries = 3
+
 // leadership is what a primary knows in its view.
 type leadership struct {
 	opened    Index // the view's first entry
@@ -230,7 +233,9 @@ func (r *Replica) replicate(slot Slot, beat bool) {
 		}
 		// News of a commit rides on the next entry, unless none is on its way.
 		idle := !f.paused && f.sent == commit.Index && f.commit < commit.Index
-		if len(m.Entries) == 0 && !beat && !idle && (f.round == m.Round || r.silent(f)) {
+		// So does a read round, while entries follow each other closely.
+		asking := f.round != m.Round && !r.silent(f) && (f.paused || f.sent < commit.Index+busyEntries)
+		if len(m.Entries) == 0 && !beat && !idle && !asking {
 			return
 		}
 		r.send(slot, m)
