@@ -48,6 +48,7 @@ func Child(in io.Reader, out io.Writer) error {
 		return errors.New("this command is started by a run, which sends it a plan")
 	}
 	first.Clock.Adopt()
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processorsFor(first.Plan.pacers(first.Parts))))
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
 	if err != nil {
 		return updates.Encode(update{Final: true, Error: err.Error()})
@@ -100,6 +101,10 @@ func obey(g *generator, orders *gob.Decoder, last chan<- update) {
 		}
 	}
 }
+
+// processorsFor returns as many as some pacers and their clients can use. Given
+// more, a pacer spends its time waking threads, and its calls are a millisecond late.
+func processorsFor(pacers int) int { return 2 + 4*pacers }
 
 // CollectRarely tunes the garbage collector of a process that does nothing but
 // generate load, until undo is called. Its live heap is so small that by default

@@ -74,13 +74,18 @@ func (g *generator) connect(ctx context.Context) error {
 	return nil
 }
 
-func (g *generator) makePacers() error {
-	w := g.plan.Workload
-	busiest := g.plan.Surge
-	for _, step := range w.allSteps() {
+// pacers returns how many each of some processes needs.
+func (p *Plan) pacers(parts int) int {
+	busiest := p.Surge
+	for _, step := range p.Workload.allSteps() {
 		busiest = max(busiest, step.Rate*step.Mix.calls())
 	}
-	count := min(int(math.Ceil(busiest/float64(g.parts)/callsPerPacer)), len(g.connections))
+	return int(math.Ceil(busiest / float64(parts) / callsPerPacer))
+}
+
+func (g *generator) makePacers() error {
+	w := g.plan.Workload
+	count := min(g.plan.pacers(g.parts), len(g.connections))
 	for i := range count {
 		witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
 		if err != nil {
