@@ -59,6 +59,16 @@ func TestAReplicaALittleBehindIsBackInTensOfMilliseconds(t *testing.T) {
 	}
 }
 
+func TestAReplicaGainsOnTheLogThoughEveryMachineIsSaturated(t *testing.T) {
+	w := newWorld(t, 1, shape{entryBytes: 400, segmentEntries: 5000, retained: 2, stateParts: 2, linkRate: 125e6}, 0)
+	n := w.nodes[1]
+	n.down = true
+	w.runFor(20 * time.Second)
+	n.down, n.behind, w.saturation = false, true, 100*time.Millisecond
+	n.agent.SetCeiling(100_000) // twice the log's rate
+	n.rejoin(25 * time.Second)
+}
+
 func TestACopyEndsOnALinkBarelyFasterThanTheLog(t *testing.T) {
 	// The state takes as long to copy as ten checkpoints take to pass.
 	s := shape{entryBytes: 1000, segmentEntries: 50, retained: 20, stateParts: 24, linkRate: 145_000}

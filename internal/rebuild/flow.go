@@ -10,6 +10,9 @@ const (
 	windowSlack    = 40 * time.Millisecond
 	maxWindowBytes = 8 << 20
 	maxRequests    = 128
+	// On a saturated machine a request waits for a processor at each stage of its way.
+	// A probe shows how long that takes, but has no disk to read and no pace to keep.
+	stagesPerProbe = 4
 	// slowestTimeouts bounds what a reply's time counts for. Otherwise a run of very
 	// late ones, as after a pause, makes the next lost request wait for hours.
 	slowestTimeouts = 32
@@ -52,7 +55,8 @@ func (f *flow) hasRoom() bool {
 	if !f.busy() {
 		return true
 	}
-	window := min(f.throttle.rate*(f.throttle.base()+windowSlack).Seconds(), maxWindowBytes)
+	lead := f.throttle.base() + max(windowSlack, stagesPerProbe*f.throttle.usualDelay)
+	window := min(f.throttle.rate*lead.Seconds(), maxWindowBytes)
 	return len(f.pending) < maxRequests && float64(f.bytes-f.pending[0].bytes) < window
 }
 

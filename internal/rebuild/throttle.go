@@ -55,6 +55,9 @@ type throttle struct {
 	baseAt time.Duration
 	jitter time.Duration // the usual step from one round trip to the next
 	steps  int           // how many it is the mean of
+	// usualDelay is what probes have met over the last second or so. No queue of our
+	// making lasts that long.
+	usualDelay time.Duration
 
 	fullSince time.Duration // zero unless the path seems full
 
@@ -99,6 +102,7 @@ func (t *throttle) observe(now, trip time.Duration) {
 		t.steps = min(t.steps+1, 32)
 		t.jitter += (step - t.jitter) / time.Duration(t.steps)
 	}
+	t.usualDelay += (trip - t.base() - t.usualDelay) / 64
 	copy(t.trips[1:], t.trips[:])
 	t.trips[0] = trip
 }

@@ -43,6 +43,7 @@ type shape struct {
 	linkRate       int64         // into each node
 	distance       time.Duration // one way between sites, if more than 2 ms
 	loss           float64
+	saturation     time.Duration // the longest that a job or a message waits for a processor
 }
 
 const (
@@ -184,6 +185,7 @@ type node struct {
 	checkpoint, aim, pinned storage.Checkpoint
 
 	pace, sentUntil [vsr.MaxSlots]int64
+	readUntil       [vsr.MaxSlots][2]time.Duration // for small messages and for data
 	inboundUntil    time.Duration
 	servedTo        [vsr.MaxSlots]int
 }
@@ -250,8 +252,15 @@ func (n *node) later(delay time.Duration, f func()) {
 	})
 }
 
+func (w *world) awaitProcessor() time.Duration {
+	if w.saturation == 0 {
+		return 0
+	}
+	return time.Duration(w.rng.Int64N(int64(w.saturation)))
+}
+
 func (n *node) Go(_ work.Lane, job work.Job) {
-	n.later(200*time.Microsecond, func() {
+	n.later(200*time.Microsecond+n.awaitProcessor(), func() {
 		if then := job(); then != nil {
 			n.later(50*time.Microsecond, then)
 		}
@@ -270,6 +279,10 @@ func (n *node) Send(to vsr.Slot, parts ...[]byte) {
 	if len(parts) > 1 { // small messages take no time, so that only data fills a link
 		peer.inboundUntil = max(peer.inboundUntil, n.now) + time.Duration(int64(len(payload))*1e9/n.linkRate)
 		delay += peer.inboundUntil - n.now
+	}
+	if n.saturation > 0 { // which delays messages, but keeps them in order
+		n.readUntil[to][len(parts)-1] = max(n.readUntil[to][len(parts)-1]+1, n.now+delay+n.awaitProcessor())
+		delay = n.readUntil[to][len(parts)-1] - n.now
 	}
 	deliver := func() {
 		if !peer.down {
