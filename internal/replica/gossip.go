@@ -43,6 +43,16 @@ func (p *peer) roundTrip() time.Duration {
 	return slices.Min(p.roundTrips[:min(p.samples, len(p.roundTrips))])
 }
 
+// unrest is how much longer than the least the usual one is.
+func (p *peer) unrest() time.Duration {
+	trips := p.roundTrips
+	taken := trips[:min(p.samples, len(trips))]
+	if slices.Sort(taken); len(taken) == 0 {
+		return 0
+	}
+	return taken[len(taken)/2] - taken[0]
+}
+
 func (g *gossip) addMarks(marks []Mark) {
 	g.marks = append(g.marks, marks...)
 	g.marks = g.marks[max(0, len(g.marks)-keptMarks):]
@@ -132,12 +142,29 @@ func (r *Replica) reach() time.Duration {
 	return unreachable
 }
 
+// unrest returns that of the peer that completes the nearest quorum. Distance delays
+// every beacon alike. A busy processor delays each differently, and even the luckiest
+// somewhat.
+func (r *Replica) unrest() time.Duration {
+	reach := r.reach()
+	for slot := range r.gossip.peers {
+		if p := &r.gossip.peers[slot]; p.roundTrip() == reach {
+			return p.unrest()
+		}
+	}
+	return 0
+}
+
+// certainReach is the part of the reach that is surely distance. There is no point in
+// giving away work for the rest: whoever took it would be as busy.
+func (r *Replica) certainReach() time.Duration { return max(r.reach()-2*r.unrest(), 0) }
+
 // clearlyNearer needs a wide margin, so that leadership doesn't chase noise.
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
 
 // hampered reports whether clients would do much better at a replica next door.
 func (r *Replica) hampered() bool {
-	reach := r.reach()
+	reach := r.certainReach()
 	for slot, site := range r.config.Sites {
 		p := &r.gossip.peers[slot]
 		if site == r.config.Sites[r.config.Slot] && r.reachable(p) && p.Eligible && clearlyNearer(p.Reach, reach) {
@@ -177,7 +204,7 @@ func (r *Replica) placeLeadership(reach time.Duration) {
 	switch {
 	case r.state.Leading && r.stopping:
 		r.protocol.HandOver(best)
-	case !r.state.Leading || best == r.config.Slot || !clearlyNearer(g.peers[best].Reach, reach):
+	case !r.state.Leading || best == r.config.Slot || !clearlyNearer(g.peers[best].Reach, r.certainReach()):
 		g.outplacedSince = 0
 	case g.outplacedSince == 0:
 		g.outplacedSince = r.now
