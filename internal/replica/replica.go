@@ -96,6 +96,7 @@ type Replica struct {
 	executor  executor
 	upkeep    upkeep
 	gossip    gossip
+	courtesy  courtesy
 	replies   []reply
 	counters  status.Counters
 	events    []status.Event
@@ -198,6 +199,7 @@ func (r *Replica) Tick() {
 	r.tickExecutor()
 	r.tickUpkeep()
 	r.tickGossip()
+	r.tickCourtesy()
 }
 
 // PeerDown reports that a peer's connection was closed or refused.

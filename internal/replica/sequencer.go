@@ -111,7 +111,7 @@ func (r *Replica) sequence() {
 	}
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
-		r.protocol.Accepting() && s.inFlight < pipelineBytes && r.state.UnwrittenBytes < backlogBytes {
+		r.protocol.Accepting() && s.inFlight < r.courtesy.pipeline() && r.state.UnwrittenBytes < backlogBytes {
 		r.cut()
 	}
 }

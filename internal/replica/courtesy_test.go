@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A chase is a primary and one replica that is behind it. Rates are in operations a tick.
+type chase struct {
+	offered, capacity int // the primary's
+	pace              int // the most that the straggler can execute
+	starved           bool
+}
+
+// run returns when the straggler first caught up, or zero, and the share of what it
+// could have executed meanwhile that the primary did.
+func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) {
+	const lag = 1_000_000
+	var courtesy courtesy
+	ours, theirs, waiting, now := lag+1, 1, 0, time.Duration(0)
+	for ; now < limit && caughtUp == 0; now += TickInterval {
+		waiting = min(waiting+c.offered, 20*c.capacity)
+		executing := waiting >= c.capacity && courtesy.pipeline() > 0
+		if executing {
+			ours, waiting = ours+c.capacity, waiting-c.capacity
+		}
+		if theirs = min(theirs+c.pace, ours); theirs == ours {
+			caughtUp = now
+		}
+		if courtesy.tick(now, executing); now-courtesy.reviewed >= courtesyPeriod {
+			courtesy.review(now, ledger.Position(ours), [vsr.MaxSlots]sighting{1: {position: ledger.Position(theirs)}}, c.starved)
+		}
+	}
+	return caughtUp, float64(ours-lag) / float64(min(c.offered, c.capacity)*int(now/TickInterval))
+}
+
+func TestAStragglerCatchesUpUnderOverload(t *testing.T) {
+	for _, c := range []chase{
+		{offered: 3000, capacity: 1000, pace: 1000},
+		{offered: 3000, capacity: 1000, pace: 800},
+		{offered: 1000, capacity: 3000, pace: 900, starved: true},
+	} {
+		if caughtUp, share := c.run(time.Minute); caughtUp == 0 || share < 0.4 {
+			t.Errorf("%+v: it caught up after %v, while the primary did %.2f of its work", c, caughtUp, share)
+		}
+	}
+}
+
+func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
+	for name, test := range map[string]struct {
+		chase
+		share float64
+	}{
+		"time to spare": {chase{offered: 1000, capacity: 3000, pace: 900}, 0.99},
+		"gaining":       {chase{offered: 900, capacity: 1000, pace: 1200}, 0.99},
+		"crawling":      {chase{offered: 3000, capacity: 1000, pace: 100}, 0.99},
+		"too slow":      {chase{offered: 3000, capacity: 1000, pace: 400}, 0.9},
+	} {
+		if _, share := test.run(2 * time.Hour); share < test.share {
+			t.Errorf("%s: the primary did %.2f of its work", name, share)
+		}
+	}
+}
