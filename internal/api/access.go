@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -96,6 +97,9 @@ func (s *Server) call(w http.ResponseWriter, r *http.Request, t *tab, handler ht
 		if !t.join(callingForPages) {
 			return failf(pb.Reason_REASON_OVERLOADED, "%d callers are reading the log at this replica: use another, or try again shortly", maxLogReaders)
 		}
+	}
+	if strings.HasPrefix(r.URL.Path, "/"+rpc.LedgerServiceName) {
+		queueUp(lineOf(r).socket)
 	}
 	c := &caller{role: role, tab: t, control: http.NewResponseController(w)}
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c))

@@ -70,6 +70,9 @@ type bareCarrier struct {
 
 func (c *bareCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
+	if err == nil && request.GetVerb() != pb.Verb_VERB_PING {
+		queueUp(c.socket)
+	}
 	return mistakeIn(err), err == nil
 }
 

@@ -17,18 +17,20 @@ import (
 // refusal can be put in words.
 type door struct {
 	net.Listener
-	options  Options
-	tls      *tls.Config
-	open     atomic.Int64
-	turns    chan struct{} // one token for each handshake that is computing
-	arrivals chan net.Conn
-	shut     chan struct{} // closed after err is set
-	err      error
+	options     Options
+	tls         *tls.Config
+	open        atomic.Int64
+	turns       chan struct{} // one token for each handshake that is computing
+	kernelTurns chan struct{} // and for each small read or write; see turns.go
+	arrivals    chan net.Conn
+	shut        chan struct{} // closed after err is set
+	err         error
 }
 
 func newDoor(listener net.Listener, options Options) *door {
 	d := &door{Listener: listener, options: options, arrivals: make(chan net.Conn), shut: make(chan struct{})}
 	d.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	d.kernelTurns = newKernelTurns()
 	d.tls = options.Credentials.ServerConfig()
 	d.tls.NextProtos = []string{"h2", "http/1.1"}
 	d.tls.ClientAuth = tls.RequestClientCert // health checks have none
@@ -116,6 +118,9 @@ type guest struct {
 	left     sync.Once
 
 	shaking, hasTurn bool
+
+	queuer   atomic.Pointer[queuer] // nil until it has called on the ledger
+	lastRead int                    // bytes
 }
 
 // handshake takes turns with the others. When a replica dies, thousands of its
@@ -136,13 +141,21 @@ func (g *guest) endTurn() {
 	}
 }
 
-func (g *guest) Read(p []byte) (int, error) {
+func (g *guest) Read(p []byte) (n int, err error) {
 	if !g.replayed && len(p) > 0 {
 		g.replayed = true
 		return copy(p, g.first[:]), nil
 	}
+	if q := g.queuer.Load(); q != nil {
+		if g.lastRead < bulkBytes {
+			g.lastRead, err = q.in.move(p)
+		} else {
+			g.lastRead, err = g.Conn.Read(p)
+		}
+		return g.lastRead, err
+	}
 	g.endTurn()
-	n, err := g.Conn.Read(p)
+	n, err = g.Conn.Read(p)
 	if g.shaking && err == nil {
 		g.door.turns <- struct{}{}
 		g.hasTurn = true
@@ -154,7 +167,16 @@ func (g *guest) Write(p []byte) (int, error) {
 	if g.shaking {
 		g.endTurn()
 	}
-	return g.Conn.Write(p)
+	q := g.queuer.Load()
+	if q == nil || len(p) >= bulkBytes {
+		return g.Conn.Write(p)
+	}
+	n, err := q.out.move(p)
+	if err != nil || n == len(p) {
+		return n, err
+	}
+	rest, err := g.Conn.Write(p[n:])
+	return n + rest, err
 }
 
 // linger closes after the client has. Closing on unread bytes would reset the
