@@ -69,9 +69,11 @@ type Options struct {
 // link (watch.go), and a goroutine finds a better link when there is need of
 // one (navigate.go). A busy client has the next link ready (spare.go), and is quick
 // to move to it (dodge.go). A single lock guards all of it, and no callback runs under it.
+// The clients of one process take turns (crowd.go), and ask less of a replica that is
+// late with its answers (backlog.go).
 type Client struct {
 	options Options
-	epoch   time.Time       // the zero instant, which is long ago
+	crowd   *crowd
 	life    context.Context // ends with Close
 	end     context.CancelFunc
 	alarm   chan struct{}       // tells navigate that its errand has changed
@@ -116,15 +118,16 @@ func New(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
 	c := &Client{
 		options:     options,
-		epoch:       time.Now().Add(-time.Hour),
 		alarm:       make(chan struct{}, 1),
 		changed:     make(chan struct{}),
-		replicas:    newReplicas(options),
 		trouble:     unlinked,
 		navigating:  true,
 		obstacle:    errors.New("no replica has answered yet"),
 		retryBudget: firstRetryBudget,
 		wakeAt:      never,
+	}
+	if c.crowd, c.replicas = joinCrowd(options.Addresses); !options.InOrder {
+		shuffle(c.replicas)
 	}
 	c.logID, _ = hex.DecodeString(options.LogID)
 	c.life, c.end = context.WithCancel(context.Background())
@@ -217,6 +220,9 @@ func (c *Client) LogID() string {
 // Close fails the calls that are under way and releases the connection.
 func (c *Client) Close() error {
 	c.mu.Lock()
+	if c.life.Err() == nil {
+		c.crowd.leave()
+	}
 	c.end()
 	c.drop(c.retired)
 	c.drop(c.spare)

@@ -10,10 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -22,25 +19,6 @@ import (
 
 // dialTimeout bounds everything up to a connection's first answer.
 const dialTimeout = 3 * time.Second
-
-// maxDials bounds the connections that a process is opening to one address, by how
-// sure it is that it needs them. This matters to a process with thousands of
-// clients. If they all dialled at every election, the handshakes would starve it and
-// the replicas, sound links would seem dead too, and it would never recover. While a
-// client awaits its turn, a false alarm has time to pass.
-var maxDials = [...]int64{none: 1, stalled: 2, unwilling: 4, mute: 8, unlinked: 16}
-
-var dialQueues sync.Map // from dialQueue to *semaphore.Weighted
-
-type dialQueue struct {
-	address string
-	why     trouble
-}
-
-func (q dialQueue) turns() *semaphore.Weighted {
-	turns, _ := dialQueues.LoadOrStore(q, semaphore.NewWeighted(maxDials[q.why]))
-	return turns.(*semaphore.Weighted)
-}
 
 // A connection is an open exchange with one replica.
 type connection struct {
@@ -54,12 +32,17 @@ type connection struct {
 func (conn *connection) close() { conn.socket.Close() }
 
 // dial opens an exchange and learns the replica's standing.
-func (c *Client) dial(ctx context.Context, address string, why trouble) (*connection, *pb.Standing, error) {
-	turns := dialQueue{address, why}.turns()
-	if err := turns.Acquire(ctx, 1); err != nil {
+func (c *Client) dial(ctx context.Context, r *replica, why trouble) (*connection, *pb.Standing, error) {
+	queue := r.dials[why]
+	if err := queue.enter(ctx, c.now()); err != nil {
 		return nil, nil, err
 	}
-	defer turns.Release(1)
+	conn, standing, err := c.greet(ctx, r.address)
+	queue.leave(err == nil, err != nil && ctx.Err() == nil, c.now())
+	return conn, standing, err
+}
+
+func (c *Client) greet(ctx context.Context, address string) (*connection, *pb.Standing, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, secured, err := c.openSocket(ctx, address)

@@ -35,7 +35,7 @@ func (c *Client) dodge(now instant) (next instant) {
 	}
 	writes, nextForWrites := c.pursue(l, pb.Verb_VERB_SUBMIT, now)
 	reads, nextForReads := c.pursue(l, pb.Verb_VERB_BALANCES, now)
-	if verdict := min(l.silentAt(), writes, reads); verdict > now {
+	if verdict := min(l.silentAt(now), writes, reads); verdict > now {
 		return min(verdict, nextForWrites, nextForReads)
 	}
 	cost := 0
@@ -62,13 +62,13 @@ func (c *Client) dodge(now instant) (next instant) {
 
 // silentAt returns when the link's ping will have been unanswered for unusually
 // long. Time that the reader spent in callbacks does not count.
-func (l *link) silentAt() instant {
+func (l *link) silentAt(now instant) instant {
 	listening := instant(l.listening.Load())
 	switch {
 	case l.pinged == 0:
 		return never
 	case listening == 0:
-		return l.pinged.add(l.patience())
+		return l.pinged.add(l.patience(now))
 	}
 	return max(l.pinged, listening).add(l.replica.echo.limit())
 }

@@ -38,6 +38,10 @@ type machine struct {
 	arrivals chan net.Conn
 	wires    []net.Conn
 	thawed   chan struct{} // closed unless it is frozen
+
+	packetCost time.Duration // of its one processor, for each that comes or goes
+	busyUntil  time.Time
+	dialled    int
 }
 
 // inWorld runs a test with one machine at each of the given round trips, in milliseconds.
@@ -173,7 +177,7 @@ func (m *machine) dial() (net.Conn, error) {
 	time.Sleep(m.roundTrip)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.server == nil {
+	if m.dialled++; m.server == nil {
 		return nil, errors.New("connection refused")
 	}
 	theirs, near := net.Pipe()
@@ -199,7 +203,7 @@ func (m *machine) carry(from, to net.Conn) {
 			if err != nil {
 				return
 			}
-			packets <- packet{slices.Clone(buffer[:n]), time.Now().Add(m.roundTrip / 2)}
+			packets <- packet{slices.Clone(buffer[:n]), m.process().Add(m.roundTrip / 2)}
 		}
 	}()
 	defer to.Close()
@@ -211,6 +215,27 @@ func (m *machine) carry(from, to net.Conn) {
 		<-thawed
 		_, _ = to.Write(p.data)
 	}
+}
+
+// process returns when the machine will have dealt with one more packet.
+func (m *machine) process() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.busyUntil = time.Now().Add(max(time.Until(m.busyUntil), 0) + m.packetCost)
+	return m.busyUntil
+}
+
+func (m *machine) slowTo(packetCost time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.packetCost = packetCost
+}
+
+// attempts counts dials, the refused ones too.
+func (m *machine) attempts() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.dialled
 }
 
 type listener struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -23,6 +24,9 @@ type link struct {
 	writing bool               // the writer is awake, or has been woken
 	parked  bool               // it waits to be woken
 	dropped bool
+
+	called instant       // when a new writer was asked for, until it begins
+	waited time.Duration // how long the last one took to
 
 	ready   bool    // by the replica's own account
 	away    bool    // and it does not expect to be soon
@@ -66,12 +70,14 @@ func (c *Client) kickLink(l *link) {
 	if l == nil || l.writing {
 		return
 	}
+	now := c.now()
 	probeDue := l.probes[pb.Verb_VERB_SUBMIT].due || l.probes[pb.Verb_VERB_BALANCES].due
-	if l.pingDue || probeDue || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b) }) {
+	if l.pingDue || probeDue || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b, now) }) {
 		if l.writing = true; l.parked {
 			l.wake <- struct{}{}
 		} else {
-			go c.writeRequests(l)
+			l.called = now
+			c.crowd.writers.start(func() { c.writeRequests(l) })
 		}
 	}
 }
@@ -99,9 +105,12 @@ func (c *Client) writeOnce(l *link) (wrote, stay bool) {
 	defer frames.Release()
 	c.mu.Lock()
 	now := c.now()
+	if l.called != 0 {
+		l.called, l.waited = 0, now.since(l.called)
+	}
 	failed := c.sweep(now, nil)
 	frames.Bytes = c.take(l, now, frames.Bytes)
-	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2
+	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2 && (c.spare != nil || l.leeway(now) == 0)
 	l.writing, l.parked = wrote, stay
 	c.mu.Unlock()
 	failed.tell()
@@ -138,7 +147,7 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		return frames
 	}
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
-		if !l.ready || b.notBefore > now || len(frames) >= MaxBatchBytes || !c.wants(l, b) {
+		if !l.ready || b.notBefore > now || len(frames) >= MaxBatchBytes || !c.wants(l, b, now) {
 			return false
 		}
 		c.seal(b)
@@ -153,7 +162,7 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 func (c *Client) launch(l *link, tag uint64, b *batch, now instant) {
 	if len(l.flights) == 0 {
 		l.progress = now
-		c.wakeBy(now.add(c.tolerableSilence(l)))
+		c.wakeBy(now.add(c.tolerableSilence(l, now)))
 	}
 	owed := &l.owed[b.verb]
 	if owed.batches == 0 {
@@ -254,6 +263,8 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 	}
 	c.gap.add(now.since(l.progress))
 	c.latency[b.verb].add(now.since(b.sent))
+	l.replica.backlog.observe(l.waited+now.since(b.sent), now)
+	l.waited = 0
 	c.countAnswer(now)
 }
 

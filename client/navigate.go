@@ -13,7 +13,8 @@ import (
 const (
 	// stagger is the head start that the best replica gets over the next. It then
 	// doubles, since replicas that are slow from a crowd are not helped by more.
-	stagger = 100 * time.Millisecond
+	stagger    = 100 * time.Millisecond
+	maxStagger = time.Second
 
 	firstDialDelay = 20 * time.Millisecond
 	maxDialDelay   = 250 * time.Millisecond // when calls are waiting
@@ -91,18 +92,23 @@ func (c *Client) race(targets []*replica, why trouble) *link {
 	ctx, cancel := context.WithCancel(c.life)
 	defer cancel()
 	won, stumbled := make(chan *link), make(chan struct{}, len(targets))
-	for headStart := stagger; ; {
+	var latest *replica
+	for headStart, next := stagger, true; ; {
+		if next && len(targets) > 0 {
+			latest, targets = targets[0], targets[1:]
+			go c.court(ctx, latest, why, won, stumbled)
+		}
 		var slow <-chan time.Time
 		if len(targets) > 0 {
-			go c.court(ctx, targets[0], why, won, stumbled)
-			targets, slow = targets[1:], time.After(headStart)
+			slow = time.After(headStart)
 		}
 		select {
 		case l := <-won:
 			return l
 		case <-stumbled:
+			next = true
 		case <-slow:
-			headStart *= 2
+			headStart, next = min(2*headStart, maxStagger), !latest.dials[why].moving(c.now())
 		case <-c.alarm:
 			return nil
 		case <-ctx.Done():
@@ -147,7 +153,7 @@ func (c *Client) court(ctx context.Context, r *replica, why trouble, won chan<- 
 
 // dialReady connects, and waits for the replica to say that it is ready.
 func (c *Client) dialReady(ctx context.Context, r *replica, why trouble, stumble func(error)) (*connection, error) {
-	conn, standing, err := c.dial(ctx, r.address, why)
+	conn, standing, err := c.dial(ctx, r, why)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,9 @@ package client
 // lanes is about how many requests of one verb a busy link has under way.
 const lanes = 8
 
+// worthSending is the size of a batch that costs more to execute than to deliver.
+const worthSending = 32
+
 // wants reports whether a batch should leave now, rather than gather more calls.
 //
 // It needs no timer. While few requests are under way, a call leaves at once.
@@ -11,7 +14,14 @@ const lanes = 8
 // distance, requests leave evenly, some eight to a round trip, and a call waits on
 // average for a sixteenth of one. A plain window of eight would let them bunch up
 // behind the answers, and then hold calls for most of a round trip.
-func (c *Client) wants(l *link, b *batch) bool {
+//
+// Behind a backlog, a small batch waits for the answer to the last. The later the
+// answers, the fewer the requests, so a crowd of quiet clients settles at the number
+// that the cluster can take, and all their calls still go.
+func (c *Client) wants(l *link, b *batch, now instant) bool {
 	owed, sealed := &l.owed[b.verb], c.open[b.verb] != b
+	if !sealed && owed.batches > 0 && b.count < worthSending && l.replica.backlog.delay(now) > 0 {
+		return false
+	}
 	return sealed || owed.batches < lanes || b.count*lanes >= owed.items
 }

@@ -27,6 +27,7 @@ const (
 var (
 	errQueueFull = failure(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
 	errThrottled = failure(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
+	errBacklog   = failure(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
 	errTooLate   = failure(false, context.DeadlineExceeded)
 )
 
@@ -51,7 +52,7 @@ func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w wait
 		return ticket{}
 	}
 	c.mu.Lock()
-	if err := c.admit(verb, count, now); err != nil {
+	if err := c.admit(verb, count, deadline, now); err != nil {
 		c.mu.Unlock()
 		w.fail(err)
 		return ticket{}
@@ -74,11 +75,13 @@ func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w wait
 	return t
 }
 
-func (c *Client) admit(verb pb.Verb, count int, now instant) error {
+func (c *Client) admit(verb pb.Verb, count int, deadline, now instant) error {
 	if err := c.hopeless(); err != nil {
 		return failure(false, err)
 	}
 	switch pending, t := c.pending[verb], c.throttles[verb]; {
+	case c.link != nil && verb != pb.Verb_VERB_READ_LOG && c.link.replica.backlog.outlasts(deadline, now):
+		return errBacklog
 	case pending == 0:
 	case pending+count > c.options.MaxPending:
 		return errQueueFull
@@ -178,7 +181,7 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 		c.finish(b)
 		return b.end(never, cause, nil)
 	}
-	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay))
+	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay) + l.replica.backlog.delay(now))
 	c.requeue(b)
 	c.wakeBy(b.notBefore)
 	return nil

@@ -11,6 +11,8 @@ import (
 
 // A replica is what the client knows of one address.
 type replica struct {
+	*host
+
 	address  string
 	distance time.Duration // the shortest round trip seen, or unmeasured
 	echo     estimate      // how long it takes to answer a ping
@@ -39,18 +41,11 @@ const (
 	maxSurveyGap   = 10 * time.Minute
 )
 
-// newReplicas fixes the order among equally near replicas. It is random for each
+// shuffle fixes the order among equally near replicas. It is random for each
 // client, which spreads the load, and lasting, which restores the spread after a
 // replica has been away.
-func newReplicas(options Options) []*replica {
-	replicas := make([]*replica, len(options.Addresses))
-	for i, address := range options.Addresses {
-		replicas[i] = &replica{address: address, distance: unmeasured}
-	}
-	if !options.InOrder {
-		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	}
-	return replicas
+func shuffle(replicas []*replica) {
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 }
 
 // rejects reports whether only an operator could make the replica usable.
@@ -113,7 +108,7 @@ func (c *Client) startSurveys() {
 // for a passing reason, but ever more rarely.
 func (c *Client) survey(r *replica, tried chan<- bool) {
 	for samples, why := 0, unlinked; c.life.Err() == nil; why = none {
-		distance, hampered, ok := c.measure(r.address, why)
+		distance, hampered, ok := c.measure(r, why)
 		if ok {
 			samples++
 			c.mu.Lock()
@@ -137,10 +132,10 @@ func (c *Client) reassess(r *replica, distance time.Duration, hampered bool) {
 	}
 }
 
-func (c *Client) measure(address string, why trouble) (distance time.Duration, hampered, ok bool) {
+func (c *Client) measure(r *replica, why trouble) (distance time.Duration, hampered, ok bool) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	conn, standing, err := c.dial(ctx, address, why)
+	conn, standing, err := c.dial(ctx, r, why)
 	if err != nil {
 		return 0, false, false
 	}

@@ -78,7 +78,7 @@ func (c *Client) keepSpare() {
 
 // checkSpare drops a spare that has died, and keeps both round trips measured.
 func (c *Client) checkSpare(now instant) {
-	if s := c.spare; s != nil && s.asked != 0 && now.since(s.asked) > s.patience() {
+	if s := c.spare; s != nil && s.asked != 0 && now.since(s.asked) > s.patience(now) {
 		c.drop(s)
 	}
 	c.ping(c.link, now)
@@ -107,7 +107,7 @@ func (c *Client) betterSpares(now instant) (better []*replica) {
 func (c *Client) dialSpare(r *replica) bool {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	conn, standing, err := c.dial(ctx, r.address, none)
+	conn, standing, err := c.dial(ctx, r, none)
 	if err != nil {
 		return false
 	}

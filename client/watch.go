@@ -32,7 +32,7 @@ type instant int64
 
 const never = instant(math.MaxInt64)
 
-func (c *Client) now() instant                    { return instant(time.Since(c.epoch)) }
+func (c *Client) now() instant                    { return instant(time.Since(c.crowd.epoch)) }
 func (t instant) add(d time.Duration) instant     { return t + instant(d) }
 func (t instant) since(old instant) time.Duration { return time.Duration(t - old) }
 
@@ -40,7 +40,7 @@ func (c *Client) instantOf(deadline time.Time) instant {
 	if deadline.IsZero() {
 		return c.now().add(min(c.options.Timeout, math.MaxInt64/2))
 	}
-	return instant(deadline.Sub(c.epoch))
+	return instant(deadline.Sub(c.crowd.epoch))
 }
 
 // backoff doubles from first to limit, and draws from the upper half of that.
@@ -112,7 +112,7 @@ func (c *Client) expire(b *batch, now instant, failed failures) failures {
 
 // watch pings a quiet link, gives up on a dead one, and returns when to look again.
 func (c *Client) watch(now instant) (next instant) {
-	if l := c.retired; l != nil && now.since(l.progress) > l.patience() {
+	if l := c.retired; l != nil && now.since(l.progress) > l.patience(now) {
 		c.drop(l)
 	}
 	l := c.link
@@ -131,21 +131,22 @@ func (c *Client) watch(now instant) (next instant) {
 		return now.add(time.Second)
 	}
 	if l.pinged == 0 {
-		if due := max(l.heard, l.progress).add(c.tolerableSilence(l)); due > now {
+		if due := max(l.heard, l.progress).add(c.tolerableSilence(l, now)); due > now {
 			return due
 		}
 		l.pinged = now
 		c.ping(l, now)
 		c.ping(c.spare, now)
 	}
-	return now.add(pingAfter / 2)
+	// The longer it has been, the less it matters just when the client looks again.
+	return now.add(min(max(pingAfter, l.leeway(now), now.since(l.pinged)-patience)/2, time.Second))
 }
 
 // tolerableSilence is shorter for a client that has somewhere to go. It doubles with
 // each ping that is answered while the calls are not.
-func (c *Client) tolerableSilence(l *link) time.Duration {
+func (c *Client) tolerableSilence(l *link, now instant) time.Duration {
 	if c.spare == nil {
-		return pingAfter
+		return pingAfter + l.leeway(now)
 	}
 	return min(max(c.gap.limit(), l.heard.since(l.progress)), pingAfter)
 }
@@ -161,12 +162,15 @@ func (l *link) excuse(late time.Duration, now instant) {
 	}
 }
 
-func (l *link) patience() time.Duration { return patience + 4*l.roundTrip }
+// leeway is added to every limit on a replica whose answers have been late.
+func (l *link) leeway(now instant) time.Duration { return 2 * l.replica.backlog.delay(now) }
+
+func (l *link) patience(now instant) time.Duration { return patience + 4*l.roundTrip + l.leeway(now) }
 
 // stalled leaves out readers of the log, who wait for as long as nothing is written.
 func (l *link) stalled(now instant) bool {
 	for _, owed := range l.owed[:pb.Verb_VERB_READ_LOG] {
-		if owed.batches > 0 && now.since(owed.progress) > stallAfter+4*l.roundTrip {
+		if owed.batches > 0 && now.since(owed.progress) > stallAfter+4*l.roundTrip+2*l.leeway(now) {
 			return true
 		}
 	}
@@ -182,6 +186,7 @@ const (
 	stalled           // it answers only pings
 	mute              // it is frozen or cut off
 	unlinked          // there is no link
+	troubles
 )
 
 // assess judges the current link, and tells navigate if the verdict has changed.
@@ -191,11 +196,11 @@ func (c *Client) assess(now instant) {
 	switch l := c.link; {
 	case l == nil:
 		verdict = unlinked
-	case l.pinged != 0 && now.since(l.pinged) > l.patience():
+	case l.pinged != 0 && now.since(l.pinged) > l.patience(now):
 		verdict = mute
 	case l.stalled(now):
 		verdict = stalled
-	case l.ready && now.since(l.failed) < grudge, !l.ready && (l.away || now.since(l.changed) > l.patience()):
+	case l.ready && now.since(l.failed) < grudge, !l.ready && (l.away || now.since(l.changed) > l.patience(now)):
 		verdict = unwilling
 	case !l.ready:
 		c.wakeBy(now.add(pingAfter))

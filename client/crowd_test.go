@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// crowd connects clients that all prefer the first machine.
+func (w *world) crowd(size int) (clients []*client.Client) {
+	for range size {
+		clients = append(clients, w.client(client.Options{InOrder: true}))
+	}
+	for _, c := range clients {
+		w.must(c.Connect(w.Context()))
+	}
+	return clients
+}
+
+type tally struct{ answered, refused, unknown atomic.Int64 }
+
+// trickle has each client make three calls a second, each with the time that left allows.
+func trickle(clients []*client.Client, span time.Duration, left func(*rand.Rand) time.Duration) *tally {
+	var ends tally
+	var calls sync.WaitGroup
+	random := rand.New(rand.NewPCG(1, 1))
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second / time.Duration(3*len(clients))) {
+		calls.Add(1)
+		clients[random.IntN(len(clients))].SubmitAsync(time.Now().Add(left(random)), []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
+			defer calls.Done()
+			switch {
+			case err == nil:
+				ends.answered.Add(1)
+			case errors.Is(err, client.ErrRefused):
+				ends.refused.Add(1)
+			default:
+				ends.unknown.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return &ends
+}
+
+func always(left time.Duration) func(*rand.Rand) time.Duration {
+	return func(*rand.Rand) time.Duration { return left }
+}
+
+func TestACrowdSettlesAtWhatAReplicaCanTake(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		clients := w.crowd(100)
+		w.machines[0].slowTo(5 * time.Millisecond) // a third of the calls, were each a request
+		ends := trickle(clients, 25*time.Second, always(10*time.Second))
+		if lost := ends.refused.Load() + ends.unknown.Load(); lost > 0 {
+			w.Errorf("%d calls were lost", lost)
+		}
+		if dials := w.machines[1].attempts(); dials > 10 {
+			w.Errorf("%d clients took lateness for a fault", dials)
+		}
+	})
+}
+
+func TestACallThatWouldSpendItsTimeInABacklogIsRefused(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		clients := w.crowd(100)
+		w.machines[0].slowTo(5 * time.Millisecond)
+		// Callers that have fallen behind make calls that are nearly out of time.
+		ends := trickle(clients, 30*time.Second, func(random *rand.Rand) time.Duration {
+			return []time.Duration{200 * time.Millisecond, 10 * time.Second}[random.IntN(2)]
+		})
+		if answered, unknown := ends.answered.Load(), ends.unknown.Load(); answered < 4300 || unknown > answered/10 {
+			w.Errorf("%d calls were answered, and the work for %d was wasted", answered, unknown)
+		}
+		w.machines[0].slowTo(0)
+		time.Sleep(time.Second)
+		if ends := trickle(clients, time.Second, always(200*time.Millisecond)); ends.refused.Load() > 0 {
+			w.Errorf("%d calls were refused after the backlog had gone", ends.refused.Load())
+		}
+	})
+}
+
+func TestOnePauseIsNoReasonToRefuse(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		clients, m := w.crowd(20), w.machines[0]
+		time.AfterFunc(time.Second, m.freeze)
+		time.AfterFunc(3*time.Second, m.thaw)
+		trickle(clients, 3*time.Second, always(10*time.Second))
+		if ends := trickle(clients, 2*time.Second, always(100*time.Millisecond)); ends.refused.Load() > 0 {
+			w.Errorf("%d calls were refused", ends.refused.Load())
+		}
+	})
+}
+
+func TestACrowdDialsOnceEach(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		for _, m := range w.machines {
+			m.slowTo(time.Millisecond)
+		}
+		clients := w.crowd(500)
+		if others := w.machines[1].attempts() + w.machines[2].attempts(); others > len(clients)/5 {
+			w.Errorf("%d clients tired of waiting their turn", others)
+		}
+		time.Sleep(10 * time.Second)
+		before := w.machines[0].attempts()
+		w.machines[0].kill()
+		time.Sleep(5 * time.Second)
+		if vain := w.machines[0].attempts() - before; vain > len(clients)/2 {
+			w.Errorf("a dead replica was dialled %d times", vain)
+		}
+		for _, c := range clients {
+			w.must(c.Connect(w.within(time.Millisecond)))
+		}
+	})
+}
