@@ -17,6 +17,9 @@ const (
 	// leastShare of the total is what a flow keeps however often it yields, so that
 	// the pieces that it has been given don't take for ever.
 	leastShare = 64
+	// levelling is the part of its rate that the slowest flow takes over from the
+	// fastest in a second, while that has over half as much again.
+	levelling = 0.15
 	// restTime without a request takes a donor out of the sharing of rates.
 	restTime = time.Second
 	// freshTimeouts is for how many timeouts an offer is believed, and
@@ -47,6 +50,7 @@ type peer struct {
 	probeAt    time.Duration
 
 	engaged      bool // its flow has a share of the total rate
+	busyUntil    time.Duration // its probes have lately waited for a processor
 	suspectUntil time.Duration
 	lacks        struct { // entries that it offered and then didn't send
 		first, last vsr.Index
@@ -118,6 +122,9 @@ func (s *peers) hear(now time.Duration, p *peer, o offer) {
 		return
 	}
 	p.flow.throttle.observe(now, now-o.Sent)
+	if p.near && p.flow.throttle.unsteady() {
+		p.busyUntil = now + slowTime
+	}
 	p.offer, p.freshUntil = o, now+freshTimeouts*s.timeout
 }
 
@@ -159,9 +166,10 @@ func (s *peers) reserved(now time.Duration, p *peer) bool {
 }
 
 // leads reports whether q is a near follower in good form, to which far ones yield.
+// One whose machine is busy would supply the whole copy at its clients' expense.
 func (s *peers) leads(now time.Duration, q *peer) bool {
 	capped := q.offer.Ceiling > 0 && q.flow.throttle.rate >= float64(q.offer.Ceiling)
-	return q.near && q.engaged && q.fresh(now) && now >= q.flow.slowUntil && !capped && s.class(now, q) == follower
+	return q.near && q.engaged && q.fresh(now) && now >= max(q.flow.slowUntil, q.busyUntil) && !capped && s.class(now, q) == follower
 }
 
 // yielding reports whether p is to leave the link to a near follower. It still
@@ -321,7 +329,33 @@ func (s *peers) tick(now time.Duration, config Config, strained bool) {
 			s.easedAt = now
 		}
 	}
+	s.level(now, elapsed)
 	s.share(now, config)
+}
+
+// level moves equals toward equal shares. Left to contend, the flow with the most
+// jitter is the last to see each queue, and so the busiest donor ends up with all.
+func (s *peers) level(now, elapsed time.Duration) {
+	var least, most *throttle
+	for _, p := range s.all {
+		if s.leads(now, p) {
+			return
+		}
+		t := &p.flow.throttle
+		if !p.engaged {
+			continue
+		}
+		if most == nil || t.rate > most.rate {
+			most = t
+		}
+		if (least == nil || t.rate < least.rate) && p.flow.hungry(now) && now >= p.flow.slowUntil && t.cutQueue == 0 {
+			least = t
+		}
+	}
+	if least != nil && most.rate > 1.5*least.rate {
+		moved := least.rate * levelling * elapsed.Seconds()
+		most.rate, least.rate = most.rate-moved, least.rate+moved
+	}
 }
 
 func (s *peers) age(now time.Duration) {

@@ -16,6 +16,8 @@ const (
 	// the rate is cut for it.
 	patiencePerJitter = 60
 	maxPatience       = 80 * time.Millisecond
+	// jitterSteps is over how many probes the jitter is averaged.
+	jitterSteps = 32
 	// noticeTime is about how long a queue grows before the probes show it.
 	noticeTime = 100 * time.Millisecond
 	// leastRate keeps a flow alive enough to learn that its path has cleared.
@@ -84,6 +86,9 @@ func (t *throttle) excess() time.Duration { return t.queue() - queueTarget - 2*t
 
 func (t *throttle) full() bool { return t.excess() > 0 }
 
+// unsteady reports whether round trips scatter by more than a full link would add.
+func (t *throttle) unsteady() bool { return t.steps == jitterSteps && t.jitter > queueTarget }
+
 // observe takes a probe's round trip.
 func (t *throttle) observe(now, trip time.Duration) {
 	trip = max(trip, 1)
@@ -99,7 +104,7 @@ func (t *throttle) observe(now, trip time.Duration) {
 	// for little, so that one stall can't blind the throttle.
 	if t.trips[0] != 0 && !t.full() {
 		step := min((trip - t.trips[0]).Abs(), queueTarget+2*t.jitter)
-		t.steps = min(t.steps+1, 32)
+		t.steps = min(t.steps+1, jitterSteps)
 		t.jitter += (step - t.jitter) / time.Duration(t.steps)
 	}
 	t.usualDelay += (trip - t.base() - t.usualDelay) / 64

@@ -155,21 +155,40 @@ func TestABusyProcessorCostsLittleOfTheLink(t *testing.T) {
 	p.run(60*time.Second).expect(t, 0.8, 2*time.Millisecond)
 }
 
-// The file holds the delays, in steps, of successive probes to a real donor: a virtual
-// machine of four cores, two thirds busy, whose link was not full.
-func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
+// makeBusy replays the delays of successive probes to a real donor: a virtual machine
+// of four cores, two thirds busy, whose link was not full. The file has them in steps.
+func (p *path) makeBusy(t *testing.T, donors ...vsr.Slot) {
+	t.Helper()
 	text, err := os.ReadFile("testdata/busy-donor.txt")
 	if err != nil {
 		t.Fatal(err)
 	}
 	delays := strings.Fields(string(text))
+	p.noise = func(slot vsr.Slot) time.Duration {
+		if !slices.Contains(donors, slot) {
+			return 0
+		}
+		steps, _ := strconv.Atoi(delays[(int(p.now/tick)+200*int(slot))%len(delays)])
+		return time.Duration(steps) * step
+	}
+}
+
+func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
 	for _, donors := range [][]vsr.Slot{{2}, {1, 2, 4}, {0, 1, 4}} {
 		p := newPath(gigabit, donors...)
-		p.noise = func(slot vsr.Slot) time.Duration {
-			steps, _ := strconv.Atoi(delays[(int(p.now/tick)+200*int(slot))%len(delays)])
-			return time.Duration(steps) * step
-		}
+		p.makeBusy(t, donors...)
 		p.run(40*time.Second).expect(t, 0.88, 5*time.Millisecond)
+	}
+}
+
+func TestABusyDonorIsNotLeftToDoMostOfTheWork(t *testing.T) {
+	for _, busy := range [][]vsr.Slot{{2}, {1, 2}, {1, 2, 4}} {
+		p := newPath(gigabit, 1, 2, 4)
+		p.makeBusy(t, busy...)
+		p.run(20 * time.Second)
+		if r := p.run(30 * time.Second); slices.Max(r.bySlot[:]) > 0.5 {
+			t.Errorf("with %v busy, the shares are %.2f", busy, r.bySlot[:len(sites)])
+		}
 	}
 }
 
