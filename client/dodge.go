@@ -99,6 +99,16 @@ func (c *Client) pursue(l *link, verb pb.Verb, now instant) (overtaken, next ins
 	return never, never
 }
 
+// slowEverywhere reports whether the link's writes are overdue, and the probe that went
+// after them has done no better.
+func (c *Client) slowEverywhere() bool {
+	if c.spare == nil {
+		return false
+	}
+	owed, p := &c.link.owed[pb.Verb_VERB_SUBMIT], &c.spare.probes[pb.Verb_VERB_SUBMIT]
+	return owed.batches > 0 && (p.out || p.sent > owed.progress) && p.overtook == 0
+}
+
 // probed takes the answer to a probe. One that was slow too shows nothing.
 func (c *Client) probed(l *link, verb pb.Verb, succeeded bool, now instant) {
 	p := &l.probes[verb]

@@ -72,9 +72,12 @@ func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 }
 
 func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
-	for name, fault := range map[string]struct{ strike, mend func(*machine) }{
-		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }},
-		"the client's own network does": {(*machine).freeze, (*machine).thaw},
+	for name, fault := range map[string]struct {
+		strike, mend func(*machine)
+		until        time.Duration
+	}{
+		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }, 3 * time.Second},
+		"the client's own network does": {(*machine).freeze, (*machine).thaw, 250 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, threeSites, func(w *world) {
@@ -82,7 +85,7 @@ func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 				before := w.writesSeen()
 				for _, m := range w.machines {
 					time.AfterFunc(100*time.Millisecond, func() { fault.strike(m) })
-					time.AfterFunc(250*time.Millisecond, func() { fault.mend(m) })
+					time.AfterFunc(fault.until, func() { fault.mend(m) })
 				}
 				w.stream(c, time.Second)
 				if sent := w.writesSeen() - before; sent != 1000 || c.Address() != w.machines[0].address {

@@ -198,7 +198,7 @@ func (c *Client) assess(now instant) {
 		verdict = unlinked
 	case l.pinged != 0 && now.since(l.pinged) > l.patience(now):
 		verdict = mute
-	case l.stalled(now):
+	case l.stalled(now) && !c.slowEverywhere():
 		verdict = stalled
 	case l.ready && now.since(l.failed) < grudge, !l.ready && (l.away || now.since(l.changed) > l.patience(now)):
 		verdict = unwilling
