@@ -176,11 +176,12 @@ func (a *Agent) makeRoom() {
 	}
 }
 
-// nothingToCopy reports whether even the primary has no more than this replica.
-// After a roll call that can be so for good: the only holder of a checkpoint is
-// gone, and nothing commits until this replica gives up on it.
+// nothingToCopy reports whether even the primary, which may be this replica, has no
+// more. After a roll call that can be so for good: the only holder of a checkpoint
+// is gone, and nothing commits until this replica gives up on it.
 func (a *Agent) nothingToCopy() bool {
-	return a.peers.any(a.now, func(p *peer) bool { return p.offer.Leading && p.offer.Last <= a.learned() }) &&
+	leading := a.local.Leading && a.peers.surveyed(a.now)
+	return (leading || a.peers.any(a.now, func(p *peer) bool { return p.offer.Leading && p.offer.Last <= a.learned() })) &&
 		a.peers.newest(a.now, a.usefulBeyond()) == noCheckpoint
 }
 

@@ -98,7 +98,7 @@ var mutants = []mutant{
 	}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
-	// Stalls. The last six were real.
+	// Stalls. The last seven were real.
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
@@ -113,5 +113,6 @@ var mutants = []mutant{
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
+	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `(leading || a.peers`, `(leading && false || a.peers`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }
