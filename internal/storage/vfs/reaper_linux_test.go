@@ -28,7 +28,7 @@ func TestOnlyAFileThatNobodyCanReadIsShortened(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		shorten(file)
+		new(reaper).shorten(doomed{file, size})
 		left, err := osFile{file}.Size()
 		if want := leases && name == "nobody"; err != nil || (left < size) != want {
 			t.Errorf("kept by %s, the file has %d bytes left (%v)", name, left, err)
