@@ -101,7 +101,7 @@ func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 		if a.find(&op.ID) != 0 {
 			return AccountExists
 		}
-		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency}, 0)
+		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency})
 		a.directory.table.insert(a.directory.table.hash(&op.ID), Ordinal(a.directory.count))
 		return Applied
 	}
@@ -146,7 +146,7 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 }
 
 // add appends an account to the columns, but not to the table.
-func (a *Accounts) add(t terms, balance int64) {
+func (a *Accounts) add(t terms) {
 	if uint64(a.directory.count) == math.MaxUint32 {
 		panic("ledger: more accounts than ordinals") // 200 GB of memory come first
 	}
@@ -156,5 +156,5 @@ func (a *Accounts) add(t terms, balance int64) {
 	}
 	a.directory.count++
 	o := Ordinal(a.directory.count)
-	*a.directory.terms(o), *a.writable(o) = t, balance
+	*a.directory.terms(o), *a.writable(o) = t, 0
 }

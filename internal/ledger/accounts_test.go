@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -140,7 +141,7 @@ func TestSnapshotsStandStill(t *testing.T) {
 
 func restore(count int, terms, balances []byte) (*Accounts, error) {
 	r := NewRestorer(count)
-	if err := r.Add(terms, balances); err != nil {
+	if err := errors.Join(r.AddTerms(terms, count), r.AddBalances(balances, count)); err != nil {
 		return nil, err
 	}
 	return r.Finish()

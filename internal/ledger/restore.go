@@ -11,49 +11,73 @@ import (
 // minSharedAccounts is the size of ledger from which several cores restore it.
 const minSharedAccounts = 1 << 16
 
-// A Restorer makes accounts again from what a [Snapshot] encoded.
+// A Restorer makes accounts again from what a [Snapshot] encoded. An account's
+// terms come before its balance, perhaps long before.
 type Restorer struct {
-	accounts *Accounts
-	count    int
+	accounts          *Accounts
+	indexed, balanced int // how many are in the table, and have their balances
 }
 
-// NewRestorer prepares for this many accounts.
+// NewRestorer prepares for about this many accounts.
 func NewRestorer(count int) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
 	a.termsArena.reserve(pages)
 	a.balanceArena.reserve(2 * pages) // half for the copies that a snapshot causes
 	a.directory.table.reserve(count)
-	return &Restorer{accounts: a, count: count}
+	return &Restorer{accounts: a}
 }
 
-// Add takes the next accounts, as AppendTerms and AppendBalances encoded them.
-func (r *Restorer) Add(encodedTerms, encodedBalances []byte) error {
-	rows, balances := wire.NewReader(encodedTerms), wire.NewReader(encodedBalances)
-	for rows.Len() > 0 {
+// AddTerms takes the next count accounts, as AppendTerms encoded them.
+func (r *Restorer) AddTerms(encoded []byte, count int) error {
+	rows := wire.NewReader(encoded)
+	for ; count > 0 && rows.Len() > 0; count-- {
 		var t terms
 		rows.Fill(t.id[:])
 		rows.Fill(t.currency[:])
 		t.overdraft = int64(rows.Uvarint() - 1)
 		rows.Require(t.overdraft >= Unlimited && t.currency.valid())
-		r.accounts.add(t, balances.Varint())
+		r.accounts.add(t)
 	}
-	if err := errors.Join(rows.Finish(), balances.Finish()); err != nil {
-		return fmt.Errorf("accounts: %w", err)
+	rows.Require(count == 0)
+	if err := rows.Finish(); err != nil {
+		return fmt.Errorf("accounts' terms: %w", err)
 	}
 	return nil
 }
 
-// Finish builds the table and returns the accounts.
-func (r *Restorer) Finish() (*Accounts, error) {
-	a := r.accounts
-	if a.directory.count != r.count {
-		return nil, fmt.Errorf("%d accounts were listed, and %d found", r.count, a.directory.count)
+// AddBalances takes the next count balances, as AppendBalances encoded them.
+func (r *Restorer) AddBalances(encoded []byte, count int) error {
+	rows := wire.NewReader(encoded)
+	for ; count > 0 && rows.Len() > 0 && r.balanced < r.accounts.directory.count; count-- {
+		r.balanced++
+		*r.accounts.writable(Ordinal(r.balanced)) = rows.Varint()
 	}
+	rows.Require(count == 0)
+	if err := rows.Finish(); err != nil {
+		return fmt.Errorf("accounts' balances: %w", err)
+	}
+	return nil
+}
+
+// Index enters the accounts added so far in the table, which spares Finish that.
+func (r *Restorer) Index() error { return r.index(false) }
+
+func (r *Restorer) index(shared bool) error {
 	var errs [maxWorkers]error
-	sideBySide(r.count >= minSharedAccounts, func(worker, workers int) {
-		errs[worker] = a.fillShards(uint64(worker*shardCount/workers), uint64(shardCount/workers))
+	sideBySide(shared, func(worker, workers int) {
+		errs[worker] = r.accounts.fillShards(r.indexed, uint64(worker*shardCount/workers), uint64(shardCount/workers))
 	})
-	return a, errors.Join(errs[:]...)
+	r.indexed = r.accounts.directory.count
+	return errors.Join(errs[:]...)
+}
+
+// Finish returns the accounts.
+func (r *Restorer) Finish() (*Accounts, error) {
+	count := r.accounts.directory.count
+	if r.balanced != count {
+		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
+	}
+	return r.accounts, r.index(count-r.indexed >= minSharedAccounts)
 }
 
 // An entrant is an account on its way into the table.
@@ -62,10 +86,10 @@ type entrant struct {
 	ordinal Ordinal
 }
 
-// fillShards enters the accounts that belong in some of the table's shards.
-func (a *Accounts) fillShards(first, count uint64) error {
+// fillShards enters the accounts, after skipping some, that belong in some of the table's shards.
+func (a *Accounts) fillShards(skip int, first, count uint64) error {
 	batch := make([]entrant, 0, 2*Stride)
-	for i := range a.directory.count {
+	for i := skip; i < a.directory.count; i++ {
 		ordinal := Ordinal(i + 1)
 		if hash := a.directory.table.hash(&a.directory.terms(ordinal).id); hash%shardCount-first < count {
 			batch = append(batch, entrant{hash, ordinal})

@@ -14,12 +14,12 @@ import (
 // A checkpointCopy brings the store to a peer's checkpoint, in two stages.
 //
 // At first it roams: it aims at each new checkpoint as one appears, and copies
-// only segments, newest first. Nothing is lost by a change of aim, since a
-// segment either is in the new checkpoint too or has expired, and no donor keeps
-// anything back.
+// only the accounts' terms and the segments, newest first. Nothing is lost by a
+// change of aim, since such a blob either is in the new checkpoint too or has
+// expired, and no donor keeps anything back.
 //
 // Once it has all but the latest segments it settles on one checkpoint, leases
-// it, and copies its state. Meanwhile it stages the log that follows, so it does
+// it, and copies its balances. Meanwhile it stages the log that follows, so it does
 // not matter how many newer checkpoints come and go, or what the donors trim. If
 // the checkpoint or that log slips away all the same, it roams again.
 type checkpointCopy struct {
@@ -75,7 +75,7 @@ func (c *checkpointCopy) wanted() (refs []blob.Ref) {
 	if c.next != noCheckpoint {
 		refs = append(refs, c.next.Manifest)
 	}
-	if refs = append(refs, c.plan.Segments...); c.final() {
+	if refs = slices.Concat(refs, c.plan.Lasting, c.plan.Segments); c.final() {
 		refs = append(refs, c.plan.State...)
 	}
 	return refs

@@ -93,7 +93,7 @@ func (a *Agent) bytesLeft() int64 {
 		left += c.next.Bytes
 	case !c.final():
 		for _, ref := range c.plan.State {
-			if !a.blobs.Has(ref) {
+			if !a.blobs.Has(ref) && !slices.Contains(c.plan.Lasting, ref) {
 				left += ref.Size
 			}
 		}

@@ -27,7 +27,7 @@ func (s *Store) Aim(c Checkpoint) (Plan, error) {
 	s.shelf.aim = k
 	s.mu.Unlock()
 
-	plan := Plan{State: k.manifest.State(), Oldest: k.manifest.Oldest}
+	plan := Plan{State: k.manifest.State(), Lasting: k.manifest.Lasting(), Oldest: k.manifest.Oldest}
 	for _, listed := range slices.Backward(k.manifest.Segments) {
 		plan.Segments = append(plan.Segments, listed.Ref)
 	}
@@ -54,6 +54,9 @@ func (s *Store) loadCopied(c Checkpoint) (*kept, error) {
 	if k.Checkpoint != c {
 		return nil, fmt.Errorf("%w (manifest %v is not that of the checkpoint at %v)", ErrDamaged, c.Manifest, c.Base.Point)
 	}
+	if _, aim := s.newestAndAim(); aim != nil {
+		k.loader = aim.loader
+	}
 	_, err = s.openIndex(c.Base.Roster.Log)
 	return k, err
 }
@@ -67,8 +70,8 @@ func (s *Store) Abandon() {
 	}
 }
 
-// IndexCopied indexes the ids of one segment of the aim that has arrived, so that
-// little is left to index after Install. It reports whether there may be another.
+// IndexCopied takes in one blob of the aim that has arrived, so that little is left
+// for Install: a segment's ids, or some accounts. It reports whether there may be another.
 func (s *Store) IndexCopied() (more bool, err error) {
 	_, aim := s.newestAndAim()
 	if aim == nil {
@@ -76,6 +79,10 @@ func (s *Store) IndexCopied() (more bool, err error) {
 	}
 	if err := s.warmIndex(aim); err != nil {
 		return false, err
+	}
+	if loaded, err := aim.loader.Advance(aim.manifest, s.blobs); loaded || err != nil {
+		s.options.Probe("store: accounts loaded ahead of an install")
+		return true, asDamage(err)
 	}
 	for _, listed := range slices.Backward(aim.manifest.Segments) {
 		if s.blobs.Has(listed.Ref) && !s.covers(listed.First, listed.End()) {
@@ -100,9 +107,13 @@ func (s *Store) Install(c Checkpoint) error {
 	if err != nil {
 		return err
 	}
+	refs := slices.Clone(k.state) // some were loaded long ago, and may have gone since
 	for _, listed := range k.manifest.Segments {
-		if !s.blobs.Has(listed.Ref) {
-			return asDamage(fmt.Errorf("segment %v: %w", listed.Ref, blob.ErrMissing))
+		refs = append(refs, listed.Ref)
+	}
+	for _, ref := range refs {
+		if !s.blobs.Has(ref) {
+			return asDamage(fmt.Errorf("blob %v: %w", ref, blob.ErrMissing))
 		}
 	}
 	restored, err := s.restoreWhole(k)

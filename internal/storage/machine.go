@@ -56,7 +56,7 @@ func (s *Store) restore(k *kept) (machine, error) {
 func (s *Store) restoreWhole(k *kept) (m machine, err error) {
 	if m, err = s.restore(k); err == nil {
 		m.lacking = nil
-		m.accounts, err = k.manifest.ReadAccounts(s.blobs)
+		m.accounts, err = k.loader.Finish(k.manifest, s.blobs)
 	}
 	return m, err
 }

@@ -8,17 +8,19 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
-// A kept checkpoint is one whose manifest is in memory. It never changes.
+// A kept checkpoint is one whose manifest is in memory. It never changes, but for
+// what an aim has loaded, which it hands on to the next.
 type kept struct {
 	Checkpoint
 	manifest *checkpoint.Manifest
 	state    []blob.Ref // the manifest and the accounts
+	loader   *checkpoint.Loader
 }
 
 func keep(ref blob.Ref, m *checkpoint.Manifest) *kept {
 	return &kept{
 		Checkpoint: Checkpoint{Base: m.Base, Manifest: ref, Bytes: m.Bytes()},
-		manifest:   m, state: append([]blob.Ref{ref}, m.State()...),
+		manifest:   m, state: append([]blob.Ref{ref}, m.State()...), loader: new(checkpoint.Loader),
 	}
 }
 

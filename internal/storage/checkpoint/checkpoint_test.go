@@ -54,6 +54,45 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestALoaderReadsTermsOnceAcrossCheckpoints(t *testing.T) {
+	blobs, accounts := must(blob.Open(memfs.New())), ledger.NewAccounts()
+	write := func(more, chunkBytes int) *Manifest {
+		for range more {
+			n := accounts.Directory().Len()
+			op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n), byte(n >> 8)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
+			accounts.Execute(&op, new(ledger.Route))
+		}
+		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Route))
+		w := Writer{Manifest: Manifest{Oldest: 1}, Accounts: accounts.Snapshot(), ChunkBytes: chunkBytes}
+		for w.More() {
+			if err := w.WritePart(blobs, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return must(Read(blobs, must(w.Finish(blobs))))
+	}
+	for _, laterChunkBytes := range []int{64, 100} {
+		var loader Loader
+		early := write(200, 64)
+		for must(loader.Advance(early, blobs)) {
+		}
+		late := write(150, laterChunkBytes)
+		if laterChunkBytes == 64 {
+			err := blobs.Collect(func(hash blob.Hash) bool { return hash != early.Parts[0].Terms.Hash })
+			if err != nil || !slices.Equal(loader.loaded, early.Lasting()) {
+				t.Fatalf("%d parts were loaded early (%v)", len(loader.loaded), err)
+			}
+		}
+		restored := must(loader.Finish(late, blobs))
+		for o := range accounts.Directory().Len() {
+			id := accounts.Directory().ID(ledger.Ordinal(o + 1))
+			if got := restored.Get(id); got == nil || *got != *accounts.Get(id) {
+				t.Fatalf("with parts of %d, account %d is %+v", laterChunkBytes, o+1, got)
+			}
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	ref := blob.Sum(make([]byte, 100), 64)
 	m := Manifest{
