@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 )
@@ -25,14 +27,22 @@ type connection struct {
 	site   string
 }
 
+// A trip is a call, and what is needed to count it.
+type trip struct {
+	call history.Call
+	due  time.Duration
+	site string
+}
+
 // A flight is a call that awaits its answer. Flights are reused, callbacks and
 // all, so that the generator makes no garbage and causes no pauses of its own.
 type flight struct {
 	pacer *pacer
 	next  *flight
-	call  history.Call
-	due   time.Duration
-	site  string
+	trip
+	// Of the sender, once it has made the call, and of the answer, whichever
+	// is second sees to the flight.
+	first atomic.Bool
 
 	onReceipts func([]client.Receipt, error)
 	onAccounts func([]*client.Account, uint64, error)
@@ -53,6 +63,9 @@ func (p *pile) take() *flight { return p.top.Swap(nil) }
 // A pacer sends the calls of some connections, each when it is due. A flight goes
 // round three goroutines, so that none waits for another: the pacer's sends it,
 // a client's notes its answer, and a collector counts and records it.
+//
+// Under overload most calls are refused as they are made. For those the sender
+// passes on a copy and keeps the flight, at half the cost in cache misses.
 type pacer struct {
 	script      *history.Script
 	schedule    *schedule
@@ -71,9 +84,15 @@ type pacer struct {
 	sent  int64
 	ended chan struct{}
 
+	refusing sync.Mutex
+	refused  []trip
+
+	_                   cpu.CacheLinePad
 	answered, collected pile
+	_                   cpu.CacheLinePad
 
 	// The collector's.
+	spare   []trip
 	witness witness
 	stats   *Stats
 	mutex   sync.Mutex
@@ -126,6 +145,7 @@ func (p *pacer) launch(c *connection, due time.Duration, now int64) {
 	p.sent++
 	f.call, f.due, f.site = p.schedule.call(), due, c.site
 	f.call.Sent = now
+	f.first.Store(false)
 	deadline := p.began.Add(due + p.deadline)
 	switch f.call.Kind {
 	case history.Write:
@@ -138,6 +158,12 @@ func (p *pacer) launch(c *connection, due time.Duration, now int64) {
 	case history.Lookup:
 		p.ids[0] = p.script.ID(f.call.Subject)
 		c.client.LookupsAsync(deadline, p.ids[:], f.onRecords)
+	}
+	if f.first.Swap(true) {
+		p.refusing.Lock()
+		p.refused = append(p.refused, f.trip)
+		p.refusing.Unlock()
+		f.next, p.free = p.free, f
 	}
 }
 
@@ -165,7 +191,9 @@ func (f *flight) records(records []*client.Record, at uint64, err error) {
 
 func (f *flight) land(err error) {
 	f.call.Done, f.call.Status = history.Now(), toStatus(err)
-	f.pacer.answered.push(f, f)
+	if f.first.Swap(true) {
+		f.pacer.answered.push(f, f)
+	}
 }
 
 // collect runs until every call that was sent has its answer.
@@ -186,19 +214,26 @@ func (p *pacer) collect() {
 }
 
 func (p *pacer) collectPile() (count int64) {
-	first := p.answered.take()
-	if first == nil {
-		return 0
-	}
 	var totals Totals
-	last := first
-	for f := first; f != nil; last, f = f, f.next {
-		p.witness.call(&f.call)
-		p.stats.add(f.site, &f.call, f.due, time.Duration(f.call.Sent-p.beganAt), time.Duration(f.call.Done-p.beganAt))
-		totals.count(&f.call)
+	note := func(t *trip) {
+		p.witness.call(&t.call)
+		p.stats.add(t.site, &t.call, t.due, time.Duration(t.call.Sent-p.beganAt), time.Duration(t.call.Done-p.beganAt))
+		totals.count(&t.call)
 		count++
 	}
-	p.collected.push(first, last)
+	if first := p.answered.take(); first != nil {
+		last := first
+		for f := first; f != nil; last, f = f, f.next {
+			note(&f.trip)
+		}
+		p.collected.push(first, last)
+	}
+	p.refusing.Lock()
+	p.refused, p.spare = p.spare[:0], p.refused
+	p.refusing.Unlock()
+	for i := range p.spare {
+		note(&p.spare[i])
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.totals.add(totals)
