@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// for the minimum. That then starts again from this, and grows with prompt
 	// answers, as TCP's window does.
 	admissionRestartBytes = 16 << 10
+	// A client that is refused holds back by itself for a while, so refusals come in bursts.
+	strainFor = time.Second
 )
 
 // front holds this replica's clients' writes until the primary answers. It
@@ -38,12 +41,13 @@ type front struct {
 	late    int             // of those bytes, in batches that may have been lost
 	oldest  ledger.Position // the first retained, by the latest answer
 
-	lastSent     time.Duration
-	answered     [2]int // bytes, in this admission window and the last
-	floor        int    // what it admits whatever was answered
-	windowEnds   time.Duration
-	lastContact  time.Duration
-	worstLatency time.Duration // since the last tick
+	lastSent      time.Duration
+	answered      [2]int // bytes, in this admission window and the last
+	floor         int    // what it admits whatever was answered
+	windowEnds    time.Duration
+	lastContact   time.Duration
+	strainedUntil time.Duration // a while after the last refusal for overload
+	worstLatency  time.Duration // since the last tick
 }
 
 // A batch is the requests that arrived together.
@@ -94,6 +98,9 @@ func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done
 	default:
 		r.screen.add(&screened{ops, r.Position(), make([]ledger.Receipt, count), done}, suspects)
 		return
+	}
+	if errors.Is(refusal, ErrOverloaded) {
+		f.strainedUntil = r.now + strainFor
 	}
 	r.counters.Refused += int64(count)
 	done(nil, refusal)

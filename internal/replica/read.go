@@ -17,6 +17,9 @@ import (
 const (
 	maxPendingAccounts = 64 << 10
 	maxPendingLookups  = 8 << 10
+	// Look-ups share the disk with the log. While writes are being refused, they get a
+	// quarter of the time: after each job, more are refused for this many times as long.
+	lookupRest = 3
 )
 
 // A Query asks for accounts, and for operations by id.
@@ -32,8 +35,9 @@ type Answer struct {
 }
 
 type readers struct {
-	waiting           []*read // oldest first
-	accounts, lookups int     // ids, waiting or being read
+	waiting             []*read       // oldest first
+	accounts, lookups   int           // ids, waiting or being read
+	finished, restUntil time.Duration // of the last look-ups
 }
 
 type read struct {
@@ -55,7 +59,7 @@ func (r *Replica) Read(q Query, done func(Answer, error)) {
 	switch {
 	case !r.ready() || r.stopping:
 		done(Answer{}, ErrNotReady)
-	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && s.lookups > maxPendingLookups:
+	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && (s.lookups > maxPendingLookups || r.now < s.restUntil):
 		done(Answer{}, ErrOverloaded)
 	default:
 		s.accounts, s.lookups = s.accounts+len(q.Accounts), s.lookups+len(q.Operations)
@@ -93,6 +97,7 @@ func (r *Replica) readOn(lane work.Lane, reads []*read) {
 	if len(reads) == 0 {
 		return
 	}
+	queued := r.now
 	r.env.Go(lane, func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
@@ -106,8 +111,20 @@ func (r *Replica) readOn(lane work.Lane, reads []*read) {
 			for _, q := range reads {
 				r.finishRead(q)
 			}
+			if lane == work.Lookup {
+				r.restLookups(queued)
+			}
 		}
 	})
+}
+
+func (r *Replica) restLookups(queued time.Duration) {
+	s, now := &r.readers, r.env.Now()
+	if now < r.front.strainedUntil {
+		rest := lookupRest * (now - max(queued, s.finished))
+		s.restUntil = min(max(s.restUntil, now)+rest, r.front.strainedUntil)
+	}
+	s.finished = now
 }
 
 func (r *Replica) finishRead(q *read) {
