@@ -158,7 +158,7 @@ func (r *Replica) tickExecutor() {
 	if r.state.Leading && r.now-x.progressed > 2*r.tuning.Election {
 		if successor := r.bestSuccessor(); r.gossip.peers[successor].Position > x.stored.Position {
 			r.probe("primary that cannot execute hands over")
-			r.protocol.HandOver(successor)
+			r.protocol.HandOver(successor, "it cannot execute")
 		}
 	}
 }

@@ -203,15 +203,14 @@ func (r *Replica) placeLeadership(reach time.Duration) {
 	best := r.bestSuccessor()
 	switch {
 	case r.state.Leading && r.stopping:
-		r.protocol.HandOver(best)
+		r.protocol.HandOver(best, "it is stopping")
 	case !r.state.Leading || best == r.config.Slot || !clearlyNearer(g.peers[best].Reach, r.certainReach()):
 		g.outplacedSince = 0
 	case g.outplacedSince == 0:
 		g.outplacedSince = r.now
 	case r.now-g.outplacedSince > 8*r.tuning.Election:
 		r.probe("leadership moves nearer to a quorum")
-		r.record("handing over to a replica nearer to a quorum", "successor", best)
-		r.protocol.HandOver(best)
+		r.protocol.HandOver(best, "another replica is nearer to a quorum")
 		g.outplacedSince = 0
 	}
 }

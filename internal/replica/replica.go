@@ -273,7 +273,7 @@ func (r *Replica) Stop() {
 	r.readClock()
 	r.stopping = true
 	r.protocol.Retire()
-	r.protocol.HandOver(r.bestSuccessor())
+	r.protocol.HandOver(r.bestSuccessor(), "it is stopping")
 }
 
 // Stopped reports whether nobody is waiting on this replica any longer.

@@ -144,7 +144,7 @@ func (q *screened) settle(receipts []ledger.Receipt, oldest ledger.Position) (al
 
 // tickScreen keeps a bad disk from holding up writes that others could commit.
 func (r *Replica) tickScreen() {
-	if s := &r.screen; s.running && !s.stuck && r.now-s.began > r.tuning.Election/4 {
+	if s := &r.screen; s.running && !s.stuck && r.now-s.began > r.tuning.Election/2 {
 		r.probe("screen on a stalled disk lets all through")
 		s.stuck = true
 		r.release(len(s.queue))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,9 @@ func (r *Replica) observe() {
 	}
 	if s.Incarnation != was.Incarnation {
 		r.record("new incarnation", "incarnation", s.Incarnation)
+	}
+	if was.Leading && !s.Leading {
+		r.record("no longer primary", "because", cmp.Or(s.Resigned, "a later view began"))
 	}
 	if s.InTouch && s.View != r.lastView {
 		if r.lastView != 0 {

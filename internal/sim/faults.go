@@ -361,6 +361,6 @@ func (w *world) meddle(_ *task, m *machine) {
 		p.input(func() { p.replica.SetRebuildCeiling(ceiling) })
 	default:
 		successor := pick(w.rand, w.machines...).slot
-		p.input(func() { p.replica.Protocol().HandOver(successor) })
+		p.input(func() { p.replica.Protocol().HandOver(successor, "meddling") })
 	}
 }

@@ -81,7 +81,7 @@ func (r *Replica) onPoll(from Sender, m Poll) {
 		// The asker has promised never to follow this view, and has no way to take
 		// that back. Only a view above its own lets it rejoin.
 		r.probe("stored view above the primary's")
-		r.resign(r.slot)
+		r.resign(r.slot, "a replica has promised a later view")
 		r.enterView(m.View)
 	}
 	if r.lead != nil && !r.log.roster().Has(from.Slot, from.Incarnation) {

@@ -41,6 +41,7 @@ type acknowledgement struct {
 
 type handover struct {
 	successor Slot
+	why       string
 	deadline  time.Duration
 }
 
@@ -48,7 +49,7 @@ type handover struct {
 // the whole log with which the view began.
 func (r *Replica) takeOffice(opening Entry, body []byte) {
 	r.standDown()
-	r.lead = &leadership{opened: r.log.head().Index + 1}
+	r.lead, r.resigned = &leadership{opened: r.log.head().Index + 1}, ""
 	r.recovery.pulling = false
 	r.keepContact()
 	r.append(opening, body)
@@ -207,7 +208,7 @@ func (r *Replica) drainPrimary() {
 	head := r.log.head().Index
 	if h := r.lead.handover; h != nil &&
 		(r.now >= h.deadline || r.log.committed.Index == head && r.ackOf(h.successor).durable == head) {
-		r.resign(h.successor)
+		r.resign(h.successor, h.why)
 	}
 }
 
@@ -255,12 +256,12 @@ func (r *Replica) tickPrimary() {
 	switch {
 	case !r.inTouch():
 		r.probe("primary without a quorum steps down")
-		r.resign(r.slot)
+		r.resign(r.slot, "no quorum answers")
 	case r.writingFor() > r.tuning.Stall:
-		r.resign(r.slot)
+		r.resign(r.slot, "its disk has stalled")
 	case slowDisk:
 		r.probe("primary on a stalled disk hands over")
-		r.HandOver(r.slot)
+		r.HandOver(r.slot, "its disk lags the others'")
 	default:
 		r.reviewRoster()
 	}
@@ -293,7 +294,7 @@ func (r *Replica) supported(since time.Duration) bool {
 
 // HandOver makes a primary take no more proposals, and resign once a successor
 // holds its whole log. Given its own slot, it picks the follower furthest ahead.
-func (r *Replica) HandOver(successor Slot) {
+func (r *Replica) HandOver(successor Slot, why string) {
 	if r.lead == nil || r.lead.handover != nil {
 		return
 	}
@@ -305,12 +306,13 @@ func (r *Replica) HandOver(successor Slot) {
 			}
 		}
 	}
-	r.lead.handover = &handover{successor: successor, deadline: r.now + r.tuning.Election/2}
+	r.lead.handover = &handover{successor: successor, why: why, deadline: r.now + r.tuning.Election/2}
 }
 
 // resign spares the followers their timeout. They still hold a pre-vote, so a
 // primary that was deposed long ago disturbs nobody by resigning.
-func (r *Replica) resign(successor Slot) {
+func (r *Replica) resign(successor Slot, why string) {
+	r.resigned = why
 	for slot := range r.others {
 		r.send(slot, Resign{View: r.promise.View, Commit: r.log.committed.Point, Successor: successor})
 	}

@@ -80,6 +80,7 @@ type Replica struct {
 	call     *rollCall
 	poll     *poll
 	founding *founding
+	resigned string // see State
 
 	upstream upstream
 	patience patience

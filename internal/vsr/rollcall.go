@@ -251,7 +251,7 @@ func (r *Replica) commitOpening(opening *Entry) {
 	}
 	if r.commit(opening.Index); !r.voter {
 		r.probe("roll call's caller is the one behind")
-		r.resign(r.slot)
+		r.resign(r.slot, "it is not yet fit to vote")
 	}
 }
 

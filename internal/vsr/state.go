@@ -15,6 +15,8 @@ type State struct {
 	Primary Slot
 	Leader  Incarnation // the primary's, once heard
 	Leading bool
+	// Resigned is why it last left that office, unless it was deposed.
+	Resigned string
 	// RollCall says that it has called or answered a roll call, or a founding,
 	// and has neither a vote nor word of a working cluster yet.
 	RollCall bool
@@ -44,7 +46,7 @@ func (r *Replica) State() State {
 		Stored: stored, Leader: leader,
 		Sender: r.Self(), Promise: r.promise,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
-		InTouch: r.inTouch(), Primary: r.owner(r.promise.View), Leading: r.lead != nil,
+		InTouch: r.inTouch(), Primary: r.owner(r.promise.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
 		Behind:           r.recovery.pulling && r.recovery.admitted && r.lead == nil && r.call == nil,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.since > 2*r.tuning.Election,
