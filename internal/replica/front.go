@@ -90,7 +90,7 @@ func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done
 		refusal = ErrNotReady
 	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
-	case len(suspects) == 0 || r.screen.stuck:
+	case len(suspects) == 0:
 		r.enqueue(vsr.KindOperations, ops, r.Position(), request{count, done})
 		return
 	case r.screen.full():
@@ -99,8 +99,12 @@ func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done
 		r.screen.add(&screened{ops, r.Position(), make([]ledger.Receipt, count), done}, suspects)
 		return
 	}
+	r.refuse(count, refusal, done)
+}
+
+func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, error)) {
 	if errors.Is(refusal, ErrOverloaded) {
-		f.strainedUntil = r.now + strainFor
+		r.front.strainedUntil = r.now + strainFor
 	}
 	r.counters.Refused += int64(count)
 	done(nil, refusal)

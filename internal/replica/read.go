@@ -17,9 +17,9 @@ import (
 const (
 	maxPendingAccounts = 64 << 10
 	maxPendingLookups  = 8 << 10
-	// Look-ups share the disk with the log. While writes are being refused, they get a
-	// quarter of the time: after each job, more are refused for this many times as long.
-	lookupRest = 3
+	// Look-ups share the disk with the log. While writes are being refused, they get an
+	// eighth of the time: after each job, more are refused for this many times as long.
+	lookupRest = 7
 )
 
 // A Query asks for accounts, and for operations by id.

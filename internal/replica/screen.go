@@ -15,10 +15,13 @@ import (
 const (
 	// Beyond either bound a request with suspects is refused, so a storm of old
 	// retries holds up only its own kind.
-	maxSuspects      = 8 << 10
-	maxScreenedBytes = 8 << 20
+	maxSuspects      = 4 << 10
+	maxScreenedBytes = 3 << 20
 	// passSuspects keeps a job short on any disk that works.
-	passSuspects = 256
+	passSuspects = 64
+	// While this disk is stalled, so many a tick go to the log, and the rest are refused.
+	// If the cause is a storm, all of them would stall every other disk too.
+	stalledSuspects = 4
 )
 
 // The screen answers old retries before they reach the log.
@@ -35,7 +38,7 @@ type screen struct {
 	bytes   int
 	running bool
 	began   time.Duration
-	stuck   bool // on the disk: let everything through until the job returns
+	stuck   bool // the job's suspects are gone from the queue
 }
 
 type suspect struct {
@@ -144,9 +147,17 @@ func (q *screened) settle(receipts []ledger.Receipt, oldest ledger.Position) (al
 
 // tickScreen keeps a bad disk from holding up writes that others could commit.
 func (r *Replica) tickScreen() {
-	if s := &r.screen; s.running && !s.stuck && r.now-s.began > r.tuning.Election/2 {
-		r.probe("screen on a stalled disk lets all through")
-		s.stuck = true
-		r.release(len(s.queue))
+	s := &r.screen
+	if !s.running || r.now-s.began <= r.tuning.Election/2 || len(s.queue) == 0 {
+		return
 	}
+	r.probe("screen on a stalled disk lets a few through")
+	s.stuck = true
+	r.release(min(len(s.queue), stalledSuspects))
+	for _, each := range s.queue {
+		if each.last {
+			r.refuse(len(each.request.receipts), ErrOverloaded, each.request.done)
+		}
+	}
+	s.queue, s.bytes = nil, 0
 }
