@@ -32,6 +32,7 @@ type executor struct {
 	waiting    bool // the store has asked for a rest: try again after other work
 	blocked    bool // on damaged data
 	progressed time.Duration
+	stuckOn    vsr.Index // what was committed when progress became overdue
 }
 
 // An execution is what one job did.
@@ -154,9 +155,14 @@ func (r *Replica) tickExecutor() {
 	}
 	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy())
 
-	// A primary that commits but cannot execute answers nobody.
-	if r.state.Leading && r.now-x.progressed > 2*r.tuning.Election {
-		if successor := r.bestSuccessor(); r.gossip.peers[successor].Position > x.stored.Position {
+	// A primary that commits but cannot execute answers nobody. But every replica
+	// executes the same entries, so what holds one up may well hold up all. A
+	// successor must have shown that it can get past them.
+	switch idle := r.now - x.progressed; {
+	case idle <= r.tuning.Election:
+		x.stuckOn = r.state.Commit.Index
+	case idle > 2*r.tuning.Election && r.state.Leading:
+		if successor := r.bestSuccessor(); r.gossip.peers[successor].Applied >= max(x.stuckOn, r.applied()+1) {
 			r.probe("primary that cannot execute hands over")
 			r.protocol.HandOver(successor, "it cannot execute")
 		}

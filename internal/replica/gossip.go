@@ -79,7 +79,7 @@ func (r *Replica) tickGossip() {
 		return
 	}
 	g.nextBeacon = r.now + 2*r.tuning.Heartbeat
-	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position()}
+	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position(), Applied: r.applied()}
 	if n := len(g.marks); n > 0 {
 		self.Mark = g.marks[n-1]
 	}
