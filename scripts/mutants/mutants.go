@@ -18,7 +18,7 @@ var mutants = []mutant{
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation = seat }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation, r.recovery.offered = seat, true }
 			return r`},
 	}},
 
