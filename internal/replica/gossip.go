@@ -97,6 +97,7 @@ func (r *Replica) tickGossip() {
 		r.env.SendUrgent(slot, m.append(header(beaconChannel, r.state.Sender)))
 	}
 	r.compareMarks()
+	r.protocol.SetElectionTimeout(r.electionTimeout())
 	r.placeLeadership(self.Reach)
 }
 
@@ -142,17 +143,34 @@ func (r *Replica) reach() time.Duration {
 	return unreachable
 }
 
-// unrest returns that of the peer that completes the nearest quorum. Distance delays
-// every beacon alike. A busy processor delays each differently, and even the luckiest
-// somewhat.
+// unrest returns how much the round trips vary, even to the calmest quorum. Distance
+// delays every beacon alike. A busy processor delays each differently, and even the
+// luckiest somewhat.
 func (r *Replica) unrest() time.Duration {
-	reach := r.reach()
+	var unrests []time.Duration
 	for slot := range r.gossip.peers {
-		if p := &r.gossip.peers[slot]; p.roundTrip() == reach {
-			return p.unrest()
+		// Not only those within reach: after a stall of this replica's own, none is.
+		if p := &r.gossip.peers[slot]; p.heard != 0 && r.now-p.heard < 10*r.tuning.Election {
+			unrests = append(unrests, p.unrest())
 		}
 	}
+	if needed := len(r.config.Sites) / 2; len(unrests) >= needed {
+		slices.Sort(unrests)
+		return unrests[needed-1]
+	}
 	return 0
+}
+
+// electionTimeout is up to three times the usual on machines that are short of
+// processors. There a sound primary stalls now and then, for tens of times the unrest,
+// and a new one would do the same.
+func (r *Replica) electionTimeout() time.Duration {
+	const calm, stretch = 2 * time.Millisecond, 40
+	unrest := r.unrest()
+	if r.state.InTouch && !r.state.Leading {
+		unrest = max(unrest, r.gossip.peers[r.state.Primary].unrest())
+	}
+	return r.tuning.Election + min(stretch*max(unrest-calm, 0), 2*r.tuning.Election)
 }
 
 // certainReach is the part of the reach that is surely distance. There is no point in

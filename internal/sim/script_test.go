@@ -240,6 +240,8 @@ func (s *script) networkCommand(verb string, words []string) bool {
 		s.mendAll()
 	case "narrow":
 		s.net.bulkRate = int64(s.number(words[0]))
+	case "jitter":
+		s.net.jitter = time.Duration(s.number(words[0])) * election / 100
 	case "hold": // NAME KINDS FROM -> TO
 		kinds, from, to := strings.Split(words[1], ","), s.slots(words[2]), s.slots(words[4])
 		s.rules[words[0]] = s.intercept(func(p *packet) bool {

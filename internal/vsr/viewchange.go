@@ -40,6 +40,9 @@ func (r *Replica) PeerDown(slot Slot) {
 // SetRank says how many replicas are better placed to lead. They get to stand first.
 func (r *Replica) SetRank(rank int) { r.patience.rank = rank }
 
+// SetElectionTimeout replaces [Tuning.Election].
+func (r *Replica) SetElectionTimeout(d time.Duration) { r.tuning.Election = d }
+
 // Retire keeps this replica from ever taking office again. It still votes.
 func (r *Replica) Retire() { r.patience.retired = true }
 
