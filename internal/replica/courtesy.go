@@ -23,6 +23,8 @@ const (
 	// more of them for having more to do. There it earns up to maxRest times as much.
 	starvedUnrest = 5 * time.Millisecond
 	maxRest       = 16
+	// maxCrawls is how long a straggler may crawl before it is taken to be beyond help.
+	maxCrawls = 2
 	// A machine that is just slow must not hold the others back for ever. Stragglers
 	// get courtesyBudget at most, and it is restored in courtesyRefill times as long.
 	courtesyBudget = 3 * time.Minute
@@ -43,6 +45,7 @@ type courtesy struct {
 type straggler struct {
 	position ledger.Position
 	helped   bool
+	crawls   int // reviews in a row at which it had under a third of the pace
 }
 
 // A sighting is how far a peer has executed. It is zero if the peer is out of reach.
@@ -74,13 +77,25 @@ func (r *Replica) tickCourtesy() {
 func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vsr.MaxSlots]sighting, starved bool) {
 	pace := position - min(c.position, position)
 	c.reviewed, c.position = now, position
+	// A straggler is helped to twice the primary's pace. But in a cluster that is
+	// keeping up with its clients, any fair gain is left alone.
+	fair := pace + pace/4
+	if starved {
+		fair = 2 * pace
+	}
 	helping, enough := false, true
 	for slot, p := range peers {
 		s := &c.stragglers[slot]
 		theirs, lag := p.position-min(s.position, p.position), position-min(p.position, position)
-		// One that is gaining fast needs no help, and one that crawls is beyond it.
-		stuck := s.position != 0 && lag > pace && pace/3 < theirs && theirs < pace+pace/4
-		s.helped = !p.caughtUp && p.position != 0 && (s.helped && c.spent < courtesyBudget || stuck && c.spent < courtesyBudget*9/10)
+		if s.crawls++; s.position != 0 && theirs > pace/3 {
+			s.crawls = 0
+		}
+		switch {
+		case p.caughtUp || s.crawls > maxCrawls || c.spent >= courtesyBudget:
+			s.helped = false
+		case s.crawls == 0 && lag > pace && theirs < fair && c.spent < courtesyBudget*9/10:
+			s.helped = true
+		}
 		s.position, helping, enough = p.position, helping || s.helped, enough && (!s.helped || theirs > 2*pace)
 	}
 	switch {

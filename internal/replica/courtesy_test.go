@@ -10,8 +10,9 @@ import (
 
 // A chase is a primary and one replica that is behind it. Rates are in operations a tick.
 type chase struct {
-	offered, capacity int // the primary's
-	pace              int // the most that the straggler can execute
+	offered, capacity int           // the primary's
+	pace              int           // the most that the straggler can execute
+	hangsAt           time.Duration // when it ceases to execute, if ever
 	starved           bool
 }
 
@@ -26,6 +27,9 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		executing := waiting >= c.capacity && courtesy.pipeline() > 0
 		if executing {
 			ours, waiting = ours+c.capacity, waiting-c.capacity
+		}
+		if now == c.hangsAt && now > 0 {
+			c.pace = 0
 		}
 		if theirs = min(theirs+c.pace, ours); theirs == ours {
 			caughtUp = now
@@ -57,6 +61,7 @@ func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
 		"time to spare": {chase{offered: 1000, capacity: 3000, pace: 900}, 0.99},
 		"gaining":       {chase{offered: 900, capacity: 1000, pace: 1200}, 0.99},
 		"crawling":      {chase{offered: 3000, capacity: 1000, pace: 100}, 0.99},
+		"hanging":       {chase{offered: 3000, capacity: 1000, pace: 900, hangsAt: 10 * time.Second, starved: true}, 0.99},
 		"too slow":      {chase{offered: 3000, capacity: 1000, pace: 400}, 0.9},
 	} {
 		if _, share := test.run(2 * time.Hour); share < test.share {
