@@ -63,10 +63,15 @@ func (f *flow) hasRoom() bool {
 // patience returns how long a reply may take before something is likely wrong.
 func (f *flow) patience(least time.Duration) time.Duration { return max(least, 3*f.response) }
 
+// deadline returns when all that has been asked for should have come, at the present rate.
+func (f *flow) deadline(now, timeout time.Duration) time.Duration {
+	sending := time.Duration(float64(f.bytes) / f.throttle.rate * float64(time.Second))
+	return now + f.patience(timeout) + 2*sending
+}
+
 func (f *flow) ask(now time.Duration, bytes int, timeout time.Duration) (ticket, *request) {
 	f.tickets, f.bytes, f.askedAt = f.tickets+1, f.bytes+bytes, now
-	sending := time.Duration(float64(f.bytes) / f.throttle.rate * float64(time.Second))
-	r := &request{number: f.tickets, bytes: bytes, sent: now, deadline: now + f.patience(timeout) + 2*sending}
+	r := &request{number: f.tickets, bytes: bytes, sent: now, deadline: f.deadline(now, timeout)}
 	f.pending = append(f.pending, r)
 	return ticket{Number: r.number, Sent: now}, r
 }
@@ -121,12 +126,17 @@ func (f *flow) meter(now time.Duration, bytes int) {
 
 // tick gives up on overdue requests. It reports whether the donor has sent
 // nothing at all since one of them was made.
-func (f *flow) tick(now time.Duration) (stalled bool) {
+func (f *flow) tick(now, timeout time.Duration) (stalled bool) {
 	if f.hasRoom() {
 		f.meterAt = 0
 	}
+	if !f.busy() {
+		return false
+	}
+	// A request that was made when the rate was low must not keep that rate's deadline.
+	latest := f.deadline(now, timeout)
 	f.pending = slices.DeleteFunc(f.pending, func(r *request) bool {
-		if now < r.deadline {
+		if r.deadline = min(r.deadline, latest); now < r.deadline {
 			return false
 		}
 		f.bytes -= r.bytes

@@ -316,7 +316,7 @@ func (s *peers) tick(now time.Duration, config Config, strained bool) {
 	ease := now-s.easedAt >= 300*time.Millisecond
 	for _, p := range s.all {
 		hungry := p.flow.hungry(now)
-		if p.flow.tick(now) {
+		if p.flow.tick(now, s.timeout) {
 			s.distrust(now, p)
 		}
 		if p.engaged = p.engaged && (p.flow.busy() || now-p.flow.askedAt < restTime); !p.engaged {

@@ -253,3 +253,17 @@ func TestStrainBlamesTheCopyOnlyWhileItIsHard(t *testing.T) {
 		}
 	}
 }
+
+// Found by the simulator: a lost request held up a whole pull for eight seconds.
+func TestARequestMadeAtALowRateIsNotAwaitedAtThatRate(t *testing.T) {
+	const timeout = 250 * time.Millisecond
+	f := flow{throttle: throttle{rate: leastRate}}
+	f.ask(0, maxSpanBytes, timeout)
+	f.throttle.rate = 10e6
+	for now := tick; now < time.Second; now += tick {
+		f.tick(now, timeout)
+	}
+	if f.busy() {
+		t.Errorf("it is awaited until %v", f.pending[0].deadline)
+	}
+}
