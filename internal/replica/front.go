@@ -38,8 +38,10 @@ type front struct {
 	batches []*batch // oldest first
 	unsent  bool     // some batch may need sending
 	bytes   int
-	late    int             // of those bytes, in batches that may have been lost
-	oldest  ledger.Position // the first retained, by the latest answer
+	late    int // of those bytes, in batches that may have been lost
+
+	oldest   ledger.Position // the first retained, by the latest answer
+	oldestAt time.Duration   // when that came
 
 	lastSent      time.Duration
 	answered      [2]int // bytes, in this admission window and the last
@@ -182,7 +184,7 @@ func (r *Replica) onResult(m Result) {
 		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
 			f.floor = min(f.floor+b.bytes, admissionMinBytes)
 		}
-		f.oldest, f.worstLatency = m.Oldest, max(f.worstLatency, r.now-b.arrived)
+		f.oldest, f.oldestAt, f.worstLatency = m.Oldest, r.now, max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes

@@ -98,10 +98,44 @@ func (r *Replica) release(count int) {
 	for _, each := range s.queue[:count] {
 		if each.last {
 			s.bytes -= len(each.request.ops)
-			r.submitUnsettled(each.request, false)
+			r.submitInOrder(each.request)
 		}
 	}
 	s.queue = slices.Delete(s.queue, 0, count)
+}
+
+// submitInOrder keeps an id that has expired from being found out only after the rest
+// of its batch has committed. A busy replica has just been told what is retained, and
+// any other asks first, with a write of nothing.
+func (r *Replica) submitInOrder(q *screened) {
+	submit := func(_ []ledger.Receipt, err error) {
+		if err != nil {
+			q.done(nil, err)
+			return
+		}
+		q.forget(r.front.oldest)
+		r.submitUnsettled(q, false)
+	}
+	if q.interleaved() && r.now-r.front.oldestAt > r.tuning.Heartbeat {
+		r.enqueue(vsr.KindOperations, nil, q.seen, request{0, submit})
+	} else {
+		submit(nil, nil)
+	}
+}
+
+// interleaved reports whether an operation with a receipt comes before one without.
+func (q *screened) interleaved() bool {
+	first := slices.IndexFunc(q.receipts, func(r ledger.Receipt) bool { return r.Position != 0 })
+	return first >= 0 && slices.Contains(q.receipts[first:], ledger.Receipt{})
+}
+
+// forget takes back the receipts that are from before oldest.
+func (q *screened) forget(oldest ledger.Position) {
+	for i := range q.receipts {
+		if q.receipts[i].Position < oldest {
+			q.receipts[i] = ledger.Receipt{}
+		}
+	}
 }
 
 // submitUnsettled commits the operations that have no receipt.

@@ -175,10 +175,23 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		r := s.found(s.process(words[0]))
 		s.runUntil(patience, func() bool { return r.ended || len(words) > 1 })
 	case "write", "send":
-		r := s.send(words[0], s.process(words[2]))
+		r := s.write(s.process(words[2]), s.named(words[0]))
 		if verb == "write" {
 			s.report("write "+words[0], r, func() string { return fmt.Sprintf("saved at position %d", r.receipts[0].Position) })
 		}
+	case "batch":
+		var ops []*operation
+		for name := range strings.SplitSeq(words[0], ",") {
+			ops = append(ops, s.named(name))
+		}
+		r := s.write(s.process(words[2]), ops...)
+		s.report("batch "+words[0], r, func() string {
+			var positions []ledger.Position
+			for _, receipt := range r.receipts {
+				positions = append(positions, receipt.Position)
+			}
+			return fmt.Sprintf("saved at positions %d", positions)
+		})
 	case "read":
 		ids := []ledger.ID{s.writes[words[0]].ID}
 		r := s.read(s.process(words[2]), replica.Query{Accounts: ids, Operations: ids})
@@ -199,11 +212,11 @@ func (s *script) clientCommand(verb string, words []string) bool {
 	return true
 }
 
-func (s *script) send(name string, p *process) *request {
+func (s *script) named(name string) *operation {
 	if s.writes[name] == nil {
 		s.writes[name], s.names = s.newAccount(), append(s.names, name)
 	}
-	return s.write(p, s.writes[name])
+	return s.writes[name]
 }
 
 // flood sends requests of about a mebibyte until one is refused.
