@@ -32,13 +32,15 @@ type question struct {
 // A read is a look on disk that no filter could rule out.
 type read struct {
 	run       *run
-	index     int
+	index     int // in the batch
+	key       key
 	positions []uint64
 	err       error
 }
 
 // A search is the working memory for one piece of a batch.
 type search struct {
+	start            int // of the piece, in the batch
 	keys             []key
 	questions        [classes][]question
 	earliest, latest tick // of the timed questions
@@ -62,17 +64,21 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
-		s.prepare(x.disk.seed, ids[start:min(start+pieceIDs, len(ids))])
-		if !x.searchMemory(s, within) {
-			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, first, last)
-		}
-		if err := x.searchDisk(s); err != nil {
-			return err
-		}
+		s.prepare(x.disk.seed, ids, start)
+		complete := x.searchMemory(s, within)
 		for _, c := range s.found {
 			if within.contains(c.position) {
 				visit(start+c.index, c.position)
 			}
+		}
+		// The pieces' reads are saved up, so as to wait for the disk only once.
+		if !complete || start+pieceIDs >= len(ids) || len(s.reads) >= pieceIDs {
+			if err := x.searchDisk(s, within, visit); err != nil {
+				return err
+			}
+		}
+		if !complete {
+			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, first, last)
 		}
 	}
 	return nil
@@ -84,23 +90,25 @@ func (x *Index) Suspects(ids [][16]byte) (places []int) {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
-		s.prepare(x.disk.seed, ids[start:min(start+pieceIDs, len(ids))])
+		s.prepare(x.disk.seed, ids, start)
 		x.mu.RLock()
 		for _, r := range x.runs {
 			s.askRun(r)
 		}
 		x.mu.RUnlock()
-		for _, r := range s.reads {
-			places = append(places, start+r.index)
-		}
-		clear(s.reads)
 	}
+	for _, r := range s.reads {
+		places = append(places, r.index)
+	}
+	s.reads = slices.Delete(s.reads, 0, len(s.reads))
 	slices.Sort(places)
 	return slices.Compact(places)
 }
 
-func (s *search) prepare(seed uint64, ids [][16]byte) {
-	s.keys, s.found, s.reads, s.probes = s.keys[:0], s.found[:0], s.reads[:0], 0
+// prepare begins the piece that starts at a place in the batch.
+func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
+	ids = ids[start:min(start+pieceIDs, len(ids))]
+	s.start, s.keys, s.found, s.probes = start, s.keys[:0], s.found[:0], 0
 	for c := range s.questions {
 		s.questions[c] = s.questions[c][:0]
 	}
@@ -127,14 +135,17 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 			s.found = t.find(s.keys, s.found)
 		}
 	}
+	earlier := len(s.reads)
 	for _, r := range x.runs {
 		if r.span.overlaps(within) {
 			s.askRun(r)
 		}
 	}
-	for i := range s.reads {
-		s.reads[i].run.readers.Add(1)
+	for _, r := range s.reads[earlier:] {
+		r.run.readers.Add(1)
 	}
+	x.counters.finds.Add(int64(len(s.keys)))
+	x.counters.probes.Add(int64(s.probes))
 	return true
 }
 
@@ -165,14 +176,12 @@ func (s *search) ask(r *run, c class, questions []question) {
 		}
 	}
 	for _, q := range questions {
-		s.reads = append(s.reads, read{run: r, index: q.index})
+		s.reads = append(s.reads, read{run: r, index: s.start + q.index, key: s.keys[q.index]})
 	}
 }
 
 // searchDisk does the reads, side by side, with no lock held.
-func (x *Index) searchDisk(s *search) (err error) {
-	x.counters.finds.Add(int64(len(s.keys)))
-	x.counters.probes.Add(int64(s.probes))
+func (x *Index) searchDisk(s *search, within span, visit func(i int, position uint64)) (err error) {
 	if len(s.reads) == 0 {
 		return nil
 	}
@@ -198,10 +207,12 @@ func (x *Index) searchDisk(s *search) (err error) {
 			err = r.err
 		}
 		for _, position := range r.positions {
-			s.found = append(s.found, candidate{r.index, position})
+			if within.contains(position) {
+				visit(r.index, position)
+			}
 		}
 	}
-	clear(s.reads)
+	s.reads = slices.Delete(s.reads, 0, len(s.reads))
 	return err
 }
 
@@ -211,6 +222,6 @@ func (s *search) readShare(reader, readers, blockBytes int) {
 	}
 	for i := reader; i < len(s.reads); i += readers {
 		r := &s.reads[i]
-		r.positions, r.err = r.run.find(s.keys[r.index], s.pages[reader], nil)
+		r.positions, r.err = r.run.find(r.key, s.pages[reader], nil)
 	}
 }
