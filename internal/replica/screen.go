@@ -18,7 +18,7 @@ const (
 	maxSuspects      = 4 << 10
 	maxScreenedBytes = 3 << 20
 	// passSuspects keeps a job short on any disk that works.
-	passSuspects = 64
+	passSuspects = 128
 	// While this disk is stalled, so many a tick go to the log, and the rest are refused.
 	// If the cause is a storm, all of them would stall every other disk too.
 	stalledSuspects = 4

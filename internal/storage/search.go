@@ -12,14 +12,14 @@ import (
 
 const (
 	// maxReaders is the queue depth that one search puts to the disk.
-	maxReaders = 16
+	maxReaders = 32
 	// minParallelBytes keeps reads of tiny segments, the simulator's, in a fixed order.
 	minParallelBytes = 1 << 20
 
 	// These say when, and how far, one group's search is shared; see settleRetries.
 	minSharedHistory = 1 << 20
 	minShareIDs      = 1024
-	maxShares        = 16
+	maxShares        = 4 // leaves processors for execution and the loop
 )
 
 // A search is the working memory for finding operations by id.
