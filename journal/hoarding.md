@@ -1,0 +1,32 @@
+# One budget for what clients make a replica hold
+
+**The problem.** A stream could hold only so much, but nothing bounded their sum. In `TestAHoarderIsBoundedAndCostsOthersNothing`
+one certificate opens 128 connections, and could as well open 16,384. The bounds that did exist were first come, first served: whoever
+held 1,024 tails, or 256 MiB of unfinished bodies, shut everyone else out.
+
+| Growth of the heap, MiB, both ends together | Before | With a budget of 16 (`12fb968`) |
+|---|---|---|
+| Unfinished frames | 257 | 15 |
+| Unfinished gRPC messages | 281 | 24 |
+| Unfinished JSON bodies | 280 | 21 |
+| Unread answers | 161 | 20 |
+| Unread tails | 69 | 9 |
+
+**Options.** Only the last was built.
+
+| When the budget is spent | |
+|---|---|
+| Wait, or refuse | Both reward the hoarder. Waiting also deadlocks, once all the memory is in unfinished requests. |
+| A share for each certificate | Many clients share one, and a single stuck process would starve the rest. |
+| **Cut off the largest certificate's heaviest connections** | Weight is bytes times age, so a prompt client survives even beside a hoarder with its own certificate. |
+
+**Pools hide memory.** The RPC library takes a pooled buffer, perhaps of megabytes, before it waits for a message. Counting the
+bytes that had arrived would have missed that. So the door now reads each message whole before the library sees it, and buffers
+count by their capacity. To cut off is to close the socket, since resetting a stream frees nothing while the connection can't be written.
+
+**What is left.**
+
+- One certificate can still take all of `max_connections`.
+- Sound clients are cut off too if they have more than the budget on its way at once: some 250 requests of a mebibyte.
+- A page of the log counts once it has been read. Until then only the number of readers bounds it.
+- The kernel's socket buffers are not counted.
