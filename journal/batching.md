@@ -46,6 +46,15 @@ disk costs more CPU.
   1,160 a second, and the primary's CPU by about 5%. Most of the rest is per client message, of which
   a replica handles some 8,000 a second.
 
+## Messages that can ride on others
+
+Counting showed that the primary read 10,300 forwarded batches a second, against 1,500 entries, and that each read
+round cost eight messages of its own. Since 36ae2ec a follower forwards whenever it is sending an acknowledgement
+anyway, and otherwise at a step of 80 µs. A round waits for the next entry if three are uncommitted. Forwards fell
+by a third, and the primary's CPU from 2.44 to 2.31 cores. In the primary's site p50 rose from 4.90 to 5.02 ms and p99
+stayed at 7.4 to 7.5, in one short run each. Halving the step between entries as well gave 4.86 ms and 2.39 cores, which
+is the same trade the other way, so we left that.
+
 ## Where a commit's time goes
 
 At 120,000/s, p50, from timers inside the primary (not committed): 2.0 ms round trip; 0.5 ms for the

@@ -19,7 +19,13 @@ we built; this is why.
   durable would save only the balances, and only after a crash in the last stage.
 - **A fresh checkpoint at the end** (8af7d88). At the baseline the last ten seconds went on executing
   up to 256 MB of log. Now the rebuilder asks the primary for a checkpoint about two seconds before
-  its segments end. It votes 1 to 4 s after its last chunk.
+  its segments end. It voted 1 to 4 s after its last chunk.
+- **The accounts' terms first** (e98d0d0). Of that, the install took 2.9 to 3.1 s, with the link idle:
+  touching 640 MB of memory, decoding ten million accounts and hashing their ids. None of it depends on
+  which checkpoint is installed, since terms never change. They are now copied before the segments and
+  loaded meanwhile, which leaves 30 MB of balances for the end, and less log to execute after it. In
+  two runs minutes apart, the vote came after 41.4 s and then 37.5 s, where the ideal is 37.3. The price
+  is that a replica which was merely away holds two sets of accounts for its whole copy, not just its end.
 
 ## What we got wrong
 

@@ -49,7 +49,7 @@ type peer struct {
 	freshUntil time.Duration // the offer is believed until then
 	probeAt    time.Duration
 
-	engaged      bool // its flow has a share of the total rate
+	engaged      bool          // its flow has a share of the total rate
 	busyUntil    time.Duration // its probes have lately waited for a processor
 	suspectUntil time.Duration
 	lacks        struct { // entries that it offered and then didn't send
