@@ -14,7 +14,7 @@ type Tuning struct {
 	Election  time.Duration // of silence, before a primary is given up on; 400 ms
 	Stall     time.Duration // on one write, before a replica falls silent; 2 s
 	Vacate    time.Duration // of silence, before an unclaimed seat is vacated; 60 s
-	Taken     time.Duration // of being told that its slot is taken, before a process gives up; 5 s
+	Taken     time.Duration // of being told that its slot is taken, before a process gives up; 5 s, or 12 elections
 
 	WindowBytes  int64 // of the log kept in memory; 64 MiB
 	FlightBytes  int64 // sent to one follower and not yet on its disk; 4 MiB
@@ -23,12 +23,13 @@ type Tuning struct {
 
 // WithDefaults fills in the fields that are zero.
 func (t Tuning) WithDefaults() Tuning {
+	election := cmp.Or(t.Election, 400*time.Millisecond)
 	return Tuning{
 		Heartbeat:    cmp.Or(t.Heartbeat, 50*time.Millisecond),
-		Election:     cmp.Or(t.Election, 400*time.Millisecond),
+		Election:     election,
 		Stall:        cmp.Or(t.Stall, 2*time.Second),
 		Vacate:       cmp.Or(t.Vacate, time.Minute),
-		Taken:        cmp.Or(t.Taken, 5*time.Second),
+		Taken:        cmp.Or(t.Taken, max(5*time.Second, 12*election)),
 		WindowBytes:  cmp.Or(t.WindowBytes, 64<<20),
 		FlightBytes:  cmp.Or(t.FlightBytes, 4<<20),
 		MessageBytes: cmp.Or(t.MessageBytes, 512<<10),
