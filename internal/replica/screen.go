@@ -19,7 +19,7 @@ const (
 	maxScreenedBytes = 3 << 20
 	// passSuspects keeps a job short on any disk that works.
 	passSuspects = 128
-	// While this disk is stalled, so many a tick go to the log, and the rest are refused.
+	// While this disk is stalled, so many a tick go to the log on average, and the rest are refused.
 	// If the cause is a storm, all of them would stall every other disk too.
 	stalledSuspects = 4
 )
@@ -38,7 +38,8 @@ type screen struct {
 	bytes   int
 	running bool
 	began   time.Duration
-	stuck   bool // the job's suspects are gone from the queue
+	stuck   bool          // the job's suspects are gone from the queue
+	paidUp  time.Duration // when those that were let through will have had their share of ticks
 }
 
 type suspect struct {
@@ -187,7 +188,12 @@ func (r *Replica) tickScreen() {
 	}
 	r.probe("screen on a stalled disk lets a few through")
 	s.stuck = true
-	r.release(min(len(s.queue), stalledSuspects))
+	// A request goes whole, or one with many suspects would never get through.
+	for s.paidUp = max(s.paidUp, r.now-TickInterval); s.paidUp < r.now && len(s.queue) > 0; {
+		count := slices.IndexFunc(s.queue, func(each suspect) bool { return each.last }) + 1
+		s.paidUp += time.Duration(count) * TickInterval / stalledSuspects
+		r.release(count)
+	}
 	for _, each := range s.queue {
 		if each.last {
 			r.refuse(len(each.request.receipts), ErrOverloaded, each.request.done)
