@@ -94,3 +94,45 @@ It passed for 46 million operations (124 restarts, 62 installs), and for 3.7 mil
 Seen and left, from reading alone: requests that have only partly arrived on an exchange are bounded for each stream
 (1 MiB on a connection of its own, 4 MiB over gRPC), but not in all. A holder of any client certificate who sends
 gigabytes and finishes no message can have a replica keep them.
+
+## A third review
+
+Another independent reader took the changes that followed: [the roll call that doesn't wait](stalest-disk.md), the guard against
+late copies, the client's spare link, the screen for old retries, and the work on speed. Each finding has a test that failed before its fix.
+
+1. **A transfer ran twice** (`late-copy`, second story; fixed in 8850c78). The primary refused a frozen replica's copy only if history
+   had *already* expired. A quiet log keeps history past its age until the next entry runs, and a copy queued just behind that
+   entry passed. Now it is refused if what its sender had not seen is past its age. An id that expires by size between the check
+   and the execution is still new: closing that would put the check in the log itself.
+2. **A batch lost its order** (`old-retry`; ddc0f75). A replica whose execution lagged took an expired id for a retry, and learned
+   better only when the rest of the batch had committed. Now it goes by the primary's latest answer, and asks first if it has
+   had none lately. That leaves the moments around the expiry, which the guarantees now state. To be exact, every batch with
+   an old retry in it would wait for two commits in a row. That was not built.
+3. **A roll call never committed** (`caller-copies-in-vain`; 090bd48). A random seed found this one. The caller was copying a checkpoint
+   whose only holder had been wiped. It would have given up on the word of a peer that leads, but it led itself.
+4. **A sound replica could exit** with "slot taken" (`TestARestartedReplicaOutwaitsItsPredecessor`). It gave up after five seconds,
+   whatever the election timeout was. A timeout of two seconds, stretched threefold, is longer than that.
+5. **A batch could be refused for ever** (`old-retry`, last story). While the screen's disk was stalled, four ids a tick went to the
+   log, and a request with more was always refused. Now the oldest request goes whole, and later ones wait out its share.
+
+**The roll call: nothing found.** Tried, by reasoning: a call that commits after a later one has closed, with its acknowledgements
+delayed; answers to two calls in either order, across a wipe or by twins; a blank witness that is seated, or swapped for an
+old image, before the entry commits; a seat that is taken up after it was vacated or the roll called again; an entry that
+commits only behind a later call's; a caller that is unfit, or installs a checkpoint while it leads. All rest on one fact: at the
+second ask every witness is still what it was when it answered, and none can acknowledge an earlier call afterwards.
+
+The randomised model was also given the new rule, separately from its author's runs, with pulls, power cuts and a check of each new
+primary's log. It lost no write in 10, 6 and 3 million schedules with five, three and seven replicas.
+With schedules made mostly of roll calls and vacancies it lost none in 8, 4 and 3 million. A quorum of the new roster alone lost 10 of 3 million
+of the first kind, and 38 of 300,000 of the second. Leaving out the pending rosters lost none of 300,000 of either, so these runs say little of that rule.
+
+The simulator's changed checks were read against the old. Unanimity had to go, and `checkOverlap` demands what the argument
+uses. `recalls` accepts only the very receipt that the log would have given. The scripts that changed demand no less.
+
+**Also examined, and nothing found.** Whether the client can call a write refused after it has moved to its spare; late answers on a
+dropped link; reads that are sent again; being cut off for memory; taking turns at the kernel; read rounds that ride on entries;
+routes found in a preview; adding to the index beside its readers; accounts loaded ahead of an install; and the primary's rests.
+The rebuild's throttle and the load generator were not read.
+
+Seen and left: the client closes a link without discarding what it has not yet sent. After a partition the kernel may deliver
+that late, which matters only if less history is retained than the kernel keeps trying for. No check in the simulator's random runs looks at a batch's order.
