@@ -66,6 +66,17 @@ func (b *batch) mayHaveCommitted() bool {
 	return b.verb == pb.Verb_VERB_SUBMIT && (b.inFlight || b.doubtful)
 }
 
+// abandoned reports whether most of its calls have ended.
+func (b *batch) abandoned() bool {
+	ended := 0
+	for i := 0; b.stale && i < len(b.calls); i++ {
+		if b.calls[i].waiter == nil {
+			ended++
+		}
+	}
+	return ended > len(b.calls)/2
+}
+
 func (b *batch) hasRoom(count, size int) bool {
 	limit := MaxRead
 	switch b.verb {

@@ -24,6 +24,17 @@ func (w *world) crowd(size int) (clients []*client.Client) {
 
 type tally struct{ answered, refused, unknown atomic.Int64 }
 
+func (t *tally) count(_ []client.Receipt, err error) {
+	switch {
+	case err == nil:
+		t.answered.Add(1)
+	case errors.Is(err, client.ErrRefused):
+		t.refused.Add(1)
+	default:
+		t.unknown.Add(1)
+	}
+}
+
 // trickle has each client make three calls a second, each with the time that left allows.
 func trickle(clients []*client.Client, span time.Duration, left func(*rand.Rand) time.Duration) *tally {
 	var ends tally
@@ -31,16 +42,9 @@ func trickle(clients []*client.Client, span time.Duration, left func(*rand.Rand)
 	random := rand.New(rand.NewPCG(1, 1))
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second / time.Duration(3*len(clients))) {
 		calls.Add(1)
-		clients[random.IntN(len(clients))].SubmitAsync(time.Now().Add(left(random)), []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
-			defer calls.Done()
-			switch {
-			case err == nil:
-				ends.answered.Add(1)
-			case errors.Is(err, client.ErrRefused):
-				ends.refused.Add(1)
-			default:
-				ends.unknown.Add(1)
-			}
+		clients[random.IntN(len(clients))].SubmitAsync(time.Now().Add(left(random)), []client.Op{payment().Op()}, func(receipts []client.Receipt, err error) {
+			ends.count(receipts, err)
+			calls.Done()
 		})
 	}
 	calls.Wait()
@@ -80,6 +84,23 @@ func TestACallThatWouldSpendItsTimeInABacklogIsRefused(t *testing.T) {
 		time.Sleep(time.Second)
 		if ends := trickle(clients, time.Second, always(200*time.Millisecond)); ends.refused.Load() > 0 {
 			w.Errorf("%d calls were refused after the backlog had gone", ends.refused.Load())
+		}
+	})
+}
+
+func TestCallersThatHaveFallenBehindStillGetWorkDone(t *testing.T) {
+	inWorld(t, []float64{10}, func(w *world) {
+		c := w.connected(client.Options{})
+		var ends tally
+		// Calls are due twice as fast as this loop can make them. A refusal costs it nothing.
+		for began, due := time.Now(), time.Now(); time.Since(began) < 20*time.Second; due = due.Add(time.Millisecond) {
+			refused := ends.refused.Load()
+			if c.SubmitAsync(due.Add(time.Second), []client.Op{payment().Op()}, ends.count); ends.refused.Load() == refused {
+				time.Sleep(2 * time.Millisecond)
+			}
+		}
+		if answered := ends.answered.Load(); answered < 7000 {
+			w.Errorf("%d of 10,000 calls were answered in time, and %d too late", answered, ends.unknown.Load())
 		}
 	})
 }

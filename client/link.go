@@ -263,7 +263,7 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 	}
 	c.gap.add(now.since(l.progress))
 	c.latency[b.verb].add(now.since(b.sent))
-	l.replica.backlog.observe(l.waited+now.since(b.sent), now)
+	l.replica.backlog.observe(l.waited+now.since(b.sent), b.abandoned(), now)
 	l.waited = 0
 	c.countAnswer(now)
 }
