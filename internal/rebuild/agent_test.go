@@ -69,6 +69,21 @@ func TestAReplicaGainsOnTheLogThoughEveryMachineIsSaturated(t *testing.T) {
 	n.rejoin(25 * time.Second)
 }
 
+// A primary that works in bursts makes runs of full entries, and of tiny ones.
+func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
+	for seed := range uint64(2) {
+		w := newWorld(t, seed, shape{entryBytes: 2000, burstBytes: 256 << 10, segmentEntries: 50_000, retained: 2, stateParts: 2, linkRate: 125e6}, 0)
+		n := w.nodes[4]
+		n.down = true
+		from := n.commit
+		w.runFor(60 * time.Second)
+		n.down, n.behind, w.saturation = false, true, 100*time.Millisecond
+		n.agent.config.Floor = Config{}.withDefaults().Floor
+		n.rejoin(2 * time.Minute)
+		n.receivedAtMost(sizeOf(w.entries[from:n.commit]) * 11 / 10)
+	}
+}
+
 func TestACopyEndsOnALinkBarelyFasterThanTheLog(t *testing.T) {
 	// The state takes as long to copy as ten checkpoints take to pass.
 	s := shape{entryBytes: 1000, segmentEntries: 50, retained: 20, stateParts: 24, linkRate: 145_000}

@@ -33,6 +33,10 @@ type spans struct {
 	list       []span
 	next       vsr.Index // the first entry after the list
 	entryBytes int       // the usual size of an entry
+	// largest is that of the largest, lately. No span is taken for less. Otherwise a run
+	// of large entries, asked for as small ones, would fill the donors' lines for
+	// seconds, and each would then be asked for what the others have yet to send.
+	largest int
 }
 
 // restart forgets all, and goes on after the given entry.
@@ -70,27 +74,46 @@ func (s *spans) exhausted(now time.Duration, peers *peers) bool {
 
 // pick returns the span to ask of p, if any.
 func (s *spans) pick(now time.Duration, peers *peers, p *peer) *span {
+	if s.entryBytes == 0 {
+		s.entryBytes = 4 << 10
+	}
+	want := min(max(int(p.flow.throttle.rate*spanTime.Seconds()), s.largest), maxSpanBytes)
+	count := vsr.Index(want/s.entryBytes + 1)
 	bytes, patience := 0, p.flow.patience(peers.timeout)
 	for i := range s.list {
 		r := &s.list[i]
 		if (r.free(now) || r.overdue(now, p.slot, patience)) && peers.suitsEntry(now, p, r.first) {
-			return r
+			// A span that has turned out too long would come one part for each round trip.
+			if r.request == nil && r.last-r.first >= 2*count {
+				s.split(i, r.first+count)
+			}
+			return &s.list[i]
 		}
 		bytes += r.bytes
 	}
 	if len(s.list) >= maxSpans || bytes >= maxSpansBytes || !peers.suitsEntry(now, p, s.next) {
 		return nil
 	}
-	if s.entryBytes == 0 {
-		s.entryBytes = 4 << 10
-	}
-	want := min(p.flow.throttle.rate*spanTime.Seconds(), maxSpanBytes)
-	last := min(s.next+vsr.Index(int(want)/s.entryBytes), p.offer.Last)
-	s.list = append(s.list, span{first: s.next, last: last, bytes: int(last-s.next+1) * s.entryBytes})
+	last := min(s.next+count-1, p.offer.Last)
+	s.list = append(s.list, span{first: s.next, last: last, bytes: s.guess(s.next, last)})
 	s.next = last + 1
 	r := &s.list[len(s.list)-1]
 	r.final = s.exhausted(now, peers)
 	return r
+}
+
+func (s *spans) guess(first, last vsr.Index) int {
+	return min(int(last-first+1)*s.entryBytes, maxSpanBytes)
+}
+
+// split makes a free span of the end of another, from an entry on.
+func (s *spans) split(i int, from vsr.Index) {
+	r := &s.list[i]
+	rest := span{first: from, last: r.last, bytes: s.guess(from, r.last), final: r.final}
+	if r.last, r.final = from-1, false; r.entries == nil {
+		r.bytes = s.guess(r.first, r.last)
+	}
+	s.list = slices.Insert(s.list, i+1, rest)
 }
 
 func (s *spans) find(first vsr.Index) int {
@@ -114,11 +137,9 @@ func (s *spans) fill(entries []*vsr.Entry) {
 	r.entries, r.arrived = entries[:min(len(entries), int(r.last-r.first+1))], true
 	r.bytes = sizeOf(r.entries)
 	s.entryBytes += (r.bytes/len(r.entries) - s.entryBytes) / 2
+	s.largest = max(r.bytes/len(r.entries), s.largest-s.largest/256)
 	if end := r.first + vsr.Index(len(r.entries)); end <= r.last {
-		rest := span{first: end, last: r.last, final: r.final}
-		rest.bytes = min(int(rest.last-end+1)*s.entryBytes, maxSpanBytes)
-		r.last, r.final = end-1, false
-		s.list = slices.Insert(s.list, i+1, rest)
+		s.split(i, end)
 	}
 }
 

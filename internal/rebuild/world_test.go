@@ -37,6 +37,7 @@ type world struct {
 
 type shape struct {
 	entryBytes     int // one is appended at each tick; 0 stops the log
+	burstBytes     int // if set, the size of the first 25 entries in every 400
 	segmentEntries int // each segment is followed by a checkpoint
 	retained       int // segments
 	stateParts     int
@@ -125,7 +126,11 @@ func (w *world) appendEntry() {
 	if len(w.entries) > 0 {
 		e.Parent = w.entries[len(w.entries)-1].Hash
 	}
-	w.entries = append(w.entries, e.Seal(make([]byte, w.entryBytes/2+w.rng.IntN(w.entryBytes))))
+	size := w.entryBytes/2 + w.rng.IntN(w.entryBytes)
+	if w.burstBytes > 0 && len(w.entries)%400 < 25 {
+		size = w.burstBytes
+	}
+	w.entries = append(w.entries, e.Seal(make([]byte, size)))
 	if len(w.entries)%w.segmentEntries != 0 {
 		return
 	}
