@@ -21,7 +21,9 @@ const (
 	// fastest in a second, while that has over half as much again.
 	levelling = 0.15
 	// restTime without a request takes a donor out of the sharing of rates.
-	restTime = time.Second
+	restTime      = time.Second
+	livelyTime    = time.Second
+	liveliestTime = 2 * time.Minute
 	// freshTimeouts is for how many timeouts an offer is believed, and
 	// retryTimeouts for how many a refusal is.
 	freshTimeouts = 4
@@ -80,6 +82,9 @@ type peers struct {
 	aged, aging vsr.Index
 	agedAt      time.Duration
 
+	// The log's rate over about livelyTime, and the most that it has been in liveliestTime.
+	lively, liveliest float64
+
 	// Until then the primary counts as a follower, as those alone were too slow.
 	draftedUntil time.Duration
 }
@@ -109,7 +114,7 @@ func (s *peers) find(slot vsr.Slot) *peer {
 // ago must not be taken for proof that there is nothing more.
 func (s *peers) setSurveying(now time.Duration, on bool) {
 	if on && !s.surveying {
-		s.since, s.tickAt, s.agedAt = now, now, now
+		s.since, s.tickAt, s.agedAt, s.lively, s.liveliest = now, now, now, 0, 0
 		for _, p := range s.all {
 			p.freshUntil, p.probeAt = 0, now
 		}
@@ -267,8 +272,15 @@ func (s *peers) live(now time.Duration) float64 {
 	return float64(rate)
 }
 
+// floor goes by the log's rate at its recent best. When the primary takes less so
+// that this replica can catch up, the copy must not slow down with it.
 func (s *peers) floor(now time.Duration, config Config) float64 {
-	return s.live(now) + float64(config.Floor)
+	return max(s.live(now), s.liveliest) + float64(config.Floor)
+}
+
+func (s *peers) followLive(now, elapsed time.Duration) {
+	s.lively += (s.live(now) - s.lively) * elapsed.Seconds() / livelyTime.Seconds()
+	s.liveliest = max(s.lively, s.liveliest*(1-elapsed.Seconds()/liveliestTime.Seconds()))
 }
 
 // rate returns the sum of the engaged flows' rates.
@@ -311,6 +323,7 @@ func (s *peers) tick(now time.Duration, config Config, strained bool) {
 	elapsed := min(now-s.tickAt, 50*time.Millisecond)
 	s.tickAt = now
 	s.age(now)
+	s.followLive(now, elapsed)
 
 	strained = strained || s.any(now, func(p *peer) bool { return p.offer.Leading && p.offer.Strained })
 	ease := now-s.easedAt >= 300*time.Millisecond

@@ -267,3 +267,14 @@ func TestARequestMadeAtALowRateIsNotAwaitedAtThatRate(t *testing.T) {
 		t.Errorf("it is awaited until %v", f.pending[0].deadline)
 	}
 }
+
+func TestACopyAtItsFloorGainsWhatThePrimaryGivesUp(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	p.strained = true
+	p.run(10 * time.Second)
+	floor := (p.live + float64(p.config.Floor)) / gigabit
+	p.live /= 4
+	if r := p.run(10 * time.Second); r.use < 0.9*floor {
+		t.Errorf("it used %.3f of the link, and before that %.3f", r.use, floor)
+	}
+}
