@@ -20,7 +20,8 @@ const (
 	restCredit = 500 * time.Millisecond
 	// Execution earns as much rest as it takes time. That is not enough where processors
 	// are so short that beacons vary by starvedUnrest, and a straggler's thread gets no
-	// more of them for having more to do. There it earns up to maxRest times as much.
+	// more of them for having more to do. There it earns up to maxRest times as much,
+	// for as long as that leaves clients a third of what they had.
 	starvedUnrest = 5 * time.Millisecond
 	maxRest       = 16
 	// maxCrawls is how long a straggler may crawl before it is taken to be beyond help.
@@ -34,6 +35,7 @@ const (
 type courtesy struct {
 	reviewed   time.Duration
 	position   ledger.Position // this replica's, at that review
+	fullPace   ledger.Position // its pace until it began to help
 	stragglers [vsr.MaxSlots]straggler
 	rest       int           // for each unit of execution; zero unless somebody is being helped
 	spent      time.Duration // of the budget
@@ -96,12 +98,14 @@ func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vs
 		case s.crawls == 0 && lag > pace && theirs < fair && c.spent < courtesyBudget*9/10:
 			s.helped = true
 		}
-		s.position, helping, enough = p.position, helping || s.helped, enough && (!s.helped || theirs > 2*pace)
+		s.position, helping, enough = p.position, helping || s.helped, enough && (!s.helped || theirs > 2*pace || lag < pace/4)
 	}
 	switch {
 	case !helping:
 		c.rest = 0
-	case starved && !enough:
+	case c.rest == 0:
+		c.rest, c.fullPace = 1, pace
+	case starved && !enough && pace > c.fullPace/3:
 		c.rest = min(c.rest+c.rest/2+1, maxRest)
 	default:
 		c.rest = max(c.rest-1, 1)
