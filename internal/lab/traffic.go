@@ -66,4 +66,4 @@ func (d *deed) climb() error {
 
 // surgeFactor is how many times its usual rate a load must be able to offer, in a
 // scenario that seeks the cluster's capacity.
-const surgeFactor = 25
+const surgeFactor = 40
