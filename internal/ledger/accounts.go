@@ -153,6 +153,10 @@ func (a *Accounts) add(t terms) {
 	if a.directory.count%pageAccounts == 0 {
 		a.directory.pages = append(a.directory.pages, a.termsArena.next())
 		a.balances, a.shared = append(a.balances, a.balanceArena.next()), append(a.shared, false)
+		// A snapshot has nearly every page copied within a moment, which is no time for
+		// the first touch of that much memory. So each page brings its spare, touched.
+		spare := a.balanceArena.next()
+		spare[0], a.spare = 0, append(a.spare, spare)
 	}
 	a.directory.count++
 	o := Ordinal(a.directory.count)

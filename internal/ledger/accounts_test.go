@@ -147,6 +147,19 @@ func restore(count int, terms, balances []byte) (*Accounts, error) {
 	return r.Finish()
 }
 
+func TestASnapshotNeedsNoNewMemory(t *testing.T) {
+	const count = 20 * pageAccounts
+	a := populated(count)
+	before := a.balanceArena.total - len(a.balanceArena.rest)
+	defer a.Snapshot().Release()
+	for n := 2; n <= count; n++ {
+		a.Execute(transfer(n-1, n, 1), new(Route))
+	}
+	if taken := a.balanceArena.total - len(a.balanceArena.rest) - before; taken != 0 {
+		t.Errorf("execution had to touch %d new pages", taken)
+	}
+}
+
 func TestRestore(t *testing.T) {
 	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 * minSharedAccounts} {
 		want := populated(count)
