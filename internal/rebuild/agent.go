@@ -160,7 +160,7 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 	a.listRepairs()
 	a.advance()
 	if a.peers.surveying {
-		a.peers.tick(now, a.config, a.donor.strain.strained())
+		a.peers.tick(now, a.config, a.donor.strain.strained(), a.storing > maxStoringBytes/2)
 		a.survey()
 	}
 	a.tickProgress()

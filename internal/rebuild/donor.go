@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -29,6 +30,7 @@ type donor struct {
 	leased    storage.Checkpoint
 	served    int64
 
+	reserve   reserve
 	strain    strain
 	hardUntil time.Duration // somebody is copying hard
 
@@ -56,6 +58,9 @@ type borrower struct {
 func (a *Agent) tickDonor() {
 	d := &a.donor
 	d.strain.observe(a.local.CommitLatency, a.now < d.hardUntil || a.copyingHard())
+	// The least limit lets this donor alone gain on the log, whatever made reads slow.
+	reading := slices.ContainsFunc(d.borrowers[:], func(b borrower) bool { return b.reads > 0 })
+	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.Floor))
 	if elapsed := a.now - d.liveAt; elapsed >= liveTime {
 		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
 		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
@@ -160,12 +165,14 @@ func (a *Agent) ceilingFor(to vsr.Slot) int64 {
 			sharers++
 		}
 	}
-	return (a.config.Ceiling + sharers - 1) / sharers
+	return (lowest(a.config.Ceiling, int64(a.donor.reserve.limit)) + sharers - 1) / sharers
 }
 
+// lowest returns the stricter of two limits, where zero is none.
+func lowest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
 func (a *Agent) setPace(to vsr.Slot, asked int64) {
-	ceiling := a.ceilingFor(to)
-	pace := min(cmp.Or(asked, ceiling), cmp.Or(ceiling, asked))
+	pace := lowest(asked, a.ceilingFor(to))
 	if b := &a.donor.borrowers[to]; pace != b.pace {
 		b.pace = pace
 		a.host.Pace(to, pace)

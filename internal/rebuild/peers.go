@@ -20,6 +20,9 @@ const (
 	// levelling is the part of its rate that the slowest flow takes over from the
 	// fastest in a second, while that has over half as much again.
 	levelling = 0.15
+	// swampedDecay is the part of its rate that a flow loses in a second while
+	// the receiver can't store what arrives.
+	swampedDecay = 0.5
 	// restTime without a request takes a donor out of the sharing of rates.
 	restTime      = time.Second
 	livelyTime    = time.Second
@@ -61,6 +64,10 @@ type peer struct {
 }
 
 func (p *peer) fresh(now time.Duration) bool { return now < p.freshUntil }
+
+func (p *peer) capped() bool {
+	return p.offer.Ceiling > 0 && p.flow.throttle.rate >= 0.9*float64(p.offer.Ceiling)
+}
 
 func (p *peer) hasEntry(now time.Duration, i vsr.Index) bool {
 	refused := now < p.lacks.until && p.lacks.first <= i && i <= p.lacks.last
@@ -173,8 +180,7 @@ func (s *peers) reserved(now time.Duration, p *peer) bool {
 // leads reports whether q is a near follower in good form, to which far ones yield.
 // One whose machine is busy would supply the whole copy at its clients' expense.
 func (s *peers) leads(now time.Duration, q *peer) bool {
-	capped := q.offer.Ceiling > 0 && q.flow.throttle.rate >= float64(q.offer.Ceiling)
-	return q.near && q.engaged && q.fresh(now) && now >= max(q.flow.slowUntil, q.busyUntil) && !capped && s.class(now, q) == follower
+	return q.near && q.engaged && q.fresh(now) && now >= max(q.flow.slowUntil, q.busyUntil) && !q.capped() && s.class(now, q) == follower
 }
 
 // yielding reports whether p is to leave the link to a near follower. It still
@@ -318,8 +324,10 @@ func (s *peers) engage(now time.Duration, config Config, p *peer) {
 	s.share(now, config)
 }
 
-// tick moves every flow on. Strained is this replica's own strain.
-func (s *peers) tick(now time.Duration, config Config, strained bool) {
+// tick moves every flow on. Strained is this replica's own strain. Swamped says that
+// its disk is what holds the copy back: rates that went on rising would then send
+// each lot of requests back as a burst, at the full speed of links that carry commits.
+func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 	elapsed := min(now-s.tickAt, 50*time.Millisecond)
 	s.tickAt = now
 	s.age(now)
@@ -335,8 +343,11 @@ func (s *peers) tick(now time.Duration, config Config, strained bool) {
 		if p.engaged = p.engaged && (p.flow.busy() || now-p.flow.askedAt < restTime); !p.engaged {
 			continue
 		}
+		if swamped {
+			p.flow.throttle.scale(1 - swampedDecay*elapsed.Seconds())
+		}
 		if !strained && !p.offer.Strained {
-			p.flow.throttle.adjust(now, elapsed, hungry, s.yielding(now, p))
+			p.flow.throttle.adjust(now, elapsed, hungry && !swamped, s.yielding(now, p))
 		} else if ease {
 			p.flow.throttle.ease()
 			s.easedAt = now
@@ -361,7 +372,8 @@ func (s *peers) level(now, elapsed time.Duration) {
 		if most == nil || t.rate > most.rate {
 			most = t
 		}
-		if (least == nil || t.rate < least.rate) && p.flow.hungry(now) && now >= p.flow.slowUntil && t.cutQueue == 0 {
+		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && t.cutQueue == 0
+		if willing && (least == nil || t.rate < least.rate) {
 			least = t
 		}
 	}

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -23,6 +24,7 @@ type path struct {
 	limits       map[vsr.Slot]float64         // what a donor can send at most
 	noise        func(vsr.Slot) time.Duration // more delay for a donor's next probe
 	strained     bool
+	swamped      bool
 	config       Config
 
 	peers   peers
@@ -68,7 +70,7 @@ func (p *path) run(d time.Duration) (r pathResult) {
 		}
 		delete(p.arrives, p.now)
 		if p.now%tick == 0 {
-			p.peers.tick(p.now, p.config, p.strained)
+			p.peers.tick(p.now, p.config, p.strained, p.swamped)
 		}
 		delay := time.Duration(p.queue / p.capacity * 1e9)
 		for _, donor := range p.peers.all {
@@ -221,6 +223,36 @@ func TestStrainSlowsACopyToItsFloorAndNoFurther(t *testing.T) {
 	floor := (p.live + float64(p.config.Floor)) / gigabit
 	if r := p.run(5 * time.Second); r.use < 0.98*floor || r.use > 1.05*floor {
 		t.Errorf("it used %.3f of the link, want %.3f", r.use, floor)
+	}
+}
+
+func TestRatesFallWhileTheReceiverCannotStoreWhatArrives(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	p.run(5 * time.Second)
+	p.swamped = true
+	p.run(2 * time.Second)
+	if r := p.run(time.Second); r.use > 0.5 {
+		t.Errorf("it still used %.2f of the link", r.use)
+	}
+	p.swamped = false
+	p.run(3 * time.Second)
+	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
+}
+
+func TestADonorKeepsPartOfASlowDiskForItself(t *testing.T) {
+	const disk, wanted = 60e6, 110e6
+	var r reserve
+	var served float64
+	ticks, full := 6000, 0
+	for i := 1; i <= ticks; i++ {
+		asked := min(wanted, cmp.Or(r.limit, wanted))
+		if served += min(asked, disk) * tick.Seconds(); asked > disk {
+			full++
+		}
+		r.observe(time.Duration(i)*tick, asked > disk, int64(served), 1e6)
+	}
+	if use := served / disk / (time.Duration(ticks) * tick).Seconds(); full > ticks/20 || use < 0.8 {
+		t.Errorf("the copy took %.2f of the disk, and all of it at %d of %d ticks", use, full, ticks)
 	}
 }
 

@@ -1,0 +1,46 @@
+package rebuild
+
+import "time"
+
+const (
+	// A disk is taken for full if reads were waiting at saturatedTicks of reserveTicks.
+	reserveTicks   = 32
+	saturatedTicks = 29
+	// The limit is then this part of what was read meanwhile, and rises by
+	// reserveGrowth a second, so that it is put to the test every ten seconds or so.
+	reserveShare  = 0.75
+	reserveGrowth = 0.03
+)
+
+// A reserve keeps part of a donor's disk for the donor itself. A receiver can't see
+// the need: its probes touch no disk, and commits need only writes. But look-ups and
+// execution read, and would wait behind a copy that took all there was.
+type reserve struct {
+	limit float64 // bytes a second; zero if the disk has not been found full
+
+	ticks, waits int
+	began        time.Duration
+	served       int64 // in all, when the period began
+}
+
+// observe takes one tick, at which reads for peers were waiting or not. Served counts
+// all their bytes so far. The limit is never set below least.
+func (r *reserve) observe(now time.Duration, waiting bool, served int64, least float64) {
+	if waiting {
+		r.waits++
+	}
+	if r.ticks++; r.ticks < reserveTicks {
+		return
+	}
+	seconds := (now - r.began).Seconds()
+	rate := float64(served-r.served) / seconds
+	switch {
+	case r.waits >= saturatedTicks:
+		r.limit = max(reserveShare*rate, least)
+	case served == r.served:
+		r.limit = 0
+	case rate > r.limit/2:
+		r.limit *= 1 + reserveGrowth*seconds
+	}
+	r.ticks, r.waits, r.began, r.served = 0, 0, now, served
+}
