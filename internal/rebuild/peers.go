@@ -17,8 +17,8 @@ const (
 	// leastShare of the total is what a flow keeps however often it yields, so that
 	// the pieces that it has been given don't take for ever.
 	leastShare = 64
-	// levelling is the part of its rate that the slowest flow takes over from the
-	// fastest in a second, while that has over half as much again.
+	// levelling is the part of the lesser rate that moves in a second from the most
+	// burdened flow to the least, while it has over half as much again.
 	levelling = 0.15
 	// swampedDecay is the part of its rate that a flow loses in a second while
 	// the receiver can't store what arrives.
@@ -357,8 +357,8 @@ func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 	s.share(now, config)
 }
 
-// level moves equals toward equal shares. Left to contend, the flow with the most
-// jitter is the last to see each queue, and so the busiest donor ends up with all.
+// level moves flows toward equal burdens, unless one leads. Left to contend, the flow
+// with most jitter is the last to see each queue, and the busiest donor ends up with all.
 func (s *peers) level(now, elapsed time.Duration) {
 	var least, most *throttle
 	for _, p := range s.all {
@@ -369,16 +369,16 @@ func (s *peers) level(now, elapsed time.Duration) {
 		if !p.engaged {
 			continue
 		}
-		if most == nil || t.rate > most.rate {
+		if most == nil || t.burden() > most.burden() {
 			most = t
 		}
 		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && t.cutQueue == 0
-		if willing && (least == nil || t.rate < least.rate) {
+		if willing && (least == nil || t.burden() < least.burden()) {
 			least = t
 		}
 	}
-	if least != nil && most.rate > 1.5*least.rate {
-		moved := least.rate * levelling * elapsed.Seconds()
+	if least != nil && most.burden() > 1.5*least.burden() {
+		moved := min(least.rate, most.rate) * levelling * elapsed.Seconds()
 		most.rate, least.rate = most.rate-moved, least.rate+moved
 	}
 }

@@ -89,6 +89,10 @@ func (t *throttle) full() bool { return t.excess() > 0 }
 // unsteady reports whether round trips scatter by more than a full link would add.
 func (t *throttle) unsteady() bool { return t.steps == jitterSteps && t.jitter > queueTarget }
 
+// burden weighs the rate by the jitter, which is mostly the donor's wait for a
+// processor. Commits that need that donor wait likewise.
+func (t *throttle) burden() float64 { return t.rate * max(t.jitter, queueTarget).Seconds() }
+
 // observe takes a probe's round trip.
 func (t *throttle) observe(now, trip time.Duration) {
 	trip = max(trip, 1)

@@ -183,13 +183,18 @@ func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
 	}
 }
 
-func TestABusyDonorIsNotLeftToDoMostOfTheWork(t *testing.T) {
-	for _, busy := range [][]vsr.Slot{{2}, {1, 2}, {1, 2, 4}} {
+func TestABusyDonorIsLeftLessOfTheWork(t *testing.T) {
+	for _, c := range []struct {
+		busy []vsr.Slot
+		most float64 // that any of them supplies
+	}{{[]vsr.Slot{2}, 0.3}, {[]vsr.Slot{1, 2}, 0.3}, {[]vsr.Slot{1, 2, 4}, 0.45}} {
 		p := newPath(gigabit, 1, 2, 4)
-		p.makeBusy(t, busy...)
+		p.makeBusy(t, c.busy...)
 		p.run(20 * time.Second)
-		if r := p.run(30 * time.Second); slices.Max(r.bySlot[:]) > 0.5 {
-			t.Errorf("with %v busy, the shares are %.2f", busy, r.bySlot[:len(sites)])
+		r := p.run(30 * time.Second)
+		r.expect(t, 0.88, 5*time.Millisecond)
+		if slices.ContainsFunc(c.busy, func(slot vsr.Slot) bool { return r.bySlot[slot] > c.most }) {
+			t.Errorf("with %v busy, the shares are %.2f", c.busy, r.bySlot[:len(sites)])
 		}
 	}
 }
