@@ -315,3 +315,20 @@ func TestACopyAtItsFloorGainsWhatThePrimaryGivesUp(t *testing.T) {
 		t.Errorf("it used %.3f of the link, and before that %.3f", r.use, floor)
 	}
 }
+
+func TestStrainDoesNotBlameACopyForTheLossThatCausedIt(t *testing.T) {
+	var s strain
+	spend := func(latency time.Duration, hard bool) bool {
+		for range restPeriods * strainTicks {
+			s.observe(latency, hard)
+		}
+		return s.strained()
+	}
+	spend(3*time.Millisecond, false)
+	if spend(6*time.Millisecond, true) {
+		t.Error("the copy was blamed for a latency that it found")
+	}
+	if !spend(9*time.Millisecond, true) {
+		t.Error("the copy was not blamed for a latency that came later")
+	}
+}
