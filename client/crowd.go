@@ -11,8 +11,8 @@ import (
 // of time, all do at once, and make it shorter. So they take turns, and share what
 // they learn of each replica.
 type crowd struct {
-	epoch  time.Time // the zero instant, which is long ago
-	chores turnstile // writers, and timers that have fired
+	epoch   time.Time // the zero instant, which is long ago
+	writers turnstile
 
 	// These are guarded by present's lock.
 	members int
@@ -36,7 +36,7 @@ func joinCrowd(addresses []string) (*crowd, []*replica) {
 	defer present.Unlock()
 	if present.crowd == nil {
 		present.crowd = &crowd{epoch: time.Now().Add(-time.Hour), hosts: map[string]*host{}}
-		present.crowd.chores.free = max(runtime.GOMAXPROCS(0)/4, 1)
+		present.crowd.writers.free = max(runtime.GOMAXPROCS(0)/4, 1)
 	}
 	all := present.crowd
 	all.members++

@@ -77,7 +77,7 @@ func (c *Client) kickLink(l *link) {
 			l.wake <- struct{}{}
 		} else {
 			l.called = now
-			c.crowd.chores.start(func() { c.writeRequests(l) })
+			c.crowd.writers.start(func() { c.writeRequests(l) })
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (c *Client) wakeBy(t instant) {
 	now := c.now()
 	c.wakeAt = max(t, now)
 	if delay := c.wakeAt.since(now); c.timer == nil {
-		c.timer = time.AfterFunc(delay, func() { c.crowd.chores.start(c.tick) })
+		c.timer = time.AfterFunc(delay, c.tick)
 	} else {
 		c.timer.Reset(delay)
 	}
