@@ -7,8 +7,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Under overload the primary proposes as much as it can execute. A replica that is
-// behind can execute no more than that, and so would stay behind for as long as the
+// Under overload the primary proposes as much as it can execute. A replica that has
+// been away can execute no more than that, and so would stay behind for as long as the
 // overload lasted. The primary therefore rests while such a replica catches up.
 //
 // It is the primary's own execution that is rationed, not the rate, so a cluster that
@@ -46,6 +46,7 @@ type courtesy struct {
 
 type straggler struct {
 	position ledger.Position
+	returned bool // it has been away, and not level since
 	helped   bool
 	crawls   int // reviews in a row at which it had under a third of the pace
 }
@@ -53,25 +54,41 @@ type straggler struct {
 // A sighting is how far a peer has executed. It is zero if the peer is out of reach.
 type sighting struct {
 	position ledger.Position
-	caughtUp bool
+	votes    bool
+	eligible bool // by its own account, which may be out of date
 }
 
 func (r *Replica) tickCourtesy() {
 	c := &r.courtesy
 	c.tick(r.now, r.applied() < r.state.Commit.Index)
-	if r.now-c.reviewed < courtesyPeriod {
-		return
-	}
 	var peers [vsr.MaxSlots]sighting
 	for slot := range peers {
-		if p := &r.gossip.peers[slot]; r.reachable(p) && r.state.Leading {
-			peers[slot] = sighting{p.Position, p.Eligible}
+		if p := &r.gossip.peers[slot]; r.reachable(p) {
+			peers[slot] = sighting{p.Position, p.Role.Votes(), p.Eligible}
 		}
 	}
+	if c.watch(peers); r.now-c.reviewed < courtesyPeriod {
+		return
+	}
+	if !r.state.Leading {
+		clear(peers[:])
+	}
 	was := c.rest
-	if c.review(r.now, r.Position(), peers, r.unrest() > starvedUnrest); c.rest > 0 && was == 0 {
+	switch c.review(r.now, r.Position(), peers, r.unrest() > starvedUnrest); {
+	case c.rest > 0 && was == 0:
 		r.probe("primary leaves a straggler time to catch up")
 		r.record("leaving a replica time to catch up: writes may be slower or refused until it has")
+	case c.rest == 0 && was > 0:
+		r.record("no longer leaving a replica time to catch up")
+	}
+}
+
+// watch notes who is behind for having been away. A voter that falls behind only
+// because it is slower gets no help: the quorum must not go at its pace.
+func (c *courtesy) watch(peers [vsr.MaxSlots]sighting) {
+	for slot, p := range peers {
+		s := &c.stragglers[slot]
+		s.returned = !p.votes || s.returned && (!p.eligible || p.position < c.position)
 	}
 }
 
@@ -93,7 +110,7 @@ func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vs
 			s.crawls = 0
 		}
 		switch {
-		case p.caughtUp || s.crawls > maxCrawls || c.spent >= courtesyBudget:
+		case !s.returned || s.crawls > maxCrawls || c.spent >= courtesyBudget:
 			s.helped = false
 		case s.crawls == 0 && lag > pace && theirs < fair && c.spent < courtesyBudget*9/10:
 			s.helped = true

@@ -10,8 +10,9 @@ import (
 
 // A chase is a primary and one replica that is behind it. Rates are in operations a tick.
 type chase struct {
-	offered, capacity int           // the primary's
-	pace              int           // the most that the straggler can execute
+	offered, capacity int // the primary's
+	pace              int // the most that the straggler can execute
+	neverAway         bool
 	hangsAt           time.Duration // when it ceases to execute, if ever
 	starved           bool
 }
@@ -34,8 +35,10 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		if theirs = min(theirs+c.pace, ours); theirs == ours {
 			caughtUp = now
 		}
+		peers := [vsr.MaxSlots]sighting{1: {position: ledger.Position(theirs), votes: c.neverAway || now > 0}}
+		courtesy.watch(peers)
 		if courtesy.tick(now, executing); now-courtesy.reviewed >= courtesyPeriod {
-			courtesy.review(now, ledger.Position(ours), [vsr.MaxSlots]sighting{1: {position: ledger.Position(theirs)}}, c.starved)
+			courtesy.review(now, ledger.Position(ours), peers, c.starved)
 		}
 	}
 	return caughtUp, float64(ours-lag) / float64(min(c.offered, c.capacity)*int(now/TickInterval))
@@ -60,6 +63,7 @@ func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
 	}{
 		"time to spare": {chase{offered: 1000, capacity: 3000, pace: 900}, 0.99},
 		"gaining":       {chase{offered: 900, capacity: 1000, pace: 1200}, 0.99},
+		"merely slower": {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true}, 0.999},
 		"crawling":      {chase{offered: 3000, capacity: 1000, pace: 100}, 0.99},
 		"hanging":       {chase{offered: 3000, capacity: 1000, pace: 900, hangsAt: 10 * time.Second, starved: true}, 0.99},
 		"too slow":      {chase{offered: 3000, capacity: 1000, pace: 400}, 0.9},
