@@ -87,6 +87,9 @@ func (r *Replica) onPoll(from Sender, m Poll) {
 	if r.lead != nil && !r.log.roster().Has(from.Slot, from.Incarnation) {
 		r.lead.followers[from.Slot].claim.expires = r.now + r.tuning.Election
 	}
+	if from.Voter {
+		r.patience.rivalUntil[from.Slot] = r.now + r.tuning.Heartbeat
+	}
 	report := r.report(m.Nonce)
 	report.Taken = r.taken(from)
 	r.send(from.Slot, report)

@@ -1,6 +1,9 @@
 package vsr
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // The paper's new primary collects logs and adopts the best. Here it must hold
 // the best already, and votes that show a better log are set aside. So no log is
@@ -14,6 +17,9 @@ type patience struct {
 	retired     bool          // it is about to stop, and would make no primary at all
 	anointed    bool          // the last primary named this one as its successor
 	attempts    int           // elections and roll calls since the last working primary
+
+	rivalUntil [MaxSlots]time.Duration // a voter that has polled counts as standing until then
+	yieldEnds  time.Duration           // set when this replica first gives way to one
 }
 
 type campaign struct {
@@ -60,7 +66,7 @@ func (r *Replica) deferTo(successor Slot) {
 func (r *Replica) attempt() (deadline time.Duration) {
 	p := &r.patience
 	span := r.tuning.Election << min(p.attempts/2, 3)
-	p.attempts++
+	p.attempts, p.yieldEnds = p.attempts+1, 0
 	p.quietUntil = r.now + span + time.Duration(r.rand.Int64N(int64(span/4)+1))
 	return p.quietUntil
 }
@@ -76,7 +82,7 @@ func (r *Replica) mayStand() bool {
 }
 
 // reviewPreVote starts an election if the poll shows that it would be won, and
-// that nobody in the winning quorum still has a primary.
+// that nobody in the winning quorum still has a primary. It reports whether so.
 func (r *Replica) reviewPreVote() bool {
 	heard, head := &r.poll.heard, r.log.head()
 	if !r.mayStand() || !r.log.roster().counts(r.Self().voice()) || !r.quorumOf(func(slot Slot) voice {
@@ -85,10 +91,28 @@ func (r *Replica) reviewPreVote() bool {
 	}) {
 		return false
 	}
+	if r.yields() {
+		r.probe("candidate gives way to a rival")
+		return true
+	}
 	r.enterView(r.ownViewAbove(heard.highestView()))
 	r.campaign = &campaign{deadline: r.attempt()}
 	r.solicit()
 	return true
+}
+
+// yields reports whether to let a voter in a lower slot go first, which is standing
+// too and may be as good. Pre-votes bind nobody, so both could win theirs, and the
+// second would depose the first. The wait is short, since the rival may never win.
+func (r *Replica) yields() bool {
+	p := &r.patience
+	for slot, t := range r.poll.heard[:r.slot] {
+		if worse := t.given() && r.log.head().Beats(t.Head); r.now < p.rivalUntil[slot] && !worse && !p.anointed {
+			p.yieldEnds = cmp.Or(p.yieldEnds, r.now+2*r.tuning.Heartbeat)
+			return r.now < p.yieldEnds
+		}
+	}
+	return false
 }
 
 func (r *Replica) solicit() {
