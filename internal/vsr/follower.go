@@ -8,6 +8,7 @@ type upstream struct {
 	resigned    bool
 	round       uint64        // the latest read round that it began
 	sent        time.Duration // its clock on the latest message
+	advanced    time.Duration // our clock when that last rose
 	joined      Index         // this log is known to match the primary's this far
 	gap         uint64        // the stream in which entries went missing
 	owed        bool          // it is due an answer
@@ -37,6 +38,9 @@ func (r *Replica) onPrepare(from Sender, m Prepare) {
 		return
 	}
 	u := &r.upstream
+	if m.Sent > u.sent {
+		u.advanced = r.now
+	}
 	// A round that comes with entries is confirmed when they are acknowledged.
 	u.owed = u.owed || m.Beat || m.Round > u.round && len(m.Entries) == 0
 	u.round, u.sent = max(u.round, m.Round), max(u.sent, m.Sent)

@@ -17,8 +17,10 @@ type claim struct {
 // asker's slot. The primary watches its followers, and they watch it.
 func (r *Replica) taken(asker Sender) bool {
 	if r.lead == nil {
+		// A dead primary's stragglers keep a follower in touch, but tell it nothing new.
 		u := r.upstream
-		return r.inTouch() && asker.Slot == r.owner(r.promise.View) && u.incarnation != 0 && u.incarnation != asker.Incarnation
+		alive := r.inTouch() && r.now-u.advanced <= r.tuning.Election
+		return alive && asker.Slot == r.owner(r.promise.View) && u.incarnation != 0 && u.incarnation != asker.Incarnation
 	}
 	// A new primary presumes every holder alive for a while, which is no evidence.
 	f := &r.lead.followers[asker.Slot]
