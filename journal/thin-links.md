@@ -29,3 +29,19 @@ again, behind the first, and every replica forwarded its unanswered batches agai
 
 **The price.** A batch that is lost with a connection, while the primary stays, now waits 2 s for its
 client's retry, not 0.8 s for ours. Part of a backlog that a thin link can't carry in time is refused.
+
+## Two candidates at the thaw
+
+Later runs were of two kinds. With one election, commits resumed at once. With two or three, 13 to 50 ms apart, they took
+up to 7.9 s: the last view's opening entry queued behind the backlog that the first primary had sent. Pre-votes bind nobody,
+so two voters that stand at once both win theirs. Making a voter withhold its pre-vote from a rival could split them, so that
+nobody wins; it was not built. Instead a candidate that has just been polled by a voter in a lower slot, whose log is no worse,
+waits up to two heartbeats (`two-candidates`).
+
+In five alternating pairs of runs, the longest gap beyond the 8 s outage was 5.9, 6.3, 0.3, 0.3 and 0.4 s before, and 0.1, 0.3,
+0.4, 0.3 and 0.3 s after. That is few runs. A second election from any other cause would be as slow as ever. One short run of
+`failover` had a longest gap of 72 ms.
+
+The change moved the simulator's schedules, and one seed then showed an older fault: a dead primary's straggling frames kept its
+followers in touch, they told its successor that the slot was taken, and that one exited. A follower now says so only while
+the primary's clock is seen to advance (`straggling-heartbeats`).
