@@ -122,14 +122,23 @@ func syncDir(path string) error {
 
 type osFile struct{ *os.File }
 
-// readPieceBytes bounds one read. Whatever else shares the disk, another replica's
-// log perhaps, waits for all of it.
-const readPieceBytes = 512 << 10
+// pieceBytes bounds one read or write. Whatever else shares the disk, another
+// replica's log perhaps, waits for all of it.
+const pieceBytes = 512 << 10
+
+func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	for n < len(p) && err == nil {
+		var put int
+		put, err = f.File.WriteAt(p[n:min(len(p), n+pieceBytes)], offset+int64(n))
+		n += put
+	}
+	return n, err
+}
 
 func (f osFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) && err == nil {
 		var got int
-		got, err = f.File.ReadAt(p[n:min(len(p), n+readPieceBytes)], offset+int64(n))
+		got, err = f.File.ReadAt(p[n:min(len(p), n+pieceBytes)], offset+int64(n))
 		n += got
 	}
 	if n%BlockSize != 0 && errors.Is(err, syscall.EINVAL) {
