@@ -55,6 +55,9 @@ by a third, and the primary's CPU from 2.44 to 2.31 cores. In the primary's site
 stayed at 7.4 to 7.5, in one short run each. Halving the step between entries as well gave 4.86 ms and 2.39 cores, which
 is the same trade the other way, so we left that.
 
+A client keeps about eight requests under way. With four, the primary used 2.22 cores against 2.44 to 2.47, but p50 in its
+site rose by 0.25 ms, and p99 for all clients by 1.7 (two short runs each). Latency is the main job, so it stays at eight.
+
 ## Where a commit's time goes
 
 At 120,000/s, p50, from timers inside the primary (not committed): 2.0 ms round trip; 0.5 ms for the

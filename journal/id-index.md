@@ -48,11 +48,17 @@ machine throughout, so the CPU says more than the latency does.
 | Pebble | 35 | 5.6 / 21.5 | 4.2; 3.0–3.4 | 2.1–2.2 |
 | Pebble | 95 | 30.7 / 237 | 2.2; 1.9–2.0, starved | 2.1–2.3 |
 
-**We have no fair pair for `rebuild`.** With 2 GB retained, the runs voted in 32 s (ideal 19) at a
-load average of 60 to 120, in a run that also had eight view changes and an 18 s gap. Pebble's run at
-full load was not finished. At 3,000 transfers/s, on 12 contended cores, it took 81 s. The trial is
-the better evidence: a 1 Gbit/s copy brings about 2 million ids a second, and Pebble took 1.8 million
-with no other work to do, against 8 million.
+Our first pair for `rebuild` ran at a load average of 60 to 120, and showed nothing. We repeated it at fdafbce, with
+e684dd9's `lsmindex` put back: 2 GB retained, 22 cores to themselves, every run below. The ideal is 19.8 s.
+
+| | Votes after, s | p99 in the primary's site, steady → rebuild, ms | Cores, all five | Peak memory, GiB |
+|---|---|---|---|---|
+| Runs | 21.6, 21.3 | 6.5 → 9.5, 7.6 → 7.6 | 8.3, 8.6 | 1.75, 1.86 |
+| Pebble (*unchecked*) | 36.0, 39.0 | 22.3 → 47.6, 19.8 → 29.4 | 14.2, 14.4 | 1.93, 1.94 |
+
+Pebble's first run there had a change of view. Two earlier runs of it are left out of the table because they began
+their load while it was still indexing the preload, and so took no writes for 22 s; the first voted after 38.5 s.
+Pebble can't say from memory which ids are worth a read, so it also ran without the screen for old retries.
 
 **We keep the runs.** They cost a replica about 1.3 cores less, alone reach the peak rates, and run
 in the simulator, which Pebble's goroutines and clocks would not.

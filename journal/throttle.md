@@ -17,6 +17,10 @@ scenarios/rebuild.toml`, one run each.
 | Also undo a cut whose queue came at once and went within 150 ms | 803c78a | That model: 95%. Real processes on a busier machine: 76 s. A trace showed the delay signal holding 110 to 120 MB/s, and the *latency* signal taking it to the floor again and again, on other programs' noise. |
 | Cut for latency only after a second of it, beyond its usual spread, and leave the knee alone | 858a771 | A quiet machine: 40.4, 40.6 and 46 s for the three sites' followers, at about 115 MiB/s. **Kept.** |
 
+We also tried resting at 88% of the knee for six seconds after each cut, to cross it less often (not kept). Wiping the
+primary's neighbour, whose copy shares a link with the acknowledgements, those took 1.2 to 1.3 ms at p50 and 1.5 to 1.6
+at p95 either way, and the vote came after 22.3 s instead of 20.4.
+
 We did not build LEDBAT as published. It steers toward a standing queue, and commits would wait in it.
 
 The first guess was that the link would be what clients felt. Once it was quiet they still felt the
