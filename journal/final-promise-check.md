@@ -72,7 +72,7 @@ and commits only when all of them hold everything, so three current disks waited
 image's age, up to a whole rebuild, where a blank disk would not have been awaited. The lab's images are only seconds
 old, on a small ledger. The run was not repeated. (The protocol [has since changed](stalest-disk.md).)
 
-**`hostile/crowd` fails on eight cores, in the rehearsal and in the check. Open.** Five replicas, the links and 40,000
+**`hostile/crowd` fails on eight cores, in the rehearsal and in the check. [Since mended](crowd.md).** Five replicas, the links and 40,000
 TLS clients shared the machine, which managed only 25,000 to 37,000 of the 120,000 transfers a second before any fault.
 After the primary's freeze that fell to a few hundred, and stayed there. The restarted replica then pulled the log
 no faster than it grew, and had no vote after three minutes. It voted once the load stopped. Why it got only a quarter
