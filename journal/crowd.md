@@ -43,7 +43,7 @@ waiting for execution. That is safe, but it would then have failed every read wh
   40,000 to 90,000/s. Since `d496049`, wasted answers are evidence too, and the same load gets 180,000 to 330,000.
 - Resting did not help a replica whose copy was at its floor, because the floor fell with the log's rate (`512180f`). We first blamed
   entries that were fetched twice; those were 7% of the bytes, and are now 3%.
-- At first the primary rested for any replica that was behind. On separate machines one slower follower then held `peak` to 754,000/s.
+- At first the primary rested for any replica that was behind. On separate machines, slower followers then held `peak` to 754,000/s, against 829,000 with no resting.
   Since `694beba` it rests only for one that has been away.
 - Making new connections take turns at the kernel too let only 20 clients a second move. They now skip the line until their first call.
 - Timers that took turns with the writers (`c28a7ad`) gave more goodput on two machines of three. But calls then ended up to 5 s after
@@ -61,7 +61,8 @@ Twelve runs of twelve passed, checked: eight at `24ddde3` and four at `694beba`.
 | The slowest | 2 | 36,000 and 57,000 | 14 and 19 s | 9,000 to 45,000 |
 
 While the primary rested for the restarted replica, after the last phase, goodput fell as low as 19,000/s for a moment. The load generator
-became a little cheaper meanwhile, for other reasons; twelve runs had passed before that.
+became a little cheaper meanwhile, for other reasons; twelve runs in a row had passed before that. Earlier versions passed two runs, and we stopped the rest
+before their verdicts.
 
 **Still missed.** Neither of the scenario's targets is met on eight cores: p99 is at or near the deadline. Once the generator is ten seconds late, calls
 have no time to gather, and goodput sinks toward one transfer a message. On the slowest machine it stayed there. The clients of a dead replica need ten seconds
