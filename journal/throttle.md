@@ -21,6 +21,8 @@ We also tried resting at 88% of the knee for six seconds after each cut, to cros
 primary's neighbour, whose copy shares a link with the acknowledgements, those took 1.2 to 1.3 ms at p50 and 1.5 to 1.6
 at p95 either way, and the vote came after 22.3 s instead of 20.4.
 
+On small, busy machines it needed more: see [busy-machines.md](busy-machines.md).
+
 We did not build LEDBAT as published. It steers toward a standing queue, and commits would wait in it.
 
 The first guess was that the link would be what clients felt. Once it was quiet they still felt the
