@@ -57,7 +57,7 @@ e684dd9's `lsmindex` put back: 2 GB retained, 22 cores to themselves, every run 
 | Pebble (*unchecked*) | 36.0, 39.0 | 22.3 → 47.6, 19.8 → 29.4 | 14.2, 14.4 | 1.93, 1.94 |
 
 Pebble's first run there had a change of view. Two earlier runs of it are left out of the table because they began
-their load while it was still indexing the preload, and so took no writes for 22 s; the first voted after 38.5 s.
+their load while it was still indexing the preload, and so took no writes for 22 s; they voted after 38.5 and 30.4 s.
 Pebble can't say from memory which ids are worth a read, so it also ran without the screen for old retries.
 
 **We keep the runs.** They cost a replica about 1.3 cores less, alone reach the peak rates, and run

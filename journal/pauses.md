@@ -29,7 +29,7 @@ repository. Figures are from single runs on a 32-core virtual machine with one d
 5. **The heap doubled for no gain.** Go allows as much garbage as there is live heap, but ours is a gigabyte with no
    pointers. The allowance is now four times what must be scanned, and at least 128 MiB (57791e0). With the old
    allowance, p99.9 from an entry's cut to its execution was 7.8 ms, against 6.1 to 6.4 in the runs before it.
-6. **A rebuilder's first log write was the whole staged log,** and the other replicas' syncs waited 8 to 16 ms behind
+6. **A rebuilder's first log write was the whole staged log,** and the other replicas' syncs waited 6 to 16 ms behind
    it in every run. Writes now reach the disk in pieces of 512 KiB, as reads already did.
 
 ## Wrong guesses
