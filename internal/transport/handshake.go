@@ -23,8 +23,9 @@ import (
 const (
 	// A release that changes what frames mean raises the newest version, and keeps
 	// speaking the one before, so that it can be rolled in one replica at a time.
-	oldestVersion = 1
-	newestVersion = 1
+	// Version 1 was never released.
+	oldestVersion = 2
+	newestVersion = 2
 
 	helloMagic       = "LLog"
 	helloBytes       = len(helloMagic) + 5
