@@ -38,8 +38,8 @@ so two voters that stand at once both win theirs. Making a voter withhold its pr
 nobody wins; it was not built. Instead a candidate that has just been polled by a voter in a lower slot, whose log is no worse,
 waits up to two heartbeats (`two-candidates`).
 
-In five alternating pairs of runs, the longest gap beyond the 8 s outage was 5.9, 6.3, 0.3, 0.3 and 0.4 s before, and 0.1, 0.3,
-0.4, 0.3 and 0.3 s after. That is few runs. A second election from any other cause would be as slow as ever. One short run of
+In six alternating pairs of runs, the longest gap beyond the 8 s outage was 5.9, 6.3, 0.3, 0.3, 0.4 and 6.3 s before, and 0.1, 0.3,
+0.4, 0.3, 0.3 and 0.3 s after. That is few runs. A second election from any other cause would be as slow as ever. One short run of
 `failover` had a longest gap of 72 ms.
 
 The change moved the simulator's schedules, and one seed then showed an older fault: a dead primary's straggling frames kept its
