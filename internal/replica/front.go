@@ -41,7 +41,7 @@ type front struct {
 	late    int // of those bytes, in batches that may have been lost
 
 	oldest   ledger.Position // the first retained, by the latest answer
-	oldestAt time.Duration   // when that came
+	oldestAt time.Duration   // when that came, or should have
 
 	lastSent      time.Duration
 	answered      [2]int // bytes, in this admission window and the last
@@ -98,7 +98,7 @@ func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done
 	case r.screen.full():
 		refusal = ErrOverloaded
 	default:
-		r.screen.add(&screened{ops, r.Position(), make([]ledger.Receipt, count), done}, suspects)
+		r.screen.add(&screened{ops: ops, seen: r.Position(), receipts: make([]ledger.Receipt, count), done: done}, suspects)
 		return
 	}
 	r.refuse(count, refusal, done)
@@ -184,7 +184,8 @@ func (r *Replica) onResult(m Result) {
 		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
 			f.floor = min(f.floor+b.bytes, admissionMinBytes)
 		}
-		f.oldest, f.oldestAt, f.worstLatency = m.Oldest, r.now, max(f.worstLatency, r.now-b.arrived)
+		f.oldest, f.oldestAt = m.Oldest, min(r.now, b.arrived+r.tuning.Election)
+		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes

@@ -54,6 +54,8 @@ type screened struct {
 	seen     ledger.Position // the last that had been executed here when it came
 	receipts []ledger.Receipt
 	done     func([]ledger.Receipt, error)
+
+	confirmed bool // the screen's receipts, by the primary
 }
 
 func (s *screen) full() bool { return len(s.queue) > maxSuspects || s.bytes > maxScreenedBytes }
@@ -109,19 +111,22 @@ func (r *Replica) release(count int) {
 // of its batch has committed. A busy replica has just been told what is retained, and
 // any other asks first, with a write of nothing.
 func (r *Replica) submitInOrder(q *screened) {
-	submit := func(_ []ledger.Receipt, err error) {
+	if !q.interleaved() || r.now-r.front.oldestAt <= r.tuning.Heartbeat {
+		q.forget(r.front.oldest)
+		r.submitUnsettled(q, false)
+		return
+	}
+	r.enqueue(vsr.KindOperations, nil, q.seen, request{0, func(_ []ledger.Receipt, err error) {
 		if err != nil {
 			q.done(nil, err)
 			return
 		}
+		// This answer is newer than the request, so the receipts that it leaves are
+		// final. To take one back later would run its operation twice.
 		q.forget(r.front.oldest)
+		q.confirmed = true
 		r.submitUnsettled(q, false)
-	}
-	if q.interleaved() && r.now-r.front.oldestAt > r.tuning.Heartbeat {
-		r.enqueue(vsr.KindOperations, nil, q.seen, request{0, submit})
-	} else {
-		submit(nil, nil)
-	}
+	}})
 }
 
 // interleaved reports whether an operation with a receipt comes before one without.
@@ -153,7 +158,7 @@ func (r *Replica) submitUnsettled(q *screened, again bool) {
 			q.done(nil, ErrUnknown)
 		case err != nil:
 			q.done(nil, err)
-		case again:
+		case again || q.confirmed:
 			q.settle(receipts, 0)
 			q.done(q.receipts, nil)
 		case q.settle(receipts, r.front.oldest):

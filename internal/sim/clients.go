@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -31,6 +32,7 @@ type operation struct {
 // A request is one attempt at one process.
 type request struct {
 	at       *process
+	began    time.Duration
 	ended    bool
 	err      error
 	receipts []ledger.Receipt
@@ -44,7 +46,7 @@ func newClients() clients {
 }
 
 func (w *world) begin(p *process) *request {
-	r := &request{at: p}
+	r := &request{at: p, began: w.now}
 	w.clients.waiting = append(w.clients.waiting, r)
 	return r
 }
@@ -141,6 +143,8 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	w.probes["sim: write acknowledged"]++
 	for i, receipt := range r.receipts {
 		switch o := ops[i]; {
+		case receipt.Position < oldest:
+			violate(order, "%v answered %v with %+v, which had expired before the request began", r.at, o.ID, receipt)
 		case !slices.Contains(o.receipts, receipt) && w.oracle.truth.recalls(&o.Op, receipt, oldest):
 			w.probes["sim: retry answered without the log"]++
 		case len(o.receipts) == 0:
@@ -153,6 +157,34 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 			violate(exactlyOnce, "two requests were each told that they took position %d", receipt.Position)
 		default:
 			w.clients.fresh[receipt.Position] = true
+		}
+	}
+	w.checkBatchOrder(r, ops)
+}
+
+// moments is how long before a request an id may have expired, and yet be taken for a retry.
+const moments = 2 * election
+
+// checkBatchOrder demands that whatever a request put in the log comes after all that
+// stood before it in the batch. The one exception is an id that has only just expired.
+func (w *world) checkBatchOrder(r *request, ops []*operation) {
+	truth, lately := w.oracle.truth, w.oracle.truth.oldestWhen(r.began-moments)
+	if r.at.everStopped {
+		lately = 0 // by its clock, any time may have been a moment
+	}
+	for later, receipt := range r.receipts {
+		// A duplicate is this request's own too, if no other can have committed it.
+		if receipt.Outcome == ledger.IDConflict || receipt.Duplicate && ops[later].open > 1 {
+			continue
+		}
+		for earlier, o := range ops[:later] {
+			switch at := r.receipts[earlier].Position; {
+			case at < receipt.Position:
+			case truth.lookup(o.ID, lately, at-1) != nil:
+				w.probes["sim: id that had just expired commits after its batch"]++
+			default:
+				violate(order, "%v put %v at position %d, and %v, which follows it in a batch, at %d", r.at, o.ID, at, ops[later].ID, receipt.Position)
+			}
 		}
 	}
 }

@@ -49,6 +49,7 @@ type process struct {
 
 	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
 	offset, stoppedAt time.Duration
+	everStopped       bool
 
 	lanes    [work.Lanes]lane
 	bulk     [vsr.MaxSlots]bulkLine
@@ -246,7 +247,7 @@ func (p *process) resume() {
 func (p *process) stopClock() {
 	if p.stoppedAt == 0 {
 		p.w.note("%v's clock stops", p)
-		p.stoppedAt = p.w.now
+		p.stoppedAt, p.everStopped = p.w.now, true
 	}
 }
 

@@ -185,6 +185,9 @@ func (s *script) clientCommand(verb string, words []string) bool {
 			ops = append(ops, s.named(name))
 		}
 		r := s.write(s.process(words[2]), ops...)
+		if slices.Contains(words, "async") {
+			break
+		}
 		s.report("batch "+words[0], r, func() string {
 			var positions []ledger.Position
 			for _, receipt := range r.receipts {
