@@ -135,4 +135,35 @@ routes found in a preview; adding to the index beside its readers; accounts load
 The rebuild's throttle and the load generator were not read.
 
 Seen and left: the client closes a link without discarding what it has not yet sent. After a partition the kernel may deliver
-that late, which matters only if less history is retained than the kernel keeps trying for. No check in the simulator's random runs looks at a batch's order.
+that late, which matters only if less history is retained than the kernel keeps trying for.
+
+## A fourth review
+
+Another independent reader took the third's own fixes, the screen as a whole, and what landed afterwards: the stretched election
+timeout, the primary's rests, candidates that give way, and the client's patience with a backlog.
+
+Random runs now check a batch's order (`checkBatchOrder`), and excuse only an id that was still retained two election timeouts
+before its request began. They catch a replica that never asks first at seed 278. Both findings are stories in `old-retry` that failed
+before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds did not.
+
+1. **A batch lost its order, outside the stated exception.** A replica took the primary's last answer for fresh if it had just
+   *arrived*. One that had been long on its way, or in a frozen replica's socket, vouched for an id that had expired long before.
+   Now an answer counts as no newer than one election timeout after its batch came.
+2. **A retry ran a second time, needlessly.** A replica that had asked first, and heard that the id was retained, still took its receipt back
+   if the id expired before the rest of the batch committed. The guarantees allowed that, but nothing required it. Now that receipt is final, so a replica
+   that asks first is exact. The exception came up 275 times in 1,500 seeds before, and 408 times in 6,000 after.
+
+**The exception stays,** for a busy replica. Three ways to end it were weighed, and none built. Always asking first costs most
+batches with an old retry a second commit. Never taking a receipt back lets a lagging replica say "conflict" of an operation that has committed.
+A condition that the primary checks is exact only if the batch waits there until all that was committed has been executed.
+
+**The changed tests.** `recalls` is exact, but the check around it accepted any receipt that the log had *ever* given, which a stale screen
+could now repeat. No receipt may now be for a position that had expired when its request began. `unfit-for-its-seat` is stricter: under its old load the rot no longer
+hits anything, and its mutant is still caught. `moving-target` changed only in how much of its load commits. `stalest-disk` had lost its read of a replica
+that has only just got its vote. It now reads both then and later.
+
+**Nothing found,** by reasoning: the guard against late copies; a caller that gives up its copy; the stalled screen; timeouts that differ between replicas;
+rests, which end with the straggler's progress or the budget; giving way, which is for two heartbeats; the dial queues; refusing calls for a backlog.
+
+Seen and left, from reading alone: a client doesn't call its link stalled while the probe on its spare is slow or refused, and tries no third replica. If the link's
+replica answers pings but its loop hangs, and the spare's is bad too, that lasts until the spare lapses, ten seconds later.
