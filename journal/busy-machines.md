@@ -57,7 +57,9 @@ over tenths of a second, in ms, for the clients of the rebuilder's site.
 Before the kill they were 10.6 and 18.3. **So the absence cost more than the copy did.** With five replicas a
 commit waits for the quicker two of three near followers, and with four it waits for both that are left, here one
 that had lost half a core to its host. In a later run, on another machine, the absence cost nothing that we could
-see, the near follower alone 2.5 ms of p99, and three together 1.2.
+see, the near follower alone 2.5 ms of p99, and three together 1.2. And with the follower killed and left down, at
+ac306e1, p99 went from 21.0 to 24.3 ms in the primary's site, from 20.7 to 26.2 in the follower's, and from 34.0 to
+38.4 in the third. Two of those miss the target for a rebuild, and the third is on it, with nothing being copied.
 
 A near follower therefore loses its precedence when its probes scatter by more than 0.4 ms (fcc21db). That sends
 two thirds of the copy between sites, which a quiet machine avoids: in the lab the near one still sends 89%. Equals
