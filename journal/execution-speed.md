@@ -25,9 +25,9 @@ those are the accounts' cache misses.
 The first plan was to split each call of Apply among goroutines. Previews were chosen instead, because they also
 take the disk out of a commit's *latency*: in `steady`, execution waits for them for 2 ms in each second.
 
-## What limits it now
+## What limited it then
 
-At `peak`, execution is busy for less than half of the time, and waits for previews, which wait for the disk. Five
+At `peak`, execution was busy for less than half of the time, and waited for previews, which waited for the disk. Five
 replicas share it, and a read there takes 1 to 10 ms behind their writes. That is why `peak` held its rate but
 missed its p99 of 50 ms. `peak-random` held 500,000/s at a p99 of 25 ms.
 
@@ -37,6 +37,63 @@ missed its p99 of 50 ms. `peak-random` held 500,000/s at a p99 of 25 ms.
 | 20 GB, 347 million ids, shared by hard link | 400,000/s for 60 s | 18 ms | 3.3 GB | `471e0f8` |
 
 These are the scenarios' fixed rates, not capacities, and none of these runs recorded a history for the checker.
+
+## The second round
+
+We had blamed the disk alone. With no retries and no look-ups, p99 was still 82 ms: on a quiet 32-core machine the lane was
+busy for 77% of the time, so a pause of 30 ms took 100 to work off. The figures here are from timers that were not committed,
+in single runs of 12 to 70 s.
+
+| Change | How we knew | After |
+|---|---|---|
+| Old retries are answered before the log ([old-retries.md](old-retries.md)) | 20,000 reads a second | 8,300 |
+| Previews find the accounts too, from a table that needs no lock (5c2aa1a) | a third of execution's time in a profile | lane busy 89% → 55%, with the row above and the one below |
+| Runs of time-ordered ids are not merged until there are 24 (32a05b5) | the index's lane was 74% busy, to save probes that such ids never make | 30% |
+| Ids are added to the index beside its readers (600ecff) | in `overload`, executing took 67% of the time but 20% of a processor | 25% |
+
+What then remained of the tail was in the first six seconds, while the heap grew from 0.6 to 1.8 GB on untouched memory.
+Pacing the collector (57791e0) removed that.
+
+**Measured and left alone.** Writing over old files instead of making new ones would save the disk 0.05 s a GB in writes and
+0.25 s in discards, of about 0.7: a tenth of its time at `peak`. Twelve processors instead of six left p50 as it was, for
+another core.
+
+**The needless view change.** It comes only when the shared disk is far behind. A primary now logs why it leaves office, and
+in `overload` it "could not execute" for 0.8 s, and handed over to a follower that had got a few entries further before it
+stuck on the same disk. The successor must now have executed all that the primary is stuck on (bea3ad3; script `all-stuck`).
+That is not a whole cure: one of the three runs below still handed over for that reason. The old code logged no reason, so that
+its changes had the same cause is an inference.
+
+### Where it stands
+
+**The result depends on the disk.** Five replicas at `peak` write 810 MB/s to it.
+
+On machines whose disk kept up, with timers added: 1,000,000/s for 70 s at p50 5.2 and p99 19.6 (*unchecked*), and `peak-random`
+at p99 11.4 for 20 s (*unchecked*). One checked run of 60 s kept every commit under 45 ms for 56 s; then the disk slowed, and it ended at
+982,000/s with p99 416.
+
+The side-by-side runs fell on a machine whose host was busy, and whose disk fell to about 330 MB/s for many seconds at a time.
+All were checked and at full length. The new code is 4ea0b61.
+
+| | Transfers a second | p50 / p99, ms | View changes | Memory, GB |
+|---|---|---|---|---|
+| `peak`, 1bb14bc | 684,000; 631,000 | 81 / 1,122; 131 / 762 | 1; 1 | 2.5 |
+| `peak`, new | 814,000; 727,000; 696,000 | 29 / 971; 26 / 1,028; 117 / 750 | 0; 0; 1 | 2.4 |
+| `peak-20g`, new | 609,000 of 800,000 | 42 / 1,925 | 0 | 3.4 |
+| `peak-random-20g`, new | 380,000 of 400,000 | 32 / 2,114 | 0 | 3.5 |
+
+All of these miss. The second old run also broke P5: several replicas gave no final log. The new ones broke no promise.
+
+| `capacity` on that machine, one run each | 4 GB | 20 GB (*unchecked*) |
+|---|---|---|
+| time-ordered ids | 763,000/s; 2.3 GB | 874,000/s; 3.0 GB |
+| random ids | 634,000/s; 2.2 GB | 564,000/s; 3.0 GB |
+
+The noise there is larger than the effect of history, and there was no time for the empty log.
+
+**`overload` still misses**: 678,000/s of a capacity of 1,235,000, and 707,000 of 1,149,000 on another machine, where 1bb14bc
+gave 509,000 of 989,000 (one run each, *unchecked*). The screen's reads and the log share the disk, and the load generator
+takes about as much processor as the five replicas. It also fell behind at times, so refusals reached a second at p99.
 
 ## Wrong guesses
 

@@ -65,7 +65,7 @@ a writer before it failed. Such calls now fail at the door. Retries are paid for
 refusal has reached a caller, the client sends no more than the cluster has been accepting. With those changes,
 and more pacers, `897f87e` committed 441,000/s, refused the rest within 10 ms at p99, and was back to normal at
 once. **That misses the target of 90% of capacity**, which was 863,000/s. The primary used 1.7 cores, and its profile
-shows the storm's old retries being read from the disk that all five shared; the front door is not the limit.
+shows the storm's old retries being read from the disk that all five shared; the front door is not the limit. [old-retries.md](old-retries.md) takes that up.
 
 ## Smaller things
 
