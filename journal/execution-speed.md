@@ -70,7 +70,7 @@ its changes had the same cause is an inference.
 
 On machines whose disk kept up, with timers added: 1,000,000/s for 70 s at p50 5.2 and p99 19.6 (*unchecked*), and `peak-random`
 at p99 11.4 for 20 s (*unchecked*). One checked run of 60 s kept every commit under 45 ms for 56 s; then the disk slowed, and it ended at
-982,000/s with p99 416.
+982,000/s with p99 416. Another, of 4ea0b61 without timers, on a machine with other work, met the target: 1,000,000/s at 9.7 / 45.1.
 
 The side-by-side runs fell on a machine whose host was busy, and whose disk fell to about 330 MB/s for many seconds at a time.
 All were checked and at full length. The new code is 4ea0b61.
