@@ -159,7 +159,7 @@ A condition that the primary checks is exact only if the batch waits there until
 
 **The changed tests.** `recalls` is exact, but the check around it accepted any receipt that the log had *ever* given, which a stale screen
 could now repeat. No receipt may now be for a position that had expired when its request began. `unfit-for-its-seat` is stricter: under its old load the rot no longer
-hits anything, and its mutant is still caught. `moving-target` changed only in how much of its load commits. `stalest-disk` had lost its read of a replica
+hits anything, and its mutant is still caught. `moving-target` changed only in the positions that it records. `stalest-disk` had lost its read of a replica
 that has only just got its vote. It now reads both then and later.
 
 **Nothing found,** by reasoning: the guard against late copies; a caller that gives up its copy; the stalled screen; timeouts that differ between replicas;
