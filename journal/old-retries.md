@@ -36,7 +36,8 @@ look-ups, and p50 to 9 ms.
 
 - Each request's ids are hashed and put to the filters once more, on one replica.
 - A request with a suspect waits for the disk before it is forwarded, rather than while it replicates.
-- An id that expires at the very moment of its retry can commit after the rest of its batch. An independent review
+- A batch in which an id near its expiry comes before a new one waits for two commits.
+- An id that expires unforeseeably, at the very moment of its retry, can commit after the rest of its batch. An independent review
   found a far wider case of that, at a replica that lags, which is closed; this one is stated in the guarantees.
 - Where memory is too short for filters, most ids are suspects, and the front adds a fifth to the cluster's reads.
   That was not measured.

@@ -143,7 +143,7 @@ Another independent reader took the third's own fixes, the screen as a whole, an
 timeout, the primary's rests, candidates that give way, and the client's patience with a backlog.
 
 Random runs now check a batch's order (`checkBatchOrder`), and excuse only an id that was still retained two election timeouts
-before its request began. They catch a replica that never asks first at seed 278. Both findings are stories in `old-retry` that failed
+before its request began. They catch a replica that never asks first at seed 278. The first two findings are stories in `old-retry` that failed
 before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds did not.
 
 1. **A batch lost its order, outside the stated exception.** A replica took the primary's last answer for fresh if it had just
@@ -152,8 +152,11 @@ before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds
 2. **A retry ran a second time, needlessly.** A replica that had asked first, and heard that the id was retained, still took its receipt back
    if the id expired before the rest of the batch committed. The guarantees allowed that, but nothing required it. Now that receipt is final, so a replica
    that asks first is exact. The exception came up 275 times in 1,500 seeds before, and 408 times in 6,000 after.
+3. **The exception was no rarity.** A check on real processes, with a short `retain_age` and many old ids, met it in 26 of about 330,000 batches. Now a busy replica asks first
+   too if an id is near its end (`Store.Fading`): within a batch's lifetime of its age, or a sixteenth of the size limit. Only batches with such an id pay the second commit,
+   and that cost was not measured. The simulator, whose whole history can pass during one request, still meets the exception: 36 times in 1,500 seeds.
 
-**The exception stays,** for a busy replica. Three ways to end it were weighed, and none built. Always asking first costs most
+**The exception stays,** for an expiry that could not be foreseen. Three ways to end it were weighed, and none built. Always asking first costs most
 batches with an old retry a second commit. Never taking a receipt back lets a lagging replica say "conflict" of an operation that has committed.
 A condition that the primary checks is exact only if the batch waits there until all that was committed has been executed.
 

@@ -27,6 +27,8 @@ const (
 	admissionRestartBytes = 16 << 10
 	// A client that is refused holds back by itself for a while, so refusals come in bursts.
 	strainFor = time.Second
+	// batchLifetime is how many election timeouts a batch may wait for its answer.
+	batchLifetime = 5
 )
 
 // front holds this replica's clients' writes until the primary answers. It
@@ -244,7 +246,7 @@ func (r *Replica) tickFront() {
 		f.answered, f.windowEnds = [2]int{0, f.answered[0]}, r.now+admissionWindow
 	}
 	adrift := r.now-f.lastContact >= r.tuning.Election
-	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > 5*r.tuning.Election })
+	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > batchLifetime*r.tuning.Election })
 	// A late batch may have gone down with a connection, and its clients will then
 	// try again. More likely it is in a queue, and sending it again would add to that.
 	// So little is admitted after it, but not nothing: only an answer can tell which.

@@ -108,10 +108,10 @@ func (r *Replica) release(count int) {
 }
 
 // submitInOrder keeps an id that has expired from being found out only after the rest
-// of its batch has committed. A busy replica has just been told what is retained, and
-// any other asks first, with a write of nothing.
+// of its batch has committed. It asks first, with a write of nothing, unless it has
+// just been told what is retained and the ids are far from their end.
 func (r *Replica) submitInOrder(q *screened) {
-	if !q.interleaved() || r.now-r.front.oldestAt <= r.tuning.Heartbeat {
+	if !q.interleaved() || r.now-r.front.oldestAt <= r.tuning.Heartbeat && !r.fading(q) {
 		q.forget(r.front.oldest)
 		r.submitUnsettled(q, false)
 		return
@@ -127,6 +127,14 @@ func (r *Replica) submitInOrder(q *screened) {
 		q.confirmed = true
 		r.submitUnsettled(q, false)
 	}})
+}
+
+// fading reports whether a receipt might expire while its request is under way.
+func (r *Replica) fading(q *screened) bool {
+	by := r.env.Wall().Add(batchLifetime * r.tuning.Election).UnixNano()
+	return slices.ContainsFunc(q.receipts, func(receipt ledger.Receipt) bool {
+		return receipt.Position != 0 && r.store.Fading(receipt.Position, by)
+	})
 }
 
 // interleaved reports whether an operation with a receipt comes before one without.

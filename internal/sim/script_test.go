@@ -360,6 +360,9 @@ func (s *script) condition(words []string) func() bool {
 			records := s.oracle.truth.records
 			return slices.ContainsFunc(records[slices.IndexFunc(records, same)+1:], same)
 		}
+	case "precedes": // by their latest positions
+		last := func(name string) ledger.Position { return slices.Max(s.oracle.truth.uses[s.writes[name].ID]) }
+		return func() bool { return last(words[1]) < last(words[2]) }
 	case "roster":
 		return func() bool { return seatsOf(&s.oracle.committed.Roster) == s.slots(words[1]) }
 	case "held":

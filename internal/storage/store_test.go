@@ -51,6 +51,29 @@ func TestFormatIsStable(t *testing.T) {
 	}
 }
 
+func TestHistoryFadesBeforeItExpires(t *testing.T) {
+	settings := small
+	settings.RetainBytes = 16 << 10
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	faded := ledger.Position(0)
+	for _, e := range payments(log, settings, 300) {
+		applyAll(t, s, e)
+		state := s.State()
+		if state.Oldest > faded+1 {
+			t.Fatalf("all before %d has expired, and only %d had faded", state.Oldest, faded)
+		}
+		for s.Fading(faded+1, 0) {
+			faded++
+		}
+		if faded > (state.Oldest+state.Position)/2 {
+			t.Fatalf("%d has faded, of %d to %d", faded, state.Oldest, state.Position)
+		}
+	}
+	if s.State().Oldest == 1 {
+		t.Error("nothing expired")
+	}
+}
+
 func TestRetentionByBytes(t *testing.T) {
 	settings := small
 	settings.RetainBytes = 3000

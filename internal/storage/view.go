@@ -57,6 +57,22 @@ func (s *Store) Lapsed(p ledger.Position, now int64) bool {
 	}
 }
 
+// Fading reports whether a position will have lapsed by a time in Unix nanoseconds,
+// or would expire for its size if history grew by a sixteenth of its limit.
+func (s *Store) Fading(p ledger.Position, by int64) bool {
+	v := s.view.Load()
+	limit, newer := v.settings.RetainBytes, v.sealedBytes+v.open.Size
+	for _, each := range v.sealed {
+		if newer -= each.Size; limit == 0 || newer < limit-limit/16 {
+			break
+		}
+		if p < each.End() {
+			return true
+		}
+	}
+	return s.Lapsed(p, by)
+}
+
 // holder returns the sealed segment that has a position.
 func (v *view) holder(p ledger.Position) *sealed {
 	return v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > p })]
