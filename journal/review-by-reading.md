@@ -160,6 +160,12 @@ before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds
 batches with an old retry a second commit. Never taking a receipt back lets a lagging replica say "conflict" of an operation that has committed.
 A condition that the primary checks is exact only if the batch waits there until all that was committed has been executed.
 
+**Seed 3881** failed P5 at be9a19d: seven replicas were level and serving, but one was still flushing after ten seconds. Chores waited for their turn,
+a step in every 70 ms, though the log was idle and no commit could be delayed. Now an idle log needs no turns.
+
+**A script had lost its point.** The screen answered the retries of `expired-too-soon`, so they never reached the log, and only lucky seeds caught
+its mutant. The script now stalls the screen.
+
 **The changed tests.** `recalls` is exact, but the check around it accepted any receipt that the log had *ever* given, which a stale screen
 could now repeat. No receipt may now be for a position that had expired when its request began. `unfit-for-its-seat` is stricter: under its old load the rot no longer
 hits anything, and its mutant is still caught. `moving-target` changed only in the positions that it records. `stalest-disk` had lost its read of a replica

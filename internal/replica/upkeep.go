@@ -29,6 +29,9 @@ type upkeep struct {
 	trimTo     vsr.Index // the one before it
 	trimmed    vsr.Index
 
+	appended   int64         // the bytes appended to the log, as of the last tick
+	appendedAt time.Duration // when that last changed
+
 	nextScrub time.Duration
 	scrubFrom vsr.Index // the next log entry to check; zero while the store has its turn
 }
@@ -40,6 +43,9 @@ type chore struct {
 }
 
 func (r *Replica) tickUpkeep() {
+	if u := &r.upkeep; u.appended != r.state.AppendedBytes {
+		u.appended, u.appendedAt = r.state.AppendedBytes, r.now
+	}
 	r.maintain()
 	r.scrub()
 }
@@ -74,7 +80,7 @@ func (r *Replica) maintain() {
 // same moment. If all did it then, it would slow every log write that a commit could
 // wait for. So they take turns, by the time of day, and the quorum goes round the
 // one that is busy. Clocks that disagree only make the turns overlap. Nobody waits
-// for a turn while execution does, or once the log has run well ahead.
+// for a turn while execution does, once the log has run well ahead, or while it is idle.
 func (r *Replica) mayStep(c *chore, due bool) bool {
 	if c.busy {
 		return false
@@ -85,7 +91,7 @@ func (r *Replica) mayStep(c *chore, due bool) bool {
 	}
 	turn := r.env.Wall().UnixNano() / int64(turnLength) % int64(len(r.config.Sites))
 	return turn == int64(r.config.Slot) || !r.state.Voter || r.executor.waiting ||
-		r.state.AppendedBytes-c.caughtUp > maxChoreLagBytes
+		r.state.AppendedBytes-c.caughtUp > maxChoreLagBytes || r.now-r.upkeep.appendedAt > r.tuning.Election
 }
 
 func (r *Replica) step(lane work.Lane, c *chore, what string, do func() error) {
