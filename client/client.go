@@ -15,8 +15,7 @@
 // Or it fails with [ErrUnknown], and submitting it again will tell.
 //
 // The operations of one call commit in the order given. Calls that overlap in
-// time may commit in any order. The one exception, for an id that is sent again
-// just as it expires, is in docs/guarantees.md.
+// time may commit in any order.
 package client
 
 import (

@@ -27,7 +27,13 @@ The other part is in [execution-speed.md](execution-speed.md).
   and forwards the rest. Execution is unchanged, and would still recognise the retry.
 
 The screen's history may be stale, so its word alone is not enough: the id may have expired since. The rest of the request
-therefore goes to the primary even if it is empty, and the answer says what was retained. That costs no extra round trip.
+therefore goes to the primary even if it is empty, and names the oldest position that the screen relied on. The primary knows
+every entry that will run first, so it can tell whether that position is sure to be retained. If not, the front sends the
+request again, whole. That costs no extra round trip, and ids near their end are left to the log in the first place.
+
+At first the primary only *reported* what was retained, and an id that had expired was sent after the rest of its batch.
+Reviews narrowed that three times with margins, and the guarantees gained an exception. Then an independent check found 26
+batches out of order in 330,000. A promise that had held was not ours to narrow for speed; the condition is exact, and shorter.
 
 With the screen, lazier merges and accounts found in previews, reads at `peak` fell to 8,300 a second, most of them
 look-ups, and p50 to 9 ms.
@@ -36,9 +42,7 @@ look-ups, and p50 to 9 ms.
 
 - Each request's ids are hashed and put to the filters once more, on one replica.
 - A request with a suspect waits for the disk before it is forwarded, rather than while it replicates.
-- A batch in which an id near its expiry comes before a new one waits for two commits.
-- An id that expires unforeseeably, at the very moment of its retry, can commit after the rest of its batch. An independent review
-  found a far wider case of that, at a replica that lags, which is closed; this one is stated in the guarantees.
+- Retries of ids near their expiry still make every replica read.
 - Where memory is too short for filters, most ids are suspects, and the front adds a fifth to the cluster's reads.
   That was not measured.
 

@@ -37,6 +37,7 @@ type Forward struct {
 	To    vsr.Incarnation // nobody else may take it, or refuse it
 	View  vsr.View        // it may be proposed in no other
 	Seen  ledger.Position // the last that its sender had executed when the batch arrived
+	Needs ledger.Position // unless zero, it must be retained when the batch runs
 	Kind  vsr.Kind
 	Count int // of operations
 	Body  []byte
@@ -51,6 +52,7 @@ const (
 	Overloaded
 	NotPrimary
 	Stale
+	Expiring // what it needs might not be retained
 )
 
 // Result answers a Forward.
@@ -58,7 +60,6 @@ type Result struct {
 	Attempt
 	Verdict  Verdict
 	Receipts []ledger.Receipt
-	Oldest   ledger.Position // this and all later ones were retained when it was executed
 }
 
 // A Beacon is what replicas tell each other several times a second. Nothing that
@@ -99,13 +100,13 @@ func (a Attempt) append(b []byte) []byte { return appendNumbers(b, a.Session, a.
 func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 
 func (m Forward) append(b []byte) []byte {
-	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Seen), uint64(m.Kind))
+	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Seen), uint64(m.Needs), uint64(m.Kind))
 }
 
 // readForward checks the body too: what enters the log must be executable.
 func readForward(r *wire.Reader) Forward {
 	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint())}
-	m.Seen, m.Kind = ledger.Position(r.Uvarint()), vsr.Kind(r.Byte())
+	m.Seen, m.Needs, m.Kind = ledger.Position(r.Uvarint()), ledger.Position(r.Uvarint()), vsr.Kind(r.Byte())
 	m.Body = r.Take(r.Len())
 	var err error
 	switch m.Kind {
@@ -124,7 +125,7 @@ const duplicateFlag = 0x80
 
 // append writes each receipt as its difference from the last: three bytes, mostly.
 func (m Result) append(b []byte) []byte {
-	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(m.Oldest), uint64(len(m.Receipts)))
+	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(len(m.Receipts)))
 	var last ledger.Receipt
 	for _, receipt := range m.Receipts {
 		outcome := byte(receipt.Outcome)
@@ -139,8 +140,8 @@ func (m Result) append(b []byte) []byte {
 }
 
 func readResult(r *wire.Reader) Result {
-	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Oldest: ledger.Position(r.Uvarint())}
-	r.Require(m.Verdict <= Stale)
+	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte())}
+	r.Require(m.Verdict <= Expiring)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt
 	for i := range m.Receipts {

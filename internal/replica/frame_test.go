@@ -37,11 +37,11 @@ func sampleMessages() []any {
 	progress := vsr.Progress{View: 3, Head: entry.Point, Durable: point, Commit: point, Sent: 5, Gap: 2, Pulling: true}
 	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
 	return []any{
-		Forward{Attempt{1, 2, 3}, 4, 5, 6, vsr.KindOperations, 1, op.Append(nil)},
+		Forward{Attempt{1, 2, 3}, 4, 5, 6, 7, vsr.KindOperations, 1, op.Append(nil)},
 		Result{Attempt{1, 2, 3}, Committed, []ledger.Receipt{
 			{Position: 9, Time: 100, Outcome: ledger.Applied},
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
-		}, 2},
+		}},
 		Beacon{Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, Reach: 3, Applied: 5, Position: 4, Mark: Mark{32, 6}},
 		Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, Outrun: true,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -42,9 +43,6 @@ type front struct {
 	bytes   int
 	late    int // of those bytes, in batches that may have been lost
 
-	oldest   ledger.Position // the first retained, by the latest answer
-	oldestAt time.Duration   // when that came, or should have
-
 	lastSent      time.Duration
 	answered      [2]int // bytes, in this admission window and the last
 	floor         int    // what it admits whatever was answered
@@ -63,7 +61,8 @@ type batch struct {
 	bytes    int
 	count    int
 	arrived  time.Duration
-	seen     ledger.Position // the last that had been executed here by then
+	seen     ledger.Position
+	needs    ledger.Position
 
 	serial   uint64 // of the latest attempt; zero before the first
 	sent     time.Duration
@@ -73,8 +72,14 @@ type batch struct {
 }
 
 type request struct {
+	ops   []byte // or the body of another kind of entry
 	count int
+	seen  ledger.Position // see [Forward]
 	done  func([]ledger.Receipt, error)
+
+	// If the screen has taken retries out of it: see [Forward], and what to send instead.
+	needs ledger.Position
+	whole *request
 }
 
 // ready reports whether this replica should be given clients. A short spell
@@ -95,7 +100,7 @@ func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done
 	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
 	case len(suspects) == 0:
-		r.enqueue(vsr.KindOperations, ops, r.Position(), request{count, done})
+		r.enqueue(vsr.KindOperations, request{ops: ops, count: count, seen: r.Position(), done: done})
 		return
 	case r.screen.full():
 		refusal = ErrOverloaded
@@ -121,23 +126,26 @@ func (r *Replica) Configure(settings storage.Settings, done func(error)) {
 	} else if !r.ready() {
 		done(ErrNotReady)
 	} else {
-		r.enqueue(vsr.KindSettings, settings.Encode(), r.Position(), request{0, func(_ []ledger.Receipt, err error) { done(err) }})
+		r.enqueue(vsr.KindSettings, request{
+			ops: settings.Encode(), seen: r.Position(), done: func(_ []ledger.Receipt, err error) { done(err) },
+		})
 	}
 }
 
-func (r *Replica) enqueue(kind vsr.Kind, body []byte, seen ledger.Position, req request) {
-	f := &r.front
+func (r *Replica) enqueue(kind vsr.Kind, req request) {
+	f, body := &r.front, req.ops
 	var b *batch
 	if n := len(f.batches); n > 0 {
 		b = f.batches[n-1]
 	}
 	if b == nil || b.serial != 0 || b.kind != kind || kind != vsr.KindOperations || b.bytes+len(body) > entryBytes {
 		f.serial++
-		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: seen}
+		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: req.seen}
 		f.batches = append(f.batches, b)
 	}
 	b.requests, b.parts = append(b.requests, req), append(b.parts, body)
-	b.bytes, b.count, b.seen = b.bytes+len(body), b.count+req.count, min(b.seen, seen)
+	b.bytes, b.count = b.bytes+len(body), b.count+req.count
+	b.seen, b.needs = min(b.seen, req.seen), earlier(b.needs, req.needs)
 	f.bytes, f.unsent = f.bytes+len(body), true
 }
 
@@ -164,7 +172,10 @@ func (r *Replica) forward(accompanied bool) {
 		b.doubtful = b.doubtful || b.inFlight
 		b.serial, b.sent, b.view, b.inFlight = f.serial, r.now, r.state.View, true
 
-		m := Forward{Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view, Seen: b.seen, Kind: b.kind, Count: b.count}
+		m := Forward{
+			Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view,
+			Seen: b.seen, Needs: b.needs, Kind: b.kind, Count: b.count,
+		}
 		if r.state.Leading {
 			m.Body = bytes.Join(b.parts, nil)
 			r.onForward(r.config.Slot, m)
@@ -186,7 +197,6 @@ func (r *Replica) onResult(m Result) {
 		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
 			f.floor = min(f.floor+b.bytes, admissionMinBytes)
 		}
-		f.oldest, f.oldestAt = m.Oldest, min(r.now, b.arrived+r.tuning.Election)
 		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
@@ -198,6 +208,12 @@ func (r *Replica) onResult(m Result) {
 	case m.Verdict == Committed || m.Serial != b.serial:
 	case m.Verdict == NotPrimary:
 		b.inFlight = false // it waits for the next view
+	case m.Verdict == Expiring && !b.doubtful:
+		r.probe("screened retry may expire, so its batch goes whole")
+		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes
+		for _, req := range b.requests {
+			r.enqueue(b.kind, *cmp.Or(req.whole, &req))
+		}
 	default:
 		refusal := ErrOverloaded
 		if m.Verdict == Stale {

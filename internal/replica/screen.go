@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +32,9 @@ const (
 // Execution trusts none of this: it would recognise the retry by itself.
 //
 // This replica's history may be stale, and the id may have expired since. So the
-// rest of the request goes to the primary even if it is empty, and the answer says
-// what was still retained when it was executed.
+// rest of the request goes to the primary even if it is empty, with the oldest
+// position that the screen relied on. The primary proposes it only if that position
+// is sure to be retained when it runs. Otherwise the request is sent again, whole.
 type screen struct {
 	queue   []suspect // oldest first; a job has the first few
 	bytes   int
@@ -54,8 +56,6 @@ type screened struct {
 	seen     ledger.Position // the last that had been executed here when it came
 	receipts []ledger.Receipt
 	done     func([]ledger.Receipt, error)
-
-	confirmed bool // the screen's receipts, by the primary
 }
 
 func (s *screen) full() bool { return len(s.queue) > maxSuspects || s.bytes > maxScreenedBytes }
@@ -101,97 +101,44 @@ func (r *Replica) release(count int) {
 	for _, each := range s.queue[:count] {
 		if each.last {
 			s.bytes -= len(each.request.ops)
-			r.submitInOrder(each.request)
+			r.submitUnsettled(each.request)
 		}
 	}
 	s.queue = slices.Delete(s.queue, 0, count)
 }
 
-// submitInOrder keeps an id that has expired from being found out only after the rest
-// of its batch has committed. It asks first, with a write of nothing, unless it has
-// just been told what is retained and the ids are far from their end.
-func (r *Replica) submitInOrder(q *screened) {
-	if !q.interleaved() || r.now-r.front.oldestAt <= r.tuning.Heartbeat && !r.fading(q) {
-		q.forget(r.front.oldest)
-		r.submitUnsettled(q, false)
-		return
+// submitUnsettled commits the operations that have no receipt, on condition that the
+// other ids are still retained then. Those near their end are left to the log, as the
+// primary would only turn the batch back.
+func (r *Replica) submitUnsettled(q *screened) {
+	by := r.env.Wall().Add(r.tuning.Election).UnixNano()
+	margin := min(pipelineBytes, r.executor.stored.Settings.RetainBytes/64)
+	req := request{ops: make([]byte, 0, len(q.ops)), seen: q.seen}
+	for place, op := range ledger.Split(q.ops) {
+		if receipt := &q.receipts[place]; receipt.Position != 0 && r.store.Retains(receipt.Position, margin, by) {
+			req.needs = earlier(req.needs, receipt.Position)
+		} else {
+			*receipt, req.ops, req.count = ledger.Receipt{}, append(req.ops, op...), req.count+1
+		}
 	}
-	r.enqueue(vsr.KindOperations, nil, q.seen, request{0, func(_ []ledger.Receipt, err error) {
+	req.whole = &request{ops: q.ops, count: len(q.receipts), seen: q.seen, done: q.done}
+	req.done = func(receipts []ledger.Receipt, err error) {
 		if err != nil {
 			q.done(nil, err)
 			return
 		}
-		// This answer is newer than the request, so the receipts that it leaves are
-		// final. To take one back later would run its operation twice.
-		q.forget(r.front.oldest)
-		q.confirmed = true
-		r.submitUnsettled(q, false)
-	}})
-}
-
-// fading reports whether a receipt might expire while its request is under way.
-func (r *Replica) fading(q *screened) bool {
-	by := r.env.Wall().Add(batchLifetime * r.tuning.Election).UnixNano()
-	return slices.ContainsFunc(q.receipts, func(receipt ledger.Receipt) bool {
-		return receipt.Position != 0 && r.store.Fading(receipt.Position, by)
-	})
-}
-
-// interleaved reports whether an operation with a receipt comes before one without.
-func (q *screened) interleaved() bool {
-	first := slices.IndexFunc(q.receipts, func(r ledger.Receipt) bool { return r.Position != 0 })
-	return first >= 0 && slices.Contains(q.receipts[first:], ledger.Receipt{})
-}
-
-// forget takes back the receipts that are from before oldest.
-func (q *screened) forget(oldest ledger.Position) {
-	for i := range q.receipts {
-		if q.receipts[i].Position < oldest {
-			q.receipts[i] = ledger.Receipt{}
+		for i := range q.receipts {
+			if q.receipts[i].Position == 0 {
+				q.receipts[i], receipts = receipts[0], receipts[1:]
+			}
 		}
+		q.done(q.receipts, nil)
 	}
+	r.enqueue(vsr.KindOperations, req)
 }
 
-// submitUnsettled commits the operations that have no receipt.
-func (r *Replica) submitUnsettled(q *screened, again bool) {
-	rest, count := make([]byte, 0, len(q.ops)), 0
-	for place, op := range ledger.Split(q.ops) {
-		if q.receipts[place].Position == 0 {
-			rest, count = append(rest, op...), count+1
-		}
-	}
-	r.enqueue(vsr.KindOperations, rest, q.seen, request{count, func(receipts []ledger.Receipt, err error) {
-		switch {
-		case err != nil && again: // a part has committed, so this is no refusal
-			q.done(nil, ErrUnknown)
-		case err != nil:
-			q.done(nil, err)
-		case again || q.confirmed:
-			q.settle(receipts, 0)
-			q.done(q.receipts, nil)
-		case q.settle(receipts, r.front.oldest):
-			q.done(q.receipts, nil)
-		default:
-			r.probe("screened retry has expired meanwhile")
-			r.submitUnsettled(q, true)
-		}
-	}})
-}
-
-// settle hands out the log's receipts, and takes back the screen's if they are from
-// before oldest. It reports whether every operation is left with one.
-func (q *screened) settle(receipts []ledger.Receipt, oldest ledger.Position) (all bool) {
-	all = true
-	for i := range q.receipts {
-		switch receipt := &q.receipts[i]; {
-		case receipt.Position == 0:
-			*receipt, receipts = receipts[0], receipts[1:]
-		case receipt.Position < oldest:
-			*receipt, all = ledger.Receipt{}, false
-		}
-	}
-	return all
-}
+// earlier returns the lesser of two positions, where zero is none.
+func earlier(a, b ledger.Position) ledger.Position { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // tickScreen keeps a bad disk from holding up writes that others could commit.
 func (r *Replica) tickScreen() {

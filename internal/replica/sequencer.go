@@ -36,6 +36,7 @@ type sequencer struct {
 	proposed []proposedEntry // in log order
 	inFlight int
 	lastCut  time.Duration
+	settings vsr.Point // the last entry of that kind proposed
 	sessions []Attempt // the latest from each process heard lately
 }
 
@@ -86,7 +87,7 @@ func (s *sequencer) firstSight(a Attempt) bool {
 }
 
 func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
-	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts, Oldest: r.executor.stored.Oldest}
+	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts}
 	if p.origin == r.config.Slot {
 		r.onResult(m)
 	} else {
@@ -118,23 +119,40 @@ func (r *Replica) sequence() {
 
 func (r *Replica) cut() {
 	s := &r.sequencer
-	kind, size := s.queue[0].Kind, 0
+	var proposals []proposal
 	var parts [][]byte
+	kind, size, taken := s.queue[0].Kind, 0, 0
 	for _, p := range s.queue {
-		if len(parts) > 0 && (kind != vsr.KindOperations || p.Kind != kind || size+len(p.Body) > entryBytes) {
+		if taken > 0 && (kind != vsr.KindOperations || p.Kind != kind || size+len(p.Body) > entryBytes) {
 			break
 		}
+		if taken, s.queued = taken+1, s.queued-len(p.Body); p.Needs != 0 && !r.willRetain(p.Needs) {
+			r.answer(p, Expiring, nil)
+			continue
+		}
 		parts, size = append(parts, p.Body), size+len(p.Body)
+		p.Body = nil
+		proposals = append(proposals, p)
+	}
+	if s.queue = slices.Delete(s.queue, 0, taken); len(proposals) == 0 {
+		return
 	}
 	entry := r.protocol.Propose(kind, parts...)
-	proposals := slices.Clone(s.queue[:len(parts)])
-	for i := range proposals {
-		proposals[i].Body = nil
-	}
-	s.queue, s.queued = slices.Delete(s.queue, 0, len(parts)), s.queued-size
-
 	s.proposed, s.inFlight = append(s.proposed, proposedEntry{entry.Point, size, proposals}), s.inFlight+size
-	s.lastCut = r.now
+	if s.lastCut = r.now; kind == vsr.KindSettings {
+		s.settings = entry.Point
+	}
+}
+
+// willRetain reports whether a position is sure to be retained when the next entry
+// runs. That can be known once all that is yet to be executed was proposed here.
+func (r *Replica) willRetain(p ledger.Position) bool {
+	const sealBytes = 16 // any entry may end a segment
+	s, applied := &r.sequencer, r.executor.stored.Applied
+	if applied.View != r.state.View || s.settings.View == applied.View && s.settings.Index > applied.Index {
+		return false
+	}
+	return r.store.Retains(p, int64(s.inFlight+sealBytes*len(s.proposed)), r.protocol.HeadTime())
 }
 
 // executed answers the proposals in an entry. One that another primary's entry

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -32,7 +31,6 @@ type operation struct {
 // A request is one attempt at one process.
 type request struct {
 	at       *process
-	began    time.Duration
 	ended    bool
 	err      error
 	receipts []ledger.Receipt
@@ -46,7 +44,7 @@ func newClients() clients {
 }
 
 func (w *world) begin(p *process) *request {
-	r := &request{at: p, began: w.now}
+	r := &request{at: p}
 	w.clients.waiting = append(w.clients.waiting, r)
 	return r
 }
@@ -162,27 +160,18 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	w.checkBatchOrder(r, ops)
 }
 
-// moments is how long before a request an id may have expired, and yet be taken for a retry.
-const moments = 2 * election
-
 // checkBatchOrder demands that whatever a request put in the log comes after all that
-// stood before it in the batch. The one exception is an id that has only just expired.
+// stood before it in the batch.
 func (w *world) checkBatchOrder(r *request, ops []*operation) {
-	truth, lately := w.oracle.truth, w.oracle.truth.oldestWhen(r.began-moments)
-	if r.at.everStopped {
-		lately = 0 // by its clock, any time may have been a moment
-	}
 	for later, receipt := range r.receipts {
 		// A duplicate is this request's own too, if no other can have committed it.
 		if receipt.Outcome == ledger.IDConflict || receipt.Duplicate && ops[later].open > 1 {
 			continue
 		}
 		for earlier, o := range ops[:later] {
-			switch at := r.receipts[earlier].Position; {
-			case at < receipt.Position:
-			case truth.lookup(o.ID, lately, at-1) != nil:
-				w.probes["sim: id that had just expired commits after its batch"]++
-			default:
+			// If it was sent twice, an id that expired between the two is new the second time.
+			at := r.receipts[earlier].Position
+			if resent := receipt.Duplicate && w.oracle.truth.lookup(o.ID, 0, at-1) != nil; at >= receipt.Position && !resent {
 				violate(order, "%v put %v at position %d, and %v, which follows it in a batch, at %d", r.at, o.ID, at, ops[later].ID, receipt.Position)
 			}
 		}

@@ -49,7 +49,6 @@ type process struct {
 
 	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
 	offset, stoppedAt time.Duration
-	everStopped       bool
 
 	lanes    [work.Lanes]lane
 	bulk     [vsr.MaxSlots]bulkLine
@@ -247,7 +246,7 @@ func (p *process) resume() {
 func (p *process) stopClock() {
 	if p.stoppedAt == 0 {
 		p.w.note("%v's clock stops", p)
-		p.stoppedAt, p.everStopped = p.w.now, true
+		p.stoppedAt = p.w.now
 	}
 }
 

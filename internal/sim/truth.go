@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"slices"
 	"sort"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -20,7 +18,6 @@ type truth struct {
 	*model
 	witness *storage.Store
 	after   []storage.State // the witness's, by entry
-	when    []time.Duration // each entry committed
 }
 
 func newTruth() *truth {
@@ -36,12 +33,6 @@ func must(err error) {
 }
 
 func (t *truth) oldest() ledger.Position { return t.after[len(t.after)-1].Oldest }
-
-// oldestWhen returns the retention point as it was just before a time.
-func (t *truth) oldestWhen(then time.Duration) ledger.Position {
-	entries, _ := slices.BinarySearch(t.when, then)
-	return t.after[entries].Oldest
-}
 
 // oldestAt returns the range of the retention point while the last position was at.
 func (t *truth) oldestAt(at ledger.Position) (least, most ledger.Position) {
@@ -85,7 +76,7 @@ func (w *world) execute(e *vsr.Entry) {
 		t.drain()
 	}
 	before, state := t.after[len(t.after)-1], t.witness.State()
-	t.after, t.when = append(t.after, state), append(t.when, w.now)
+	t.after = append(t.after, state)
 	if state.Position != t.position() {
 		violate(exactlyOnce, "entry %v takes the store to position %d, and the model to %d", e.Point, state.Position, t.position())
 	}

@@ -51,29 +51,6 @@ func TestFormatIsStable(t *testing.T) {
 	}
 }
 
-func TestHistoryFadesBeforeItExpires(t *testing.T) {
-	settings := small
-	settings.RetainBytes = 16 << 10
-	s, log := open(t, memfs.New(), tiny), &chain{}
-	faded := ledger.Position(0)
-	for _, e := range payments(log, settings, 300) {
-		applyAll(t, s, e)
-		state := s.State()
-		if state.Oldest > faded+1 {
-			t.Fatalf("all before %d has expired, and only %d had faded", state.Oldest, faded)
-		}
-		for s.Fading(faded+1, 0) {
-			faded++
-		}
-		if faded > (state.Oldest+state.Position)/2 {
-			t.Fatalf("%d has faded, of %d to %d", faded, state.Oldest, state.Position)
-		}
-	}
-	if s.State().Oldest == 1 {
-		t.Error("nothing expired")
-	}
-}
-
 func TestRetentionByBytes(t *testing.T) {
 	settings := small
 	settings.RetainBytes = 3000
@@ -506,5 +483,30 @@ func TestASearchDoesNotKeepTheBlocksThatItRead(t *testing.T) {
 	}))
 	if each := held / int64(len(ids)); found != len(ids) || each > 4*ledger.MaxMemoBytes {
 		t.Errorf("it found %d of %d ids, and held %d bytes for each", found, len(ids), each)
+	}
+}
+
+func TestWhatIsSureToBeRetainedIs(t *testing.T) {
+	const ahead = 4
+	forgetful := small
+	forgetful.RetainBytes = 16 << 10
+	entries := payments(&chain{}, forgetful, 400)
+	s := open(t, memfs.New(), tiny)
+	sure := make([]ledger.Position, len(entries)+ahead) // the first, by the entry that it is to outlast
+	for i, e := range entries {
+		applyAll(t, s, e)
+		if oldest := s.State().Oldest; sure[i] != 0 && sure[i] < oldest {
+			t.Fatalf("position %d was sure to outlast entry %d, which left %d the oldest", sure[i], e.Index, oldest)
+		}
+		bytes, by := 0, e.Time
+		for _, next := range entries[i+1 : min(i+1+ahead, len(entries))] {
+			bytes, by = bytes+len(next.Body)+16, next.Time
+		}
+		for p := s.State().Position; p > 0 && s.Retains(p, int64(bytes), by); p-- {
+			sure[i+ahead] = p
+		}
+	}
+	if state := s.State(); state.Oldest == 1 || sure[len(entries)-1] == 0 {
+		t.Fatalf("nothing expired, or nothing was sure: %+v", state)
 	}
 }

@@ -46,8 +46,10 @@ func (v *view) oldest() ledger.Position {
 // Lapsed reports whether a position has expired, or is so old by a time in Unix
 // nanoseconds that any entry may expire it. A quiet log holds such history until
 // its next entry.
-func (s *Store) Lapsed(p ledger.Position, now int64) bool {
-	switch v := s.view.Load(); {
+func (s *Store) Lapsed(p ledger.Position, now int64) bool { return s.view.Load().lapsed(p, now) }
+
+func (v *view) lapsed(p ledger.Position, now int64) bool {
+	switch {
 	case p < v.oldest():
 		return true
 	case p < v.open.First:
@@ -57,20 +59,24 @@ func (s *Store) Lapsed(p ledger.Position, now int64) bool {
 	}
 }
 
-// Fading reports whether a position will have lapsed by a time in Unix nanoseconds,
-// or would expire for its size if history grew by a sixteenth of its limit.
-func (s *Store) Fading(p ledger.Position, by int64) bool {
+// Retains reports whether a position is sure to outlast some more entries: of at most
+// so many bytes, stamped by a time in Unix nanoseconds, and none with new settings.
+func (s *Store) Retains(p ledger.Position, entryBytes, by int64) bool {
 	v := s.view.Load()
-	limit, newer := v.settings.RetainBytes, v.sealedBytes+v.open.Size
+	if p > v.last() || v.lapsed(p, by) {
+		return false
+	}
+	// No record is thrice its operation, and sealing adds a few bytes for each block.
+	limit, newer := v.settings.RetainBytes, v.sealedBytes+v.open.Size+v.open.Size/8+16+3*entryBytes
 	for _, each := range v.sealed {
-		if newer -= each.Size; limit == 0 || newer < limit-limit/16 {
-			break
-		}
-		if p < each.End() {
+		if newer -= each.Size; limit == 0 || newer < limit {
 			return true
 		}
+		if p < each.End() {
+			return false
+		}
 	}
-	return s.Lapsed(p, by)
+	return limit == 0 || newer < limit
 }
 
 // holder returns the sealed segment that has a position.

@@ -56,6 +56,9 @@ func (r *Replica) State() State {
 	}
 }
 
+// HeadTime returns the stamp of the last entry, which is the latest of all.
+func (r *Replica) HeadTime() int64 { return r.log.headTime() }
+
 // Listed reports whether a roll call on this log would have to hear from a slot.
 func (r *Replica) Listed(slot Slot) bool { return r.log.listed(slot) }
 

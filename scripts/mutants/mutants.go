@@ -88,11 +88,8 @@ var mutants = []mutant{
 	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
 	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `case r.store.Lapsed(m.Seen+1, r.env.Wall().UnixNano()):`, `case false:`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `m.Seen+1, r.env.Wall().UnixNano()`, `m.Seen+1, 0`}}},
-	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `case receipt.Position < oldest:`, `case false:`}}},
-	{name: "expired-id-follows-its-batch", patches: []patch{{"replica/screen.go", `r.now-r.front.oldestAt <= r.tuning.Heartbeat && !r.fading(q)`, `true`}}},
-	{name: "fading-id-follows-its-batch", patches: []patch{{"replica/screen.go", ` && !r.fading(q)`, ``}}},
-	{name: "late-answer-passes-for-fresh", patches: []patch{{"replica/front.go", `min(r.now, b.arrived+r.tuning.Election)`, `r.now`}}},
-	{name: "confirmed-retry-runs-again", patches: []patch{{"replica/screen.go", `q.confirmed = true`, ``}}},
+	{name: "screen-trusts-stale-history", patches: []patch{{"replica/sequencer.go", `p.Needs != 0 && !r.willRetain(p.Needs)`, `false`}}},
+	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.inFlight+sealBytes*len(s.proposed))`, `0`}}},
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.
