@@ -156,9 +156,13 @@ before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds
    too if an id is near its end (`Store.Fading`): within a batch's lifetime of its age, or a sixteenth of the size limit. Only batches with such an id pay the second commit,
    and that cost was not measured. The simulator, whose whole history can pass during one request, still meets the exception: 36 times in 1,500 seeds.
 
-**The exception stays,** for an expiry that could not be foreseen. Three ways to end it were weighed, and none built. Always asking first costs most
+**That left the exception** for an expiry that could not be foreseen. The reviewer weighed three ways to end it, and built none. Always asking first costs most
 batches with an old retry a second commit. Never taking a receipt back lets a lagging replica say "conflict" of an operation that has committed.
 A condition that the primary checks is exact only if the batch waits there until all that was committed has been executed.
+
+That last judgement was wrong. The primary knows what it has yet to execute, and df6d0cf ends the exception that way, replacing all three fixes
+([old-retries.md](old-retries.md)). It was read in turn, and no wrong answer found. Two costs were seen, by reading alone. A batch with an old retry that is in flight at a change of primary
+may end as unknown, where it used to be sent on unseen. And a batch that is turned back starts its lifetime afresh, and may join one that is turned back too.
 
 **Seed 3881** failed P5 at be9a19d: seven replicas were level and serving, but one was still flushing after ten seconds. Chores waited for their turn,
 a step in every 70 ms, though the log was idle and no commit could be delayed. Now an idle log needs no turns.
