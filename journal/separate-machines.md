@@ -91,3 +91,50 @@ inside `Store.Apply` in 100 of 100 samples. The primary's machine was 13% idle: 
 the kernel and the tunnel most of the rest, while it wrote 370 MB/s and read 110. So a million a second is about
 what these machines can do, and at that rate a queue stands. p50 was 20 to 70 ms for the first 15 s, and rose as
 history grew.
+
+## Speed again, at be9a19d
+
+[busy-machines.md](busy-machines.md) says what changed. These are other machines of the same size, on busier hosts, so
+compare ratios with the tables above and not milliseconds: at 1bb14bc, `peak` gave 680,000 a second on them. Each pair of
+sites shared 1 Gbit/s. The primary lost 0.6 to 0.8 of a core to its host throughout `steady` and `rebuild`. The
+generator was changed only to print figures for the phases.
+
+| `steady`, 60 s, not checked | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Primary's site | 14.1 | 31.1 | 56.6 |
+| Second site | 14.7 | 32.3 | 56.3 |
+| Far site | 31.9 | 58.6 | 84.0 |
+
+**`steady` misses its latency targets, and the machines are most of the reason.** A bare UDP echo under this load took
+3.4 ms from the clients to the primary and 3.8 from a follower, and 10 at p99. The tunnel used 0.9 of a core on the
+primary's machine. A replica used 0.8 to 1.3 cores. In a run in which the primary lost under a tenth of a core, its site had
+10.4 and 20.9 ms.
+
+`rebuild` wiped a follower in the second site. The ideal is 37.3 s, and the limit 48.5. Each cell has the p99 of the
+30 s before the kill, the p99 from the kill until the vote, and the worst second. **Bold is a miss.**
+
+| Votes after | Primary's site | Rebuilder's site | Far site |
+|---|---|---|---|
+| 39.4 s | 28.7, **36.1**, **57.9** | 28.3, **41.0**, **73.7** | 50.9, **60.9**, 88.1 |
+| **50.0 s** | 30.8, 34.8, 56.1 | 29.7, **40.7**, **83.5** | 44.3, **54.5**, **102** |
+| 41.8 s | 31.2, 34.8, **71.7** | 32.4, **38.7**, **72.7** | 55.8, 59.1, 84.0 |
+
+**The long stalls are gone, but the p99 target is still missed.** The rebuilder's site is at 1.2 to 1.45 times its steady
+p99, where it was at 7 to 13 times. Killing that follower and copying nothing gave 1.27 times, so much of what is left is
+the smaller quorum, and one replica with two replicas' clients. The time is limited by the link in two runs. In the slow
+one the copy averaged 87 MB/s; it was not traced, but others like it were the throttle giving way to commit latency
+that the host had caused. The primary supplied nothing.
+
+Each run had three histories and 21.9 million acknowledged writes, and none was lost. The second and third kept every
+promise that they tested. In the first, our script stopped the cluster while two generators were still reading the far
+replica's final log. We checked those two without that log, and without the samples taken after the stop. They kept
+everything but P5's demand for that log. The third generator had read it whole, and its history kept P5 too.
+
+| `peak`: no delay or cap, 1,000,000 offered for 60 s, not checked | Transfers a second | p50 | p99, by generator |
+|---|---|---|---|
+| be9a19d | **909,000** | 180 | **477 to 680** |
+| 1bb14bc | **680,000** | 180 | **315 to 401** |
+
+**`peak` is limited by the primary's processors.** Its machine was three quarters busy: the replica used 2.0 cores and
+the tunnel 0.7, sending 290 MB/s. The lane that executes was inside `Store.Apply` in 29 of 40 samples. The other 9% was
+refused. The slower followers can't execute that fast: in a like run, one ended 23 million operations behind.
