@@ -30,9 +30,19 @@ The machine's host was busy during the 120,000/s column. Repeated when it was ca
 4.83 / 9.0 at 3.10 cores, and spaced 4.90 / 8.5 at 2.82. So those two are close, and single runs
 can't separate them by latency alone.
 
+We later ran `steady` at its full 60 s, checked, once each, at `db3a498` on 22 cores and a disk that other work also used:
+
+| | eager | depth | disk | spaced |
+|---|---|---|---|---|
+| p50 / p99 | 3.97 / 13.0 | 23.0 / 36.6 | 4.02 / 9.9 | 3.87 / 12.0 |
+| Cores | 3.33 | 2.46 | 2.82 | 3.36 |
+
+That confirms only that depth can be far worse (we did not find out why it was). The p99s are those of pauses that have
+[since been removed](pauses.md), and here disk was the cheaper of the two that are close.
+
 ## Why spaced
 
-It was best or level in every column. It also has the best excuse: the gap settles at the geometric
+It was best or level in every column of the first table. It also has the best excuse: the gap settles at the geometric
 mean of the step and the round trip, so it is a small part of the latency on any network, and a lone
 request never waits. Depth is the cheapest, but makes a request wait for a good part of a round trip,
 and that shows even at 300/s. Disk ties the number of entries to how fast the disk is, so a faster

@@ -18,9 +18,12 @@ virtual machine that ran nothing else:
 | direct | 4.90 / 8.5 | 20.9 / 23.6 | 2.82 |
 | relay | 4.90 / 8.8 | 20.7 / 23.8 | 2.75 |
 
+A later pair of 60 s, checked, on 22 cores and a shared disk, agreed: direct 3.87 / 12.0 ms and 3.36 cores; relay
+4.00 / 16.3 ms and 3.21 cores.
+
 ## Why direct
 
-The relay saves about 2% of the primary's CPU, and no latency. It takes 82 Mbit/s off a 1 Gbit/s link
+The relay saves 2 to 4% of the primary's CPU, and no latency. It takes 82 Mbit/s off a 1 Gbit/s link
 that is a sixth full. Against that:
 
 - A commit needs the faster of the remote site's two followers. Behind a relay it always gets the

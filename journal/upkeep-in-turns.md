@@ -12,7 +12,8 @@ slow together too.
 - **As soon as it is due.** What we had.
 - **In turns** (95d6200). Time is cut into 10 ms turns by the time of day, one for each slot, and a replica begins a
   step only in its own. It skips the queue while it has no vote, while execution waits, and once 24 MiB of log has
-  come since it last caught up, so at high rates the turns give way.
+  come since it last caught up, so at high rates the turns give way. An idle log takes no turns either: the simulator
+  found seven replicas still flushing ten seconds after the last write (seed 3881; d77c76b).
 - **A random delay** needs no clock, but lets two replicas collide. It is what turns become when clocks disagree, so
   we did not build it apart.
 
