@@ -70,7 +70,7 @@ func (r *Replica) tickCourtesy() {
 	if c.watch(peers); r.now-c.reviewed < courtesyPeriod {
 		return
 	}
-	if !r.state.Leading {
+	if !r.state.Leading || !r.state.Voter { // a roll call's caller has yet to serve anyone
 		clear(peers[:])
 	}
 	was := c.rest
