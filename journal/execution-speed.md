@@ -118,8 +118,13 @@ check flipped one bit there, and the replica restarted blank. It now keeps its l
 The full-size `power-cut` scenario broke its limit of 10 s: 5.2 s to open and 5 s to replay. Opening now touches memory and
 fills the accounts' table on four cores, reads parts ahead, and opens the index meanwhile (`1aa6406`, `c410ae2`).
 The scenario then passed, with five replicas restarting at once on one machine: 1.5 s to open the store, up to 1 s for the
-log, and 5.7 s at worst from the start to the vote. Replay has no previews, and a full checkpoint interval of it would take
-longer than that run's did; `checkpoint_interval` is the remedy.
+log, and 5.7 s at worst from the start to the vote. A full checkpoint interval would take longer than
+that run's replay did; `checkpoint_interval` is the remedy.
+
+An independent check then met the limit again: on one eight-core machine, `stale-images` took 10.5 s to its first write, of
+which 6.5 were replay. Replay read the log, searched for ids and executed in turn, on one lane. The first two now run ahead
+on the previews' lane. On eight faster cores the time from an open store to a primary went from 3.2 s to 2.3, one run each.
+Another 0.6 s was the primary [resting for stragglers](crowd.md) in return for its own replay, which it no longer does.
 
 ## Not tried
 

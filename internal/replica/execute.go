@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,7 +14,8 @@ import (
 )
 
 const (
-	applyBytes = 512 << 10 // of entries in one job
+	applyBytes  = 512 << 10 // of entries in one job
+	replayBytes = 2 << 20   // or of those that come from the disk
 	// A replica is close enough to ask for a seat when this few committed entries
 	// remain to be executed.
 	closeEnough = 128
@@ -28,6 +28,7 @@ type executor struct {
 	stored     storage.State // as of the last job or tick
 	jobs       int
 	offered    vsr.Index // the last entry in a job
+	fetching   bool      // the entries after that, from the disk
 	installing bool
 	waiting    bool // the store has asked for a rest: try again after other work
 	blocked    bool // on damaged data
@@ -69,33 +70,57 @@ func (r *Replica) execute() {
 	if x.jobs == 0 {
 		x.offered = r.applied()
 	}
-	for x.jobs < 2 && !x.installing && !x.waiting && x.offered < r.state.Commit.Index {
+	for x.jobs < 2 && !x.fetching && !x.installing && !x.waiting && x.offered < r.state.Commit.Index {
 		entries := r.protocol.Committed(x.offered, applyBytes)
 		switch n := len(entries); {
 		case n > 0 && (x.jobs == 0 || entries[n-1].Index < r.state.Commit.Index):
-			x.offered = entries[n-1].Index
-			r.startApply(func() ([]*vsr.Entry, error) { return entries, nil })
-		case x.jobs == 0 && x.offered < r.state.Stored:
-			from, through := x.offered+1, r.state.Stored
-			x.offered = math.MaxUint64 // how far it gets is not known yet
-			r.startApply(func() ([]*vsr.Entry, error) {
-				entries, err := r.log.Read(from, applyBytes)
-				return slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through }), err
-			})
+			r.startApply(entries)
+		case n == 0 && x.offered < r.state.Stored:
+			r.fetch()
 		default:
 			return
 		}
 	}
 }
 
-func (r *Replica) startApply(fetch func() ([]*vsr.Entry, error)) {
-	wantReceipts := len(r.sequencer.proposed) > 0
-	r.executor.jobs++
+// fetch reads the next entries from the log and previews them, while the last are
+// being executed. A restart has up to a whole checkpoint interval of those.
+func (r *Replica) fetch() {
+	x := &r.executor
+	from, through := x.offered+1, r.state.Stored
+	x.fetching = true
+	r.env.Go(work.Preview, func() func() {
+		entries, err := r.log.Read(from, replayBytes)
+		entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through })
+		if err == nil && r.store.Expect(entries) {
+			err = r.store.Preview()
+		}
+		return func() {
+			if x.fetching = false; x.jobs == 0 {
+				x.offered = r.applied()
+			}
+			switch {
+			case from != x.offered+1 || x.installing: // a job stopped short, or a checkpoint came
+			case errors.Is(err, wal.ErrDamaged):
+				r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", err))
+			case err != nil:
+				r.fail(fmt.Errorf("replay entry %d: %w", from, err))
+			case len(entries) == 0:
+				x.waiting = true
+			default:
+				r.startApply(entries)
+			}
+		}
+	})
+}
+
+func (r *Replica) startApply(entries []*vsr.Entry) {
+	x, wantReceipts := &r.executor, len(r.sequencer.proposed) > 0
+	x.jobs, x.offered = x.jobs+1, entries[len(entries)-1].Index
 	r.env.Go(work.Apply, func() func() {
-		entries, err := fetch()
-		done := execution{short: true, err: err}
+		done := execution{short: true}
 		// The job before this one may have stopped short.
-		if err == nil && len(entries) > 0 && entries[0].Index == r.store.State().Applied.Index+1 {
+		if entries[0].Index == r.store.State().Applied.Index+1 {
 			done = apply(r.store, entries, wantReceipts)
 		}
 		state := r.store.State()
@@ -129,10 +154,7 @@ func (r *Replica) onExecuted(done execution, state storage.State) {
 	if done.err != nil || len(done.entries) > 0 {
 		x.blocked = errors.Is(done.err, storage.ErrDamaged)
 	}
-	switch {
-	case errors.Is(done.err, wal.ErrDamaged):
-		r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", done.err))
-	case done.err != nil && !x.blocked:
+	if done.err != nil && !x.blocked {
 		r.fail(fmt.Errorf("execute entry %d: %w", r.applied()+1, done.err))
 	}
 	if len(done.entries) > 0 {
