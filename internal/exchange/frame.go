@@ -121,6 +121,7 @@ func (r *Reader) readLarge(total int, use func([]byte) error) error {
 	for len(buffer.Bytes) < total {
 		have := len(buffer.Bytes)
 		room := slices.Grow(buffer.Bytes, min(total-have, max(have, r.in.Size())))
+		buffer.Bytes = room // so that the outgrown one is not held while this waits
 		more := cap(room) - taken
 		if taken += more; !r.Meter.Take(more) {
 			return &FrameError{"there is no memory for this message"}
