@@ -28,6 +28,7 @@ type gossip struct {
 type peer struct {
 	Beacon
 	heard         time.Duration // zero if never
+	hungUp        bool          // its connections have closed since
 	roundTrips    [16]time.Duration
 	samples       int
 	unchecked     Mark // one that this replica has yet to reach
@@ -65,7 +66,7 @@ func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
 	if !sameLog {
 		m.Eligible, m.Mark = false, Mark{}
 	}
-	p.Beacon, p.heard = m, r.now
+	p.Beacon, p.heard, p.hungUp = m, r.now, false
 	if m.Echo != 0 && m.Echo <= r.now {
 		p.roundTrips[p.samples%len(p.roundTrips)] = r.now - m.Echo
 		p.samples++

@@ -206,6 +206,7 @@ func (r *Replica) Tick() {
 func (r *Replica) PeerDown(slot vsr.Slot) {
 	r.readClock()
 	r.protocol.PeerDown(slot)
+	r.gossip.peers[slot].hungUp = true
 }
 
 // Flush acts on everything that has happened since the last call. Handling

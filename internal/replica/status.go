@@ -121,7 +121,7 @@ func (r *Replica) describePeer(slot int) status.Peer {
 	switch {
 	case vsr.Slot(slot) == r.config.Slot:
 		out.Reachable, out.Role, out.Position = true, r.role(), uint64(r.Position())
-	case r.reachable(p):
+	case r.reachable(p) && !p.hungUp: // or an operator would be told that the dead still vote
 		out.Reachable, out.Role, out.Position = true, p.Role, uint64(p.Position)
 		out.Rebuild = p.Rebuild
 		if p.samples > 0 {
