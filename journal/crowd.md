@@ -1,6 +1,6 @@
 # A crowd on too small a machine
 
-[The last check](final-promise-check.md#failures) failed `hostile/crowd` on eight cores: 40,000 TLS clients, five replicas and
+[The second check](second-promise-check.md#failures) failed `hostile/crowd` on eight cores: 40,000 TLS clients, five replicas and
 the links shared the machine, goodput fell to a few hundred a second, and a restarted replica never voted. The scenario
 is unchanged. Figures are from eight-core virtual machines, whose speed differed, and drifted, by a factor of two or more.
 So one run proves little, and the counters mattered more than the rates.

@@ -5,7 +5,7 @@ failed, and held the record against each promise with [the checker](checking-a-h
 the commits from 955d051 to 44210c5.
 
 **No run lost an acknowledged write or gave a wrong answer. Four ways of stalling were found. Three are
-fixed, and the last was open at 44210c5.** It has since been fixed too; [the last check](final-promise-check.md) has what remains.
+fixed, and the last was open at 44210c5.** It has since been fixed too; [the second check](second-promise-check.md) came next.
 
 ## What was run
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last check of the promises](final-promise-check.md#failures) cut the power to five machines and put two disks back
+[The second check of the promises](second-promise-check.md#failures) cut the power to five machines and put two disks back
 from images 36 s old. Writes resumed only when those two had caught up. A roll call's entry committed when *all* whom it
 seated held it, so the stall grew with the image's age, up to a whole rebuild.
 
