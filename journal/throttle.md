@@ -30,6 +30,9 @@ disk: see [copying.md](copying.md).
 
 ## Where it stands
 
+Later figures are in [performance](../docs/performance.md). The kill's second was since cured by [dodging](dodging.md), and
+the 330 ms pause is likely the first of [the pauses](pauses.md).
+
 At a2e5bac, one run each, with five replicas on one 32-core machine and one disk, and little else
 running. The donors share their preloaded segments by hard link; the rebuilder's copy is its own. The
 limit on the time is 48.5 s, 1.3 times the ideal 37.3. The limit on p99 is 1.1 times steady plus 1 ms.
