@@ -75,6 +75,9 @@ func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
 	if r.Body == http.NoBody {
 		return nil
 	}
+	if r.ProtoMajor == 2 {
+		defer r.Body.Close() // or what a refused stream had buffered would outlive its tab
+	}
 	control := http.NewResponseController(w)
 	control.SetReadDeadline(time.Now().Add(greetingTimeout))
 	var body []byte
