@@ -134,3 +134,5 @@ Of the targets for speed, which are not promises, `site-fire`, `slow-follower` a
 - The times in which a client leaves a replica, the bounds on a primary's rest, and how far an election timeout stretches. Only
   their effect on answers and on P5 was judged.
 - More than 4 GB of history, runs of over five minutes, upgrades, and disks that lie about a sync. No history was small enough for Porcupine.
+
+One change to the code followed this check, and was not part of it: 6a3f648, three lines that free a refused request's buffers.
