@@ -35,6 +35,7 @@ repository. Figures are from single runs on a 32-core virtual machine with one d
 ## Wrong guesses
 
 - We blamed the 100 ms stop on the balances that a checkpoint makes execution copy. Those pages were already in place.
+  (They were not for accounts opened since the start, which was a stall of its own: 6d45afe.)
 - We had suspected the collector's pauses. Collections are now three times as frequent, and the tail is shorter.
 - Half a millisecond of the measured p99 was not the cluster's. The load generator's calls left 1.3 ms late at p99, because its
   pacer woke one of 32 threads for each. With six it is 0.3 to 0.5 ms (1ceac9a). Comparisons across that commit
