@@ -83,8 +83,9 @@ type checker struct {
 type worker struct {
 	decoder
 	tally
-	last  uint64
-	reads []balanceRead
+	last   uint64
+	reads  []balanceRead
+	doubts []doubt
 }
 
 func (c *checker) open(dir string) error {

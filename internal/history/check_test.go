@@ -34,6 +34,24 @@ func retryExpired(s *story) {
 	s.extend(Record{Outcome: AccountExists})
 }
 
+// rerun lets the first account's opening expire and run again at the end of the log,
+// and adds calls for it that were sent just before.
+func rerun(s *story, calls ...Call) {
+	s.meta.Retention.Bytes = 10_000
+	for _, call := range calls {
+		call.Retry, call.Sent, call.Done = true, at(storyCalls), at(storyCalls+1)
+		s.calls = append(s.calls, call)
+	}
+	s.extend(Record{Outcome: AccountExists})
+	s.ending.ReadAt++
+	s.expire(100)
+}
+
+// toldOf returns the answer to a retry that finds r.
+func toldOf(r Record) Call {
+	return Call{Subject: r.Operation, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Duplicate: true}
+}
+
 // moveElsewhere gives the second half of the calls to a machine whose clock is ahead.
 func moveElsewhere(s *story, ahead time.Duration) {
 	s.calls, s.elsewhere = s.calls[:storyCalls/2], s.calls[storyCalls/2:]
@@ -78,6 +96,14 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			s.meta.Retention.Bytes = 10_000
 			retryExpired(s)
 			s.expire(100)
+		},
+		"a retry that the client sent twice runs again, and is told of itself": func(s *story) {
+			rerun(s, toldOf(Record{Position: uint64(len(s.log) + 1), Outcome: AccountExists}))
+		},
+		"one retry is a duplicate, and another ends unknown": func(s *story) { rerun(s, toldOf(s.log[0]), Call{Status: Unknown}) },
+		"two calls end unknown, and both run": func(s *story) {
+			s.calls[0].Status = Unknown
+			rerun(s, Call{Status: Unknown})
 		},
 		"a preloaded log": func(s *story) {
 			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
@@ -172,8 +198,26 @@ var doctorings = map[string]struct {
 	"P2: two callers are each told that they were first": {[]rule{exactlyOnce}, func(s *story) {
 		s.calls = append(s.calls, *s.find(isNew))
 	}},
-	"P2: a refused write commits": {[]rule{recordsWereSent, linearizable}, func(s *story) { s.find(isNew).Status = Refused }},
-	"P2: the log invents a write": {[]rule{recordsWereSent}, func(s *story) { s.extend(Record{Body: Foreign, Outcome: Applied}) }},
+	"P2: a refused write commits":                                {[]rule{recordsWereSent, linearizable}, func(s *story) { s.find(isNew).Status = Refused }},
+	"P2: the log invents a write":                                {[]rule{recordsWereSent}, func(s *story) { s.extend(Record{Body: Foreign, Outcome: Applied}) }},
+	"P2: a copy of a first sending runs after its receipt":       {[]rule{noStrayCopyRuns}, func(s *story) { rerun(s) }},
+	"P2: a copy of a retry runs after it was called a duplicate": {[]rule{noStrayCopyRuns}, func(s *story) { rerun(s, toldOf(s.log[0])) }},
+	"P2: a copy of a retry runs after it was refused":            {[]rule{noStrayCopyRuns}, func(s *story) { rerun(s, Call{Status: Refused}) }},
+	"P2: a copy of a retry runs after it was told of a conflict": {[]rule{noStrayCopyRuns}, func(s *story) {
+		conflict := s.calls[slices.IndexFunc(s.calls, func(c Call) bool { return c.Outcome == IDConflict })]
+		s.meta.Retention.Bytes = 10_000
+		s.extend(Record{Operation: conflict.Subject, Body: conflict.Body, Outcome: Applied})
+		s.expire(conflict.Position + 1)
+	}},
+	"P2: one call of unknown outcome runs twice": {[]rule{noStrayCopyRuns}, func(s *story) {
+		s.calls[0].Status = Unknown
+		rerun(s)
+	}},
+	"P2: a call runs twice, and is told only of the second time": {[]rule{noStrayCopyRuns}, func(s *story) {
+		first := &s.calls[0]
+		first.Position, first.Time, first.Outcome, first.Done = uint64(len(s.log)+1), 0, AccountExists, at(storyCalls+1)
+		rerun(s)
+	}},
 	"P2: a write jumps the queue": {[]rule{writesInRealTime, linearizable}, func(s *story) {
 		call := s.find(isNew)
 		call.Sent, call.Done = call.Sent+10*beat, call.Done+10*beat

@@ -20,10 +20,11 @@ func (c *checker) judgeCalls() error {
 	if err != nil {
 		return err
 	}
+	c.accountForReruns()
 	return c.eachCell(c.judgeOrigin)
 }
 
-// judgeWrite marks the positions that this call can account for.
+// judgeWrite checks a write's answer, and notes what the call can account for.
 func (c *checker) judgeWrite(w *worker, call *Call, seen uint64) {
 	switch {
 	case call.Status == Refused:
@@ -33,19 +34,7 @@ func (c *checker) judgeWrite(w *worker, call *Call, seen uint64) {
 	case call.Status == Answered && !call.Duplicate && call.Position <= seen:
 		c.fail(writesInRealTime, "%s was sent at %s, after position %d was seen, and took position %d", c.name(call.Subject), c.when(call.Sent), seen, call.Position)
 	}
-	// Even an answered call may have run elsewhere too: a copy that the client
-	// gave up on can arrive after the id has expired.
-	c.eachPosition(call.Subject, func(position uint64) {
-		held := cell(c.cells.load(position))
-		if held == 0 || held.body() != call.Body {
-			return
-		}
-		flags := sent
-		if position > seen {
-			flags |= sentInTime
-		}
-		c.cells.at(position).Or(uint64(flags))
-	})
+	c.account(w, call, seen)
 }
 
 // judgeConflict checks that the id really was first used with another body.
@@ -85,18 +74,4 @@ func (c *checker) seenBy(time int64) (highest uint64) {
 		highest = max(highest, f.before(time+int64(c.meta.Skew)))
 	}
 	return highest
-}
-
-// judgeOrigin checks that some call accounts for a position.
-func (c *checker) judgeOrigin(w *worker, position uint64, held cell) {
-	if position <= max(c.meta.Preloaded, c.meta.Before) || held.body() == Foreign && c.meta.Shared {
-		return
-	}
-	w.checked[recordsWereSent]++
-	w.checked[writesInRealTime]++
-	if held&sent == 0 {
-		c.fail(recordsWereSent, "position %d holds %s, which was refused or never sent", position, c.describe(held))
-	} else if held&sentInTime == 0 {
-		c.fail(writesInRealTime, "position %d holds %s, which was sent only after that position or a later one was seen", position, c.describe(held))
-	}
 }

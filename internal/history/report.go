@@ -20,6 +20,7 @@ const (
 	tailsHaveNoGaps
 	exactlyOnce
 	recordsWereSent
+	noStrayCopyRuns
 	writesInRealTime
 	readsInRealTime
 	lookupsMatch
@@ -48,6 +49,7 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	tailsHaveNoGaps:      {"P2", "a tail skips and repeats nothing", "pages"},
 	exactlyOnce:          {"P2", "no retained id is executed twice", "operations"},
 	recordsWereSent:      {"P2", "the log holds only what was sent and not refused", "operations"},
+	noStrayCopyRuns:      {"P2", "a call runs at most once, and only where its receipt says", "operations"},
 	writesInRealTime:     {"P2", "a write follows all that was seen before it was sent", "operations"},
 	readsInRealTime:      {"P2", "a read reflects all that was seen before it was sent", "reads"},
 	lookupsMatch:         {"P2", "a look-up finds what the log holds", "look-ups"},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"sort"
 	"sync/atomic"
 )
 
@@ -51,10 +52,21 @@ const (
 )
 
 const (
-	known      cell = 1 << (timeShift + timeBits + iota)
-	firstTime       // a writer was told that it was no duplicate
-	sent            // a call that was not refused carried it
-	sentInTime      // and began before anyone had seen this position or a later one
+	known     cell = 1 << (timeShift + timeBits + iota)
+	firstTime      // a writer was told that it was no duplicate
+)
+
+// An origin is the best explanation that any call offers for a position. It takes a
+// cell's last two bits.
+type origin uint64
+
+const (
+	unsent     origin = iota
+	sent              // a call that was not refused carried it
+	sentInTime        // and began before anyone had seen this position or a later one
+	accounted         // and can have been the one that filled it
+
+	originShift = 62
 )
 
 func cellOf(r Record) cell {
@@ -64,6 +76,7 @@ func cellOf(r Record) cell {
 
 func (c cell) operation() uint64 { return uint64(c) & (1<<operationBits - 1) }
 func (c cell) body() Body        { return Body(c >> bodyShift & 3) }
+func (c cell) origin() origin    { return origin(c >> originShift) }
 func (c cell) outcome() Outcome  { return Outcome(c >> outcomeShift & 15) }
 
 // A frontier tells, for any moment, the highest position that some witness on
@@ -106,6 +119,12 @@ func (f *frontier) seal() {
 }
 
 func (f *frontier) before(time int64) uint64 { return f.highest[f.slice(time)].Load() }
+
+// reaches is the inverse of before.
+func (f *frontier) reaches(position uint64) int64 {
+	slice := sort.Search(len(f.highest), func(i int) bool { return f.highest[i].Load() >= position })
+	return f.origin + int64(slice)<<f.shift
+}
 
 func raise(word *atomic.Uint64, to uint64) {
 	for old := word.Load(); old < to && !word.CompareAndSwap(old, to); {

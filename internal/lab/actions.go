@@ -61,6 +61,7 @@ func init() { // chaos takes steps, so the table refers to itself
 		"mend-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
 
 		"partition":    {needs: emulator, first: (*deed).partition},
+		"cut-clients":  {needs: emulator, first: (*deed).cutClients},
 		"heal":         {needs: emulator, first: (*deed).heal},
 		"limit":        {needs: emulator, each: func(d *deed, m *member) error { return d.limit(m, d.Shape) }},
 		"hold":         {needs: emulator, each: (*deed).hold},
@@ -204,6 +205,21 @@ func (d *deed) partition() error {
 		d.journal.Event(history.Event{Time: history.Now(), Kind: history.Cut, Slot: pair[0].slot, Peer: pair[1].slot})
 	}
 	return err
+}
+
+// cutClients parts some replicas from all clients, and leaves them their peers.
+func (d *deed) cutClients() error {
+	if len(d.on) == 0 {
+		return errors.New("say whose clients to cut off")
+	}
+	for _, m := range d.on {
+		for _, path := range d.clientPathsOf(m) {
+			if inbound := path.To == m.node().Name; d.OneWay == "" || inbound == (d.OneWay == "deaf") {
+				d.cuts[path] = true
+			}
+		}
+	}
+	return d.applyCuts()
 }
 
 // heal ends every partition, or only those between On and From.

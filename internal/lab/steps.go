@@ -34,7 +34,7 @@ type Step struct {
 	// The rest are particular actions' arguments.
 	Shape                         // limit, ceiling
 	From          string          `toml:"from"`           // partition: a selector; all others if empty
-	OneWay        string          `toml:"one_way"`        // partition: "deaf" or "mute"
+	OneWay        string          `toml:"one_way"`        // partition, cut-clients: "deaf" or "mute"
 	Clients       bool            `toml:"clients"`        // partition: also from the clients in From's sites
 	Tear          bool            `toml:"tear"`           // power-loss
 	Factor        float64         `toml:"factor"`         // slow-disk
@@ -49,6 +49,7 @@ const defaultTimeout = time.Minute
 
 // facts are what a condition can ask about.
 type facts struct {
+	Replicas   int     `expr:"replicas"`   // the size of the cluster
 	Voters     int     `expr:"voters"`     // running replicas that vote
 	Ready      int     `expr:"ready"`      // and those that serve clients
 	Leader     bool    `expr:"leader"`     // some replica is primary, and serves clients
@@ -61,6 +62,7 @@ type facts struct {
 
 // facts trusts only what replicas have said since a given time.
 func (c *cluster) facts(since time.Time) (f facts) {
+	f.Replicas = len(c.members)
 	for _, m := range c.members {
 		if !m.life.alive() {
 			f.Down++
