@@ -321,6 +321,28 @@ func TestRejectsDoctoredHistories(t *testing.T) {
 	}
 }
 
+// Only a position that is known to have expired may have gone unseen through the
+// record's own fault. Either way the history fails.
+func TestAConflictAtAnUnseenPositionFailsUnderItsTrueName(t *testing.T) {
+	for name, c := range map[string]struct {
+		position   uint64
+		want, kept rule
+	}{
+		"expired":        {50, recordIsComplete, receiptsMatch},
+		"beyond the log": {storyCalls, receiptsMatch, logsAgree},
+		"before the log": {0, receiptsMatch, logsAgree},
+	} {
+		s := tell(storyCalls)
+		s.meta.Retention.Bytes, s.tail = 10_000, nil
+		s.calls = slices.DeleteFunc(s.calls, func(c Call) bool { return c.Position == 50 })
+		s.expire(100)
+		s.find(func(c *Call) bool { return c.Outcome == IDConflict }).Position = c.position
+		if report := s.check(t); !failed(report, c.want) || failed(report, c.kept) {
+			t.Errorf("%s:\n%s", name, printed(report))
+		}
+	}
+}
+
 func TestCountsLostWrites(t *testing.T) {
 	s := tell(storyCalls)
 	last := s.find(isNew).Position

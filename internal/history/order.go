@@ -47,6 +47,11 @@ func (c *checker) judgeConflict(w *worker, call *Call) {
 	if held == 0 && c.possible(first) && call.Position <= c.meta.Preloaded {
 		return
 	}
+	// If it expired unseen, the fault is the record's. The history fails all the same.
+	if held == 0 && c.possible(first) && call.Position > c.meta.Before && call.Position < c.oldest.Load() {
+		c.fail(recordIsComplete, "a conflict at %s names position %d, which expired before any witness saw it", c.when(call.Done), call.Position)
+		return
+	}
 	if (held^cellOf(first))&(facts|known) != 0 {
 		c.fail(receiptsMatch, "a conflict at %s implies that %v", c.when(call.Done), contradiction{c, call.Position, cellOf(first), held})
 	}

@@ -126,6 +126,29 @@ func TestBenchRecordsHistoriesThatPass(t *testing.T) {
 	}
 }
 
+// On a starved machine, writes are committed before a reader has connected.
+func TestReadersStartBeforeTheFirstWrite(t *testing.T) {
+	b := found(t)
+	b.Plan.Workload.Duration.Duration, b.Plan.Workload.Rate = 0, 1e-6
+	_, err := b.survey(t.Context())
+	must(t, err)
+	g, err := newGenerator(t.Context(), b.Plan, 0, 1)
+	must(t, err)
+	must(t, OpenAccounts(t.Context(), b.Plan))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	g.begin(ctx, history.Now())
+	want := int64(b.Plan.Workload.Accounts) * int64(b.Plan.Workload.Readers)
+	for g.progress().Tailed < want && ctx.Err() == nil {
+		pause(ctx)
+	}
+	g.stop(0)
+	if _, err := g.wait(); err != nil || g.progress().Tailed != want {
+		t.Errorf("the readers saw %d records of %d: %v", g.progress().Tailed, want, err)
+	}
+}
+
 // A stopper ends a run once it has reported on a second of load.
 type stopper context.CancelFunc
 

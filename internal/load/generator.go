@@ -28,6 +28,9 @@ type generator struct {
 	part, parts int
 	connections []*connection
 	pacers      []*pacer
+	// first is where the readers start. It is taken before any part of the load writes:
+	// by the time that a reader has connected, the head may be well beyond it.
+	first uint64
 
 	end     atomic.Int64
 	began   int64
@@ -71,6 +74,11 @@ func (g *generator) connect(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("connecting the load's clients: %w", err)
 	}
+	head, err := position(ctx, g.connections[0].client, g.script)
+	if err != nil {
+		return fmt.Errorf("finding the end of the log: %w", err)
+	}
+	g.first = head + 1
 	return nil
 }
 

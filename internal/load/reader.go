@@ -29,19 +29,15 @@ func (g *generator) read(ctx context.Context, i int) error {
 		return err
 	}
 	defer c.Close()
-	head, err := position(ctx, c, g.script)
-	if err != nil {
-		return nil //nolint:nilerr // the load ended first
-	}
 	if i >= w.Readers {
-		_ = c.Tail(ctx, head+1, func([]client.Record) error { <-ctx.Done(); return nil }) // whatever becomes of it is fine
+		_ = c.Tail(ctx, g.first, func([]client.Record) error { <-ctx.Done(); return nil }) // whatever becomes of it is fine
 		return nil
 	}
 	witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("tail-%d", i)})
 	if err != nil {
 		return err
 	}
-	_ = follow(ctx, c, g.script, head+1, math.MaxUint64, func(page *history.Page) { // it ends only with ctx
+	_ = follow(ctx, c, g.script, g.first, math.MaxUint64, func(page *history.Page) { // it ends only with ctx
 		g.tailed.Add(int64(len(page.Records)))
 		witness.page(page)
 	})
