@@ -25,8 +25,9 @@ type batch struct {
 	attempts  int
 	sent      instant // of the latest attempt
 	notBefore instant // of the next attempt
+	window    window  // of the latest attempt
+	strays    strays
 	inFlight  bool
-	doubtful  bool // an attempt ended with no clear refusal
 	finished  bool // its calls now belong to whoever finished it
 }
 
@@ -63,7 +64,7 @@ type ticket struct {
 }
 
 func (b *batch) mayHaveCommitted() bool {
-	return b.verb == pb.Verb_VERB_SUBMIT && (b.inFlight || b.doubtful)
+	return b.verb == pb.Verb_VERB_SUBMIT && (b.inFlight || b.strays != strays{})
 }
 
 // abandoned reports whether most of its calls have ended.
@@ -133,7 +134,11 @@ func (b *batch) deliver(a *answer) {
 	from := 0
 	for _, call := range b.calls {
 		to := from + int(call.count)
-		if call.waiter != nil {
+		switch {
+		case call.waiter == nil:
+		case b.mayHaveCommitted() && b.strays.mayOverturn(a.receipts[from:to]):
+			call.waiter.fail(errAtTheEdge)
+		default:
 			call.waiter.deliver(a, from, to)
 		}
 		from = to

@@ -26,6 +26,7 @@ type connection struct {
 	stream    io.ReadWriter // the socket, through TLS if that is in use
 	reader    *exchange.Reader
 	roundTrip time.Duration // the shortest that a ping took
+	window    window
 }
 
 // close never blocks, as closing through TLS might.
@@ -133,7 +134,7 @@ func (conn *connection) ping() (*pb.Standing, error) {
 			return nil, err
 		}
 		if response.GetTag() == pingTag {
-			conn.roundTrip = min(conn.roundTrip, time.Since(start))
+			conn.roundTrip, conn.window = min(conn.roundTrip, time.Since(start)), windowOf(&response)
 			return response.GetStanding(), nil
 		}
 	}

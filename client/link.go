@@ -126,22 +126,22 @@ func (c *Client) writeOnce(l *link) (wrote, stay bool) {
 // take moves batches from the queue, which has just been swept, into flight, and
 // appends their frames.
 func (c *Client) take(l *link, now instant, frames []byte) []byte {
-	frame := func(tag uint64, verb pb.Verb, payload []byte) {
+	frame := func(tag uint64, verb pb.Verb, payload []byte, horizon uint64) {
 		r := &l.request
-		r.Tag, r.Verb, r.Payload, r.LogId = tag, verb, payload, c.logID
+		r.Tag, r.Verb, r.Payload, r.LogId, r.Horizon = tag, verb, payload, c.logID, horizon
 		frames, r.Payload = exchange.AppendFrame(frames, r), nil
 	}
 	if l.pingDue {
 		l.pingDue = false
-		frame(pingTag, pb.Verb_VERB_PING, nil)
+		frame(pingTag, pb.Verb_VERB_PING, nil, 0)
 	}
 	if p := &l.probes[pb.Verb_VERB_SUBMIT]; p.due {
 		p.due = false
-		frame(writeProbeTag, pb.Verb_VERB_PROBE, nil)
+		frame(writeProbeTag, pb.Verb_VERB_PROBE, nil, 0)
 	}
 	if p := &l.probes[pb.Verb_VERB_BALANCES]; p.due {
 		p.due = false
-		frame(readProbeTag, pb.Verb_VERB_BALANCES, make([]byte, len(ID{})))
+		frame(readProbeTag, pb.Verb_VERB_BALANCES, make([]byte, len(ID{})), 0)
 	}
 	if l != c.link {
 		return frames
@@ -152,7 +152,8 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		}
 		c.seal(b)
 		c.sequence++
-		frame(c.sequence, b.verb, b.payload)
+		b.window = window{min(l.window.horizon, b.strays.limit()), l.window.next}
+		frame(c.sequence, b.verb, b.payload, b.window.horizon)
 		c.launch(l, c.sequence, b, now)
 		return true
 	})
@@ -191,7 +192,7 @@ func (c *Client) readAnswers(l *link) {
 func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer) error {
 	c.mu.Lock()
 	now := c.now()
-	l.heard, l.pinged = now, 0
+	l.heard, l.pinged, l.window = now, 0, windowOf(response)
 	b, failed, err := c.settle(l, response, decoded, now)
 	switch {
 	case l == c.retired && len(l.flights) == 0:
@@ -313,7 +314,8 @@ func (c *Client) drop(l *link) {
 	l.close()
 	close(l.wake)
 	for _, b := range l.flights {
-		b.inFlight, b.doubtful = false, true
+		b.inFlight = false
+		b.strays.add(b.window)
 		c.requeue(b)
 	}
 	l.flights = nil

@@ -172,10 +172,18 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 		if !retry {
 			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
 		}
+	case pb.Reason_REASON_STALE:
+		if b.window.horizon == b.strays.limit() {
+			retry, cause = false, errOutlived
+		} else if l.window.horizon > b.window.horizon { // the client had only been quiet
+			c.requeue(b)
+			return nil
+		}
 	case pb.Reason_REASON_NOT_READY, pb.Reason_REASON_WRONG_LOG:
 		l.failed = now
 	default:
-		l.failed, b.doubtful = now, true
+		l.failed = now
+		b.strays.add(b.window)
 	}
 	if !retry {
 		c.finish(b)

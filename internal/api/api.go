@@ -34,16 +34,18 @@ import (
 // A Backend is the replica behind the door.
 //
 // Submit and Read never block. They call done once, within a few seconds, and
-// give it ownership of the answer; done must not block. [replica.ErrNotReady] and
-// [replica.ErrOverloaded] are refusals. After any other error a write may commit.
+// give it ownership of the answer; done must not block. [replica.ErrNotReady],
+// [replica.ErrOverloaded] and [replica.ErrStale] are refusals. After any other error a
+// write may commit.
 type Backend interface {
-	// Submit takes count valid operations, joined. There may be none.
-	Submit(ops []byte, count int, done func([]ledger.Receipt, error))
+	// Submit takes a write, which may be of nothing.
+	Submit(w replica.Write, done func([]ledger.Receipt, error))
 	Read(query replica.Query, done func(replica.Answer, error))
 	// Tail waits for at least one record.
 	Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error)
 
-	// These three are cheap. The settings are those now in force.
+	// These four are cheap. The settings are those now in force.
+	Window() (horizon, last ledger.Position)
 	Status() status.Replica
 	LogID() vsr.LogID
 	Settings() storage.Settings

@@ -18,14 +18,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // instant is a replica that costs next to nothing, so that only the door is measured.
 type instant struct{ *apitest.Replica }
 
-func (instant) Submit(_ []byte, count int, done func([]ledger.Receipt, error)) {
-	receipts := make([]ledger.Receipt, count)
+func (instant) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
+	receipts := make([]ledger.Receipt, w.Count)
 	for i := range receipts {
 		receipts[i] = ledger.Receipt{Position: ledger.Position(1<<30 + i), Time: 1 << 60, Outcome: ledger.Applied}
 	}

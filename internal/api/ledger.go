@@ -60,7 +60,9 @@ func (s ledgerService) submit(ctx context.Context, operations []*pb.Operation) (
 	if !callerOf(ctx).tab.Take(len(ops) + len(operations)*operationCost) {
 		return nil, errCutOff
 	}
-	receipts, err := await(ctx, func(done func([]ledger.Receipt, error)) { s.backend.Submit(ops, len(operations), done) })
+	receipts, err := await(ctx, func(done func([]ledger.Receipt, error)) {
+		s.backend.Submit(replica.Write{Ops: ops, Count: len(operations)}, done)
+	})
 	if err != nil {
 		return nil, rpcError(writeFailure(err))
 	}

@@ -94,9 +94,9 @@ func (s *session) handle(request *pb.ExchangeRequest) {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
-			r.failure = s.submit(r.tag, payload)
+			r.failure = s.submit(r.tag, payload, ledger.Position(request.GetHorizon()))
 		case pb.Verb_VERB_PROBE:
-			s.commit(r.tag, nil, 0)
+			s.commit(r.tag, replica.Write{})
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
 			r.failure = s.read(r.tag, r.verb, payload)
 		case pb.Verb_VERB_READ_LOG:
@@ -127,7 +127,7 @@ func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
 }
 
 // submit passes the client's own bytes on: they are already in the log's format.
-func (s *session) submit(tag uint64, ops []byte) *pb.Failure {
+func (s *session) submit(tag uint64, ops []byte, horizon ledger.Position) *pb.Failure {
 	count, err := ledger.CountOps(ops)
 	if err != nil {
 		return failf(pb.Reason_REASON_INVALID, "%v: see exchange.proto for the format", err)
@@ -135,13 +135,13 @@ func (s *session) submit(tag uint64, ops []byte) *pb.Failure {
 	if count == 0 || count > exchange.MaxOps {
 		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", exchange.MaxOps, count)
 	}
-	s.commit(tag, ops, count)
+	s.commit(tag, replica.Write{Ops: ops, Count: count, Horizon: horizon})
 	return nil
 }
 
-func (s *session) commit(tag uint64, ops []byte, count int) {
-	if cost := requestCost + len(ops); s.charge(cost) {
-		s.server.backend.Submit(ops, count, func(receipts []ledger.Receipt, err error) {
+func (s *session) commit(tag uint64, w replica.Write) {
+	if cost := requestCost + len(w.Ops); s.charge(cost) {
+		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
 			s.post(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err})
 		})
 	}
@@ -292,7 +292,9 @@ func (s *session) send(replies []reply) (cost int, err error) {
 
 func (s *session) encode(e *encoder, r *reply) {
 	out := &e.response
-	out.Tag, out.Position, out.Failure, out.Standing = r.tag, 0, r.failure, nil
+	horizon, last := s.server.backend.Window()
+	out.Tag, out.Failure, out.Standing = r.tag, r.failure, nil
+	out.Horizon, out.Position = uint64(horizon), uint64(last)
 	list := exchange.Packer{Bytes: e.payload[:0]}
 	switch {
 	case r.failure != nil:

@@ -27,9 +27,9 @@ func (n *Node) admit(bytes int, request func()) error {
 }
 
 // Submit is [replica.Replica.Submit]. It never waits, and done must not either.
-func (n *Node) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
-	suspects := n.replica.Store().Suspects(ops)
-	if err := n.admit(len(ops), func() { n.replica.Submit(ops, count, suspects, done) }); err != nil {
+func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
+	suspects := n.replica.Store().Suspects(w.Ops)
+	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, suspects, done) }); err != nil {
 		done(nil, err)
 	}
 }
@@ -63,6 +63,11 @@ func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]
 
 // Status returns a description that is at most a few ticks old.
 func (n *Node) Status() status.Replica { return n.published.Load().status }
+
+// Window returns [replica.Replica.Horizon], and the last position executed.
+func (n *Node) Window() (horizon, last ledger.Position) {
+	return n.replica.Horizon(), n.replica.Store().Last()
+}
 
 // LogID returns the id of the log, or zero until it is known.
 func (n *Node) LogID() vsr.LogID { return n.published.Load().log }

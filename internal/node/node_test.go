@@ -113,7 +113,7 @@ func (c *cluster) open(slot int, account uint64) (receipt ledger.Receipt) {
 	binary.BigEndian.PutUint64(op.ID[:], account)
 	c.eventually("a commit", func() bool {
 		result := make(chan error, 1)
-		c.nodes[slot].Submit(op.Append(nil), 1, func(receipts []ledger.Receipt, err error) {
+		c.nodes[slot].Submit(replica.Write{Ops: op.Append(nil), Count: 1}, func(receipts []ledger.Receipt, err error) {
 			if err == nil {
 				receipt = receipts[0]
 			}

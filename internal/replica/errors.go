@@ -6,11 +6,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The first two errors are refusals: this attempt has certainly not committed,
+// The first three errors are refusals: this attempt has certainly not committed,
 // and never will.
 var (
 	ErrNotReady   = errors.New("this replica is recovering, stopping or out of touch with a quorum; try another")
 	ErrOverloaded = errors.New("the cluster is overloaded; back off and try again")
+	ErrStale      = errors.New("history has expired while this request was on its way; send it again")
 	ErrUnknown    = errors.New("the outcome is unknown; retry with the same id")
 )
 

@@ -34,13 +34,12 @@ type Attempt struct {
 // Forward asks the primary to put a batch in the log.
 type Forward struct {
 	Attempt
-	To    vsr.Incarnation // nobody else may take it, or refuse it
-	View  vsr.View        // it may be proposed in no other
-	Seen  ledger.Position // the last that its sender had executed when the batch arrived
-	Needs ledger.Position // unless zero, it must be retained when the batch runs
-	Kind  vsr.Kind
-	Count int // of operations
-	Body  []byte
+	To      vsr.Incarnation // nobody else may take it, or refuse it
+	View    vsr.View        // it may be proposed in no other
+	Horizon ledger.Position // it may run only while all from here on is retained
+	Kind    vsr.Kind
+	Count   int // of operations
+	Body    []byte
 }
 
 // A Verdict is what became of an attempt.
@@ -51,14 +50,14 @@ const (
 	Committed Verdict = iota
 	Overloaded
 	NotPrimary
-	Stale
-	Expiring // what it needs might not be retained
+	Stale // its horizon is doomed
 )
 
 // Result answers a Forward.
 type Result struct {
 	Attempt
 	Verdict  Verdict
+	Horizon  ledger.Position // the primary's own
 	Receipts []ledger.Receipt
 }
 
@@ -100,13 +99,13 @@ func (a Attempt) append(b []byte) []byte { return appendNumbers(b, a.Session, a.
 func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 
 func (m Forward) append(b []byte) []byte {
-	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Seen), uint64(m.Needs), uint64(m.Kind))
+	return appendNumbers(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Horizon), uint64(m.Kind))
 }
 
 // readForward checks the body too: what enters the log must be executable.
 func readForward(r *wire.Reader) Forward {
 	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint())}
-	m.Seen, m.Needs, m.Kind = ledger.Position(r.Uvarint()), ledger.Position(r.Uvarint()), vsr.Kind(r.Byte())
+	m.Horizon, m.Kind = ledger.Position(r.Uvarint()), vsr.Kind(r.Byte())
 	m.Body = r.Take(r.Len())
 	var err error
 	switch m.Kind {
@@ -125,7 +124,7 @@ const duplicateFlag = 0x80
 
 // append writes each receipt as its difference from the last: three bytes, mostly.
 func (m Result) append(b []byte) []byte {
-	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(len(m.Receipts)))
+	b = appendNumbers(m.Attempt.append(b), uint64(m.Verdict), uint64(m.Horizon), uint64(len(m.Receipts)))
 	var last ledger.Receipt
 	for _, receipt := range m.Receipts {
 		outcome := byte(receipt.Outcome)
@@ -140,8 +139,8 @@ func (m Result) append(b []byte) []byte {
 }
 
 func readResult(r *wire.Reader) Result {
-	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte())}
-	r.Require(m.Verdict <= Expiring)
+	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Horizon: ledger.Position(r.Uvarint())}
+	r.Require(m.Verdict <= Stale)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt
 	for i := range m.Receipts {

@@ -37,8 +37,8 @@ func sampleMessages() []any {
 	progress := vsr.Progress{View: 3, Head: entry.Point, Durable: point, Commit: point, Sent: 5, Gap: 2, Pulling: true}
 	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
 	return []any{
-		Forward{Attempt{1, 2, 3}, 4, 5, 6, 7, vsr.KindOperations, 1, op.Append(nil)},
-		Result{Attempt{1, 2, 3}, Committed, []ledger.Receipt{
+		Forward{Attempt{1, 2, 3}, 4, 5, 6, vsr.KindOperations, 1, op.Append(nil)},
+		Result{Attempt{1, 2, 3}, Committed, 4, []ledger.Receipt{
 			{Position: 9, Time: 100, Outcome: ledger.Applied},
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
 		}},

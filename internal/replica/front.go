@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -61,8 +60,7 @@ type batch struct {
 	bytes    int
 	count    int
 	arrived  time.Duration
-	seen     ledger.Position
-	needs    ledger.Position
+	horizon  ledger.Position // the earliest of its requests'
 
 	serial   uint64 // of the latest attempt; zero before the first
 	sent     time.Duration
@@ -72,14 +70,12 @@ type batch struct {
 }
 
 type request struct {
-	ops   []byte // or the body of another kind of entry
-	count int
-	seen  ledger.Position // see [Forward]
-	done  func([]ledger.Receipt, error)
-
-	// If the screen has taken retries out of it: see [Forward], and what to send instead.
-	needs ledger.Position
-	whole *request
+	ops     []byte // or the body of another kind of entry
+	count   int
+	horizon ledger.Position
+	latest  ledger.Position // that it may be given instead, if that is doomed
+	done    func([]ledger.Receipt, error)
+	whole   *request // what it was before the screen took retries out of it
 }
 
 // ready reports whether this replica should be given clients. A short spell
@@ -88,27 +84,39 @@ func (r *Replica) ready() bool {
 	return r.state.Voter && !r.state.Behind && (r.state.InTouch || r.now-r.front.lastContact < r.tuning.Election)
 }
 
-// Submit commits operations, which must be valid and which it keeps, and calls
-// done with one receipt for each. The suspects are from [storage.Store.Suspects],
-// which the caller runs so as to spare the loop.
-func (r *Replica) Submit(ops []byte, count int, suspects []storage.Suspect, done func([]ledger.Receipt, error)) {
+// A Write is a client's request to commit operations.
+type Write struct {
+	Ops   []byte // valid and joined; the replica keeps them
+	Count int
+	// It runs only while all from its Horizon on is retained. If that is zero, the
+	// replica answers for the time that the write spends with it, and for no more.
+	Horizon ledger.Position
+}
+
+// Submit commits a write, and calls done with a receipt for each operation. The suspects
+// are from [storage.Store.Suspects], which the caller runs so as to spare the loop.
+func (r *Replica) Submit(w Write, suspects []storage.Suspect, done func([]ledger.Receipt, error)) {
+	req := r.newRequest(w, done)
 	f := &r.front
 	var refusal error
 	switch {
 	case !r.ready() || r.stopping:
 		refusal = ErrNotReady
+	case w.Horizon != 0 && r.store.Doomed(w.Horizon):
+		r.renewHorizon()
+		refusal = ErrStale
 	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
 		refusal = ErrOverloaded
 	case len(suspects) == 0:
-		r.enqueue(vsr.KindOperations, request{ops: ops, count: count, seen: r.Position(), done: done})
+		r.enqueue(vsr.KindOperations, req)
 		return
 	case r.screen.full():
 		refusal = ErrOverloaded
 	default:
-		r.screen.add(&screened{ops: ops, seen: r.Position(), receipts: make([]ledger.Receipt, count), done: done}, suspects)
+		r.screen.add(&screened{req, make([]ledger.Receipt, w.Count)}, suspects)
 		return
 	}
-	r.refuse(count, refusal, done)
+	r.refuse(w.Count, refusal, done)
 }
 
 func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, error)) {
@@ -126,9 +134,7 @@ func (r *Replica) Configure(settings storage.Settings, done func(error)) {
 	} else if !r.ready() {
 		done(ErrNotReady)
 	} else {
-		r.enqueue(vsr.KindSettings, request{
-			ops: settings.Encode(), seen: r.Position(), done: func(_ []ledger.Receipt, err error) { done(err) },
-		})
+		r.enqueue(vsr.KindSettings, r.newRequest(Write{Ops: settings.Encode()}, func(_ []ledger.Receipt, err error) { done(err) }))
 	}
 }
 
@@ -140,12 +146,12 @@ func (r *Replica) enqueue(kind vsr.Kind, req request) {
 	}
 	if b == nil || b.serial != 0 || b.kind != kind || kind != vsr.KindOperations || b.bytes+len(body) > entryBytes {
 		f.serial++
-		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), seen: req.seen}
+		b = &batch{id: f.serial, kind: kind, arrived: r.env.Now(), horizon: req.horizon}
 		f.batches = append(f.batches, b)
 	}
 	b.requests, b.parts = append(b.requests, req), append(b.parts, body)
 	b.bytes, b.count = b.bytes+len(body), b.count+req.count
-	b.seen, b.needs = min(b.seen, req.seen), earlier(b.needs, req.needs)
+	b.horizon = min(b.horizon, req.horizon)
 	f.bytes, f.unsent = f.bytes+len(body), true
 }
 
@@ -174,7 +180,7 @@ func (r *Replica) forward(accompanied bool) {
 
 		m := Forward{
 			Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view,
-			Seen: b.seen, Needs: b.needs, Kind: b.kind, Count: b.count,
+			Horizon: b.horizon, Kind: b.kind, Count: b.count,
 		}
 		if r.state.Leading {
 			m.Body = bytes.Join(b.parts, nil)
@@ -192,7 +198,10 @@ func (r *Replica) onResult(m Result) {
 		return
 	}
 	b := f.batches[i]
+	r.hearHorizon(m.Horizon)
 	switch {
+	case m.Serial != b.serial && slices.ContainsFunc(m.Receipts, func(receipt ledger.Receipt) bool { return receipt.Position < b.horizon }):
+		r.probe("answer that a later attempt may overturn is dropped")
 	case m.Verdict == Committed && len(m.Receipts) == b.count:
 		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
 			f.floor = min(f.floor+b.bytes, admissionMinBytes)
@@ -208,20 +217,13 @@ func (r *Replica) onResult(m Result) {
 	case m.Verdict == Committed || m.Serial != b.serial:
 	case m.Verdict == NotPrimary:
 		b.inFlight = false // it waits for the next view
-	case m.Verdict == Expiring && !b.doubtful:
-		r.probe("screened retry may expire, so its batch goes whole")
+	case m.Verdict == Stale && !b.doubtful:
 		f.batches, f.bytes = slices.Delete(f.batches, i, i+1), f.bytes-b.bytes
-		for _, req := range b.requests {
-			r.enqueue(b.kind, *cmp.Or(req.whole, &req))
-		}
+		r.renew(b)
 	default:
-		refusal := ErrOverloaded
-		if m.Verdict == Stale {
-			refusal = ErrNotReady
-		}
 		b.inFlight = false
 		f.batches = slices.Delete(f.batches, i, i+1)
-		r.failBatch(b, refusal)
+		r.failBatch(b, ErrOverloaded)
 	}
 }
 

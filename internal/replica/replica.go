@@ -8,6 +8,7 @@
 //	front.go      takes it from a client, and forwards it to the primary
 //	screen.go     on the way, answers it from this disk if it is an old retry
 //	sequencer.go  on the primary, batches it into an entry and proposes that
+//	horizon.go    unless it is so late that its ids may have been forgotten
 //	execute.go    applies the entry once committed, which yields the receipt
 //
 // and the receipt returns by the same way.
@@ -89,6 +90,7 @@ type Replica struct {
 	now   time.Duration
 	state vsr.State // as of the last Flush
 
+	horizon   horizon
 	screen    screen
 	front     front
 	sequencer sequencer
@@ -133,6 +135,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.floor = r.now, admissionMinBytes
 	r.executor.stored = r.store.State()
+	r.renewHorizon()
 	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
 
 	config.Rebuild.Self, config.Rebuild.Sites = config.Slot, config.Sites
@@ -193,6 +196,7 @@ func (r *Replica) Tick() {
 	r.protocol.Tick()
 	r.agent.Tick(r.now, r.local())
 	r.front.worstLatency = 0
+	r.renewHorizon()
 	r.tickScreen()
 	r.tickFront()
 	r.tickReaders()

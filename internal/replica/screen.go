@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,9 +31,8 @@ const (
 // Execution trusts none of this: it would recognise the retry by itself.
 //
 // This replica's history may be stale, and the id may have expired since. So the
-// rest of the request goes to the primary even if it is empty, with the oldest
-// position that the screen relied on. The primary proposes it only if that position
-// is sure to be retained when it runs. Otherwise the request is sent again, whole.
+// screen relies only on history from the request's [horizon] on, and the rest of the
+// request goes to the primary even if it is empty. If that runs, all of it was retained.
 type screen struct {
 	queue   []suspect // oldest first; a job has the first few
 	bytes   int
@@ -52,10 +50,8 @@ type suspect struct {
 
 // A screened request has a receipt for each operation, zero until it is settled.
 type screened struct {
-	ops      []byte
-	seen     ledger.Position // the last that had been executed here when it came
+	request
 	receipts []ledger.Receipt
-	done     func([]ledger.Receipt, error)
 }
 
 func (s *screen) full() bool { return len(s.queue) > maxSuspects || s.bytes > maxScreenedBytes }
@@ -107,21 +103,14 @@ func (r *Replica) release(count int) {
 	s.queue = slices.Delete(s.queue, 0, count)
 }
 
-// submitUnsettled commits the operations that have no receipt, on condition that the
-// other ids are still retained then. Those near their end are left to the log, as the
-// primary would only turn the batch back.
+// submitUnsettled commits the operations that have no receipt to rely on.
 func (r *Replica) submitUnsettled(q *screened) {
-	by := r.env.Wall().Add(r.tuning.Election).UnixNano()
-	margin := min(pipelineBytes, r.executor.stored.Settings.RetainBytes/64)
-	req := request{ops: make([]byte, 0, len(q.ops)), seen: q.seen}
+	req := request{ops: make([]byte, 0, len(q.ops)), horizon: q.horizon, whole: &q.request}
 	for place, op := range ledger.Split(q.ops) {
-		if receipt := &q.receipts[place]; receipt.Position != 0 && r.store.Retains(receipt.Position, margin, by) {
-			req.needs = earlier(req.needs, receipt.Position)
-		} else {
+		if receipt := &q.receipts[place]; receipt.Position < q.horizon {
 			*receipt, req.ops, req.count = ledger.Receipt{}, append(req.ops, op...), req.count+1
 		}
 	}
-	req.whole = &request{ops: q.ops, count: len(q.receipts), seen: q.seen, done: q.done}
 	req.done = func(receipts []ledger.Receipt, err error) {
 		if err != nil {
 			q.done(nil, err)
@@ -136,9 +125,6 @@ func (r *Replica) submitUnsettled(q *screened) {
 	}
 	r.enqueue(vsr.KindOperations, req)
 }
-
-// earlier returns the lesser of two positions, where zero is none.
-func earlier(a, b ledger.Position) ledger.Position { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // tickScreen keeps a bad disk from holding up writes that others could commit.
 func (r *Replica) tickScreen() {

@@ -60,11 +60,6 @@ func (r *Replica) onForward(origin vsr.Slot, m Forward) {
 	case m.View != r.state.View:
 		// Its origin has sent it again since, and that attempt may have committed long ago.
 		r.answer(p, NotPrimary, nil)
-	case r.store.Lapsed(m.Seen+1, r.env.Wall().UnixNano()):
-		// Its origin has slept through all of retained history. Meanwhile the client may
-		// have had the batch committed by another way, and its ids may expire before it runs.
-		r.probe("batch older than history is refused")
-		r.answer(p, Stale, nil)
 	case s.queued > queueBytes:
 		r.answer(p, Overloaded, nil)
 	default:
@@ -87,7 +82,7 @@ func (s *sequencer) firstSight(a Attempt) bool {
 }
 
 func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
-	m := Result{Attempt: p.Attempt, Verdict: verdict, Receipts: receipts}
+	m := Result{Attempt: p.Attempt, Verdict: verdict, Horizon: r.ownHorizon(), Receipts: receipts}
 	if p.origin == r.config.Slot {
 		r.onResult(m)
 	} else {
@@ -113,46 +108,47 @@ func (r *Replica) sequence() {
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
 		r.protocol.Accepting() && s.inFlight < r.courtesy.pipeline() && r.state.UnwrittenBytes < backlogBytes {
-		r.cut()
+		if !r.cut() {
+			return
+		}
 	}
 }
 
-func (r *Replica) cut() {
+// cut proposes one entry, or returns false if the queue must wait for execution.
+func (r *Replica) cut() bool {
 	s := &r.sequencer
-	var proposals []proposal
+	var proposals, stale []proposal
 	var parts [][]byte
-	kind, size, taken := s.queue[0].Kind, 0, 0
+	kind, size := s.queue[0].Kind, 0
 	for _, p := range s.queue {
-		if taken > 0 && (kind != vsr.KindOperations || p.Kind != kind || size+len(p.Body) > entryBytes) {
+		if len(proposals) > 0 && (kind != vsr.KindOperations || size+len(p.Body) > entryBytes) || p.Kind != kind {
 			break
 		}
-		if taken, s.queued = taken+1, s.queued-len(p.Body); p.Needs != 0 && !r.willRetain(p.Needs) {
-			r.answer(p, Expiring, nil)
+		if r.store.Doomed(p.Horizon) {
+			s.queued, stale = s.queued-len(p.Body), append(stale, p)
 			continue
+		}
+		if !r.willRetain(p.Horizon) {
+			break
 		}
 		parts, size = append(parts, p.Body), size+len(p.Body)
 		p.Body = nil
 		proposals = append(proposals, p)
 	}
-	if s.queue = slices.Delete(s.queue, 0, taken); len(proposals) == 0 {
-		return
+	s.queue, s.queued = slices.Delete(s.queue, 0, len(proposals)+len(stale)), s.queued-size
+	for _, p := range stale {
+		r.probe("batch from beyond the horizon is refused")
+		r.answer(p, Stale, nil)
+	}
+	if len(proposals) == 0 {
+		return len(stale) > 0
 	}
 	entry := r.protocol.Propose(kind, parts...)
 	s.proposed, s.inFlight = append(s.proposed, proposedEntry{entry.Point, size, proposals}), s.inFlight+size
 	if s.lastCut = r.now; kind == vsr.KindSettings {
 		s.settings = entry.Point
 	}
-}
-
-// willRetain reports whether a position is sure to be retained when the next entry
-// runs. That can be known once all that is yet to be executed was proposed here.
-func (r *Replica) willRetain(p ledger.Position) bool {
-	const sealBytes = 16 // any entry may end a segment
-	s, applied := &r.sequencer, r.executor.stored.Applied
-	if applied.View != r.state.View || s.settings.View == applied.View && s.settings.Index > applied.Index {
-		return false
-	}
-	return r.store.Retains(p, int64(s.inFlight+sealBytes*len(s.proposed)), r.protocol.HeadTime())
+	return true
 }
 
 // executed answers the proposals in an entry. One that another primary's entry

@@ -164,5 +164,5 @@ func (r *Replica) scrubLog() {
 
 // askForCheckpoint doesn't wait for the outcome: whoever needs one asks again.
 func (r *Replica) askForCheckpoint() {
-	r.enqueue(vsr.KindCheckpoint, request{seen: r.Position(), done: func([]ledger.Receipt, error) {}})
+	r.enqueue(vsr.KindCheckpoint, r.newRequest(Write{}, func([]ledger.Receipt, error) {}))
 }

@@ -19,18 +19,20 @@ type clients struct {
 	waiting  []*request
 	answered []func() // checks that wait for the oracle to see the step that answered
 	fresh    map[ledger.Position]bool
+	horizon  ledger.Position // the last that a client heard
 }
 
 // An operation is one id with one body, however often it is sent.
 type operation struct {
 	ledger.Op
-	open     int              // attempts that were not refused
+	open     []*request       // attempts that were not refused
 	receipts []ledger.Receipt // one for each time that it is in the committed log
 }
 
 // A request is one attempt at one process.
 type request struct {
 	at       *process
+	horizon  ledger.Position
 	ended    bool
 	err      error
 	receipts []ledger.Receipt
@@ -92,23 +94,32 @@ func (c *clients) operation(op ledger.Op) *operation {
 // committed is told of each operation in the committed log.
 func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	o := w.clients.operation(op)
-	if o.open == 0 {
+	if len(o.open) == 0 {
 		violate(exactlyOnce, "%v is committed, yet it was never sent, or refused each time", op.ID)
+	}
+	oldest := w.oracle.truth.oldest()
+	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon == 0 || r.horizon >= oldest }) {
+		violate(exactlyOnce, "%v runs with history from %d on, which is past the horizon of every attempt", op.ID, oldest)
 	}
 	if o.receipts = append(o.receipts, receipt); len(o.receipts) > 1 && !receipt.Duplicate && receipt.Outcome != ledger.IDConflict {
 		w.probes["sim: id is used again after it expired"]++
 	}
 }
 
-func (w *world) write(p *process, ops ...*operation) *request {
+// write sends a request as a stock client would, with no horizon.
+func (w *world) write(p *process, ops ...*operation) *request { return w.writeWithin(0, p, ops...) }
+
+func (w *world) writeWithin(horizon ledger.Position, p *process, ops ...*operation) *request {
 	r, oldest := w.begin(p), w.oracle.truth.oldest()
+	r.horizon = horizon
 	var body []byte
 	for _, o := range ops {
-		body = o.Append(body)
-		o.open++
+		body, o.open = o.Append(body), append(o.open, r)
 	}
 	p.input(func() {
-		p.replica.Submit(body, len(ops), p.replica.Store().Suspects(body), func(receipts []ledger.Receipt, err error) {
+		write := replica.Write{Ops: body, Count: len(ops), Horizon: horizon}
+		p.replica.Submit(write, p.replica.Store().Suspects(body), func(receipts []ledger.Receipt, err error) {
+			w.clients.horizon = p.replica.Horizon()
 			r.receipts = slices.Clone(receipts)
 			w.end(r, err, func() { w.checkWrite(r, ops, oldest) })
 		})
@@ -117,7 +128,7 @@ func (w *world) write(p *process, ops ...*operation) *request {
 }
 
 func refusal(err error) bool {
-	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded)
+	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, replica.ErrStale)
 }
 
 // checkWrite is given the first position that was retained when the request began.
@@ -127,7 +138,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	case refusal(r.err):
 		w.probes["sim: write refused"]++
 		for _, o := range ops {
-			if o.open--; o.open == 0 && len(o.receipts) > 0 {
+			if o.open = slices.DeleteFunc(o.open, func(other *request) bool { return other == r }); len(o.open) == 0 && len(o.receipts) > 0 {
 				violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
 			}
 		}
@@ -165,7 +176,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 func (w *world) checkBatchOrder(r *request, ops []*operation) {
 	for later, receipt := range r.receipts {
 		// A duplicate is this request's own too, if no other can have committed it.
-		if receipt.Outcome == ledger.IDConflict || receipt.Duplicate && ops[later].open > 1 {
+		if receipt.Outcome == ledger.IDConflict || receipt.Duplicate && len(ops[later].open) > 1 {
 			continue
 		}
 		for earlier, o := range ops[:later] {
@@ -301,6 +312,11 @@ func (w *world) load(t *task) {
 	}
 }
 
+// anyHorizon returns none, the last that was heard, or the boldest that a client could name.
+func (w *world) anyHorizon(draw int) ledger.Position {
+	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.truth.oldest()}[draw%4]
+}
+
 func (w *world) anyRequest(p *process) {
 	c := &w.clients
 	switch draw := w.rand.IntN(100); {
@@ -311,7 +327,7 @@ func (w *world) anyRequest(p *process) {
 		for i := range ops {
 			ops[i] = w.newOperation()
 		}
-		w.write(p, ops...)
+		w.writeWithin(w.anyHorizon(draw), p, ops...)
 	case draw < 80:
 		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
 	case draw < 95:

@@ -112,6 +112,9 @@ func (s *script) newCluster(words []string) {
 		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 2<<10
 		p.replica.Protocol.WindowBytes = 1
 	}
+	if slices.Contains(words, "unexpiring") {
+		p.settings.RetainBytes = 0
+	}
 	if slices.Contains(words, "aging") {
 		p.settings.RetainAge = 10 * election
 	}
@@ -175,7 +178,11 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		r := s.found(s.process(words[0]))
 		s.runUntil(patience, func() bool { return r.ended || len(words) > 1 })
 	case "write", "send":
-		r := s.write(s.process(words[2]), s.named(words[0]))
+		var horizon ledger.Position
+		if slices.Contains(words, "guarded") {
+			horizon = s.process(words[2]).replica.Horizon()
+		}
+		r := s.writeWithin(horizon, s.process(words[2]), s.named(words[0]))
 		if verb == "write" {
 			s.report("write "+words[0], r, func() string { return fmt.Sprintf("saved at position %d", r.receipts[0].Position) })
 		}

@@ -114,8 +114,8 @@ func (m *machine) seal() (*sealed, *segment.Builder) {
 // expire applies retention, and returns the number of segments that it removed.
 func (m *machine) expire() (count int) {
 	for _, oldest := range m.sealed {
-		tooMuch := m.settings.RetainBytes > 0 && m.sealedBytes-oldest.Size >= m.settings.RetainBytes
-		if !tooMuch && !m.settings.tooOld(oldest.Span, m.applied.Time) {
+		tooMuch := m.sealedBytes-oldest.Size >= m.settings.byteLimit()
+		if !tooMuch && !m.settings.tooOld(oldest.LastTime, m.applied.Time) {
 			break
 		}
 		m.sealedBytes, count = m.sealedBytes-oldest.Size, count+1

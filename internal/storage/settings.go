@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -83,7 +82,8 @@ func DecodeSettings(b []byte) (Settings, error) {
 	return s, s.Validate()
 }
 
-// tooOld reports whether a segment may expire for its age, at a time in Unix nanoseconds.
-func (s Settings) tooOld(span segment.Span, now int64) bool {
-	return s.RetainAge > 0 && now-span.LastTime >= int64(s.RetainAge)
+// tooOld reports whether a segment may expire for the age of its last record. The
+// times are in Unix nanoseconds.
+func (s Settings) tooOld(last, now int64) bool {
+	return s.RetainAge > 0 && now-last >= int64(s.RetainAge)
 }

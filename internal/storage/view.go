@@ -43,42 +43,6 @@ func (v *view) oldest() ledger.Position {
 	return v.sealed[0].First
 }
 
-// Lapsed reports whether a position has expired, or is so old by a time in Unix
-// nanoseconds that any entry may expire it. A quiet log holds such history until
-// its next entry.
-func (s *Store) Lapsed(p ledger.Position, now int64) bool { return s.view.Load().lapsed(p, now) }
-
-func (v *view) lapsed(p ledger.Position, now int64) bool {
-	switch {
-	case p < v.oldest():
-		return true
-	case p < v.open.First:
-		return v.settings.tooOld(v.holder(p).Span, now)
-	default:
-		return p <= v.last() && v.settings.tooOld(v.open.Span, now)
-	}
-}
-
-// Retains reports whether a position is sure to outlast some more entries: of at most
-// so many bytes, stamped by a time in Unix nanoseconds, and none with new settings.
-func (s *Store) Retains(p ledger.Position, entryBytes, by int64) bool {
-	v := s.view.Load()
-	if p > v.last() || v.lapsed(p, by) {
-		return false
-	}
-	// No record is thrice its operation, and sealing adds a few bytes for each block.
-	limit, newer := v.settings.RetainBytes, v.sealedBytes+v.open.Size+v.open.Size/8+16+3*entryBytes
-	for _, each := range v.sealed {
-		if newer -= each.Size; limit == 0 || newer < limit {
-			return true
-		}
-		if p < each.End() {
-			return false
-		}
-	}
-	return limit == 0 || newer < limit
-}
-
 // holder returns the sealed segment that has a position.
 func (v *view) holder(p ledger.Position) *sealed {
 	return v.sealed[sort.Search(len(v.sealed), func(i int) bool { return v.sealed[i].End() > p })]

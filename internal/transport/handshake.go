@@ -24,8 +24,8 @@ const (
 	// A release that changes what frames mean raises the newest version, and keeps
 	// speaking the one before, so that it can be rolled in one replica at a time.
 	// Version 1 was never released.
-	oldestVersion = 2
-	newestVersion = 2
+	oldestVersion = 3
+	newestVersion = 3
 
 	helloMagic       = "LLog"
 	helloBytes       = len(helloMagic) + 5

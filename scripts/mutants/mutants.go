@@ -86,10 +86,12 @@ var mutants = []mutant{
 	{name: "read-joins-an-earlier-round", patches: []patch{{"vsr/read.go", `r.reads.wanted = r.reads.asked + 1`, `r.reads.wanted = r.reads.answered + 1`}}},
 	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > r.applied() || `, ``}}},
 	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
-	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `case r.store.Lapsed(m.Seen+1, r.env.Wall().UnixNano()):`, `case false:`}}},
-	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `m.Seen+1, r.env.Wall().UnixNano()`, `m.Seen+1, 0`}}},
-	{name: "screen-trusts-stale-history", patches: []patch{{"replica/sequencer.go", `p.Needs != 0 && !r.willRetain(p.Needs)`, `false`}}},
-	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.inFlight+sealBytes*len(s.proposed))`, `0`}}},
+	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue, s.queued = append(s.queue, p),`, `p.Horizon = r.ownHorizon(); s.queue, s.queued = append(s.queue, p),`}}},
+	{name: "clients-horizon-is-ignored", patches: []patch{{"replica/horizon.go", `latest := cmp.Or(`, `w.Horizon = 0; latest := cmp.Or(`}}},
+	{name: "renewal-outlives-history", patches: []patch{{"replica/horizon.go", `req.horizon = min(r.Horizon(), req.latest)`, `req.horizon = r.Horizon()`}}},
+	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `r.protocol.HeadTime()`, `applied.Time`}}},
+	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `receipt.Position < q.horizon`, `receipt.Position == 0`}}},
+	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.inFlight+sealBytes*len(s.proposed))`, `0`}}},
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.

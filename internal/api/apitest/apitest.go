@@ -41,6 +41,7 @@ type Log struct {
 	byID     map[ledger.ID]int
 	balances map[ledger.ID]int64
 	expired  int
+	expiring int
 	grown    chan struct{}
 }
 
@@ -60,7 +61,7 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 			panic("the front door let in a malformed operation")
 		}
 		i, seen := l.byID[op.ID]
-		if !seen {
+		if seen = seen && i >= l.expired; !seen {
 			i, l.byID[op.ID] = len(l.records), len(l.records)
 			l.records = append(l.records, ledger.Record{Position: ledger.Position(i + 1), Time: int64(i/3) * 1e6, Outcome: ledger.Applied, Op: op})
 			l.balances[op.Debit] -= op.Amount
@@ -88,7 +89,20 @@ func (l *Log) Position(id ledger.ID) uint64 {
 	return 0
 }
 
-// Expire keeps readers of the log from the first count records.
+// Doom puts the first count records beyond the horizon.
+func (l *Log) Doom(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expiring = count
+}
+
+func (l *Log) lacks(p ledger.Position) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return p != 0 && p <= ledger.Position(l.expired)
+}
+
+// Expire keeps readers of the log from the first count records, and frees their ids.
 func (l *Log) Expire(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -196,16 +210,18 @@ func (r *Replica) act(request func(error)) {
 }
 
 // Submit implements api.Backend.
-func (r *Replica) Submit(ops []byte, count int, done func([]ledger.Receipt, error)) {
+func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.mu.Lock()
-	r.requests, r.ops = r.requests+1, r.ops+count
+	r.requests, r.ops = r.requests+1, r.ops+w.Count
 	r.mu.Unlock()
 	r.act(func(err error) {
 		switch {
+		case err == nil && r.Log.lacks(w.Horizon):
+			done(nil, replica.ErrStale)
 		case err == nil:
-			done(r.Log.Commit(ops), nil)
+			done(r.Log.Commit(w.Ops), nil)
 		case errors.Is(err, replica.ErrUnknown):
-			r.Log.Commit(ops)
+			r.Log.Commit(w.Ops)
 			fallthrough
 		default:
 			done(nil, err)
@@ -258,6 +274,13 @@ func (r *Replica) Status() status.Replica {
 	default:
 	}
 	return report
+}
+
+// Window implements api.Backend.
+func (r *Replica) Window() (horizon, last ledger.Position) {
+	r.Log.mu.Lock()
+	defer r.Log.mu.Unlock()
+	return ledger.Position(max(r.Log.expired, r.Log.expiring) + 1), ledger.Position(len(r.Log.records))
 }
 
 // LogID implements api.Backend.

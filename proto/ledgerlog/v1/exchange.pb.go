@@ -182,6 +182,8 @@ const (
 	Reason_REASON_ID_CONFLICT     Reason = 8
 	Reason_REASON_ALREADY_FOUNDED Reason = 9
 	Reason_REASON_WRONG_FOUNDER   Reason = 10
+	// History expired while the request was on its way. Send it again.
+	Reason_REASON_STALE Reason = 11
 )
 
 // Enum value maps for Reason.
@@ -198,6 +200,7 @@ var (
 		8:  "REASON_ID_CONFLICT",
 		9:  "REASON_ALREADY_FOUNDED",
 		10: "REASON_WRONG_FOUNDER",
+		11: "REASON_STALE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -211,6 +214,7 @@ var (
 		"REASON_ID_CONFLICT":     8,
 		"REASON_ALREADY_FOUNDED": 9,
 		"REASON_WRONG_FOUNDER":   10,
+		"REASON_STALE":           11,
 	}
 )
 
@@ -249,7 +253,15 @@ type ExchangeRequest struct {
 	// Up to 1 MiB.
 	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// If it is given, a replica that holds another log refuses the request.
-	LogId         []byte `protobuf:"bytes,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId []byte `protobuf:"bytes,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// With VERB_SUBMIT: however long the request is delayed, it runs only while all
+	// of history from this position on is retained, and is otherwise refused as
+	// REASON_STALE. Zero guards it only from when the replica reads it.
+	//
+	// Give the horizon of the latest answer. If you then give up on the request and
+	// send another, a receipt for that position or a later one is final; and the other
+	// should name nothing beyond what was the next position when you sent the first.
+	Horizon       uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,15 +324,25 @@ func (x *ExchangeRequest) GetLogId() []byte {
 	return nil
 }
 
+func (x *ExchangeRequest) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the replica speaks unasked, to say that its standing has changed.
 	Tag     uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	// The position at which balances or look-ups were read.
-	Position      uint64    `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Failure       *Failure  `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	Standing      *Standing `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The position at which balances or look-ups were read. In other answers, one
+	// that has been committed lately.
+	Position uint64    `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Failure  *Failure  `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Standing *Standing `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The first position that will not expire soon. Every answer has it.
+	Horizon       uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +410,13 @@ func (x *ExchangeResponse) GetStanding() *Standing {
 		return x.Standing
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 // Whether a replica is of use to clients.
@@ -536,18 +565,20 @@ var File_ledgerlog_v1_exchange_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\n" +
-	"\x1bledgerlog/v1/exchange.proto\x12\fledgerlog.v1\"|\n" +
+	"\x1bledgerlog/v1/exchange.proto\x12\fledgerlog.v1\"\x96\x01\n" +
 	"\x0fExchangeRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x12.ledgerlog.v1.VerbR\x04verb\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
-	"\x06log_id\x18\x04 \x01(\fR\x05logId\"\xbf\x01\n" +
+	"\x06log_id\x18\x04 \x01(\fR\x05logId\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\"\xd9\x01\n" +
 	"\x10ExchangeResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x122\n" +
-	"\bstanding\x18\x05 \x01(\v2\x16.ledgerlog.v1.StandingR\bstanding\"\x88\x01\n" +
+	"\bstanding\x18\x05 \x01(\v2\x16.ledgerlog.v1.StandingR\bstanding\x12\x18\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\x88\x01\n" +
 	"\bStanding\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
@@ -571,7 +602,7 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +
 	"\x11READINESS_WAITING\x10\x02\x12\x12\n" +
-	"\x0eREADINESS_AWAY\x10\x03*\x88\x02\n" +
+	"\x0eREADINESS_AWAY\x10\x03*\x9a\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -584,7 +615,8 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x12REASON_ID_CONFLICT\x10\b\x12\x1a\n" +
 	"\x16REASON_ALREADY_FOUNDED\x10\t\x12\x18\n" +
 	"\x14REASON_WRONG_FOUNDER\x10\n" +
-	"B?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x12\x10\n" +
+	"\fREASON_STALE\x10\vB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_exchange_proto_rawDescOnce sync.Once

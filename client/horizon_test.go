@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+)
+
+// paid returns a client of the first replica, and a transfer that it has committed.
+func paid(w *world) (*client.Client, client.Transfer) {
+	c, transfer := w.connected(client.Options{InOrder: true}), payment()
+	_, err := c.Transfer(w.Context(), transfer)
+	w.must(err)
+	return c, transfer
+}
+
+func TestACopyLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, transfer := paid(w)
+		w.machines[0].Set(apitest.Hung)
+		receipt, err := c.Transfer(w.Context(), transfer)
+		if w.must(err); !receipt.Duplicate {
+			w.Fatalf("got %+v, want a duplicate", receipt)
+		}
+		w.log.Expire(1)
+		w.machines[0].Set(apitest.Sound)
+		if at := w.position(transfer.ID); at != 1 {
+			w.Errorf("it ran again, at position %d", at)
+		}
+	})
+}
+
+func TestAReceiptThatACopyCouldOverturnIsWithheld(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, transfer := paid(w)
+		w.log.Doom(1)
+		receipt, err := c.Transfer(w.Context(), transfer)
+		if w.must(err); !receipt.Duplicate {
+			w.Fatalf("with no copy astray, got %+v, want a duplicate", receipt)
+		}
+		w.machines[0].Set(apitest.Hung)
+		_, err = c.Transfer(w.Context(), transfer)
+		w.wantFailure(err, client.ErrUnknown)
+	})
+}
+
+func TestACallThatOutlivesHistoryDoesNotRunTwice(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, transfer := w.connected(client.Options{}), payment()
+		w.machines[0].Set(apitest.Forgetful)
+		time.AfterFunc(time.Second, func() {
+			w.machines[0].Set(apitest.Sulking)
+			time.Sleep(time.Second)
+			w.log.Expire(1)
+			w.machines[0].Set(apitest.Sound)
+		})
+		_, err := c.Transfer(w.Context(), transfer)
+		if w.wantFailure(err, client.ErrUnknown); w.position(transfer.ID) != 1 {
+			w.Errorf("it ran again, at position %d", w.position(transfer.ID))
+		}
+	})
+}
+
+func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, _ := paid(w)
+		w.log.Expire(1)
+		began := time.Now()
+		_, err := c.Transfer(w.Context(), payment())
+		if w.must(err); time.Since(began) > 2*time.Millisecond {
+			w.Errorf("it took %v, want two round trips", time.Since(began))
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// A horizon keeps a late copy of a request from moving money twice.
+//
+// An id makes a second copy harmless only while it is retained, and a copy can be
+// arbitrarily late: in the socket of a frozen replica, say, long after its client has
+// had an answer elsewhere. So each request names a position, and runs only if all of
+// history from there on is still retained at that very point in the log. No clock
+// decides that. The position is one that a replica recommended a little earlier, far
+// enough from the end of history that an honest request has time to spare.
+//
+// Any position is safe, if whoever has left a copy behind remembers it: an answer
+// about an id from that position on is final, and one about an older id is not.
+type horizon struct {
+	heard       ledger.Position // from the primary, which may have executed much more
+	recommended atomic.Uint64
+}
+
+// Horizon returns the position that requests should name now. It may be called from
+// any goroutine.
+func (r *Replica) Horizon() ledger.Position { return ledger.Position(r.horizon.recommended.Load()) }
+
+func (r *Replica) ownHorizon() ledger.Position { return r.store.Horizon(r.env.Wall().UnixNano()) }
+
+func (r *Replica) renewHorizon() {
+	r.horizon.recommended.Store(uint64(max(r.ownHorizon(), r.horizon.heard)))
+}
+
+func (r *Replica) hearHorizon(p ledger.Position) {
+	if r.horizon.heard != p {
+		r.horizon.heard = p
+		r.renewHorizon()
+	}
+}
+
+// newRequest gives a write that has no horizon this replica's. Should that pass, a later
+// one will do, but none beyond today's log: a copy may be committed elsewhere meanwhile.
+func (r *Replica) newRequest(w Write, done func([]ledger.Receipt, error)) request {
+	latest := cmp.Or(w.Horizon, r.Position()+1)
+	return request{ops: w.Ops, count: w.Count, horizon: cmp.Or(w.Horizon, min(r.Horizon(), latest)), latest: latest, done: done}
+}
+
+// renew deals with a batch whose horizon is doomed, and which has certainly not run.
+func (r *Replica) renew(b *batch) {
+	for _, req := range b.requests {
+		if req.horizon == b.horizon {
+			req = *cmp.Or(req.whole, &req)
+			if req.horizon = min(r.Horizon(), req.latest); req.horizon <= b.horizon {
+				r.refuse(req.count, ErrStale, req.done)
+				continue
+			}
+			r.probe("request goes again, whole, with a later horizon")
+		}
+		r.enqueue(b.kind, req)
+	}
+}
+
+// willRetain reports whether history from a position on is sure to be retained when
+// the primary's next entry runs. That can be known once all that is yet to be
+// executed was proposed here.
+func (r *Replica) willRetain(p ledger.Position) bool {
+	const sealBytes = 16 // any entry may end a segment
+	s, applied := &r.sequencer, r.executor.stored.Applied
+	if applied.View != r.state.View || s.settings.View == applied.View && s.settings.Index > applied.Index {
+		return false
+	}
+	return r.store.Retains(p, int64(s.inFlight+sealBytes*len(s.proposed)), r.protocol.HeadTime())
+}
