@@ -38,6 +38,8 @@ batches out of order in 330,000. A promise that had held was not ours to narrow 
 With the screen, lazier merges and accounts found in previews, reads at `peak` fell to 8,300 a second, most of them
 look-ups, and p50 to 9 ms.
 
+That condition has since become [the horizon](horizon.md), which every request has.
+
 ## What it costs
 
 - Each request's ids are hashed and put to the filters once more, on one replica.

@@ -1,0 +1,50 @@
+# The horizon: a late copy must not outlive its id
+
+## The problem
+
+[An independent check](final-promise-check.md#failures) saw money move twice. A client sent a retry to a frozen replica, gave up
+on it, and was told "duplicate" by another. The id expired, the first replica woke, and its copy ran as new. With 12 s of
+history that failed 16 runs of 21. We first wrote it into the guarantees as a limit. That was the wrong answer: the client had
+done nothing but retry once, well inside the window.
+
+The guard that we had was stamped by the replica, when it read the request, and refused only a copy that had slept through
+*all* of history. That is right for a first sending, whose id is younger than the freeze, and wrong for a retry, whose id is older.
+
+The lab's checker had allowed it too. It now accounts for every execution by one call, and on the old code
+`hostile/late-copies` shows 122 strays in 50 s, and its variant by size 62.
+
+## Options
+
+None of the first four was built; each fell to an argument.
+
+- **A replica that notices its own pause drops what waited in its sockets.** It misses a slow network, and rests on a clock.
+- **A deadline in each request.** Clocks again, and two of them.
+- **Each request names the retention point that its sender saw, and is void if that has moved.** Exact, and very short. But every
+  expiry would turn back all that is in flight, which is 2% of a second's traffic from the far site, twice a minute.
+- **Remember expired ids a little longer, for late requests only.** It adds replicated state, and still needs a rule for later ones.
+- **Each request names a position a little way in from the end of history** (a6f1e81). It runs only while that is retained.
+
+The last works because *any* position is safe, if the client remembers what it named. Its stray can run only while history from
+the horizon on is intact, so a receipt from there on is final. A receipt for something older is not, and the call ends as unknown;
+that needs a stray and an id in the last moments of the window at once. Replicas recommend a horizon in every answer, and the
+recommendation may use clocks and guesses freely, since only convenience depends on it.
+
+The primary decides, as it already did for [the screen](old-retries.md): it knows every entry that will run first. A horizon that only
+awaits a checkpoint is refused; one that the entries in flight might overtake waits for them. So the log's format is unchanged, and one
+field replaced two in the message between replicas.
+
+## What else it showed
+
+- **A call could run twice with no stray at all.** An attempt commits, its answer is lost, the client is cut off for longer than the
+  window, and sends again with a fresh horizon. So once an attempt is in doubt, later ones name nothing beyond where it could have
+  committed. Never renewing a doubtful batch's horizon would be simpler, but a quiet client would then see "unknown" whenever its
+  replica froze.
+- **A replica leaves strays too,** when it forwards a batch again to a new primary. It now drops an answer to the earlier attempt if
+  the later one could overturn it.
+
+## What it costs
+
+- A client that has been quiet for longer than the margin pays one more round trip to its replica.
+- A new primary proposes nothing until it has executed the log that it inherited, which might change the retention.
+- The pipeline holds at most a third of the window. Only the simulator's windows are that small, and two of its scripts had
+  to be told anew.
