@@ -112,7 +112,7 @@ func New(options Options) *Server {
 	s.refresh()
 
 	handling := connect.WithHandlerOptions(append(codecs(),
-		connect.WithReadMaxBytes(maxMessageBytes),
+		connect.WithReadMaxBytes(maxBodyBytes),
 		connect.WithCompression("gzip", nil, nil), // ids don't compress, and bombs do
 	)...)
 	s.handleService(rpc.NewLedgerServiceHandler(ledgerService{s}, handling))

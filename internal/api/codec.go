@@ -9,6 +9,7 @@ import (
 const (
 	// maxMessageBytes holds the largest batch, written out as JSON.
 	maxMessageBytes = 4 << 20
+	maxBodyBytes    = maxMessageBytes + 5 // with gRPC's envelope
 	// A message of empty parts swells some thirty times in decoding, so large ones
 	// are decoded only a few at a time.
 	largeMessageBytes = 64 << 10

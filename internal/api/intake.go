@@ -71,7 +71,6 @@ func (s *Server) attend(r *http.Request, handle func(*tab)) {
 // The RPC library must never be left to wait for a client: it would do so with a
 // buffer from its pool in hand, which may be of megabytes however little has come.
 func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
-	const envelopeBytes = 5
 	if r.Body == http.NoBody {
 		return nil
 	}
@@ -93,7 +92,7 @@ func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
 		}
 		n, err := r.Body.Read(body[len(body):cap(body)])
 		switch body = body[:len(body)+n]; {
-		case len(body) > maxMessageBytes+envelopeBytes:
+		case len(body) > maxBodyBytes:
 			return failf(pb.Reason_REASON_INVALID, "the request is over %d bytes: send smaller batches", maxMessageBytes)
 		case err == io.EOF:
 			control.SetReadDeadline(time.Time{})

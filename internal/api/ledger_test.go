@@ -48,6 +48,8 @@ func TestJSON(t *testing.T) {
 		{"Submit", `{"operations":[{"transfer":` + rent + `},{}]}`, 400, "operation 1: give either"},
 		{"Submit", `{"operations":[` + strings.Repeat(`{},`, 8192) + `{}]}`, 400, "1 to 8192 operations"},
 		{"Submit", strings.Repeat(" ", 5<<20), 400, "send smaller batches"},
+		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1}` + strings.Repeat(" ", 4<<20), 400, "send smaller batches"},
+		{"Submit", strings.Repeat(" ", 4<<20-1) + "{}", 400, "1 to 8192 operations"}, // the RPC library would say "try again"
 		{"Lookup", "{\"id\":\"\xff\"}", 400, "invalid UTF-8"},
 		{"Lookup", `{"id":"t2"}`, 200, `{"position":"3"}`},
 	} {
