@@ -21,6 +21,11 @@ var mutants = []mutant{
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation, r.recovery.offered = seat, true }
 			return r`},
 	}},
+	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
+		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation = seat }
+			return r`},
+	}},
 
 	// What must be on disk first.
 	{name: "ack-before-fsync", patches: []patch{
