@@ -24,7 +24,8 @@ import (
 //     operation. The first claim fills that position's cell, and the rest must
 //     agree with it. Each also moves the [frontier].
 //  2. The cells are indexed by operation, which finds ids that ran twice.
-//  3. Every call is held against the frontier, the index and the faults.
+//  3. Every call is held against the frontier, the index and the faults, and
+//     every position must have an [origin] among the calls.
 //  4. The cells are replayed through the model, which must give every outcome
 //     and every balance that was read.
 //
@@ -34,13 +35,13 @@ func Check(dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), positions: newTable()}
+	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), positions: newTable(), contested: newTable()}
 	defer c.close()
 	if err := c.open(dir); err != nil {
 		return nil, err
 	}
 	c.prepare()
-	for _, pass := range []func() error{c.gatherLogs, c.gatherCalls, c.index, c.judgeCalls, c.replay, c.judgeReplicas, c.crossCheck} {
+	for _, pass := range []func() error{c.gatherLogs, c.gatherCalls, c.index, c.judgeCalls, c.judgeBatches, c.replay, c.judgeReplicas, c.crossCheck} {
 		if err := pass(); err != nil {
 			return nil, err
 		}
@@ -71,6 +72,8 @@ type checker struct {
 	positions table  // by operation: the first at which it ran
 	// reruns lists all the positions of each operation that ran more than once.
 	reruns map[uint64][]uint64
+	// contested has a bit for each position that more than one call could have filled.
+	contested table
 
 	finals  []*finalLog
 	reached uint64 // the end of the longest final log
@@ -83,9 +86,10 @@ type checker struct {
 type worker struct {
 	decoder
 	tally
-	last   uint64
-	reads  []balanceRead
-	doubts []doubt
+	last    uint64
+	reads   []balanceRead
+	doubts  []doubt
+	batched bool // it has met a batch
 }
 
 func (c *checker) open(dir string) error {

@@ -47,6 +47,30 @@ func rerun(s *story, calls ...Call) {
 	s.expire(100)
 }
 
+// batch adds a batch to the end of the story. It runs the first account's opening
+// again, if old, and new transfers to unknown accounts, in the order of ran.
+func batch(s *story, old bool, ran ...int) []Call {
+	calls, script := make([]Call, len(ran)), NewScript(s.meta.Shape)
+	n := uint64(storyCalls)
+	for _, i := range ran {
+		for n++; script.terms(n, Original).debit < Unsent; {
+			n++
+		}
+		record := Record{Position: uint64(len(s.log) + 1), Operation: n, Outcome: UnknownDebitAccount}
+		if old && i == 0 {
+			record.Operation, record.Outcome = 0, AccountExists
+		}
+		s.extend(record)
+		s.log, s.ending.ReadAt, calls[i] = append(s.log, record), record.Position, toldOf(record)
+		calls[i].Sent, calls[i].Done, calls[i].Duplicate, calls[i].Follows = at(storyCalls), at(storyCalls+1), false, i > 0
+	}
+	if s.calls = append(s.calls, calls...); old {
+		s.meta.Retention.Bytes = 10_000
+		s.expire(100)
+	}
+	return s.calls[len(s.calls)-len(ran):]
+}
+
 // toldOf returns the answer to a retry that finds r.
 func toldOf(r Record) Call {
 	return Call{Subject: r.Operation, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Duplicate: true}
@@ -105,6 +129,14 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			s.calls[0].Status = Unknown
 			rerun(s, Call{Status: Unknown})
 		},
+		"a batch in order": func(s *story) { batch(s, true, 0, 1, 2) },
+		"another call runs a batch's second operation first": func(s *story) {
+			second := &batch(s, false, 1, 0)[1]
+			rival := *second
+			second.Duplicate, rival.Follows, rival.Status = true, false, Unknown
+			s.calls = append(s.calls, rival)
+		},
+		"an id expires between two attempts of a batch": func(s *story) { batch(s, true, 1, 0)[1].Duplicate = true },
 		"a preloaded log": func(s *story) {
 			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
 		},
@@ -217,6 +249,13 @@ var doctorings = map[string]struct {
 		first := &s.calls[0]
 		first.Position, first.Time, first.Outcome, first.Done = uint64(len(s.log)+1), 0, AccountExists, at(storyCalls+1)
 		rerun(s)
+	}},
+	"P2: a batch runs out of order":                      {[]rule{batchesKeepOrder}, func(s *story) { batch(s, false, 0, 2, 1) }},
+	"P2: an expired id runs after the rest of its batch": {[]rule{batchesKeepOrder}, func(s *story) { batch(s, true, 1, 2, 0) }},
+	"P2: a batch that was sent twice runs out of order":  {[]rule{batchesKeepOrder}, func(s *story) { batch(s, false, 1, 0)[1].Duplicate = true }},
+	"P2: a batch of unknown outcome runs out of order": {[]rule{batchesKeepOrder}, func(s *story) {
+		calls := batch(s, false, 1, 0)
+		calls[0].Status, calls[1].Status = Unknown, Unknown
 	}},
 	"P2: a write jumps the queue": {[]rule{writesInRealTime, linearizable}, func(s *story) {
 		call := s.find(isNew)

@@ -33,8 +33,15 @@ func (c *Call) hasRecord() bool {
 	return c.Status == Answered && (c.Kind == Write || c.Kind == Lookup && c.Found)
 }
 
+// following is stored in place of the kind of a write that follows another in a batch.
+const following = Lookup + 1
+
 func appendCall(b []byte, c, previous *Call) []byte {
-	b = append(b, byte(c.Kind)|byte(c.Status)<<2|byte(c.Body)<<4|bit(c.Retry, 6)|bit(c.Found || c.Duplicate, 7))
+	kind := c.Kind
+	if c.Follows {
+		kind = following
+	}
+	b = append(b, byte(kind)|byte(c.Status)<<2|byte(c.Body)<<4|bit(c.Retry, 6)|bit(c.Found || c.Duplicate, 7))
 	if c.Kind == Write && !c.Retry {
 		b = appendDelta(b, c.Subject, &previous.Subject)
 	} else {
@@ -57,6 +64,9 @@ func appendCall(b []byte, c, previous *Call) []byte {
 func readCall(r *wire.Reader, c, previous *Call) {
 	flags := r.Byte()
 	*c = Call{Kind: CallKind(flags & 3), Status: Status(flags >> 2 & 3), Body: Body(flags >> 4 & 3), Retry: flags>>6&1 == 1}
+	if c.Kind == following {
+		c.Kind, c.Follows = Write, true
+	}
 	c.Duplicate, c.Found = flags>>7 == 1 && c.Kind == Write, flags>>7 == 1 && c.Kind != Write
 	if c.Kind == Write && !c.Retry {
 		c.Subject = readDelta(r, &previous.Subject)
@@ -71,7 +81,7 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	if c.Kind != Write && c.Status == Answered {
 		c.ReadAt, c.Balance = readDelta(r, &previous.ReadAt), r.Varint()
 	}
-	r.Require(c.Kind <= Lookup && c.Status <= Unknown && c.Subject < 1<<operationBits)
+	r.Require(c.Status <= Unknown && c.Subject < 1<<operationBits)
 	r.Require(c.Kind != Write || c.Body <= Changed)
 }
 

@@ -139,6 +139,7 @@ func (c *checker) gatherCalls() error {
 		return w.calls(b, func(call *Call) {
 			if call.Kind == Write {
 				w.writes[call.Status]++
+				w.batched = w.batched || call.Follows
 				c.activity.add(call)
 			}
 			if call.Status != Answered {

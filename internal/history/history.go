@@ -112,12 +112,13 @@ const (
 )
 
 // A Call is one request and its final answer, however often the client library
-// tried in between.
+// tried in between. A batch is recorded as one Call for each operation, in order.
 type Call struct {
 	Kind    CallKind
 	Subject uint64 // the number of the operation, or of the one that opened the account
 	Body    Body   // as sent by a write, or as found by a read
 	Retry   bool   // a write whose id another call has sent
+	Follows bool   // a write that was sent in one batch with the call before it
 
 	Sent, Done int64 // by [Now]: before it was sent, and after the answer came
 	Status     Status

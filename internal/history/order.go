@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 // judgeCalls holds every call against what the whole history shows.
 func (c *checker) judgeCalls() error {
 	err := each(c, c.blocks(callsBlock), func(w *worker, b block) error {
@@ -55,6 +57,41 @@ func (c *checker) judgeConflict(w *worker, call *Call) {
 	if (held^cellOf(first))&(facts|known) != 0 {
 		c.fail(receiptsMatch, "a conflict at %s implies that %v", c.when(call.Done), contradiction{c, call.Position, cellOf(first), held})
 	}
+}
+
+// judgeBatches checks that what a batch itself executed, it executed in order.
+//
+// The guarantees make one exception. If a batch is sent twice, and an old id in it
+// expires in between, that id runs after those which the first attempt committed.
+// The second attempt then calls these duplicates, if it is answered.
+func (c *checker) judgeBatches() error {
+	if !slices.ContainsFunc(c.workers, func(w *worker) bool { return w.batched }) {
+		return nil
+	}
+	return each(c, c.blocks(callsBlock), func(w *worker, b block) error {
+		seenBefore := c.seenBefore(b.trace.Machine)
+		var highest, highestNew uint64 // that the batch has filled so far; with an id that never ran before
+		return w.calls(b, func(call *Call) {
+			if !call.Follows {
+				highest, highestNew = 0, 0
+			}
+			if call.Kind != Write {
+				return
+			}
+			position, after := c.filledBy(call, seenBefore(call.Sent)), highest
+			if call.Duplicate || call.Status == Unknown {
+				after = highestNew
+			}
+			if position != 0 && after != 0 {
+				if w.checked[batchesKeepOrder]++; position <= after {
+					c.fail(batchesKeepOrder, "a batch sent at %s ran %s at position %d, but an earlier operation at %d", c.when(call.Sent), c.name(call.Subject), position, after)
+				}
+			}
+			if highest = max(highest, position); c.reruns[call.Subject] == nil || c.reruns[call.Subject][0] == position {
+				highestNew = max(highestNew, position)
+			}
+		})
+	})
 }
 
 func (c *checker) judgeRead(w *worker, sent int64, at, seen uint64) {

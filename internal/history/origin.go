@@ -39,17 +39,46 @@ func (c *checker) account(w *worker, call *Call, seen uint64) {
 		case position <= seen:
 			c.explain(position, sent)
 		case told || call.Status == Unknown && !ambiguous:
-			c.explain(position, accounted)
+			if c.explain(position, accounted) == accounted {
+				c.contest(position)
+			}
+		case ambiguous:
+			c.explain(position, sentInTime)
+			c.contest(position)
 		default:
 			c.explain(position, sentInTime)
 		}
 	})
 }
 
-// explain keeps the better of two origins. The rest of a cell no longer changes.
-func (c *checker) explain(position uint64, by origin) {
-	word := c.cells.at(position)
-	raise(word, word.Load()&(1<<originShift-1)|uint64(by)<<originShift)
+// explain keeps the better of two origins, and returns the one that the position had.
+func (c *checker) explain(position uint64, by origin) origin {
+	for word := c.cells.at(position); ; {
+		was := cell(word.Load())
+		if was.origin() >= by || word.CompareAndSwap(uint64(was), uint64(was)&(1<<originShift-1)|uint64(by)<<originShift) {
+			return was.origin()
+		}
+	}
+}
+
+func (c *checker) contest(position uint64) { c.contested.at(position / 64).Or(1 << (position % 64)) }
+
+// filledBy returns the position that a call is sure to have filled itself, or zero.
+func (c *checker) filledBy(call *Call, seen uint64) uint64 {
+	position := call.Position
+	switch {
+	case call.Status == Refused || call.Outcome == IDConflict:
+		return 0
+	case call.Status == Answered && !call.Duplicate:
+		return position
+	case call.Status == Unknown:
+		position = c.somePosition(call.Subject)
+	}
+	held := cell(c.cells.load(position))
+	if position <= seen || held == 0 || held.body() != call.Body || c.contested.load(position/64)>>(position%64)&1 == 1 {
+		return 0
+	}
+	return position
 }
 
 // accountForReruns gives each doubt the first position that it could have filled and

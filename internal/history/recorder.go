@@ -106,9 +106,11 @@ func NewRecorder(dir string, witness Witness) (*Recorder, error) {
 	return r, nil
 }
 
-// Call records c.
+// Call records c. A batch has one pair of times, and is kept within one block.
 func (r *Recorder) Call(c *Call) {
-	r.reserve(callsBlock, c.Sent, c.Done)
+	if !c.Follows {
+		r.reserve(callsBlock, c.Sent, c.Done)
+	}
 	r.block = appendCall(r.block, c, &r.previous)
 }
 

@@ -73,6 +73,7 @@ func found(t *testing.T) Bench {
 		connections = 6
 		readers = 2
 		stuck_readers = 1
+		batched = 0.5
 		retries = 0.1
 		changed_retries = 0.1
 		balance_reads = 0.1
@@ -107,6 +108,10 @@ func TestBenchRecordsHistoriesThatPass(t *testing.T) {
 	alone, first := runChecked(t.Context(), t, b)
 	if alone.Seconds != 1 || len(alone.Sites) != 2 || !near(alone.Offered, 500, 0.2) {
 		t.Errorf("the result is:\n%v", alone)
+	}
+
+	if !slices.ContainsFunc(first.Coverage, func(c history.Coverage) bool { return strings.Contains(c.Rule, "batch") && c.Checked > 0 }) {
+		t.Error("no batch's order was checked")
 	}
 
 	if _, err := b.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--shared") {

@@ -68,7 +68,7 @@ func (g *generator) connect(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		g.connections = append(g.connections, &connection{c, site})
+		g.connections = append(g.connections, &connection{client: c, site: site})
 		group.Go(func() error { return c.Connect(ctx) })
 	}
 	if err := group.Wait(); err != nil {

@@ -19,12 +19,15 @@ const (
 	longestSleep  = 10 * time.Millisecond // between looks at its orders
 
 	collectEvery = 2 * time.Millisecond
+
+	maxBatch = 64 // writes in one call
 )
 
 // A connection is a client and the site that it speaks from.
 type connection struct {
-	client *client.Client
-	site   string
+	client  *client.Client
+	site    string
+	waiting []history.Call // for the write that ends their batch
 }
 
 // A trip is a call, and what is needed to count it.
@@ -40,6 +43,7 @@ type flight struct {
 	pacer *pacer
 	next  *flight
 	trip
+	rest []trip // of its batch
 	// Of the sender, once it has made the call, and of the answer, whichever
 	// is second sees to the flight.
 	first atomic.Bool
@@ -77,12 +81,13 @@ type pacer struct {
 	end         *atomic.Int64 // the time.Duration at which to stop
 
 	// The sender's.
-	free  *flight
-	op    history.Op
-	ops   [1]client.Op
-	ids   [1]client.ID
-	sent  int64
-	ended chan struct{}
+	free     *flight
+	scripted [maxBatch]history.Op
+	ops      [maxBatch]client.Op
+	ids      [1]client.ID
+	launches int64
+	sent     int64
+	ended    chan struct{}
 
 	refusing sync.Mutex
 	refused  []trip
@@ -112,7 +117,7 @@ func (p *pacer) send(ctx context.Context) {
 			continue
 		}
 		now := history.Now()
-		for wait := due - time.Duration(now-p.beganAt); wait > 0 || p.sent%256 == 0; wait = due - time.Duration(now-p.beganAt) {
+		for wait := due - time.Duration(now-p.beganAt); wait > 0 || p.launches%256 == 0; wait = due - time.Duration(now-p.beganAt) {
 			select {
 			case step := <-p.changes:
 				p.schedule.change(step)
@@ -133,25 +138,31 @@ func (p *pacer) send(ctx context.Context) {
 }
 
 func (p *pacer) launch(c *connection, due time.Duration, now int64) {
-	if p.free == nil {
-		p.free = p.collected.take()
+	p.launches++
+	call := p.schedule.call()
+	if call.Kind == history.Write && p.schedule.waits() && len(c.waiting) < maxBatch-1 {
+		c.waiting = append(c.waiting, call)
+		return
 	}
-	f := p.free
-	if f == nil {
-		f = &flight{pacer: p}
-		f.onReceipts, f.onAccounts, f.onRecords = f.receipts, f.accounts, f.records
+	f := p.newFlight()
+	if call.Kind == history.Write && len(c.waiting) > 0 {
+		for _, next := range append(c.waiting[1:], call) {
+			next.Follows, next.Sent = true, now
+			f.rest = append(f.rest, trip{next, due, c.site})
+		}
+		call, c.waiting = c.waiting[0], c.waiting[:0]
 	}
-	p.free = f.next
-	p.sent++
-	f.call, f.due, f.site = p.schedule.call(), due, c.site
+	p.sent += int64(1 + len(f.rest))
+	f.call, f.due, f.site = call, due, c.site
 	f.call.Sent = now
-	f.first.Store(false)
 	deadline := p.began.Add(due + p.deadline)
 	switch f.call.Kind {
 	case history.Write:
-		p.script.Operation(f.call.Subject, f.call.Body, &p.op)
-		p.ops[0] = toClient(&p.op)
-		c.client.SubmitAsync(deadline, p.ops[:], f.onReceipts)
+		p.prepare(0, &f.call)
+		for i := range f.rest {
+			p.prepare(1+i, &f.rest[i].call)
+		}
+		c.client.SubmitAsync(deadline, p.ops[:1+len(f.rest)], f.onReceipts)
 	case history.ReadBalance:
 		p.ids[0] = p.script.ID(f.call.Subject)
 		c.client.BalancesAsync(deadline, p.ids[:], f.onAccounts)
@@ -161,15 +172,38 @@ func (p *pacer) launch(c *connection, due time.Duration, now int64) {
 	}
 	if f.first.Swap(true) {
 		p.refusing.Lock()
-		p.refused = append(p.refused, f.trip)
+		p.refused = append(append(p.refused, f.trip), f.rest...)
 		p.refusing.Unlock()
 		f.next, p.free = p.free, f
 	}
 }
 
+func (p *pacer) newFlight() *flight {
+	if p.free == nil {
+		p.free = p.collected.take()
+	}
+	f := p.free
+	if f == nil {
+		f = &flight{pacer: p}
+		f.onReceipts, f.onAccounts, f.onRecords = f.receipts, f.accounts, f.records
+	}
+	p.free, f.rest = f.next, f.rest[:0]
+	f.first.Store(false)
+	return f
+}
+
+// prepare makes the i-th operation of the next call.
+func (p *pacer) prepare(i int, call *history.Call) {
+	p.script.Operation(call.Subject, call.Body, &p.scripted[i])
+	p.ops[i] = toClient(&p.scripted[i])
+}
+
 func (f *flight) receipts(receipts []client.Receipt, err error) {
 	if err == nil {
 		setReceipt(&f.call, receipts[0])
+		for i := range f.rest {
+			setReceipt(&f.rest[i].call, receipts[1+i])
+		}
 	}
 	f.land(err)
 }
@@ -191,6 +225,9 @@ func (f *flight) records(records []*client.Record, at uint64, err error) {
 
 func (f *flight) land(err error) {
 	f.call.Done, f.call.Status = history.Now(), toStatus(err)
+	for i := range f.rest {
+		f.rest[i].call.Done, f.rest[i].call.Status = f.call.Done, f.call.Status
+	}
 	if f.first.Swap(true) {
 		f.pacer.answered.push(f, f)
 	}
@@ -225,6 +262,9 @@ func (p *pacer) collectPile() (count int64) {
 		last := first
 		for f := first; f != nil; last, f = f, f.next {
 			note(&f.trip)
+			for i := range f.rest {
+				note(&f.rest[i])
+			}
 		}
 		p.collected.push(first, last)
 	}

@@ -19,6 +19,7 @@ import (
 type schedule struct {
 	script      *history.Script
 	connections uint64
+	batched     float64
 	key         uint64
 	gaps        *rand.Rand
 
@@ -36,6 +37,7 @@ func newSchedule(w Workload, script *history.Script, preloaded uint64) *schedule
 	s := &schedule{
 		script:      script,
 		connections: uint64(w.Connections),
+		batched:     w.Batched,
 		key:         history.Hash(w.Seed, 4),
 		gaps:        rand.New(rand.NewPCG(w.Seed, 5)), //nolint:gosec // it must be repeatable
 		ahead:       w.allSteps(),
@@ -105,6 +107,11 @@ func (s *schedule) call() history.Call {
 		return history.Call{Kind: history.Lookup, Subject: history.Unsent + history.Below(pick, s.number)}
 	}
 	return history.Call{Kind: history.Write, Subject: s.number}
+}
+
+// waits reports whether the current call, if it is a write, goes with the next.
+func (s *schedule) waits() bool {
+	return s.batched > 0 && float64(history.Hash(s.key+3, s.number)>>11)/(1<<53) < s.batched
 }
 
 // earlier picks an operation that was sent before the current call.

@@ -28,6 +28,10 @@ type Workload struct {
 	Mix
 	Steps []Step `toml:"step"`
 
+	// Batched is the share of writes, old or new, that wait for their connection's next
+	// one, and go with it in one call. At 0.75 a call has four on average.
+	Batched float64 `toml:"batched"`
+
 	Duration config.Duration `toml:"duration"` // zero runs until stopped
 	Deadline config.Duration `toml:"deadline"` // for each call, from when it was due
 
@@ -92,6 +96,8 @@ func (w Workload) Validate() error {
 	switch {
 	case w.Rate == 0:
 		return errors.New("rate must be above zero")
+	case !(w.Batched >= 0 && w.Batched <= 1):
+		return errors.New("batched is a share, between 0 and 1")
 	case w.Deadline.Duration <= 0:
 		return errors.New(`deadline must be above zero, such as "10s"`)
 	case w.Connections < 1 || uint64(w.Connections) > w.Sessions:
