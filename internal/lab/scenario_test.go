@@ -28,11 +28,15 @@ func mustRead(t *testing.T, name string, overrides ...string) *Scenario {
 // A target with a misspelt figure would otherwise be found only after a long run.
 func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 	paths, _ := filepath.Glob(scenarioPath("*"))
-	if len(paths) == 0 {
+	hostile, _ := filepath.Glob(scenarioPath("hostile/*"))
+	if len(paths) == 0 || len(hostile) == 0 {
 		t.Fatal("found no scenarios")
 	}
-	for _, path := range paths {
-		s := mustRead(t, strings.TrimSuffix(filepath.Base(path), ".toml"))
+	for _, path := range append(paths, hostile...) {
+		s, err := ReadScenario(path)
+		if err != nil {
+			t.Fatal(err)
+		}
 		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}

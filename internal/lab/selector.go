@@ -21,6 +21,14 @@ import (
 
 var counts = map[string]int{"one": 1, "two": 2, "three": 3}
 
+// count returns how many replicas a word draws, or zero if it is not a count.
+func (s *Scenario) count(word string) int {
+	if word == "minority" { // as many as may fail
+		return len(s.Sites) / 2
+	}
+	return counts[word]
+}
+
 // roles are the words that don't depend on the scenario.
 var roles = map[string]func(c *cluster, m *member) bool{
 	"all":       func(*cluster, *member) bool { return true },
@@ -72,7 +80,7 @@ func (s *Scenario) checkSelector(selector string, depth int) error {
 			if err := s.checkSelector(named, depth+1); err != nil {
 				return err
 			}
-		} else if counts[word] == 0 && roles[bare] == nil && !slices.Contains(places, bare) {
+		} else if s.count(word) == 0 && roles[bare] == nil && !slices.Contains(places, bare) {
 			return fmt.Errorf("%q picks no replica; use a slot such as slot-0, a site, one of the scenario's names, or %s",
 				word, strings.Join(slices.Sorted(maps.Keys(roles)), ", "))
 		}
@@ -85,8 +93,8 @@ func (c *cluster) pick(selector string) (picked []*member, ok bool) {
 	for alternative := range strings.SplitSeq(selector, ",") {
 		matches, count := slices.Clone(c.members), 0
 		for word := range strings.FieldsSeq(alternative) {
-			if counts[word] > 0 {
-				count = counts[word]
+			if drawn := c.scenario.count(word); drawn > 0 {
+				count = drawn
 				continue
 			}
 			word, negated := strings.CutPrefix(word, "!")
