@@ -64,13 +64,11 @@ type Options struct {
 
 // A Client talks to one cluster. It is safe for concurrent use.
 //
-// Calls gather in batches (batch.go), which wait in a queue (queue.go) until the
-// current link (link.go) wants them (pace.go). One timer enforces deadlines and watches the
-// link (watch.go), and a goroutine finds a better link when there is need of
-// one (navigate.go). A busy client has the next link ready (spare.go), and is quick
-// to move to it (dodge.go). A single lock guards all of it, and no callback runs under it.
-// The clients of one process take turns (crowd.go), and ask less of a replica that is
-// late with its answers (backlog.go).
+// Calls gather in batches (batch.go), which wait in a queue (queue.go) until the link
+// (link.go) wants them (pace.go). Which replica the link goes to is the subject of steer.go.
+// One timer (clock.go) serves for deadlines and for steering. A single lock guards all of
+// it, and no callback runs under it. The clients of one process take turns (crowd.go), and
+// ask less of a replica that is late with its answers (backlog.go).
 type Client struct {
 	options Options
 	crowd   *crowd
@@ -82,13 +80,14 @@ type Client struct {
 	mu       sync.Mutex
 	logID    []byte
 	replicas []*replica
+	ranked   []*replica    // the same, best first
 	link     *link         // takes new batches; nil if there is none
-	retired  *link         // its predecessor, while that still owes answers
-	spare    *link         // its successor, if the client is busy
-	trouble  trouble       // why navigate should replace the link
+	spare    *link         // its successor, or its predecessor; often nil
+	trouble  trouble       // what is wrong with the link
 	obstacle error         // the latest reason that a call might be waiting
 	changed  chan struct{} // closed and replaced when Connect should look again
 
+	errand     errand
 	navigating bool
 	moves      int // in quick succession
 	nextMove   instant
@@ -121,6 +120,7 @@ func New(options Options) (*Client, error) {
 		alarm:       make(chan struct{}, 1),
 		changed:     make(chan struct{}),
 		trouble:     unlinked,
+		errand:      errand{why: unlinked},
 		navigating:  true,
 		obstacle:    errors.New("no replica has answered yet"),
 		retryBudget: firstRetryBudget,
@@ -129,6 +129,7 @@ func New(options Options) (*Client, error) {
 	if c.crowd, c.replicas = joinCrowd(options.Addresses); !options.InOrder {
 		shuffle(c.replicas)
 	}
+	c.rerank()
 	c.logID, _ = hex.DecodeString(options.LogID)
 	c.life, c.end = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
@@ -221,10 +222,10 @@ func (c *Client) LogID() string {
 func (c *Client) Close() error {
 	c.mu.Lock()
 	if c.life.Err() == nil {
+		c.calmDown()
 		c.crowd.leave()
 	}
 	c.end()
-	c.drop(c.retired)
 	c.drop(c.spare)
 	c.drop(c.link)
 	failed := c.failQueue(ErrClosed)

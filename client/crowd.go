@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A crowd is all the open clients of one process. Usually that is one. But there
@@ -13,11 +15,15 @@ import (
 type crowd struct {
 	epoch   time.Time // the zero instant, which is long ago
 	writers turnstile
+	spares  *semaphore.Weighted // one for each client that is busy
 
 	// These are guarded by present's lock.
 	members int
 	hosts   map[string]*host
 }
+
+// maxSpares bounds the busy clients' second connections, since a process may be short of files.
+const maxSpares = 256
 
 // A host is what a crowd has in common about one address.
 type host struct {
@@ -35,7 +41,7 @@ func joinCrowd(addresses []string) (*crowd, []*replica) {
 	present.Lock()
 	defer present.Unlock()
 	if present.crowd == nil {
-		present.crowd = &crowd{epoch: time.Now().Add(-time.Hour), hosts: map[string]*host{}}
+		present.crowd = &crowd{epoch: time.Now().Add(-time.Hour), spares: semaphore.NewWeighted(maxSpares), hosts: map[string]*host{}}
 		present.crowd.writers.free = max(runtime.GOMAXPROCS(0)/4, 1)
 	}
 	all := present.crowd

@@ -32,13 +32,13 @@ type link struct {
 	away    bool    // and it does not expect to be soon
 	changed instant // when it became ready or ceased to be
 
-	heard    instant // the last message of any kind
-	progress instant // the last answer to a batch, or when the wait for one began
-	failed   instant // the last batch that it could not serve, though it claimed to be ready
-	pinged   instant // when it was pinged for its silence, if it has been silent since
-	asked    instant // the oldest ping that is unanswered, or zero
-	pingDue  bool
-	probes   [pb.Verb_VERB_BALANCES + 1]probe // by the verb that they stand in for
+	heard      instant // the last message of any kind
+	progress   instant // the last answer to a batch, or when the wait for one began
+	failed     instant // the last batch that it could not serve, though it claimed to be ready
+	challenged instant // when it was asked for a sign of life, if it has been silent since
+	pinged     instant // the ping that is unanswered, or zero
+	pingDue    bool
+	probe      probe
 
 	listening atomic.Int64 // the instant since which the reader has run no callback; zero during one
 
@@ -53,8 +53,7 @@ type link struct {
 // These tags are never a batch's: those count up from 1.
 const (
 	pingTag = 1<<63 + iota
-	writeProbeTag
-	readProbeTag
+	probeTag
 )
 
 func newLink(conn *connection, r *replica) *link {
@@ -71,8 +70,7 @@ func (c *Client) kickLink(l *link) {
 		return
 	}
 	now := c.now()
-	probeDue := l.probes[pb.Verb_VERB_SUBMIT].due || l.probes[pb.Verb_VERB_BALANCES].due
-	if l.pingDue || probeDue || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b, now) }) {
+	if l.pingDue || l.probe.due || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b, now) }) {
 		if l.writing = true; l.parked {
 			l.wake <- struct{}{}
 		} else {
@@ -82,10 +80,10 @@ func (c *Client) kickLink(l *link) {
 	}
 }
 
-// ping asks a link for a sign of life, unless it owes one already.
+// ping does nothing if the link owes the answer to one already.
 func (c *Client) ping(l *link, now instant) {
-	if l != nil && l.asked == 0 {
-		l.asked, l.pingDue = now, true
+	if l != nil && l.pinged == 0 {
+		l.pinged, l.pingDue = now, true
 		c.kickLink(l)
 	}
 }
@@ -110,7 +108,7 @@ func (c *Client) writeOnce(l *link) (wrote, stay bool) {
 	}
 	failed := c.sweep(now, nil)
 	frames.Bytes = c.take(l, now, frames.Bytes)
-	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2 && (c.spare != nil || l.leeway(now) == 0)
+	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2 && (c.traffic.busy || l.leeway(now) == 0)
 	l.writing, l.parked = wrote, stay
 	c.mu.Unlock()
 	failed.tell()
@@ -135,13 +133,10 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		l.pingDue = false
 		frame(pingTag, pb.Verb_VERB_PING, nil, 0)
 	}
-	if p := &l.probes[pb.Verb_VERB_SUBMIT]; p.due {
+	if p := &l.probe; p.due {
 		p.due = false
-		frame(writeProbeTag, pb.Verb_VERB_PROBE, nil, 0)
-	}
-	if p := &l.probes[pb.Verb_VERB_BALANCES]; p.due {
-		p.due = false
-		frame(readProbeTag, pb.Verb_VERB_BALANCES, make([]byte, len(ID{})), 0)
+		verb, payload := p.request()
+		frame(probeTag, verb, payload, 0)
 	}
 	if l != c.link {
 		return frames
@@ -192,15 +187,10 @@ func (c *Client) readAnswers(l *link) {
 func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer) error {
 	c.mu.Lock()
 	now := c.now()
-	l.heard, l.pinged, l.window = now, 0, windowOf(response)
+	l.heard, l.challenged, l.window = now, 0, windowOf(response)
 	b, failed, err := c.settle(l, response, decoded, now)
-	switch {
-	case l == c.retired && len(l.flights) == 0:
-		c.release(l, now)
-	case l == c.spare && !l.ready && l.away:
-		c.drop(l)
-	case l == c.link && (b == nil || c.trouble != none):
-		c.assess(now)
+	if b == nil || l != c.link || c.trouble != none {
+		c.steer(now)
 	}
 	c.kick()
 	c.rest()
@@ -223,18 +213,15 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	}
 	b, f := l.flights[response.GetTag()], response.GetFailure()
 	switch {
-	case response.GetTag() == writeProbeTag:
-		c.probed(l, pb.Verb_VERB_SUBMIT, f == nil, now)
-		return nil, nil, nil
-	case response.GetTag() == readProbeTag:
-		c.probed(l, pb.Verb_VERB_BALANCES, f == nil, now)
+	case response.GetTag() == probeTag:
+		l.probe.end(f == nil, now)
 		return nil, nil, nil
 	case b == nil && f != nil:
 		return nil, nil, causeOf(l.replica.address, f)
 	case b == nil:
-		if response.GetTag() == pingTag && l.asked != 0 {
-			l.replica.echo.add(now.since(l.asked))
-			l.asked = 0
+		if response.GetTag() == pingTag && l.pinged != 0 {
+			l.replica.echo.add(now.since(l.pinged))
+			l.pinged = 0
 		}
 		return nil, nil, nil
 	case f == nil:
@@ -298,11 +285,15 @@ func (c *Client) hasten() {
 func (c *Client) broke(l *link, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := c.now()
 	if l == c.link {
 		c.obstacle = fmt.Errorf("lost the connection to %s: %w", l.replica.address, err)
-		l.replica.shun(c.now())
+		l.replica.shun(now)
+	} else if l == c.spare {
+		l.replica.avoid(now, patience)
 	}
 	c.drop(l)
+	c.steer(now)
 }
 
 // drop closes a link. Whatever it had in flight is in doubt, and is queued again.
@@ -319,14 +310,10 @@ func (c *Client) drop(l *link) {
 		c.requeue(b)
 	}
 	l.flights = nil
-	switch l {
-	case c.link:
+	if l == c.link {
 		c.link = nil
-		c.assess(c.now())
-	case c.retired:
-		c.retired = nil
-		c.kick()
-	case c.spare:
+	} else if l == c.spare {
 		c.spare = nil
+		c.kick()
 	}
 }

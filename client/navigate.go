@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,38 +22,34 @@ const (
 	maxReturnDelay = 2 * time.Second        // when the client merely prefers another replica
 )
 
-// navigate links the client to the best replica that will have it, and ends when
-// there is none better. It courts every replica that would be an improvement, takes
-// the first that is ready, and starts over whenever the link's condition changes.
-func (c *Client) navigate() {
-	for c.life.Err() == nil {
-		c.mu.Lock()
-		select {
-		case <-c.alarm:
-		default:
-		}
-		targets, why := c.targets(c.now()), c.trouble
-		c.navigating = len(targets) > 0
-		// One move is made at once. A run of them means that moving doesn't help.
-		pause := c.nextMove.since(c.now())
-		c.mu.Unlock()
-		switch {
-		case len(targets) == 0:
-			return
-		case pause > 0:
-			sleep(c.life, pause)
-		case c.fallBack():
-		default:
-			if l := c.race(targets, why); l != nil {
-				c.adopt(l, why)
-			}
-		}
+// An errand is all that navigate needs to know of the client.
+type errand struct {
+	why         trouble
+	link, spare *replica
+	covered     bool // the client has a spare that will do for now, or needs none
+}
+
+// instruct tells navigate if its errand has changed.
+func (c *Client) instruct() {
+	e := errand{why: c.trouble, covered: c.trouble == none && !c.traffic.busy}
+	if c.link != nil {
+		e.link = c.link.replica
+	}
+	switch s := c.spare; {
+	case s != nil && len(s.flights) > 0:
+		e.covered = c.trouble == none // let it finish
+	case s != nil && s.ready:
+		// In worse trouble than a stall, the client would have moved to a sound spare.
+		e.spare, e.covered = s.replica, c.trouble <= stalled
+	}
+	if e != c.errand {
+		c.errand = e
+		c.rouse()
 	}
 }
 
-// rouse tells navigate that its errand has changed.
 func (c *Client) rouse() {
-	if !c.navigating {
+	if !c.navigating && len(c.targets(c.now())) > 0 {
 		c.navigating = true
 		go c.navigate()
 	}
@@ -62,28 +59,54 @@ func (c *Client) rouse() {
 	}
 }
 
-// targets lists the replicas that would be better than the current one, best first.
-func (c *Client) targets(now instant) []*replica {
-	ranked := rank(c.replicas)
-	if c.link != nil {
-		current := slices.Index(ranked, c.link.replica)
-		if c.trouble == none {
-			return ranked[:current]
+// targets lists the replicas that would make a better spare, in the order to try them:
+// by rank, but the shunned last, and of those the latest to have failed.
+func (c *Client) targets(now instant) (targets []*replica) {
+	e, bar := c.errand, len(c.ranked)
+	switch {
+	case !e.covered:
+	case e.why == stalled:
+		return nil // its probe is under way
+	case e.spare != nil:
+		bar = e.spare.place
+	default:
+		bar = e.link.place
+	}
+	for _, r := range c.ranked[:bar] {
+		if r != e.link && r != e.spare {
+			targets = append(targets, r)
 		}
-		ranked = slices.Delete(ranked, current, current+1)
 	}
-	var fresh, shunned []*replica
-	for _, r := range ranked {
-		if r.shunnedUntil > now {
-			shunned = append(shunned, r)
-		} else {
-			fresh = append(fresh, r)
+	slices.SortStableFunc(targets, func(a, b *replica) int { return cmp.Compare(a.grudge(now), b.grudge(now)) })
+	if e.why == mute {
+		targets = append(targets, e.link) // the fault may be the connection's alone
+	}
+	return targets
+}
+
+// navigate gets the client the best spare that will have it, and ends when there is
+// none better. It courts every target, takes the first that is ready, and starts over.
+func (c *Client) navigate() {
+	for c.life.Err() == nil {
+		c.mu.Lock()
+		select {
+		case <-c.alarm:
+		default:
+		}
+		targets, why, pause := c.targets(c.now()), c.errand.why, c.nextMove.since(c.now())
+		c.navigating = len(targets) > 0
+		c.mu.Unlock()
+		switch {
+		case len(targets) == 0:
+			return
+		case pause > 0:
+			sleep(c.life, pause)
+		default:
+			if l := c.race(targets, why); l != nil {
+				c.adopt(l)
+			}
 		}
 	}
-	if c.trouble == mute {
-		shunned = append(shunned, c.link.replica) // the fault may be the connection's alone
-	}
-	return append(fresh, shunned...)
 }
 
 // race returns a link to the first target that is ready, or nil if the errand
@@ -235,48 +258,19 @@ func (c *Client) hopeless() error {
 	return c.replicas[0].excuse
 }
 
-// adopt makes a new link the current one, unless the need has passed.
-func (c *Client) adopt(l *link, why trouble) {
+// adopt makes a new link the spare, unless the need has passed.
+func (c *Client) adopt(l *link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.life.Err() != nil || why != none && c.trouble == none {
+	now := c.now()
+	if c.life.Err() != nil || !slices.Contains(c.targets(now), l.replica) {
 		l.close()
 		return
 	}
-	c.moveTo(l, c.now())
+	c.drop(c.spare)
+	c.spare = l
 	go c.readAnswers(l)
-}
-
-// moveTo makes l the current link. A predecessor that still speaks is left to
-// answer what it has taken, so that a planned move sends nothing twice.
-func (c *Client) moveTo(l *link, now instant) {
-	if l == c.spare {
-		c.spare = nil
-	} else if c.spare != nil && c.spare.replica == l.replica {
-		c.drop(c.spare)
-	}
-	old, trouble := c.link, c.trouble
-	c.drop(c.retired)
-	c.link, c.retired, c.trouble = l, old, none
-	if old != nil && trouble != none {
-		old.replica.shun(now)
-	}
-	if trouble == mute || trouble == stalled {
-		c.drop(old)
-	} else if old != nil && len(old.flights) == 0 {
-		c.release(old, now)
-	}
-	l.heard, l.replica.excuse = now, nil
-	c.wakeBy(now.add(pingAfter))
-	c.hasten()
-	c.announce()
-
-	if c.moves++; now.since(c.nextMove) > time.Second {
-		c.moves = 0
-	}
-	if c.nextMove = now; c.moves > 1 {
-		c.nextMove = now.add(backoff(c.moves-2, firstDialDelay, maxDialDelay))
-	}
+	c.steer(now)
 }
 
 // sleep waits for d, or for the end of ctx.

@@ -14,6 +14,7 @@ type replica struct {
 	*host
 
 	address  string
+	place    int           // in the client's ranking
 	distance time.Duration // the shortest round trip seen, or unmeasured
 	echo     estimate      // how long it takes to answer a ping
 	hampered bool          // it has said that a neighbour would serve better
@@ -22,6 +23,7 @@ type replica struct {
 	// The client does not go back to a replica that has just failed it, and stays
 	// away longer each time, so that a sick one cannot lure it to and fro.
 	strikes      int
+	shunnedAt    instant
 	shunnedUntil instant
 }
 
@@ -62,8 +64,21 @@ func (r *replica) shun(now instant) {
 	if now.since(r.shunnedUntil) > forgiveAfter {
 		r.strikes = 0
 	}
-	r.shunnedUntil = now.add(backoff(r.strikes, firstShun, maxShun))
+	r.avoid(now, backoff(r.strikes, firstShun, maxShun))
 	r.strikes++
+}
+
+// avoid is for a fault that may not have been the replica's, and is not held against it.
+func (r *replica) avoid(now instant, d time.Duration) {
+	r.shunnedAt, r.shunnedUntil = now, max(r.shunnedUntil, now.add(d))
+}
+
+// grudge is when a shunned replica last failed, and zero for any other.
+func (r *replica) grudge(now instant) instant {
+	if r.shunnedUntil > now {
+		return r.shunnedAt
+	}
+	return 0
 }
 
 // rank orders replicas by site, nearest first, and within a site as given.
@@ -82,6 +97,16 @@ func rank(replicas []*replica) (ranked []*replica) {
 	hampered := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.hampered })
 	ranked = append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.hampered }), hampered...)
 	return ranked
+}
+
+// rerank reports whether the order has changed.
+func (c *Client) rerank() bool {
+	before := c.ranked
+	c.ranked = rank(c.replicas)
+	for place, r := range c.ranked {
+		r.place = place
+	}
+	return !slices.Equal(before, c.ranked)
 }
 
 // startSurveys begins to measure every replica, and returns when there is enough
@@ -125,9 +150,8 @@ func (c *Client) survey(r *replica, tried chan<- bool) {
 
 // reassess records news of a replica, and looks for a better one if need be.
 func (c *Client) reassess(r *replica, distance time.Duration, hampered bool) {
-	before := rank(c.replicas)
 	r.distance, r.hampered = distance, hampered
-	if !slices.Equal(before, rank(c.replicas)) && c.trouble == none {
+	if c.rerank() && c.trouble == none {
 		c.rouse()
 	}
 }

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -193,4 +195,60 @@ func TestASpareDoesNotHoldUpADrain(t *testing.T) {
 			w.Error("the client did not let go")
 		}
 	})
+}
+
+// Two faulty replicas of five must cost a client little, whatever is wrong with each.
+func TestAClientGetsAroundAWholeSite(t *testing.T) {
+	mood := func(mood apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mood) } }
+	faults := map[string]func(*machine){
+		"killed": (*machine).kill, "frozen": (*machine).freeze, "hung": hang,
+		"adrift": mood(apitest.Adrift), "refusing": mood(apitest.Sulking), "forgetful": mood(apitest.Forgetful),
+	}
+	for first, strikeFirst := range faults {
+		for second, strikeSecond := range faults {
+			for _, busy := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%s and %s, busy=%v", first, second, busy), func(t *testing.T) {
+					inWorld(t, threeSites, func(w *world) {
+						c, within := w.connected(client.Options{InOrder: true}), time.Second
+						if busy {
+							w.stream(c, time.Second)
+							within = 500 * time.Millisecond
+						}
+						strikeFirst(w.machines[0])
+						strikeSecond(w.machines[1])
+						if s := w.stream(c, 10*time.Millisecond); s.slowest > within {
+							w.Errorf("a call took %v", s.slowest)
+						} else {
+							w.Log(s.slowest)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// What a client holds against replicas that have since recovered must not keep it among the faulty.
+func TestOldGrudgesDoNotHideTheSoundReplicas(t *testing.T) {
+	faults := []func(*machine){(*machine).kill, (*machine).freeze, hang, func(m *machine) { m.Set(apitest.Sulking) }}
+	for seed := range uint64(6) {
+		inWorld(t, threeSites, func(w *world) {
+			c, random := w.connected(client.Options{InOrder: true}), rand.New(rand.NewPCG(seed, 0))
+			for round := range 40 {
+				w.stream(c, []time.Duration{time.Millisecond, 300 * time.Millisecond}[seed%2])
+				victims := []*machine{w.at(c.Address()), w.machines[random.IntN(len(w.machines))]}
+				for _, m := range victims {
+					faults[random.IntN(len(faults))](m)
+				}
+				if s := w.stream(c, time.Millisecond); s.slowest > 3*time.Second {
+					w.Fatalf("seed %d, round %d: a call took %v", seed, round, s.slowest)
+				}
+				for _, m := range victims {
+					m.thaw()
+					m.start()
+					m.Set(apitest.Sound)
+				}
+			}
+		})
+	}
 }
