@@ -34,8 +34,8 @@ func (conn *connection) close() { conn.socket.Close() }
 
 // dial opens an exchange and learns the replica's standing.
 func (c *Client) dial(ctx context.Context, r *replica, why trouble) (*connection, *pb.Standing, error) {
-	queue := r.dials[why]
-	if err := queue.enter(ctx, c.now()); err != nil {
+	queue, now := r.dials[why], c.now()
+	if err := queue.enter(ctx, now.add(patience+r.backlog.leeway(now))); err != nil {
 		return nil, nil, err
 	}
 	conn, standing, err := c.greet(ctx, r.address)

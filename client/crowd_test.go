@@ -138,3 +138,14 @@ func TestACrowdDialsOnceEach(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdLeavesAFrozenSite(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		clients := w.crowd(500)
+		w.machines[0].freeze()
+		w.machines[1].freeze()
+		if ends := trickle(clients, 2*time.Second, always(time.Second)); ends.answered.Load() == 0 || ends.refused.Load()+ends.unknown.Load() > 0 {
+			w.Errorf("%d calls were answered within a second, and %d were not", ends.answered.Load(), ends.refused.Load()+ends.unknown.Load())
+		}
+	})
+}

@@ -25,7 +25,7 @@ type dialQueue struct {
 	mu     sync.Mutex
 	width  int64   // the turns that are in use or to be had
 	length int64   // with those whose turn it is
-	moved  instant // when it formed, or a dial last succeeded
+	hope   instant // until when it counts as moving, if no dial succeeds
 }
 
 func newDialQueues() (queues [troubles]*dialQueue) {
@@ -36,11 +36,11 @@ func newDialQueues() (queues [troubles]*dialQueue) {
 	return queues
 }
 
-// enter waits for a turn.
-func (q *dialQueue) enter(ctx context.Context, now instant) error {
+// enter waits for a turn. If it is the first, hope is when a sound replica will have answered.
+func (q *dialQueue) enter(ctx context.Context, hope instant) error {
 	q.mu.Lock()
 	if q.length++; q.length == 1 {
-		q.moved = now
+		q.hope = hope
 	}
 	q.mu.Unlock()
 	err := q.turns.Acquire(ctx, 1)
@@ -57,7 +57,7 @@ func (q *dialQueue) leave(succeeded, failed bool, now instant) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.length--; succeeded {
-		q.moved = now
+		q.hope = now.add(maxStagger)
 	}
 	switch waiting := q.length >= q.width; {
 	case succeeded && waiting && q.width < q.most:
@@ -78,5 +78,5 @@ func (q *dialQueue) leave(succeeded, failed bool, now instant) {
 func (q *dialQueue) moving(now instant) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.length > q.width && now.since(q.moved) < maxStagger
+	return q.length > q.width && now < q.hope
 }

@@ -54,8 +54,7 @@ func (c *Client) diagnose(now instant) trouble {
 	return none
 }
 
-// leeway is added to every limit on a replica whose answers have been late.
-func (l *link) leeway(now instant) time.Duration { return 2 * l.replica.backlog.delay(now) }
+func (l *link) leeway(now instant) time.Duration { return l.replica.backlog.leeway(now) }
 
 func (l *link) patience(now instant) time.Duration { return patience + 4*l.roundTrip + l.leeway(now) }
 
