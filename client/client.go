@@ -130,6 +130,7 @@ func New(options Options) (*Client, error) {
 		shuffle(c.replicas)
 	}
 	c.rerank()
+	c.timer = time.AfterFunc(time.Duration(never), c.tick)
 	c.logID, _ = hex.DecodeString(options.LogID)
 	c.life, c.end = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
@@ -229,9 +230,7 @@ func (c *Client) Close() error {
 	c.drop(c.spare)
 	c.drop(c.link)
 	failed := c.failQueue(ErrClosed)
-	if c.timer != nil {
-		c.timer.Stop()
-	}
+	c.timer.Stop()
 	c.announce()
 	c.mu.Unlock()
 	failed.tell()

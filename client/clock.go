@@ -40,11 +40,7 @@ func (c *Client) wakeBy(t instant) {
 	}
 	now := c.now()
 	c.wakeAt = max(t, now)
-	if delay := c.wakeAt.since(now); c.timer == nil {
-		c.timer = time.AfterFunc(delay, c.tick)
-	} else {
-		c.timer.Reset(delay)
-	}
+	c.timer.Reset(c.wakeAt.since(now))
 }
 
 // rest stops the timer if there is nothing left to watch. A process with
