@@ -88,7 +88,7 @@ func (c *Client) openSocket(ctx context.Context, address string) (socket, secure
 func dialError(address string, err error) error {
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		return fmt.Errorf("%w: %s: %w: use a certificate that was made for this cluster", ErrDenied, address, err)
+		return fmt.Errorf("%w: %s: %w: use a certificate that was made for this cluster, and is not revoked", ErrDenied, address, err)
 	}
 	if distrusted || errors.Is(err, pki.ErrUntrusted) {
 		return fmt.Errorf("%w: %s: %w", ErrDenied, address, err)

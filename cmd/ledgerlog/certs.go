@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -14,6 +15,7 @@ type certsVerb struct {
 	Create  certsCreateVerb  `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
 	Client  certsClientVerb  `cmd:"" help:"Make or renew one client's certificate."`
 	Replica certsReplicaVerb `cmd:"" help:"Renew one replica's certificate. It needs no restart."`
+	Revoke  certsRevokeVerb  `cmd:"" help:"Revoke every certificate that has so far been made for a client or a replica."`
 }
 
 type certsCreateVerb struct{}
@@ -68,5 +70,24 @@ func (v *certsReplicaVerb) Run(parent *certsVerb) error {
 		return err
 	}
 	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(v.Slot), cluster.Certs)
+	return nil
+}
+
+type certsRevokeVerb struct {
+	Name string `arg:"" help:"A client's name, or replica-N."`
+}
+
+func (v *certsRevokeVerb) Run(parent *certsVerb) error {
+	cluster, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	if err := pki.Revoke(cluster.Certs, v.Name); err != nil {
+		return err
+	}
+	fmt.Printf(`Added %s to %s.
+Copy that file beside every replica's ca.crt. Within seconds each closes that holder's connections,
+and refuses new ones. A certificate that you make for the same name from now on is good.
+`, v.Name, filepath.Join(cluster.Certs, pki.RevokedFile))
 	return nil
 }

@@ -99,7 +99,11 @@ func (s *Server) call(w http.ResponseWriter, r *http.Request, t *tab, handler ht
 		}
 	}
 	if strings.HasPrefix(r.URL.Path, "/"+rpc.LedgerServiceName) {
-		queueUp(lineOf(r).socket)
+		socket := lineOf(r).socket
+		if f := socket.takeSeat(); f != nil {
+			return f
+		}
+		socket.queueUp()
 	}
 	c := &caller{role: role, tab: t, control: http.NewResponseController(w)}
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c))

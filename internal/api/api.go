@@ -63,14 +63,17 @@ type Options struct {
 	Credentials *pki.Credentials
 	// Plaintext admits clients without TLS, in every role.
 	Plaintext bool
-	// MaxConnections bounds the open connections. Zero means 16,384.
+	// MaxConnections bounds the connections that call on the ledger. Zero means the default.
 	MaxConnections int
 	// MaxHeldBytes bounds the memory that clients' requests and answers take, all
-	// together. Zero means 512 MiB.
+	// together. Zero means 256 MiB, which with the garbage that it leaves comes to about 512.
 	MaxHeldBytes int64
 	// Settings are those with which Init founds the cluster.
 	Settings storage.Settings
 }
+
+// DefaultMaxConnections is the default of [Options.MaxConnections].
+const DefaultMaxConnections = 1 << 14
 
 const (
 	// standingPeriod is how often the server looks for a change of readiness.
@@ -102,10 +105,10 @@ type Server struct {
 
 // New returns a server that is ready for [Server.Serve].
 func New(options Options) *Server {
-	options.MaxConnections = cmp.Or(options.MaxConnections, 1<<14)
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
-	s.budget = &budget{limit: cmp.Or(options.MaxHeldBytes, 512<<20), logger: options.Logger, accounts: map[string]*account{}}
+	s.budget = &budget{limit: cmp.Or(options.MaxHeldBytes, 256<<20), logger: options.Logger, accounts: map[string]*account{}}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.leaving, s.leave = context.WithCancel(s.closed)
 	s.writers.jobs, s.writers.disband = make(chan *session), s.closed.Done()

@@ -33,6 +33,11 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this release speaks "+exchange.UpgradeProtocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
+	if f := lineOf(r).socket.takeSeat(); f != nil {
+		w.Header().Set("Connection", "close")
+		http.Error(w, f.GetMessage(), http.StatusServiceUnavailable)
+		return
+	}
 	role, _ := s.authorize(r, pki.RoleRead)
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -62,7 +67,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 // A bareCarrier frames messages on a connection of its own.
 type bareCarrier struct {
 	conn   net.Conn
-	socket net.Conn // beneath TLS, whose Close may block
+	socket *guest // beneath TLS, whose Close may block
 	reader *exchange.Reader
 	tab    *tab
 	unsent *exchange.Buffer // nil between writes
@@ -71,7 +76,7 @@ type bareCarrier struct {
 func (c *bareCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
 	if err == nil && request.GetVerb() != pb.Verb_VERB_PING {
-		queueUp(c.socket)
+		c.socket.queueUp()
 	}
 	return mistakeIn(err), err == nil
 }

@@ -1,25 +1,29 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A door is a listener that bounds the number of connections, and takes TLS and
+// A door is a listener that bounds the number of connections (hall.go), and takes TLS and
 // plain text on one port. Plain text is always understood, if only so that its
 // refusal can be put in words.
 type door struct {
 	net.Listener
 	options     Options
 	tls         *tls.Config
-	open        atomic.Int64
+	hall        *hall
+	warned      atomic.Int64  // in seconds of Unix time
 	turns       chan struct{} // one token for each handshake that is computing
 	kernelTurns chan struct{} // and for each small read or write; see turns.go
 	arrivals    chan net.Conn
@@ -30,7 +34,7 @@ type door struct {
 func newDoor(listener net.Listener, options Options) *door {
 	d := &door{Listener: listener, options: options, arrivals: make(chan net.Conn), shut: make(chan struct{})}
 	d.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
-	d.kernelTurns = newKernelTurns()
+	d.hall, d.kernelTurns = newHall(options.MaxConnections), newKernelTurns()
 	d.tls = options.Credentials.ServerConfig()
 	d.tls.NextProtos = []string{"h2", "http/1.1"}
 	d.tls.ClientAuth = tls.RequestClientCert // health checks have none
@@ -48,13 +52,6 @@ func (d *door) Accept() (net.Conn, error) {
 }
 
 func (d *door) admit() {
-	var warned time.Time
-	warn := func(why error) {
-		if time.Since(warned) > 10*time.Second {
-			warned = time.Now()
-			d.options.Logger.Warn("turning clients away", "error", why)
-		}
-	}
 	for {
 		conn, err := d.Listener.Accept()
 		switch {
@@ -63,24 +60,52 @@ func (d *door) admit() {
 			close(d.shut)
 			return
 		case err != nil: // most likely out of file descriptors, for the moment
-			warn(err)
+			d.warn("cannot accept clients", "error", err)
 			time.Sleep(50 * time.Millisecond)
-		case d.open.Load() >= int64(d.options.MaxConnections):
-			warn(errFull)
-			turnAway(conn)
 		default:
-			d.open.Add(1)
-			go d.greet(&guest{Conn: conn, door: d})
+			g := newGuest(conn, d)
+			d.oust(d.hall.enter(g))
+			go d.greet(g)
 		}
 	}
 }
 
-var errFull = errors.New("this replica has all the connections that clients.max_connections allows: use another, or share connections")
+func (d *door) warn(message string, args ...any) {
+	if last, now := d.warned.Load(), time.Now().Unix(); now-last >= 10 && d.warned.CompareAndSwap(last, now) {
+		d.options.Logger.Warn(message, args...)
+	}
+}
 
-// turnAway cannot block: the words fit in a new socket's buffer.
-func turnAway(conn net.Conn) {
-	fmt.Fprintf(conn, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%v\n", len(errFull.Error())+1, errFull)
-	conn.Close()
+func (d *door) oust(g *guest) {
+	if g != nil {
+		d.warn("clients.max_connections is reached: closing connections of whoever has most", "from", g.RemoteAddr())
+		g.Close()
+	}
+}
+
+// takeSeat comes before any call on the ledger.
+func (g *guest) takeSeat() *pb.Failure {
+	if g.seated.Load() {
+		return nil
+	}
+	ok, ousted := g.door.hall.seat(g)
+	if !ok {
+		g.door.warn("clients.max_connections is reached: turning away whoever has most", "client", g.holder)
+		return failf(pb.Reason_REASON_NOT_READY,
+			"this replica has all the connections that clients.max_connections allows, and you have your share: use another, or share connections")
+	}
+	g.seated.Store(true)
+	g.door.oust(ousted)
+	return nil
+}
+
+// recognise puts a connection down to its certificate, for as long as that is not revoked.
+func (g *guest) recognise(cert *x509.Certificate) {
+	identity, _ := pki.Identify(cert) // the handshake verified it
+	g.holder = identity.String()
+	g.door.hall.recognise(g)
+	release := g.door.options.Credentials.Guard(cert, func(error) { g.Close() })
+	context.AfterFunc(g.open, release)
 }
 
 // greet tells TLS from plain text by the first byte.
@@ -99,6 +124,9 @@ func (d *door) greet(g *guest) {
 			g.linger()
 			return
 		}
+		if chain := secured.ConnectionState().PeerCertificates; len(chain) > 0 {
+			g.recognise(chain[0])
+		}
 		conn = secured
 	}
 	g.SetDeadline(time.Time{})
@@ -115,12 +143,24 @@ type guest struct {
 	door     *door
 	first    [1]byte
 	replayed bool
-	left     sync.Once
+
+	holder string // its certificate, or else its address; fixed once it has been greeted
+	place  place
+	seated atomic.Bool
+	open   context.Context
+	left   context.CancelFunc
 
 	shaking, hasTurn bool
 
 	queuer   atomic.Pointer[queuer] // nil until it has called on the ledger
 	lastRead int                    // bytes
+}
+
+func newGuest(conn net.Conn, d *door) *guest {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	g := &guest{Conn: conn, door: d, holder: "no certificate, at " + host}
+	g.open, g.left = context.WithCancel(context.Background())
+	return g
 }
 
 // handshake takes turns with the others. When a replica dies, thousands of its
@@ -190,7 +230,8 @@ func (g *guest) linger() {
 }
 
 func (g *guest) Close() error {
-	g.left.Do(func() { g.door.open.Add(-1) })
+	g.left()
+	g.door.hall.leave(g)
 	return g.Conn.Close()
 }
 

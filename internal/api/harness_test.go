@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -30,11 +31,13 @@ type door struct {
 	replica *apitest.Replica
 	address string
 	certs   string
+	own     *pki.Credentials
 }
 
 func open(t testing.TB, options api.Options) *door {
 	d := &door{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
 	d.certs, options.Credentials = apitest.Certificates(t, "test")
+	d.own = options.Credentials
 	if options.Backend == nil {
 		options.Backend = d.replica
 	}

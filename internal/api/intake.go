@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -31,7 +30,7 @@ var errCutOff = errors.New("cut off, for holding too much of the replica's memor
 
 // A line is what a request knows of its connection.
 type line struct {
-	socket net.Conn // beneath TLS, whose Close may block
+	socket *guest // beneath TLS, whose Close may block
 	calls  atomic.Int32
 }
 
@@ -41,20 +40,15 @@ func withLine(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	return context.WithValue(ctx, lineKey{}, &line{socket: conn})
+	return context.WithValue(ctx, lineKey{}, &line{socket: conn.(*guest)})
 }
 
 func lineOf(r *http.Request) *line { return r.Context().Value(lineKey{}).(*line) }
 
-// openTab puts a request down to its certificate. Those without one share an account.
+// openTab puts a request down to its connection's holder.
 func (s *Server) openTab(r *http.Request) *tab {
-	name := "no certificate"
-	if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 {
-		if identity, err := pki.Identify(r.TLS.PeerCertificates[0]); err == nil {
-			name = identity.String()
-		}
-	}
-	return s.budget.open(name, lineOf(r).socket)
+	socket := lineOf(r).socket
+	return s.budget.open(socket.holder, socket)
 }
 
 // attend gives a handler a tab for as long as it runs.

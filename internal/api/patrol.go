@@ -10,13 +10,8 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-const (
-	// stuckLimit is how long a client may leave its answers unread.
-	stuckLimit = 30 * time.Second
-	// stuckBytes is how much all such clients may hold between them, before they
-	// are cut off sooner.
-	stuckBytes = 256 << 20
-)
+// stuckLimit is how long a client may leave its answers unread.
+const stuckLimit = 30 * time.Second
 
 // patrol tells clients when the replica's standing changes, and removes those
 // that have stopped reading. Doing both from here costs the hot path nothing: it
@@ -67,19 +62,8 @@ func (s *Server) refresh() *pb.Standing {
 }
 
 func (s *Server) evictStuck() {
-	var stuck []*session
-	total := 0
 	for _, session := range s.listSessions() {
-		switch rounds, held := session.stuck(); {
-		case time.Duration(rounds)*time.Second >= stuckLimit:
-			session.abort()
-		case rounds > 0:
-			stuck, total = append(stuck, session), total+held
-		}
-	}
-	if total > stuckBytes {
-		s.options.Logger.Warn("cutting off clients that do not read their answers", "clients", len(stuck), "bytes", total)
-		for _, session := range stuck {
+		if time.Duration(session.stuck())*time.Second >= stuckLimit {
 			session.abort()
 		}
 	}

@@ -362,12 +362,12 @@ func (s *session) idle() bool {
 
 // stuck counts a round of the patrol, and returns how many whole ones the
 // current write has lasted.
-func (s *session) stuck() (rounds, held int) {
+func (s *session) stuck() (rounds int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.writing {
-		return 0, s.held
+		return 0
 	}
 	s.rounds++
-	return s.rounds - 1, s.held
+	return s.rounds - 1
 }

@@ -115,19 +115,6 @@ func TestClientsThatNeverReadAreCutOffAndDelayNobody(t *testing.T) {
 	})
 }
 
-func TestConnectionsAreBounded(t *testing.T) {
-	d := open(t, api.Options{Plaintext: true, MaxConnections: 2})
-	first, _ := d.bare(), d.bare()
-	conn, err := net.Dial("tcp", d.address)
-	d.must(err)
-	defer conn.Close()
-	if text, _ := io.ReadAll(conn); !strings.Contains(string(text), "clients.max_connections") {
-		t.Errorf("got %q", text)
-	}
-	first.Close()
-	d.must(d.client(nil).Connect(t.Context()))
-}
-
 func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 	onEachCarrier(t, func(d *door, connect func() exchanger) {
 		e := connect()

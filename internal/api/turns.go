@@ -92,8 +92,8 @@ func (w *way) move(p []byte) (int, error) {
 
 // queueUp makes a connection take turns from now on. That is done at its first call on
 // the ledger, so that a client that is moving here, or an operator, waits for nobody.
-func queueUp(socket net.Conn) {
-	if g, ok := socket.(*guest); ok && g.queuer.Load() == nil {
+func (g *guest) queueUp() {
+	if g.queuer.Load() == nil {
 		g.queuer.CompareAndSwap(nil, newQueuer(g.Conn, g.door.kernelTurns))
 	}
 }

@@ -23,7 +23,9 @@ func guestAndClient(t *testing.T) (*guest, net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close(); conn.Close() })
-	return &guest{Conn: conn, door: &door{kernelTurns: make(chan struct{})}, replayed: true}, client
+	g := newGuest(conn, &door{hall: newHall(1), kernelTurns: make(chan struct{})})
+	g.replayed = true
+	return g, client
 }
 
 // The door's channel has no room here, so the test sees each turn begin and end.
@@ -36,7 +38,7 @@ func TestClientsTakeTurnsAtTheKernelAndKeepNone(t *testing.T) {
 		}
 	}
 	write(g, 1) // a newcomer needs no turn
-	queueUp(g)
+	g.queueUp()
 	write(g, bulkBytes) // nor does bulk
 	go write(g, 1)
 	turn()

@@ -28,6 +28,7 @@ type Credentials struct {
 	dir, name string
 	identity  Identity
 	loaded    atomic.Pointer[material]
+	watchlist watchlist
 
 	mu      sync.Mutex // held while rereading
 	checked time.Time
@@ -40,16 +41,19 @@ type material struct {
 	identity Identity
 }
 
-// Load reads NAME.crt, NAME.key and ca.crt from dir. A replica's name is
-// [ReplicaName]; [Generate] also makes "read", "write" and "admin".
+// Load reads NAME.crt, NAME.key and ca.crt from dir, and [RevokedFile] if it is there.
+// A replica's name is [ReplicaName]; [Generate] also makes "read", "write" and "admin".
 func Load(dir, name string) (*Credentials, error) {
 	c := &Credentials{dir: dir, name: name, checked: time.Now()}
 	m, err := c.read(&material{})
 	if err != nil {
 		return nil, err
 	}
-	c.identity = m.identity
+	c.identity, c.watchlist.guards = m.identity, map[*guard]struct{}{}
 	c.loaded.Store(m)
+	if err := c.watchlist.reload(dir); err != nil {
+		return nil, err
+	}
 	return c, nil
 }
 
@@ -60,15 +64,21 @@ func (c *Credentials) Identity() Identity { return c.identity }
 func (c *Credentials) Expires() time.Time { return c.current().pair.Leaf.NotAfter }
 
 // Reload rereads the files now, and says why if it has to keep the old ones.
-// Handshakes do this by themselves, but have nobody to tell.
+// Handshakes do this by themselves, but have nobody to tell, and there may be none
+// while a revoked certificate's connections stay open.
 func (c *Credentials) Reload() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.reload()
 }
 
+// reload lets neither a broken certificate hold up a revocation, nor the reverse.
 func (c *Credentials) reload() error {
 	c.checked = time.Now()
+	return errors.Join(c.watchlist.reload(c.dir), c.renew())
+}
+
+func (c *Credentials) renew() error {
 	m, err := c.read(c.loaded.Load())
 	if err != nil {
 		return err
@@ -158,6 +168,9 @@ func (c *Credentials) verifier(usage x509.ExtKeyUsage) func(tls.ConnectionState)
 		id, err := c.current().verify(state.PeerCertificates, usage)
 		if err == nil && id.Cluster != c.identity.Cluster {
 			err = fmt.Errorf("it is %v, and this is cluster %q; check the address", id, c.identity.Cluster)
+		}
+		if err == nil {
+			err = c.watchlist.check(id, state.PeerCertificates[0].NotBefore)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUntrusted, err)

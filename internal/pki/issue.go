@@ -155,6 +155,11 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 	}
 	template.Subject = pkix.Name{Organization: []string{id.Cluster}, CommonName: id.Name}
 	template.URIs, template.KeyUsage = []*url.URL{uri}, x509.KeyUsageDigitalSignature
+	revoked, err := readRevocations(a.dir)
+	if err != nil {
+		return err
+	}
+	template.NotBefore = revoked[id.Name]
 	pair, err := sign(a.root, holderYears, template)
 	if err != nil {
 		return fmt.Errorf("signing the certificate of %v: %w", id, err)
@@ -163,13 +168,17 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 }
 
 // sign makes a key and its certificate, which is self-signed if issuer is nil.
+// It is valid from no earlier than the template says.
 func sign(issuer *tls.Certificate, years int, template *x509.Certificate) (*tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-clockSkew), now.AddDate(years, 0, 0), true
+	if from := now.Add(-clockSkew); template.NotBefore.Before(from) {
+		template.NotBefore = from
+	}
+	template.NotAfter, template.BasicConstraintsValid = now.AddDate(years, 0, 0), true
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
@@ -187,19 +196,20 @@ func save(dir, name string, pair *tls.Certificate) error {
 		return err
 	}
 	stem := filepath.Join(dir, name)
-	if err := writePEM(stem+keySuffix, 0o600, &pem.Block{Type: "PRIVATE KEY", Bytes: key}); err != nil {
+	if err := writeFile(stem+keySuffix, 0o600, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})); err != nil {
 		return err
 	}
-	return writePEM(stem+certSuffix, 0o644, &pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw})
+	return writeFile(stem+certSuffix, 0o644, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}))
 }
 
-// writePEM replaces a file at one stroke, since a running process may reload it.
-func writePEM(path string, mode os.FileMode, block *pem.Block) error {
+// writeFile replaces a file at one stroke, since a running process may reload it.
+func writeFile(path string, mode os.FileMode, data []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Chmod(mode), pem.Encode(file, block), file.Sync(), file.Close()); err == nil {
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

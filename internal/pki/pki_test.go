@@ -179,3 +179,56 @@ func FuzzIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestRevocation(t *testing.T) {
+	dir := generate(t, "test")
+	check(t, IssueClient(dir, "a shop", RoleWrite))
+	server, leaked, bystander := load(t, dir, ReplicaName(0)), load(t, dir, "a shop"), load(t, dir, "read")
+	cuts := map[string]int{}
+	guard := func(name string, c *Credentials) (release func()) {
+		return server.Guard(c.loaded.Load().pair.Leaf, func(error) { cuts[name]++ })
+	}
+	guard("open", leaked)
+	guard("closed", leaked)()
+	guard("bystander", bystander)
+
+	// The list takes effect although the replica's own files are broken, and stays in effect when it is.
+	check(t, Revoke(dir, "a shop"))
+	check(t, os.WriteFile(filepath.Join(dir, "replica-0.key"), nil, 0o600))
+	if err := server.Reload(); err == nil {
+		t.Error("a broken key went unremarked")
+	}
+	guard("late", leaked)
+	list, err := os.ReadFile(filepath.Join(dir, RevokedFile))
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(dir, RevokedFile), []byte("\nshop\n"), 0o600))
+	if err := server.Reload(); err == nil || !strings.Contains(err.Error(), "line 2") {
+		t.Errorf("got %v for a broken list", err)
+	}
+	if err := handshake(t, leaked.ClientConfig(), server.ServerConfig()); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("got %v for a revoked certificate", err)
+	}
+	if len(cuts) != 2 || cuts["open"] != 1 || cuts["late"] != 1 {
+		t.Errorf("these were cut off: %v", cuts)
+	}
+
+	// A second revocation, within the same second, catches the replacement.
+	check(t, os.WriteFile(filepath.Join(dir, RevokedFile), list, 0o600))
+	check(t, IssueClient(dir, "a shop", RoleWrite))
+	replacement := load(t, dir, "a shop")
+	check(t, handshake(t, replacement.ClientConfig(), server.ServerConfig()))
+	check(t, Revoke(dir, "a shop"))
+	_ = server.Reload()
+	if handshake(t, replacement.ClientConfig(), server.ServerConfig()) == nil {
+		t.Error("the replacement outlived its revocation")
+	}
+
+	// A client that has the list refuses a revoked replica.
+	check(t, Revoke(dir, ReplicaName(0)))
+	if err := handshake(t, load(t, dir, "read").ClientConfig(), server.ServerConfig()); !errors.Is(err, ErrUntrusted) {
+		t.Errorf("got %v from a revoked replica", err)
+	}
+	if Revoke(dir, "a typo") == nil {
+		t.Error("a name that was never issued was revoked")
+	}
+}

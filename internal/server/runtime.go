@@ -2,10 +2,13 @@ package server
 
 import (
 	"context"
+	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
 	"time"
 )
 
@@ -19,6 +22,25 @@ func limitProcessors() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessors {
 		runtime.GOMAXPROCS(maxProcessors)
 	}
+}
+
+// fitConnections keeps clients from using up the process's files, which would shut out the
+// operator, and keep the replica from opening its own.
+func fitConnections(wanted, files int, logger *slog.Logger) int {
+	const ownFiles = 2048
+	fit := min(wanted, max(files-ownFiles, files/4))
+	if fit < wanted {
+		logger.Warn("taking fewer clients than clients.max_connections allows: raise the limit on open files", "connections", fit, "files", files)
+	}
+	return fit
+}
+
+func openFileLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // minGarbageBytes is how much may be allocated between collections, at least.
@@ -35,16 +57,22 @@ func limitGarbage(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	ticker := time.NewTicker(250 * time.Millisecond)
 	defer ticker.Stop()
-	for percent := 100; ; {
+	for percent, cycles := 100, uint64(0); ; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 		metrics.Read(samples)
+		// Only just after a collection is there a true figure for what must be scanned. From
+		// then on it includes new garbage, which would earn room for four times as much.
+		if samples[2].Value.Uint64() == cycles {
+			continue
+		}
+		cycles = samples[2].Value.Uint64()
 		live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		// A change stops the world for a moment, so small ones aren't made.
 		if want := garbagePercent(live, scanned); want > percent+percent/4 || want < percent-percent/4 {

@@ -1,6 +1,15 @@
 package server
 
-import "testing"
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestGarbageFollowsTheCostOfMarking(t *testing.T) {
 	for _, c := range []struct {
@@ -18,4 +27,36 @@ func TestGarbageFollowsTheCostOfMarking(t *testing.T) {
 			t.Errorf("a heap that is %s allows %d%% of garbage, want %d%%", c.heap, got, c.want)
 		}
 	}
+}
+
+func TestClientsCannotUseUpTheFiles(t *testing.T) {
+	for files, want := range map[int]int{1 << 20: 16384, 10_000: 7952, 1024: 256} {
+		if got := fitConnections(16384, files, slog.New(slog.DiscardHandler)); got != want {
+			t.Errorf("%d files allow %d connections, want %d", files, got, want)
+		}
+	}
+}
+
+var kept, garbage any
+
+// The heap is the whole process's, so this test runs beside no other.
+func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
+	if os.Getenv("GOGC") != "" {
+		t.Skip("the collector is left to GOGC")
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	synctest.Test(t, func(t *testing.T) {
+		kept = make([]byte, 512<<20) // never touched
+		defer func() { kept = nil }()
+		runtime.GC()
+		go limitGarbage(t.Context())
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+		for range 25 {
+			time.Sleep(time.Second)
+			if metrics.Read(samples); samples[1].Value.Uint64()-samples[0].Value.Uint64() > 3*minGarbageBytes/2 {
+				t.Fatalf("%d MiB may grow to %d", samples[0].Value.Uint64()>>20, samples[1].Value.Uint64()>>20)
+			}
+			garbage = make([]*byte, 1<<19)
+		}
+	})
 }

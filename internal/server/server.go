@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
@@ -78,7 +79,7 @@ func Run(ctx context.Context, o Options) error {
 	door := api.New(api.Options{
 		Backend: replica, Logger: o.Logger, Credentials: credentials, Settings: settings,
 		Plaintext:      allowsPlaintext(o.Config.Clients.Plaintext, ports.client),
-		MaxConnections: o.Config.Clients.MaxConnections,
+		MaxConnections: fitConnections(cmp.Or(o.Config.Clients.MaxConnections, api.DefaultMaxConnections), openFileLimit(), o.Logger),
 	})
 	monitor.Mount(door, replica.Status, credentials.Expires)
 	o.Logger.Info("listening", "cluster", o.Config.Name, "slot", o.Slot, "dir", o.Dir,
@@ -191,19 +192,25 @@ func allowsPlaintext(policy config.Plaintext, port net.Listener) bool {
 	return policy == config.PlaintextAnywhere || policy != config.PlaintextNever && config.Loopback(port.Addr().String())
 }
 
-// watchCertificates speaks up when the files on disk cannot be used, or run out
-// soon. Handshakes pick up good ones by themselves.
+// watchCertificates puts changes to the files into force, and speaks up when they cannot
+// be used, or run out soon.
 func watchCertificates(ctx context.Context, credentials *pki.Credentials, logger *slog.Logger) {
 	const notice = 30 * 24 * time.Hour
-	var known, warned time.Time
-	for known = credentials.Expires(); ; {
+	var complained, warned time.Time
+	var revoked []string
+	for known := credentials.Expires(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(10 * time.Second):
+		case <-time.After(time.Second):
 		}
-		if err := credentials.Reload(); err != nil {
-			logger.Warn("keeping the old certificate", "error", err)
+		if err := credentials.Reload(); err != nil && time.Since(complained) > 10*time.Second {
+			complained = time.Now()
+			logger.Warn("keeping the old certificate or revocations", "error", err)
+		}
+		if now := credentials.Revoked(); !slices.Equal(now, revoked) {
+			revoked = now
+			logger.Info("refusing revoked certificates", "list", revoked)
 		}
 		if expires := credentials.Expires(); !expires.Equal(known) {
 			known = expires

@@ -69,7 +69,7 @@ func diagnose(socket *socket, err error) error {
 	case errors.Is(err, pki.ErrUntrusted):
 		return mistake{err, aCertificate}
 	case op != nil && op.Op == "remote error":
-		return mistake{fmt.Errorf("the other end refused us (%w); check that it is of this cluster, and has the same ca.crt", err), aCertificate}
+		return mistake{fmt.Errorf("the other end refused us (%w); check that it is of this cluster, has the same ca.crt, and has not revoked our certificate", err), aCertificate}
 	case strings.HasPrefix(err.Error(), "tls: "):
 		return mistake{fmt.Errorf("the other end does not speak TLS 1.3 with a certificate (%w); check that a client port and a peer port are not mixed up", err), nobody}
 	}

@@ -205,3 +205,23 @@ func TestRealSockets(t *testing.T) {
 	sender.SendBulk(1, []byte("b"), make([]byte, 1<<20))
 	expect(t, "bulk echo", <-echoes, 'b')
 }
+
+func TestARevokedPeerIsCutOffBothWays(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		check(t, pki.Revoke(n.certs, pki.ReplicaName(1)))
+		check(t, a.config.Credentials.Reload())
+		pass(5 * time.Second)
+		a.Send(1, []byte("secret"))
+		b.Send(0, []byte("forgery"))
+		pass(time.Second)
+		expect(t, "what got through", a.heard()+b.heard(), "")
+		if a.complaints("is revoked") == 0 {
+			t.Errorf("it did not say why:\n%s", &a.logged)
+		}
+
+		check(t, pki.IssueReplica(n.certs, 1, pki.Host{}))
+		pass(5 * time.Second)
+		expect(t, "connected with a new certificate", a.Connected(1) && b.Connected(0), true)
+	})
+}

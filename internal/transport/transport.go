@@ -218,6 +218,7 @@ func (t *Transport) serve(p *peer, c *connection) error {
 		t.countConnections(p, +1)
 		defer t.countConnections(p, -1)
 	}
+	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], c.socket.close)()
 	reply := c.send
 	return c.run(t.ctx, func(frame []byte) { t.config.Deliver(p.slot, frame, reply) })
 }
