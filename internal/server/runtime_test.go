@@ -56,7 +56,9 @@ func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
 			if metrics.Read(samples); samples[1].Value.Uint64()-samples[0].Value.Uint64() > 3*minGarbageBytes/2 {
 				t.Fatalf("%d MiB may grow to %d", samples[0].Value.Uint64()>>20, samples[1].Value.Uint64()>>20)
 			}
-			garbage = make([]*byte, 1<<19)
+			for range 4 << 10 {
+				garbage = make([]*byte, 128)
+			}
 		}
 	})
 }
