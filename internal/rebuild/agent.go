@@ -86,6 +86,7 @@ type Local struct {
 	Blocked bool // execution is stuck on damage
 	Room    bool // Learn can take more
 	Leading bool
+	Resting bool // it takes fewer writes so that a replica can catch up
 	// LiveBytes counts the bytes of all entries appended.
 	LiveBytes int64
 	// CommitLatency is the worst since the last tick, or zero if none was seen.
@@ -232,7 +233,9 @@ func (a *Agent) survey() {
 			continue
 		}
 		p.probeAt = a.now + a.config.Survey
-		m.Rate = a.pace(p)
+		if m.Rate = 0; p.flow.busy() {
+			m.Rate = a.pace(p)
+		}
 		a.host.Send(p.slot, m.encode())
 	}
 }

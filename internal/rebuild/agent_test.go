@@ -71,7 +71,7 @@ func TestAReplicaGainsOnTheLogThoughEveryMachineIsSaturated(t *testing.T) {
 
 // A primary that works in bursts makes runs of full entries, and of tiny ones.
 func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(5) {
 		w := newWorld(t, seed, shape{entryBytes: 2000, burstBytes: 256 << 10, segmentEntries: 50_000, retained: 2, stateParts: 2, linkRate: 125e6}, 0)
 		n := w.nodes[4]
 		n.down = true
@@ -245,4 +245,27 @@ func FuzzReceive(f *testing.F) {
 		}
 		w.nodes[1].rejoin(30 * time.Second)
 	})
+}
+
+// With no writes there is no log to be outrun by, however slow the followers are.
+func TestThePrimaryHelpsCrawlingFollowersInAnIdleCluster(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	w.entryBytes = 0
+	w.runFor(time.Second)
+	w.nodes[1].down, w.nodes[4].down, w.nodes[2].sendRate = true, true, 3000
+	w.nodes[3].wipe()
+	w.nodes[3].rejoin(20 * time.Second)
+}
+
+// At a low rate, requests are seconds apart.
+func TestAProbeChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	donor := w.nodes[1]
+	request := logRequest{ticket: ticket{Rate: leastRate}, First: donor.commit, Last: donor.commit}
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, request.encode(kindLogRequest)))
+	w.runFor(2 * time.Second)
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, probe{Rate: 1e6}.encode()))
+	if donor.pace[2] != 1e6 {
+		t.Errorf("the pace is %d", donor.pace[2])
+	}
 }

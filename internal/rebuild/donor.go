@@ -92,7 +92,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	if m.Hard {
 		d.hardUntil = a.now + 3*a.config.Survey
 	}
-	if a.now < d.borrowers[from].activeUntil {
+	if m.Rate > 0 {
 		a.setPace(from, m.Rate)
 	}
 	a.lease(from, m.Lease)
@@ -101,7 +101,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	a.host.Send(from, offer{
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
 		Live: d.live, Ceiling: a.ceilingFor(from),
-		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(),
+		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(), Resting: a.local.Resting,
 	}.encode())
 }
 

@@ -18,8 +18,9 @@ const (
 	slowestTimeouts = 32
 	// meterTime is the shortest span over which a flow's delivery is measured.
 	meterTime = 300 * time.Millisecond
-	// slowTime is how long a donor that fell short is taken for slow.
-	slowTime = 8 * time.Second
+	// A donor that sends less than shortfall of its rate is taken for slow, for slowTime.
+	shortfall = 0.7
+	slowTime  = 8 * time.Second
 )
 
 // A flow is the requests that one donor has yet to answer. The donor spaces its
@@ -27,6 +28,7 @@ const (
 // it never runs dry.
 type flow struct {
 	throttle throttle
+	delay    time.Duration // what probes have met beyond the base, over the last second or so
 
 	pending   []*request
 	bytes     int // that they will bring
@@ -48,6 +50,12 @@ type request struct {
 	sent, deadline time.Duration
 }
 
+// observe takes a probe's round trip.
+func (f *flow) observe(now, trip time.Duration) {
+	f.throttle.observe(now, trip)
+	f.delay += (trip - f.throttle.base() - f.delay) / 64
+}
+
 func (f *flow) busy() bool { return len(f.pending) > 0 }
 
 // hasRoom leaves the oldest request out of the count, as it is partly here.
@@ -55,7 +63,7 @@ func (f *flow) hasRoom() bool {
 	if !f.busy() {
 		return true
 	}
-	lead := f.throttle.base() + max(windowSlack, stagesPerProbe*f.throttle.usualDelay)
+	lead := f.throttle.base() + max(windowSlack, stagesPerProbe*f.delay)
 	window := min(f.throttle.rate*lead.Seconds(), maxWindowBytes)
 	return len(f.pending) < maxRequests && float64(f.bytes-f.pending[0].bytes) < window
 }
@@ -109,16 +117,22 @@ func (t ticket) before(u ticket) bool {
 }
 
 // meter keeps the rate within reach of what arrives. One that had run far ahead
-// of a slow donor would flood the path when that donor recovered.
+// of a slow donor would flood the path when that donor recovered. If the path seems
+// to have lengthened as well, that may be a queue of our own, which the floor kept
+// standing until it passed for distance. Asking for less than arrives drains it.
 func (f *flow) meter(now time.Duration, bytes int) {
 	if f.meterBytes += bytes; f.meterAt != 0 {
 		if now-f.meterAt < meterTime {
 			return
 		}
 		delivered := float64(f.meterBytes) / (now - f.meterAt).Seconds()
-		if delivered < 0.7*min(f.meterRate, f.throttle.rate) {
+		if delivered < shortfall*min(f.meterRate, f.throttle.rate) {
+			share := 1 / shortfall
+			if f.throttle.lengthened() {
+				share = shortfall
+			}
 			f.slowUntil = now + slowTime
-			f.throttle.cut(now, 1.4*delivered/f.throttle.rate)
+			f.throttle.cut(share * delivered / f.throttle.rate)
 		}
 	}
 	f.meterAt, f.meterBytes, f.meterRate = now, 0, f.throttle.rate

@@ -25,7 +25,7 @@ const (
 // A probe asks a peer what it holds, and times the path.
 type probe struct {
 	Sent  time.Duration
-	Rate  int64 // at which the asker wants data; 0 is no limit
+	Rate  int64 // at which the asker wants the data that it awaits; 0 changes nothing
 	Hard  bool  // the asker is copying at well above its floor
 	Urge  urge
 	Lease storage.Checkpoint // to keep for the asker, if not zero
@@ -51,13 +51,14 @@ type offer struct {
 	Leading     bool
 	Copying     bool // it is itself being rebuilt
 	Strained    bool // its commits have slowed since the copying began
+	Resting     bool // it is the primary, and takes fewer writes so that a replica can catch up
 }
 
 // A ticket goes out with a request and comes back with the reply.
 type ticket struct {
 	Number uint64
 	Sent   time.Duration
-	Rate   int64 // as in a probe
+	Rate   int64 // at which the asker wants data; 0 is no limit
 }
 
 // tablePiece is the number by which a blob's table is asked for, as if it were a chunk.
@@ -114,7 +115,8 @@ func (m offer) encode() []byte {
 	b := appendNumbers(append(make([]byte, 0, 256), kindOffer), m.Sent)
 	b = m.Leased.Append(m.Checkpoint.Append(appendNumbers(b, m.First, m.Last)))
 	b = appendNumbers(b, m.Live, m.Ceiling)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, m.Leading), m.Copying), m.Strained)
+	b = wire.AppendBool(wire.AppendBool(b, m.Leading), m.Copying)
+	return wire.AppendBool(wire.AppendBool(b, m.Strained), m.Resting)
 }
 
 func readOffer(r *wire.Reader) offer {
@@ -122,7 +124,7 @@ func readOffer(r *wire.Reader) offer {
 		Sent: readNumber[time.Duration](r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r),
 		Checkpoint: storage.ReadCheckpoint(r), Leased: storage.ReadCheckpoint(r),
 		Live: readNumber[int64](r), Ceiling: readNumber[int64](r),
-		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(),
+		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(), Resting: r.Bool(),
 	}
 }
 

@@ -20,13 +20,11 @@ const (
 	// levelling is the part of the lesser rate that moves in a second from the most
 	// burdened flow to the least, while it has over half as much again.
 	levelling = 0.15
-	// swampedDecay is the part of its rate that a flow loses in a second while
-	// the receiver can't store what arrives.
-	swampedDecay = 0.5
+	// easing is the part of its rate that a flow loses in a second, for a cause that is
+	// not its path's. The knee stays, to be returned to as soon as the cause has gone.
+	easing = 0.7
 	// restTime without a request takes a donor out of the sharing of rates.
-	restTime      = time.Second
-	livelyTime    = time.Second
-	liveliestTime = 2 * time.Minute
+	restTime = time.Second
 	// freshTimeouts is for how many timeouts an offer is believed, and
 	// retryTimeouts for how many a refusal is.
 	freshTimeouts = 4
@@ -55,7 +53,7 @@ type peer struct {
 	probeAt    time.Duration
 
 	engaged      bool          // its flow has a share of the total rate
-	busyUntil    time.Duration // its probes have lately waited for a processor
+	busyUntil    time.Duration // its probes have lately waited for a processor, or its commits for the copy
 	suspectUntil time.Duration
 	lacks        struct { // entries that it offered and then didn't send
 		first, last vsr.Index
@@ -82,15 +80,14 @@ type peers struct {
 	surveying bool
 	since     time.Duration // when the survey began
 	tickAt    time.Duration
-	easedAt   time.Duration
 
 	// aged is how far the best log had come a timeout or two ago. A follower that
 	// lacks a later entry is only waiting for news, and is no cause to ask the primary.
 	aged, aging vsr.Index
 	agedAt      time.Duration
 
-	// The log's rate over about livelyTime, and the most that it has been in liveliestTime.
-	lively, liveliest float64
+	// unrested is the best rate that the log has lately had. It fades, unless the primary is resting.
+	unrested float64
 
 	// Until then the primary counts as a follower, as those alone were too slow.
 	draftedUntil time.Duration
@@ -121,7 +118,7 @@ func (s *peers) find(slot vsr.Slot) *peer {
 // ago must not be taken for proof that there is nothing more.
 func (s *peers) setSurveying(now time.Duration, on bool) {
 	if on && !s.surveying {
-		s.since, s.tickAt, s.agedAt, s.lively, s.liveliest = now, now, now, 0, 0
+		s.since, s.tickAt, s.agedAt, s.unrested = now, now, now, 0
 		for _, p := range s.all {
 			p.freshUntil, p.probeAt = 0, now
 		}
@@ -133,8 +130,8 @@ func (s *peers) hear(now time.Duration, p *peer, o offer) {
 	if o.Sent > now || o.Sent < max(s.since, p.offer.Sent) { // for an earlier process, or overtaken
 		return
 	}
-	p.flow.throttle.observe(now, now-o.Sent)
-	if p.near && p.flow.throttle.unsteady() {
+	p.flow.observe(now, now-o.Sent)
+	if o.Strained || p.flow.throttle.unsteady() {
 		p.busyUntil = now + slowTime
 	}
 	p.offer, p.freshUntil = o, now+freshTimeouts*s.timeout
@@ -278,15 +275,10 @@ func (s *peers) live(now time.Duration) float64 {
 	return float64(rate)
 }
 
-// floor goes by the log's rate at its recent best. When the primary takes less so
-// that this replica can catch up, the copy must not slow down with it.
+// floor returns the least that the flows' rates may add up to. When the primary takes
+// less so that this replica can catch up, the copy must not slow down with it.
 func (s *peers) floor(now time.Duration, config Config) float64 {
-	return max(s.live(now), s.liveliest) + float64(config.Floor)
-}
-
-func (s *peers) followLive(now, elapsed time.Duration) {
-	s.lively += (s.live(now) - s.lively) * elapsed.Seconds() / livelyTime.Seconds()
-	s.liveliest = max(s.lively, s.liveliest*(1-elapsed.Seconds()/liveliestTime.Seconds()))
+	return max(s.live(now), s.unrested) + float64(config.Floor)
 }
 
 // rate returns the sum of the engaged flows' rates.
@@ -316,7 +308,8 @@ func (s *peers) engage(now time.Duration, config Config, p *peer) {
 		engaged := slices.DeleteFunc(slices.Clone(s.all), func(q *peer) bool { return !q.engaged })
 		parts := float64(len(engaged) + 1)
 		for _, q := range engaged {
-			q.flow.throttle.scale(1 - 1/parts)
+			q.flow.throttle.rate *= 1 - 1/parts
+			q.flow.throttle.knee *= 1 - 1/parts
 		}
 		rate /= parts
 	}
@@ -331,10 +324,12 @@ func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 	elapsed := min(now-s.tickAt, 50*time.Millisecond)
 	s.tickAt = now
 	s.age(now)
-	s.followLive(now, elapsed)
+	if !s.any(now, func(p *peer) bool { return p.offer.Resting }) {
+		s.unrested *= 1 - easing*elapsed.Seconds()
+	}
+	s.unrested = max(s.unrested, s.live(now))
 
 	strained = strained || s.any(now, func(p *peer) bool { return p.offer.Leading && p.offer.Strained })
-	ease := now-s.easedAt >= 300*time.Millisecond
 	for _, p := range s.all {
 		hungry := p.flow.hungry(now)
 		if p.flow.tick(now, s.timeout) {
@@ -343,14 +338,10 @@ func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 		if p.engaged = p.engaged && (p.flow.busy() || now-p.flow.askedAt < restTime); !p.engaged {
 			continue
 		}
-		if swamped {
-			p.flow.throttle.scale(1 - swampedDecay*elapsed.Seconds())
-		}
-		if !strained && !p.offer.Strained {
-			p.flow.throttle.adjust(now, elapsed, hungry && !swamped, s.yielding(now, p))
-		} else if ease {
-			p.flow.throttle.ease()
-			s.easedAt = now
+		if t := &p.flow.throttle; strained || swamped || p.offer.Strained {
+			t.rate *= 1 - easing*elapsed.Seconds()
+		} else {
+			t.adjust(now, elapsed, hungry, s.yielding(now, p))
 		}
 	}
 	s.level(now, elapsed)
@@ -372,7 +363,7 @@ func (s *peers) level(now, elapsed time.Duration) {
 		if most == nil || t.burden() > most.burden() {
 			most = t
 		}
-		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && t.cutQueue == 0
+		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && !p.offer.Strained && !t.full()
 		if willing && (least == nil || t.burden() < least.burden()) {
 			least = t
 		}

@@ -14,7 +14,7 @@ const (
 	outrunPeriods = 6
 	// After episodeGap of rest, the totals start again from zero.
 	episodeGap = 10 * time.Second
-	// draftTime is how long the primary helps followers that were outrun.
+	// draftTime is how long the primary helps followers that were too slow.
 	draftTime = time.Minute
 )
 
@@ -28,7 +28,8 @@ type progress struct {
 	rate        float64
 	periodAt    time.Duration
 	periodBytes int64
-	losing      int // periods in a row
+	losing      int // periods in a row in which less came than the log grew
+	crawling    int // and in which donors that were kept busy sent well under the floor
 }
 
 // mark notes the present phase. Repairs are not part of any rebuild's totals.
@@ -78,7 +79,13 @@ func (a *Agent) tickProgress() {
 	if p.losing++; !p.rebuilding || !wanting || p.rate >= a.peers.live(a.now) {
 		p.losing = 0
 	}
-	if p.losing >= outrunPeriods && (a.config.Ceiling == 0 || float64(a.config.Ceiling) > a.peers.live(a.now)) {
+	least := a.peers.live(a.now) + float64(a.config.Floor)/2
+	waiting := slices.ContainsFunc(a.peers.all, func(p *peer) bool { return !p.flow.hasRoom() })
+	if p.crawling++; !p.rebuilding || !waiting || p.rate >= least {
+		p.crawling = 0
+	}
+	capped := func(rate float64) bool { return a.config.Ceiling > 0 && float64(a.config.Ceiling) <= rate }
+	if p.losing >= outrunPeriods && !capped(a.peers.live(a.now)) || p.crawling >= outrunPeriods && !capped(least) {
 		a.host.Probe("rebuild: asked the primary, as the followers were too slow")
 		a.peers.draftedUntil = a.now + draftTime
 	}

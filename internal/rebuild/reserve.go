@@ -6,10 +6,11 @@ const (
 	// A disk is taken for full if reads were waiting at saturatedTicks of reserveTicks.
 	reserveTicks   = 32
 	saturatedTicks = 29
-	// The limit is then this part of what was read meanwhile, and rises by
-	// reserveGrowth a second, so that it is put to the test every ten seconds or so.
+	// The limit is then this part of what was being read. Its growth in a second rises
+	// by reserveGrowth every second, so that it is put to the test after ten or so, and
+	// is soon out of the way if the disk had only stalled.
 	reserveShare  = 0.75
-	reserveGrowth = 0.03
+	reserveGrowth = 0.006
 )
 
 // A reserve keeps part of a donor's disk for the donor itself. A receiver can't see
@@ -17,6 +18,8 @@ const (
 // execution read, and would wait behind a copy that took all there was.
 type reserve struct {
 	limit float64 // bytes a second; zero if the disk has not been found full
+	rate  float64 // in the last period, or the limit that was set then
+	setAt time.Duration
 
 	ticks, waits int
 	began        time.Duration
@@ -35,12 +38,15 @@ func (r *reserve) observe(now time.Duration, waiting bool, served int64, least f
 	seconds := (now - r.began).Seconds()
 	rate := float64(served-r.served) / seconds
 	switch {
-	case r.waits >= saturatedTicks:
-		r.limit = max(reserveShare*rate, least)
-	case served == r.served:
-		r.limit = 0
-	case rate > r.limit/2:
-		r.limit *= 1 + reserveGrowth*seconds
+	case r.waits < saturatedTicks:
+		if r.rate = rate; rate == 0 {
+			r.limit = 0
+		} else if rate > r.limit/2 {
+			r.limit *= 1 + reserveGrowth*(now-r.setAt).Seconds()*seconds
+		}
+	case rate > 0: // A stall says nothing of the disk's speed, so one period counts for little.
+		r.limit = max(reserveShare*max(rate, r.rate), least)
+		r.rate, r.setAt = r.limit, now
 	}
 	r.ticks, r.waits, r.began, r.served = 0, 0, now, served
 }

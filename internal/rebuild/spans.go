@@ -77,6 +77,11 @@ func (s *spans) pick(now time.Duration, peers *peers, p *peer) *span {
 	if s.entryBytes == 0 {
 		s.entryBytes = 4 << 10
 	}
+	// A flow with a sliver of the rate would take so long over one large entry that all
+	// behind it would wait, and another donor would be asked for it as well.
+	if rate := p.flow.throttle.rate; p.engaged && rate < peers.rate()/8 && float64(s.largest) > rate*peers.timeout.Seconds() {
+		return nil
+	}
 	want := min(max(int(p.flow.throttle.rate*spanTime.Seconds()), s.largest), maxSpanBytes)
 	count := vsr.Index(want/s.entryBytes + 1)
 	bytes, patience := 0, p.flow.patience(peers.timeout)

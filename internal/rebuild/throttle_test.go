@@ -16,16 +16,20 @@ import (
 // A path is a fluid model of donors that send to slot 3 through one shared queue.
 // It drives peers, flows and throttles as the Agent does, with no data.
 type path struct {
-	capacity     float64 // bytes a second
-	live         float64
-	jitter       time.Duration
-	stalls       float64 // the chance that a probe begins 60 ms of slow ones
-	stalledUntil time.Duration
-	limits       map[vsr.Slot]float64         // what a donor can send at most
-	noise        func(vsr.Slot) time.Duration // more delay for a donor's next probe
-	strained     bool
-	swamped      bool
-	config       Config
+	capacity       float64 // bytes a second
+	live           float64
+	distance       time.Duration // added to every round trip
+	jitter         time.Duration
+	stalls         float64 // the chance that a probe begins 60 ms of slow ones
+	stalledUntil   time.Duration
+	limits         map[vsr.Slot]float64         // what a donor can send at most
+	noise          func(vsr.Slot) time.Duration // more delay for a donor's next probe
+	strained       bool
+	swamped        bool
+	resting        bool
+	strainedDonors [vsr.MaxSlots]bool
+	buffer         time.Duration // if set, the longest that the queue can be: TCP holds back the rest
+	config         Config
 
 	peers   peers
 	rng     *rand.Rand
@@ -56,9 +60,9 @@ func newPath(capacity float64, donors ...vsr.Slot) *path {
 }
 
 type pathResult struct {
-	use        float64 // of the capacity
-	p99, worst time.Duration
-	bySlot     [vsr.MaxSlots]float64 // share of the bytes
+	use              float64 // of the capacity
+	mean, p99, worst time.Duration
+	bySlot           [vsr.MaxSlots]float64 // share of the bytes
 }
 
 func (p *path) run(d time.Duration) (r pathResult) {
@@ -80,7 +84,7 @@ func (p *path) run(d time.Duration) (r pathResult) {
 			}
 		}
 		p.queue = max(p.queue-p.capacity*step.Seconds(), 0)
-		delays = append(delays, delay)
+		delays, r.mean = append(delays, delay), r.mean+delay/(d/step)
 	}
 	slices.Sort(delays)
 	r.use, r.p99, r.worst = total/d.Seconds()/p.capacity, delays[len(delays)*99/100], delays[len(delays)-1]
@@ -93,7 +97,7 @@ func (p *path) run(d time.Duration) (r pathResult) {
 // drive probes one donor, asks it for chunks, and returns what it sends in one step.
 func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	slot := donor.slot
-	arrival := p.now + (2*oneWay[slot] + delay + time.Duration(p.rng.Int64N(int64(p.jitter)+1))).Truncate(step)
+	arrival := p.now + (2*oneWay[slot] + p.distance + delay + time.Duration(p.rng.Int64N(int64(p.jitter)+1))).Truncate(step)
 	if p.now%tick == 0 && p.rng.Float64() < p.stalls {
 		p.stalledUntil = p.now + 60*time.Millisecond
 	}
@@ -103,7 +107,7 @@ func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	if p.noise != nil && p.now%tick == 0 {
 		arrival += p.noise(slot)
 	}
-	if o := (offer{Sent: p.now, Live: int64(p.live)}); p.now%tick == 0 {
+	if o := (offer{Sent: p.now, Live: int64(p.live), Resting: p.resting, Strained: p.strainedDonors[slot]}); p.now%tick == 0 {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.peers.hear(p.now, donor, o) })
 	}
 	for donor.fresh(p.now) && !p.peers.reserved(p.now, donor) && donor.flow.hasRoom() {
@@ -115,6 +119,9 @@ func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 		return 0
 	}
 	sent = min(donor.flow.throttle.rate, p.limits[slot], 10*p.capacity) * step.Seconds()
+	if p.buffer > 0 && delay >= p.buffer {
+		sent = min(sent, p.capacity*step.Seconds()*donor.flow.throttle.rate/p.peers.rate())
+	}
 	if p.credit[slot] += sent; p.credit[slot] >= pathChunk {
 		t := p.asked[slot][0]
 		p.asked[slot], p.credit[slot] = p.asked[slot][1:], p.credit[slot]-pathChunk
@@ -310,7 +317,7 @@ func TestACopyAtItsFloorGainsWhatThePrimaryGivesUp(t *testing.T) {
 	p.strained = true
 	p.run(10 * time.Second)
 	floor := (p.live + float64(p.config.Floor)) / gigabit
-	p.live /= 4
+	p.live, p.resting = p.live/4, true
 	if r := p.run(10 * time.Second); r.use < 0.9*floor {
 		t.Errorf("it used %.3f of the link, and before that %.3f", r.use, floor)
 	}
@@ -330,5 +337,68 @@ func TestStrainDoesNotBlameACopyForTheLossThatCausedIt(t *testing.T) {
 	}
 	if !spend(9*time.Millisecond, true) {
 		t.Error("the copy was not blamed for a latency that came later")
+	}
+}
+
+func TestStallsCostLittleWhenSeveralDonorsShareTheLink(t *testing.T) {
+	for _, donors := range [][]vsr.Slot{{1, 2, 4}, {0, 1, 4}} {
+		p := newPath(gigabit, donors...)
+		p.stalls = 0.01
+		p.run(40*time.Second).expect(t, 0.9, 2*time.Millisecond)
+	}
+}
+
+func TestTheThrottleFillsALongLink(t *testing.T) {
+	for _, capacity := range []float64{gigabit / 10, gigabit} {
+		p := newPath(capacity, 1, 2, 4)
+		p.distance = 80 * time.Millisecond
+		p.run(8 * time.Second)
+		p.run(30*time.Second).expect(t, 0.92, 5*time.Millisecond)
+	}
+}
+
+func TestALongerRouteIsNotTakenForAQueueForLong(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	p.run(5 * time.Second)
+	p.distance = 5 * time.Millisecond
+	p.run(15 * time.Second)
+	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
+}
+
+// While the log grows faster than the link, the floor keeps the link's queue full.
+func TestTheQueueDrainsOnceABurstOfWritesHasPassed(t *testing.T) {
+	for _, burst := range []time.Duration{5 * time.Second, 70 * time.Second} {
+		p := newPath(gigabit, 1, 4)
+		p.buffer, p.live = 10*time.Millisecond, 1.5*gigabit
+		p.run(burst)
+		p.live = gigabit / 10
+		p.run(5 * time.Second)
+		p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
+	}
+}
+
+func TestFarDonorsTakeOverFromANearOneWhoseCommitsSuffer(t *testing.T) {
+	p := newPath(gigabit, 1, 2, 4)
+	p.run(100 * time.Millisecond)
+	p.strainedDonors[2] = true
+	p.run(8 * time.Second)
+	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
+}
+
+func TestAStallIsNotTakenForASlowDisk(t *testing.T) {
+	const wanted, stalledAt = 110e6, 1000
+	for _, stall := range []int{35, 70, 100, 500} {
+		var r reserve
+		var served float64
+		for i := 1; i <= 3000; i++ {
+			stalled := i >= stalledAt && i < stalledAt+stall
+			if !stalled {
+				served += min(wanted, cmp.Or(r.limit, wanted)) * tick.Seconds()
+			}
+			r.observe(time.Duration(i)*tick, stalled, int64(served), 8<<20)
+		}
+		if lost := 30 - served/wanted - float64(stall)*tick.Seconds(); lost > 5 {
+			t.Errorf("a stall of %d ticks cost a further %.1f s", stall, lost)
+		}
 	}
 }

@@ -118,6 +118,9 @@ func (l *wishlist) set(refs []blob.Ref) (dropped []*wish) {
 }
 
 func (l *wishlist) find(ref blob.Ref) *wish {
+	if ref == (blob.Ref{}) { // which is asked at every step, of a list that may be very long
+		return nil
+	}
 	if i := slices.IndexFunc(l.list, func(w *wish) bool { return w.ref == ref }); i >= 0 {
 		return l.list[i]
 	}

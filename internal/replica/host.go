@@ -31,7 +31,7 @@ func (h host) frame(parts [][]byte) [][]byte {
 func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
-		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading,
+		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, Resting: r.courtesy.rest > 0,
 		Behind: s.Behind, Blocked: r.executor.blocked, Room: s.UnwrittenBytes < backlogBytes,
 		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency,
 	}
