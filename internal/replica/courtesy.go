@@ -14,45 +14,70 @@ import (
 // It is the primary's own execution that is rationed, not the rate, so a cluster that
 // has time to spare is never slowed, whatever is wrong with the straggler.
 const (
-	// courtesyPeriod is the span over which paces are compared.
+	// courtesyPeriod is the span over which paces are compared, unless the protocol's
+	// timeouts are unusually short.
 	courtesyPeriod = 2 * time.Second
-	// restCredit is how much execution may go without its rest: a checkpoint's, say.
-	restCredit = 500 * time.Millisecond
 	// Execution earns as much rest as it takes time. That is not enough where processors
-	// are so short that beacons vary by starvedUnrest, and a straggler's thread gets no
-	// more of them for having more to do. There it earns up to maxRest times as much,
-	// for as long as that leaves clients a third of what they had.
+	// are so short that beacons vary by starvedUnrest and ticks by starvedTicks, and a
+	// straggler's thread gets no more of them for having more to do. There it earns up to
+	// maxRest times as much, for as long as that leaves clients a third of what they had.
 	starvedUnrest = 5 * time.Millisecond
+	starvedTicks  = 2 * time.Millisecond
 	maxRest       = 16
-	// maxCrawls is how long a straggler may crawl before it is taken to be beyond help.
-	maxCrawls = 2
-	// A machine that is just slow must not hold the others back for ever. Stragglers
-	// get courtesyBudget at most, and it is restored in courtesyRefill times as long.
-	courtesyBudget = 3 * time.Minute
-	courtesyRefill = 10
+	// maxVain is for how many periods help may be in vain before it is given up.
+	maxVain = 2
+	// A machine that is just slow must not hold the others back for ever. Writes are
+	// held back for courtesyBudget at most, in any span of courtesyMinutes.
+	courtesyBudget  = 3 * time.Minute
+	courtesyMinutes = 30
 )
 
 type courtesy struct {
+	period     time.Duration
 	reviewed   time.Duration
+	blindUntil time.Duration   // a peer's silence may be this replica's own absence
 	position   ledger.Position // this replica's, at that review
 	fullPace   ledger.Position // its pace until it began to help
 	stragglers [vsr.MaxSlots]straggler
-	rest       int           // for each unit of execution; zero unless somebody is being helped
-	spent      time.Duration // of the budget
+	rest       int // for each unit of execution; zero unless somebody is being helped
 
 	ticked time.Duration
-	owed   time.Duration // rest; up to restCredit of it can wait
+	unrest time.Duration                      // by how much ticks usually miss their interval
+	owed   time.Duration                      // rest; some of it can wait
+	spent  [courtesyMinutes + 1]time.Duration // of the budget, by minute, latest first
+}
+
+func newCourtesy(election time.Duration) courtesy {
+	return courtesy{period: min(courtesyPeriod, 5*election)}
+}
+
+// credit is how much execution may go without its rest: a checkpoint's, say.
+func (c *courtesy) credit() time.Duration { return c.period / 4 }
+
+// starved needs both signs, since a link's jitter scatters beacons too.
+func (c *courtesy) starved(beaconUnrest time.Duration) bool {
+	return beaconUnrest > starvedUnrest && c.unrest > starvedTicks
+}
+
+// affords reports whether the budget would last until the next review.
+func (c *courtesy) affords() bool {
+	left := courtesyBudget
+	for _, spent := range c.spent {
+		left -= spent
+	}
+	return left > c.period
 }
 
 type straggler struct {
 	position ledger.Position
 	returned bool // it has been away, and not level since
 	helped   bool
-	crawls   int // reviews in a row at which it had under a third of the pace
+	vain     int // reviews in a row at which it had under a third of the pace, or little left to gain
 }
 
 // A sighting is how far a peer has executed. It is zero if the peer is out of reach.
 type sighting struct {
+	seen     bool
 	position ledger.Position
 	votes    bool
 	eligible bool // by its own account, which may be out of date
@@ -60,21 +85,25 @@ type sighting struct {
 
 func (r *Replica) tickCourtesy() {
 	c := &r.courtesy
-	c.tick(r.now, r.applied() < r.state.Commit.Index)
+	if c.tick(r.now, r.applied() < r.state.Commit.Index); c.pipeline() == 0 && len(r.sequencer.queue) > 0 {
+		r.probe("writes wait while the primary rests")
+	}
 	var peers [vsr.MaxSlots]sighting
+	inReach := 0
 	for slot := range peers {
 		if p := &r.gossip.peers[slot]; r.reachable(p) {
-			peers[slot] = sighting{p.Position, p.Role.Votes(), p.Eligible}
+			peers[slot] = sighting{true, p.Position, p.Role.Votes(), p.Eligible}
+			inReach++
 		}
 	}
-	if c.watch(peers); r.now-c.reviewed < courtesyPeriod {
+	if c.watch(r.now, peers, inReach < len(r.config.Sites)/2); r.now-c.reviewed < c.period {
 		return
 	}
 	if !r.state.Leading || !r.state.Voter { // a roll call's caller has yet to serve anyone
 		clear(peers[:])
 	}
 	was := c.rest
-	switch c.review(r.now, r.Position(), peers, r.unrest() > starvedUnrest); {
+	switch c.review(r.now, r.Position(), peers, c.starved(r.unrest())); {
 	case c.rest > 0 && was == 0:
 		r.probe("primary leaves a straggler time to catch up")
 		r.record("leaving a replica time to catch up: writes may be slower or refused until it has")
@@ -85,10 +114,14 @@ func (r *Replica) tickCourtesy() {
 
 // watch notes who is behind for having been away. A voter that falls behind only
 // because it is slower gets no help: the quorum must not go at its pace.
-func (c *courtesy) watch(peers [vsr.MaxSlots]sighting) {
+func (c *courtesy) watch(now time.Duration, peers [vsr.MaxSlots]sighting, alone bool) {
+	if alone {
+		c.blindUntil = now + c.period
+	}
 	for slot, p := range peers {
-		s := &c.stragglers[slot]
-		s.returned = !p.votes || s.returned && (!p.eligible || p.position < c.position)
+		if s := &c.stragglers[slot]; p.seen || now >= c.blindUntil {
+			s.returned = !p.votes || s.returned && (!p.eligible || p.position < c.position)
+		}
 	}
 }
 
@@ -106,13 +139,14 @@ func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vs
 	for slot, p := range peers {
 		s := &c.stragglers[slot]
 		theirs, lag := p.position-min(s.position, p.position), position-min(p.position, position)
-		if s.crawls++; s.position != 0 && theirs > pace/3 {
-			s.crawls = 0
+		// One that is level and still not voting has some other trouble.
+		if s.vain++; s.position != 0 && theirs > pace/3 && lag >= pace/4 {
+			s.vain = 0
 		}
 		switch {
-		case !s.returned || s.crawls > maxCrawls || c.spent >= courtesyBudget:
+		case !s.returned || s.vain > maxVain || !c.affords():
 			s.helped = false
-		case s.crawls == 0 && lag > pace && theirs < fair && c.spent < courtesyBudget*9/10:
+		case s.vain == 0 && lag > pace && theirs < fair:
 			s.helped = true
 		}
 		s.position, helping, enough = p.position, helping || s.helped, enough && (!s.helped || theirs > 2*pace || lag < pace/4)
@@ -131,14 +165,22 @@ func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vs
 
 // tick keeps account of the rest that execution has earned.
 func (c *courtesy) tick(now time.Duration, executing bool) {
-	elapsed := now - c.ticked
+	elapsed := min(now-c.ticked, c.period)
+	for range min(now/time.Minute-c.ticked/time.Minute, courtesyMinutes+1) {
+		copy(c.spent[1:], c.spent[:])
+		c.spent[0] = 0
+	}
+	c.unrest += (min((elapsed-TickInterval).Abs(), TickInterval) - c.unrest) / 64
 	switch c.ticked = now; {
 	case c.rest == 0:
-		c.owed, c.spent = 0, max(c.spent-elapsed/courtesyRefill, 0)
+		c.owed = 0
 	case executing:
-		c.owed, c.spent = min(c.owed+elapsed*time.Duration(c.rest), 2*restCredit), c.spent+elapsed
+		c.owed = min(c.owed+elapsed*time.Duration(c.rest), 2*c.credit())
 	default:
-		c.owed, c.spent = max(c.owed-elapsed, 0), c.spent+elapsed
+		c.owed = max(c.owed-elapsed, 0)
+	}
+	if c.pipeline() < pipelineBytes {
+		c.spent[0] += elapsed
 	}
 }
 
@@ -146,9 +188,9 @@ func (c *courtesy) tick(now time.Duration, executing bool) {
 // that is few, so that work and rest alternate quickly.
 func (c *courtesy) pipeline() int {
 	switch {
-	case c.owed > restCredit:
+	case c.owed > c.credit():
 		return 0
-	case c.owed > restCredit/2:
+	case c.owed > c.credit()/2:
 		return 2 * entryBytes
 	}
 	return pipelineBytes

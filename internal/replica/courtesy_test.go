@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,13 +16,16 @@ type chase struct {
 	neverAway         bool
 	hangsAt           time.Duration // when it ceases to execute, if ever
 	starved           bool
+	neverSeated       bool          // even once it is level
+	blindAt           time.Duration // when the primary hears nobody for a second, if ever
+	watch             func(now time.Duration, heldBack bool)
 }
 
 // run returns when the straggler first caught up, or zero, and the share of what it
 // could have executed meanwhile that the primary did.
 func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) {
 	const lag = 1_000_000
-	var courtesy courtesy
+	courtesy := newCourtesy(time.Second)
 	ours, theirs, waiting, now := lag+1, 1, 0, time.Duration(0)
 	for ; now < limit && caughtUp == 0; now += TickInterval {
 		waiting = min(waiting+c.offered, 20*c.capacity)
@@ -32,11 +36,17 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		if now == c.hangsAt && now > 0 {
 			c.pace = 0
 		}
-		if theirs = min(theirs+c.pace, ours); theirs == ours {
+		if theirs = min(theirs+c.pace, ours); theirs == ours && !c.neverSeated {
 			caughtUp = now
 		}
-		peers := [vsr.MaxSlots]sighting{1: {position: ledger.Position(theirs), votes: c.neverAway || now > 0}}
-		courtesy.watch(peers)
+		peers := [vsr.MaxSlots]sighting{1: {seen: true, position: ledger.Position(theirs), votes: !c.neverSeated && (c.neverAway || now > 0)}}
+		alone := c.blindAt > 0 && now >= c.blindAt && now < c.blindAt+time.Second
+		if alone {
+			clear(peers[:])
+		}
+		if courtesy.watch(now, peers, alone); c.watch != nil {
+			c.watch(now, courtesy.pipeline() < pipelineBytes)
+		}
 		if courtesy.tick(now, executing); now-courtesy.reviewed >= courtesyPeriod {
 			courtesy.review(now, ledger.Position(ours), peers, c.starved)
 		}
@@ -64,12 +74,41 @@ func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
 		"time to spare": {chase{offered: 1000, capacity: 3000, pace: 900}, 0.99},
 		"gaining":       {chase{offered: 900, capacity: 1000, pace: 1200}, 0.99},
 		"merely slower": {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true}, 0.999},
+		"primary away":  {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true, blindAt: time.Minute}, 0.999},
+		"never seated":  {chase{offered: 3000, capacity: 1000, pace: 1000, neverSeated: true}, 0.99},
 		"crawling":      {chase{offered: 3000, capacity: 1000, pace: 100}, 0.99},
 		"hanging":       {chase{offered: 3000, capacity: 1000, pace: 900, hangsAt: 10 * time.Second, starved: true}, 0.99},
 		"too slow":      {chase{offered: 3000, capacity: 1000, pace: 400}, 0.9},
 	} {
 		if _, share := test.run(2 * time.Hour); share < test.share {
 			t.Errorf("%s: the primary did %.2f of its work", name, share)
+		}
+	}
+}
+
+func TestWritesAreHeldBackForThreeMinutesInAnyHalfHourAtMost(t *testing.T) {
+	var held []time.Duration
+	most := 0
+	chase{offered: 3000, capacity: 1000, pace: 400, watch: func(now time.Duration, heldBack bool) {
+		if heldBack {
+			held = append(held, now)
+			first, _ := slices.BinarySearch(held, now-30*time.Minute)
+			most = max(most, len(held)-first)
+		}
+	}}.run(2 * time.Hour)
+	if d := time.Duration(most) * TickInterval; d > 3*time.Minute || len(held) < 3*most {
+		t.Errorf("they were held back for %v in half an hour, and %v in all", d, time.Duration(len(held))*TickInterval)
+	}
+}
+
+func TestAJitteryLinkIsNotTakenForAShortageOfProcessors(t *testing.T) {
+	for late, want := range map[time.Duration]bool{time.Millisecond / 2: false, 8 * time.Millisecond: true} {
+		c := newCourtesy(time.Second)
+		for i := range time.Duration(500) {
+			c.tick(i*TickInterval+i%2*late, false)
+		}
+		if c.starved(20*time.Millisecond) != want {
+			t.Errorf("with ticks up to %v late, starved is %v", late, !want)
 		}
 	}
 }

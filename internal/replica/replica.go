@@ -132,6 +132,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, r.now)
 	r.state = r.protocol.State()
+	r.courtesy = newCourtesy(r.tuning.Election)
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.floor = r.now, admissionMinBytes
 	r.executor.stored = r.store.State()

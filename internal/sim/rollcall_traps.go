@@ -101,8 +101,7 @@ func (w *world) halfVacancy(t *task, m *machine) {
 
 // encore springs one trap on a sound cluster, and lets it run to its end. In the
 // storm, the longer ones are nearly always spoilt by another fault, or cut short.
-func (w *world) encore() {
-	trap := pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).halfVacancy, (*world).forgottenVote)
+func (w *world) encore(trap func(*world, *task, *machine)) {
 	w.note("one more trap")
 	ended := false
 	w.calm = false

@@ -94,7 +94,12 @@ func (w *world) live() {
 		w.demandRecovery()
 	}
 	if w.chance(0.1) {
-		w.encore()
+		w.encore(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).halfVacancy, (*world).forgottenVote))
+		w.heal()
+		w.demandRecovery()
+	}
+	if w.chance(0.1) {
+		w.encore((*world).straggler)
 		w.heal()
 		w.demandRecovery()
 	}

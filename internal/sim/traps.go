@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Faults that fall at random seldom line up as the hard bugs need them to: a
@@ -138,6 +139,23 @@ func (w *world) movingTarget(t *task, m *machine) {
 	w.compact(t, 2+w.rand.IntN(3))
 	w.lift(stall)
 	w.release(stall, nil)
+}
+
+// straggler keeps the primary executing without a break, and has a replica return that
+// can't gain on it. Once the primary rests for that one, either may be struck.
+func (w *world) straggler(t *task, m *machine) {
+	w.note("execution is slow everywhere, and slowest on %d", m.slot)
+	for _, other := range w.machines {
+		other.slowness[work.Apply] = 3 * tick
+	}
+	m.slowness[work.Apply] = pick(w.rand, 2*election, 3*election)
+	w.kill(m, killed)
+	w.waylay("writes wait while the primary rests", func(p *process) {
+		w.strike(pick(w.rand, ambushers...), pick(w.rand, p.machine, m, w.victim()))
+	})
+	t.sleep(w.span(4 * election))
+	w.start(m, 0)
+	t.sleep(40 * election)
 }
 
 // forgottenVote holds the votes in an election, has the candidate and some of

@@ -121,6 +121,9 @@ var mutants = []mutant{
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
+	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
+		{"replica/courtesy.go", "\t\tc.owed = 0\n", ""}, {"replica/courtesy.go", `max(c.owed-elapsed, 0)`, `max(c.owed, 0)`},
+	}},
 	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `(leading || a.peers`, `(leading && false || a.peers`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
 }
