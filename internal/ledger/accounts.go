@@ -102,7 +102,7 @@ func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 			return AccountExists
 		}
 		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency})
-		a.directory.table.insert(a.directory.table.hash(&op.ID), Ordinal(a.directory.count))
+		a.directory.table.insert(a.directory.table.hash(&op.ID), Ordinal(a.directory.count), func(Ordinal) bool { return false })
 		return Applied
 	}
 	oneCurrency := true

@@ -75,7 +75,7 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 		ops[i] = *transfer(i+1, 1, 1)
 	}
 	// A stranger's word in the table, with the very tag of account count+1.
-	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7)
+	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7, func(Ordinal) bool { return false })
 	routes, resolved := make([]Route, len(ops)), 0
 	a.Directory().Resolve(ops, routes)
 	for i, route := range routes {

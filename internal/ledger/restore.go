@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -62,12 +63,25 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 // Index enters the accounts added so far in the table, which spares Finish that.
 func (r *Restorer) Index() error { return r.index(false) }
 
+// index goes by rounds: the workers each hash some of the accounts, and then each
+// enter those that belong in their share of the table's shards.
 func (r *Restorer) index(shared bool) error {
+	const roundAccounts = 1 << 18
+	d := &r.accounts.directory
+	var sorted [maxWorkers][maxWorkers][]entrant // by who hashed them, and who enters them
 	var errs [maxWorkers]error
-	sideBySide(shared, func(worker, workers int) {
-		errs[worker] = r.accounts.fillShards(r.indexed, uint64(worker*shardCount/workers), uint64(shardCount/workers))
-	})
-	r.indexed = r.accounts.directory.count
+	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
+		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
+		sideBySide(shared, func(worker, workers int) {
+			sorted[worker] = d.sortOut(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
+		})
+		sideBySide(shared, func(worker, workers int) {
+			for from := 0; from < workers && errs[worker] == nil; from++ {
+				errs[worker] = d.enter(sorted[from][worker])
+			}
+		})
+		r.indexed += count
+	}
 	return errors.Join(errs[:]...)
 }
 
@@ -86,37 +100,34 @@ type entrant struct {
 	ordinal Ordinal
 }
 
-// fillShards enters the accounts, after skipping some, that belong in some of the table's shards.
-func (a *Accounts) fillShards(skip int, first, count uint64) error {
-	batch := make([]entrant, 0, 2*Stride)
-	for i := skip; i < a.directory.count; i++ {
-		ordinal := Ordinal(i + 1)
-		if hash := a.directory.table.hash(&a.directory.terms(ordinal).id); hash%shardCount-first < count {
-			batch = append(batch, entrant{hash, ordinal})
-		}
-		if len(batch) == cap(batch) {
-			if err := a.enter(batch); err != nil {
-				return err
-			}
-			batch = batch[:0]
-		}
+// sortOut hashes the accounts after one ordinal and through another, and deals them
+// into some lists by their shards.
+func (d *Directory) sortOut(lists [maxWorkers][]entrant, after, through, shares int) [maxWorkers][]entrant {
+	for i := range lists {
+		lists[i] = lists[i][:0]
 	}
-	return a.enter(batch)
+	for i := after; i < through; i++ {
+		ordinal := Ordinal(i + 1)
+		hash := d.table.hash(&d.terms(ordinal).id)
+		list := &lists[int(hash%shardCount)*shares/shardCount]
+		*list = append(*list, entrant{hash, ordinal})
+	}
+	return lists
 }
 
 // enter overlaps its cache misses as Resolve does.
-func (a *Accounts) enter(batch []entrant) error {
-	touched := slot(0)
-	for _, e := range batch {
-		touched += a.directory.table.first(e.hash)
-	}
-	runtime.KeepAlive(touched)
-	for _, e := range batch {
-		id := a.directory.ID(e.ordinal)
-		if a.directory.table.find(e.hash, func(o Ordinal) bool { return a.directory.ID(o) == id }) != 0 {
-			return fmt.Errorf("account %v is listed twice", id)
+func (d *Directory) enter(entrants []entrant) error {
+	for batch := range slices.Chunk(entrants, 2*Stride) {
+		touched := slot(0)
+		for _, e := range batch {
+			touched += d.table.first(e.hash)
 		}
-		a.directory.table.insert(e.hash, e.ordinal)
+		runtime.KeepAlive(touched)
+		for _, e := range batch {
+			if !d.table.insert(e.hash, e.ordinal, func(o Ordinal) bool { return d.terms(o).id == d.terms(e.ordinal).id }) {
+				return fmt.Errorf("account %v is listed twice", d.ID(e.ordinal))
+			}
+		}
 	}
 	return nil
 }

@@ -65,15 +65,26 @@ func (t *table) find(hash uint64, accept func(Ordinal) bool) Ordinal {
 	}
 }
 
-func (t *table) insert(hash uint64, ordinal Ordinal) {
+// insert enters an ordinal, and reports false instead if there is one with hash's tag
+// that same takes.
+func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bool {
 	i := int(hash % shardCount)
 	s := *t.shards[i].Load()
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
-	if t.counts[i]++; t.counts[i]*4*shardCount > len(s)*(2*shardCount+i) {
+	if (t.counts[i]+1)*4*shardCount > len(s)*(2*shardCount+i) {
 		s = s.doubled()
 		t.shards[i].Store(new(s))
 	}
-	s.place(hash>>32<<32 | uint64(ordinal))
+	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
+		switch found := slot(s[at].Load()); {
+		case found == 0:
+			s[at].Store(hash>>32<<32 | uint64(ordinal))
+			t.counts[i]++
+			return true
+		case found.matches(hash) && same(found.ordinal()):
+			return false
+		}
+	}
 }
 
 // reserve spares an empty table the doublings on its way to count accounts.

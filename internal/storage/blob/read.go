@@ -68,11 +68,18 @@ func (s *Store) ReadChunk(ref Ref, i int) (chunk []byte, err error) {
 }
 
 // ReadAll reads a whole blob and verifies it.
-func (s *Store) ReadAll(ref Ref) (data []byte, err error) {
+func (s *Store) ReadAll(ref Ref) (data []byte, err error) { return s.ReadInto(nil, ref) }
+
+// ReadInto is ReadAll into the memory of an earlier result, if that has room.
+func (s *Store) ReadInto(earlier []byte, ref Ref) (data []byte, err error) {
 	err = s.read(ref, vfs.Direct, func(r *reader) error {
+		size := int(padded(ref.Size))
+		if cap(earlier) < size {
+			earlier = vfs.Aligned(size)
+		}
 		// One huge read would hold up the log's syncs for as long as it took. Hashing
 		// between small ones leaves the disk free half of the time.
-		blocks, sum := vfs.Aligned(int(padded(ref.Size))), newSummer(int(ref.ChunkBytes))
+		blocks, sum := earlier[:size], newSummer(int(ref.ChunkBytes))
 		for at := int64(0); at < ref.Size; at += maxTransferBytes {
 			if err := readFull(r.file, blocks[at:min(at+maxTransferBytes, int64(len(blocks)))], at); err != nil {
 				return err

@@ -71,24 +71,26 @@ func (l *Loader) Finish(m *Manifest, blobs *blob.Store) (*ledger.Accounts, error
 	if l.follow(m); len(m.Parts) == 0 {
 		return ledger.NewAccounts(), nil
 	}
-	readings, started, early := make([]reading, len(m.Parts)), 0, len(l.loaded)
+	// The readings' memory goes round: to touch it for the first time costs more than to fill it.
+	var readings [readAhead + 1]reading
+	started, early := 0, len(l.loaded)
 	defer func() {
-		for i := range started {
+		for i := range readings {
 			readings[i].done.Wait()
 		}
 	}()
-	for i := range readings {
-		for ; started < min(i+1+readAhead, len(readings)); started++ {
-			readings[started].start(blobs, m.Parts[started], started >= early)
+	for i := range m.Parts {
+		for ; started < min(i+len(readings), len(m.Parts)); started++ {
+			readings[started%len(readings)].start(blobs, m.Parts[started], started >= early)
 		}
-		r := &readings[i]
+		r := &readings[i%len(readings)]
 		if r.done.Wait(); r.err == nil && i >= early {
 			r.err = l.addTerms(m, r.terms)
 		}
 		if r.err == nil {
 			r.err = l.restorer.AddBalances(r.balances, m.Parts[i].Accounts)
 		}
-		if r.terms, r.balances = nil, nil; r.err != nil {
+		if r.err != nil {
 			return nil, r.err
 		}
 	}
@@ -125,10 +127,10 @@ type reading struct {
 func (r *reading) start(blobs *blob.Store, part Part, withTerms bool) {
 	read := func() {
 		if withTerms {
-			r.terms, r.err = blobs.ReadAll(part.Terms)
+			r.terms, r.err = blobs.ReadInto(r.terms, part.Terms)
 		}
 		if r.err == nil {
-			r.balances, r.err = blobs.ReadAll(part.Balances)
+			r.balances, r.err = blobs.ReadInto(r.balances, part.Balances)
 		}
 	}
 	if part.Accounts < minReadAhead {
