@@ -124,6 +124,19 @@ func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 	return a.move(route, op.Amount)
 }
 
+// Redo repeats an operation that history records as applied, between these parties
+// if it is a transfer. It reports false if that cannot have been so.
+func (a *Accounts) Redo(op *Op, parties Parties) bool {
+	if op.Kind == OpenAccount {
+		return a.Execute(op, new(Route)) == Applied
+	}
+	return a.has(parties) && a.move(&Route{parties, Unlimited}, op.Amount) == Applied
+}
+
+func (a *Accounts) has(p Parties) bool {
+	return p.Known() && int(max(p.Debit, p.Credit)) <= a.directory.count
+}
+
 func (a *Accounts) move(route *Route, amount int64) Outcome {
 	from, to := a.Balance(route.Debit), a.Balance(route.Credit)
 	switch {

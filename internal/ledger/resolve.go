@@ -78,3 +78,12 @@ func (a *Accounts) Warm(ops []Op, routes []Route) {
 	}
 	runtime.KeepAlive(touched)
 }
+
+// Touch is Warm for one operation that is about to be redone.
+func (a *Accounts) Touch(op *Op, parties Parties) {
+	if a.has(parties) {
+		runtime.KeepAlive(a.Balance(parties.Debit) + a.Balance(parties.Credit))
+	} else if table := a.directory.table; op.Kind == OpenAccount {
+		runtime.KeepAlive(table.first(table.hash(&op.ID)))
+	}
+}

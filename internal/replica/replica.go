@@ -26,7 +26,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
-	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -122,15 +121,19 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	if r.probe == nil {
 		r.probe = func(string) {}
 	}
+	began := env.Now()
 	disk, err := r.openDisk()
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 
+	// A roll call waits until no primary has been heard for an election timeout, and none
+	// was while the disk was being read. More than that would cut others' elections short.
 	r.now = env.Now()
+	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
-	}, disk, r.now)
+	}, disk, began)
 	r.state = r.protocol.State()
 	r.courtesy = newCourtesy(r.tuning.Election)
 	r.front.session = config.Rand.Uint64()
@@ -141,26 +144,8 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 
 	config.Rebuild.Self, config.Rebuild.Sites = config.Slot, config.Sites
 	r.agent = rebuild.New(config.Rebuild, host{r}, r.store, r.log)
-	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History)
+	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History, "executed", r.applied())
 	return r, nil
-}
-
-func (r *Replica) openDisk() (disk vsr.Disk, err error) {
-	config := r.config
-	if r.claim, err = datadir.Claim(config.FS, config.Cluster, config.Slot); err != nil {
-		return disk, err
-	}
-	config.Store.Probe = r.probe
-	if r.store, err = storage.Open(config.FS, config.Store); err != nil {
-		return disk, fmt.Errorf("open the store: %w", err)
-	}
-	if r.log, disk, err = wal.Open(config.FS, r.store.State().Applied, config.Log); err != nil {
-		return disk, fmt.Errorf("open the log: %w", err)
-	}
-	if lost := r.log.Stranded(); lost > 0 {
-		r.logger.Warn("the log is torn or damaged; what follows the damage will be fetched from peers", "entries", lost)
-	}
-	return disk, nil
 }
 
 // Close fails whatever is pending and releases the directory. No job may be running.

@@ -129,6 +129,7 @@ func (s *Store) execute() (count int) {
 		for i := e.from; i < e.to; i++ {
 			s.executeOp(i, e.Time)
 		}
+		entryBytes := m.entryBytes
 		m.advance(e.Entry)
 		settings := m.settings
 		if e.settings != nil {
@@ -141,6 +142,8 @@ func (s *Store) execute() (count int) {
 		// The segment that was open ended under the old settings.
 		if m.settings = settings; checkpointed {
 			s.beginCheckpoint()
+		} else if m.bookmarkDue(entryBytes) {
+			s.beginBookmark()
 		}
 	}
 	s.indexFresh()
@@ -185,7 +188,7 @@ func (s *Store) seal() {
 
 func (s *Store) drain(builder *segment.Builder) {
 	for bytes := builder.Drain(); bytes != nil; bytes = builder.Drain() {
-		s.group.staged = append(s.group.staged, task{write: bytes, chunkBytes: int(s.machine.settings.ChunkBytes)})
+		s.group.staged = append(s.group.staged, task{write: bytes, first: builder.Span().First, chunkBytes: int(s.machine.settings.ChunkBytes)})
 	}
 }
 

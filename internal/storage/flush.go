@@ -1,18 +1,23 @@
 package storage
 
 import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
-// A task is one of three things that Apply asks of Flush.
+// A task is one of four things that Apply asks of Flush.
 type task struct {
 	write      []byte // the next bytes of the segment that is being written
+	first      ledger.Position
 	chunkBytes int
 
 	commit *sealed // all of this segment's bytes have come
 
 	checkpoint *frozen
+	bookmark   *place
 }
 
 // A frozen checkpoint is one that is not yet durable.
@@ -61,9 +66,11 @@ func (s *Store) backlogFull() bool {
 
 // A flusher is what Flush keeps from one step to the next.
 type flusher struct {
-	segment  *blob.Writer
-	unlisted []*sealed // written since the newest checkpoint
-	cached   []*sealed // on disk and still in memory, oldest first
+	segment   *blob.Writer
+	unlisted  []*sealed            // written since the newest checkpoint
+	cached    []*sealed            // on disk and still in memory, oldest first
+	bookmark  *checkpoint.Bookmark // the last since that checkpoint
+	inherited int64                // how much of the next segment an earlier process has written
 }
 
 func (f *flusher) abort() {
@@ -94,6 +101,8 @@ func (s *Store) Flush() error {
 		err = s.writeSegment(next)
 	case next.commit != nil:
 		err = s.commitSegment(next.commit)
+	case next.bookmark != nil:
+		err = s.writeBookmark(next.bookmark)
 	case next.checkpoint == nil:
 		return nil
 	case next.checkpoint.More():
@@ -113,9 +122,10 @@ func (s *Store) Flush() error {
 func (s *Store) writeSegment(t task) (err error) {
 	f := &s.flusher
 	if f.segment == nil {
-		if f.segment, err = s.blobs.Create(t.chunkBytes); err != nil {
+		if f.segment, err = s.blobs.Draft(draftName(t.first), t.chunkBytes, f.inherited); err != nil {
 			return err
 		}
+		f.inherited = 0
 	}
 	s.slabs.Replace(t.write)
 	_, err = f.segment.Write(t.write)
@@ -124,6 +134,9 @@ func (s *Store) writeSegment(t task) (err error) {
 
 func (s *Store) commitSegment(ended *sealed) error {
 	f := &s.flusher
+	if err := s.redirectBookmark(ended); err != nil {
+		return err
+	}
 	ref, err := f.segment.Commit()
 	if err != nil {
 		return err
@@ -164,10 +177,10 @@ func (s *Store) commitCheckpoint(f *frozen) error {
 	if err := checkpoint.Mark(s.fs, k.marker(false)); err != nil {
 		return err
 	}
-	s.flusher.unlisted = nil
+	s.flusher.unlisted, s.flusher.bookmark = nil, nil
 	s.mu.Lock()
 	s.shelf.add(k)
 	s.shelf.untidy = true
 	s.mu.Unlock()
-	return s.settleIndex(k)
+	return errors.Join(s.settleIndex(k), checkpoint.DropBookmarks(s.fs))
 }

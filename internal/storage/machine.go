@@ -45,11 +45,17 @@ func (s *Store) restore(k *kept) (machine, error) {
 		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointTime: k.Base.Time,
 	}
 	for _, listed := range k.manifest.Segments {
-		restored := &sealed{Span: listed.Span}
-		restored.ref.Store(&listed.Ref)
-		m.sealed, m.sealedBytes = append(m.sealed, restored), m.sealedBytes+listed.Size
+		m.list(listed)
 	}
 	return m, nil
+}
+
+// list adds a segment that is on the disk.
+func (m *machine) list(listed checkpoint.Segment) *sealed {
+	restored := &sealed{Span: listed.Span}
+	restored.ref.Store(&listed.Ref)
+	m.sealed, m.sealedBytes = append(m.sealed, restored), m.sealedBytes+listed.Size
+	return restored
 }
 
 // restoreWhole returns the machine as it was at a checkpoint.

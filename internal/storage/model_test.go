@@ -42,6 +42,7 @@ func TestAgainstModel(t *testing.T) {
 		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
 		"store: segment indexed again", "store: a read found rot", "store: the scrubber found rot",
 		"store: damaged checkpoint passed over", "store: execution used a preview", "store: opened without its accounts",
+		"store: skipped to a bookmark", "store: bookmark passed over", "store: damage on the way to a bookmark",
 		"installed", "repaired", "execution met damage",
 	}
 	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
@@ -230,6 +231,8 @@ func (r *trial) restart() {
 	if index := r.store.State().Applied.Index; index < r.durable && !r.rots {
 		r.t.Fatalf("the checkpoint at %d was durable, but the store resumed at %d", r.durable, index)
 	}
+	logged := vsr.Index(1 + r.rng.IntN(2*len(r.truth.entries)))
+	check(r.t, r.store.Skip(func(p vsr.Point) bool { return p.Index <= logged }))
 }
 
 // expect announces entries that are to come, or one that a view change will undo.

@@ -18,6 +18,9 @@ func (s *Store) resume() error {
 	var warmErr error
 	if held[0].large() {
 		warming.Go(func() { warmErr = s.warmIndex(held[0]) })
+		warming.Go(func() { s.options.Meanwhile(held[0].Base) })
+	} else {
+		s.options.Meanwhile(held[0].Base)
 	}
 	chosen, err := s.resumeFromOneOf(held)
 	if warming.Wait(); err != nil || warmErr != nil {

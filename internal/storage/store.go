@@ -17,7 +17,7 @@
 //
 //	Apply, Install    execute entries, or jump to a copied checkpoint
 //	Preview           look for the ids of entries that have yet to commit
-//	Flush             write segments and checkpoints, and delete what has expired
+//	Flush             write segments, checkpoints and bookmarks, and delete what has expired
 //	Compact           write and mend the id index
 //	Scrub             look for rot
 //	Aim, IndexCopied  prepare for an Install
@@ -37,6 +37,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Options are one replica's own. They change nothing that is stored.
@@ -46,6 +47,9 @@ type Options struct {
 	// which most retries and tails ask for. Zero means 256 MiB.
 	MemoryBytes int64
 	Index       idindex.Options
+	// Meanwhile, if set, is other work for the time in which Open loads a checkpoint.
+	// It is told which one, though Open may yet have to fall back on an earlier.
+	Meanwhile func(vsr.Base)
 	// Probe, if set, is told when a rare path is taken.
 	Probe func(name string)
 }
@@ -90,6 +94,9 @@ func Open(fs vfs.FS, options Options) (*Store, error) {
 	}
 	if options.Probe == nil {
 		options.Probe = func(string) {}
+	}
+	if options.Meanwhile == nil {
+		options.Meanwhile = func(vsr.Base) {}
 	}
 	blobs, err := blob.Open(fs)
 	if err != nil {
@@ -144,9 +151,12 @@ func (s *Store) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position, e
 func (s *Store) Blobs() *blob.Store { return s.blobs }
 
 // Close releases the store's files, once all other calls have returned. It
-// writes nothing: what no checkpoint holds is executed again from the log.
+// writes nothing: what no checkpoint or bookmark holds is executed again from the log.
 func (s *Store) Close() error {
-	s.flusher.abort()
+	if draft := s.flusher.segment; draft != nil {
+		draft.Leave()
+	}
+	s.flusher = flusher{}
 	s.blobs.Close()
 	return s.index.close()
 }

@@ -104,6 +104,11 @@ var mutants = []mutant{
 	{name: "rot-is-served", patches: []patch{
 		{"storage/segment/file.go", `!= binary.LittleEndian.Uint32(data[size:]) {`, `!= binary.LittleEndian.Uint32(data[size:]) && false {`},
 	}},
+	{name: "bookmark-redoes-refusals", patches: []patch{{"storage/bookmark.go", `record.Outcome == ledger.Applied && `, `record.Parties.Known() && `}}},
+	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `append(ids, r.Op.ID)`, `append(ids, ledger.ID{})`}}},
+	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointTime, b.EntryBytes`, `= b.CheckpointTime, 0`}}},
+	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.State().Checkpoint.Manifest || `, ``}}},
+	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
 	// Stalls. The last seven were real.

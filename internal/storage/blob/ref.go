@@ -63,10 +63,11 @@ func (s *summer) write(p []byte) {
 }
 
 func (s *summer) finish() (Table, Ref) {
-	if s.size > 0 && s.size%int64(s.chunkBytes) != 0 {
-		s.table = s.chunk.Sum(s.table)
+	table := s.table
+	if s.size%int64(s.chunkBytes) != 0 {
+		table = s.chunk.Sum(table)
 	}
-	return s.table, s.table.ref(s.size, int32(s.chunkBytes))
+	return table, table.ref(s.size, int32(s.chunkBytes))
 }
 
 // Chunks returns the number of chunks. Only the last may be short.

@@ -26,7 +26,7 @@ import (
 const (
 	dir           = "blobs"
 	partialSuffix = ".part" // a download, which a later process may resume
-	tempSuffix    = ".tmp"  // a Writer's file, of no use to a later process
+	tempSuffix    = ".tmp"  // a Writer's file; only a draft is of use to a later process
 )
 
 var (

@@ -1,7 +1,10 @@
 package blob
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	iofs "io/fs"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -12,27 +15,44 @@ const streamBytes = 256 << 10
 // Stream reads a blob from start to end, past the page cache and without verifying
 // it: the caller has checksums of its own. It needs no closing.
 func (s *Store) Stream(ref Ref) io.Reader {
-	return &stream{store: s, ref: ref, buffer: vfs.Aligned(int(padded(min(ref.Size, streamBytes))))}
+	return newStream(ref.Size, func(blocks []byte, offset int64) error {
+		return s.read(ref, vfs.Direct, func(r *reader) error { return readFull(r.file, blocks, offset) })
+	})
+}
+
+// StreamDraft is Stream for as much of a draft as [Writer.Sync] had reported.
+func (s *Store) StreamDraft(name string, size int64) (io.ReadCloser, error) {
+	file, err := s.fs.Open(tempPath(name), vfs.Direct)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", tempPath(name), ErrMissing)
+	} else if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{newStream(size, func(blocks []byte, offset int64) error { return readFull(file, blocks, offset) }), file}, nil
 }
 
 type stream struct {
-	store  *Store
-	ref    Ref
+	size   int64
+	fill   func(blocks []byte, offset int64) error
 	offset int64  // of the next read
 	buffer []byte // aligned
 	unread []byte
 }
 
+func newStream(size int64, fill func(blocks []byte, offset int64) error) *stream {
+	return &stream{size: size, fill: fill, buffer: vfs.Aligned(int(padded(min(size, streamBytes))))}
+}
+
 func (s *stream) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 {
-		length := min(s.ref.Size-s.offset, int64(len(s.buffer)))
+		length := min(s.size-s.offset, int64(len(s.buffer)))
 		if length == 0 {
 			return 0, io.EOF
 		}
-		err := s.store.read(s.ref, vfs.Direct, func(r *reader) error {
-			return readFull(r.file, s.buffer[:padded(length)], s.offset)
-		})
-		if err != nil {
+		if err := s.fill(s.buffer[:padded(length)], s.offset); err != nil {
 			return 0, err
 		}
 		s.unread, s.offset = s.buffer[:length], s.offset+length

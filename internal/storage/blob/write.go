@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"fmt"
+	iofs "io/fs"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -11,7 +12,7 @@ import (
 const maxTransferBytes = 256 << 10
 
 // A Writer streams a new blob to the disk. It is for one goroutine at a time,
-// and must end with Commit or Abort.
+// and must end with Commit, Abort or Leave.
 type Writer struct {
 	store   *Store
 	path    string
@@ -19,18 +20,43 @@ type Writer struct {
 	sum     summer
 	buffer  []byte // aligned; what is not yet written
 	written int64
+
+	synced, inherited int64 // of a draft
 }
 
 // Create starts a blob whose name is not yet known.
 func (s *Store) Create(chunkBytes int) (*Writer, error) {
+	s.mu.Lock()
+	s.temps++
+	path := tempPath(fmt.Sprint(s.temps))
+	s.mu.Unlock()
+	return s.newWriter(path, chunkBytes, s.fs.Create)
+}
+
+// Draft is Create for a blob whose beginning a later process may want, and can have
+// from [Store.StreamDraft] until the next collection. That process says how many bytes
+// it has found sound. It must write the same ones, but they don't go to the disk again.
+func (s *Store) Draft(name string, chunkBytes int, sound int64) (*Writer, error) {
+	path := tempPath(name)
+	if sound > 0 {
+		w, err := s.newWriter(path, chunkBytes, s.fs.Open)
+		if err == nil {
+			w.inherited = sound
+		}
+		if !errors.Is(err, iofs.ErrNotExist) {
+			return w, err
+		}
+	}
+	return s.newWriter(path, chunkBytes, s.fs.Create)
+}
+
+func tempPath(name string) string { return dir + "/" + name + tempSuffix }
+
+func (s *Store) newWriter(path string, chunkBytes int, open func(string, vfs.Mode) (vfs.File, error)) (*Writer, error) {
 	if chunkBytes < 1 || chunkBytes > MaxChunkBytes {
 		return nil, fmt.Errorf("a chunk of %d bytes is out of range: use 1 to %d", chunkBytes, MaxChunkBytes)
 	}
-	s.mu.Lock()
-	s.temps++
-	path := fmt.Sprintf("%s/%d%s", dir, s.temps, tempSuffix)
-	s.mu.Unlock()
-	file, err := s.create(path, func() (vfs.File, error) { return s.fs.Create(path, vfs.Direct) })
+	file, err := s.create(path, func() (vfs.File, error) { return open(path, vfs.Direct) })
 	if err != nil {
 		return nil, err
 	}
@@ -84,13 +110,32 @@ func (w *Writer) pad() {
 	clear(w.buffer[n:])
 }
 
-func (w *Writer) flush() error {
-	if len(w.buffer) == 0 {
-		return nil
+func (w *Writer) flush() (err error) {
+	end := w.written + int64(len(w.buffer))
+	if end > max(w.written, w.inherited) {
+		_, err = w.file.WriteAt(w.buffer, w.written)
 	}
-	n, err := w.file.WriteAt(w.buffer, w.written)
-	w.written, w.buffer = w.written+int64(n), w.buffer[:0]
+	w.written, w.buffer = end, w.buffer[:0]
 	return err
+}
+
+// Sync makes all of a draft durable but what is still in the buffer, and returns how
+// many bytes that is.
+func (w *Writer) Sync() (stored int64, err error) {
+	if w.written > w.synced {
+		err = w.file.Sync()
+		if err == nil && w.synced == 0 {
+			err = w.store.fs.SyncDir(dir)
+		}
+		w.synced = w.written
+	}
+	return w.written, err
+}
+
+// Ref returns the name that Commit would give the blob.
+func (w *Writer) Ref() Ref {
+	_, ref := w.sum.finish()
+	return ref
 }
 
 // Commit makes the blob durable and returns its name.
@@ -120,6 +165,15 @@ func (w *Writer) Abort() {
 	_ = w.store.fs.Remove(w.path)
 	w.store.release(w.path)
 	w.file = nil
+}
+
+// Leave ends the writing of a draft, and keeps its file for a later process.
+func (w *Writer) Leave() {
+	if w.file != nil {
+		_ = w.file.Close() // what matters has been synced
+		w.store.release(w.path)
+		w.file = nil
+	}
 }
 
 // Scratch returns a direct file that has no name, and so vanishes when it is

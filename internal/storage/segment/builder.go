@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -81,6 +82,25 @@ func (m *Image) Read(records []Record, from ledger.Position, limit, maxBytes int
 	return records, nil
 }
 
+// Rest returns an open segment's bytes from an offset on. It ends the last block as
+// Seal would, so that [Scan] can read them.
+func (m *Image) Rest(from int64) (rest []byte) {
+	for _, s := range append(slices.Clip(m.slabs), m.tail) {
+		if skip := max(from-int64(s.offset), 0); skip < int64(len(s.bytes)) {
+			rest = append(rest, s.bytes[skip:]...)
+		}
+	}
+	if m.Count%blockRecords != 0 {
+		rest = binary.LittleEndian.AppendUint32(rest, m.lastChecksum())
+	}
+	return rest
+}
+
+func (m *Image) lastChecksum() uint32 {
+	block := len(m.offsets) - 1
+	return checksum(m.firstIn(block), m.tail.bytes[m.offsets[block]-m.tail.offset:])
+}
+
 // A Builder makes one segment. It only ever appends to its memory, which lets
 // readers and the disk have the beginning while the rest is being made.
 type Builder struct {
@@ -138,9 +158,7 @@ func (b *Builder) nextSlab() {
 
 func (b *Builder) endBlock() {
 	m := &b.image
-	block := len(m.offsets) - 1
-	sum := checksum(m.firstIn(block), m.tail.bytes[m.offsets[block]-m.tail.offset:])
-	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, sum)
+	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, m.lastChecksum())
 }
 
 // Seal ends a segment that is not empty. Drain then gives the rest of its bytes.

@@ -9,30 +9,48 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// ScanIDs is [IDs] for a segment that is read once, from its start. It checks every
-// block, and needs neither the table nor memory for the whole.
-func ScanIDs(r io.Reader, span Span) ([][16]byte, error) {
+// Scan visits the blocks of a segment that is read once, from its start. It checks
+// each first, and needs neither the table nor memory for the whole. The records
+// have no positions, and last only as long as the visit.
+func Scan(r io.Reader, span Span, visit func(block []Record) error) error {
 	window := int(min(span.Size, int64(maxBlockBytes)))
-	in, ids := bufio.NewReaderSize(r, 8*window), make([][16]byte, 0, span.Count)
-	var record Record
-	for len(ids) < span.Count {
+	in, records := bufio.NewReaderSize(r, 8*window), make([]Record, min(blockRecords, span.Count))
+	for done := 0; done < span.Count; done += len(records) {
 		block, err := in.Peek(window)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
+			return err
 		}
-		first, rest, ok := span.First+ledger.Position(len(ids)), block, true
+		records = records[:min(blockRecords, span.Count-done)]
+		rest, ok := block, true
 		var c coder
-		for n := min(blockRecords, span.Count-len(ids)); n > 0 && ok; n-- {
-			rest, ok = c.decode(rest, &record)
-			ids = append(ids, record.Op.ID)
+		for i := 0; i < len(records) && ok; i++ {
+			rest, ok = c.decode(rest, &records[i])
 		}
-		size := len(block) - len(rest)
+		first, size := span.First+ledger.Position(done), len(block)-len(rest)
 		if len(rest) < checksumBytes || !ok || checksum(first, block[:size]) != binary.LittleEndian.Uint32(rest) {
-			return nil, ErrDamaged
+			return ErrDamaged
+		}
+		if err := visit(records); err != nil {
+			return err
 		}
 		if _, err := in.Discard(size + checksumBytes); err != nil {
-			return nil, err
+			return err
 		}
+	}
+	return nil
+}
+
+// ScanIDs is [IDs] by way of [Scan].
+func ScanIDs(r io.Reader, span Span) ([][16]byte, error) {
+	ids := make([][16]byte, 0, span.Count)
+	err := Scan(r, span, func(block []Record) error {
+		for i := range block {
+			ids = append(ids, block[i].Op.ID)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return ids, nil
 }

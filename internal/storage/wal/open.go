@@ -21,12 +21,35 @@ import (
 // copy of the promise is intact, the disk has no history, and its view is that
 // of its last entry.
 func Open(disk vfs.FS, base vsr.Base, options Options) (*Log, vsr.Disk, error) {
-	if err := disk.MkdirAll(dir); err != nil {
-		return nil, vsr.Disk{}, fmt.Errorf("wal: %w", err)
-	}
+	return Survey(disk, base).Open(options)
+}
+
+// A Finding is the half of [Open] that only reads, and so can be done on a guess at
+// the base. It must end with Open or Discard.
+type Finding struct {
+	log   *Log
+	found *replay
+	err   error
+}
+
+// Survey reads and verifies the log that continues base.
+func Survey(disk vfs.FS, base vsr.Base) *Finding {
 	l, found, err := load(disk, base)
-	if err != nil {
-		return nil, vsr.Disk{}, err
+	return &Finding{l, found, err}
+}
+
+// Discard closes the files, unchanged.
+func (f *Finding) Discard() {
+	if f.err == nil {
+		_ = f.log.Close() // nothing was written
+	}
+}
+
+// Open does the rest of [Open].
+func (f *Finding) Open(options Options) (*Log, vsr.Disk, error) {
+	l, found := f.log, f.found
+	if f.err != nil {
+		return nil, vsr.Disk{}, f.err
 	}
 	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, defaultFileBytes))
 	if err := l.settle(found); err != nil {
@@ -66,8 +89,11 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	}
 	l := &Log{fs: disk, control: control, numbered: control.state.firstFile}
 	found := &replay{base: base, disk: vsr.Disk{Base: base}}
-	err = l.list()
-	for i := 0; i < len(l.files) && err == nil; i++ {
+	first := 0
+	if err = l.list(); err == nil {
+		first, err = found.firstNeeded(l.files)
+	}
+	for i := first; i < len(l.files) && err == nil; i++ {
 		err = found.scan(l.files[i])
 	}
 	if err != nil {
@@ -113,6 +139,9 @@ func (l *Log) list() error {
 // the log don't join it today, but could once the hole before them was filled,
 // so they are cut off. For the same reason no file is written by two processes.
 func (l *Log) settle(found *replay) error {
+	if err := l.fs.MkdirAll(dir); err != nil {
+		return err
+	}
 	state := l.control.state
 	state.promise = found.disk.Promise
 	keep := 0
@@ -154,16 +183,45 @@ type link struct {
 	parent vsr.Hash
 }
 
-func (r *replay) scan(file *logFile) error {
-	size := int(vfs.RoundUp(file.size))
+// firstNeeded returns the last file that begins at or before base. Its first entry
+// replaced all that was written until then after base, so earlier files could add only
+// entries that the checkpoint covers. They are up to half of the log, and stay unread.
+func (r *replay) firstNeeded(files []*logFile) (int, error) {
+	const peekBytes = 512 << 10 // nearly any entry
+	for i, file := range slices.Backward(files) {
+		data, err := r.read(file, min(file.size, peekBytes))
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range frames(data, file.number) {
+			if e.Index <= r.base.Index {
+				return i, nil
+			}
+			break
+		}
+	}
+	return 0, nil
+}
+
+// read returns the beginning of a file, which lasts until the next call.
+func (r *replay) read(file *logFile, length int64) ([]byte, error) {
+	size := int(vfs.RoundUp(length))
 	if len(r.buffer) < size {
 		r.buffer = vfs.Aligned(size)
 	}
 	n, err := file.ReadAt(r.buffer[:size], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return r.buffer[:n], err
+}
+
+func (r *replay) scan(file *logFile) error {
+	data, err := r.read(file, file.size)
+	if err != nil {
 		return err
 	}
-	for offset, e := range frames(r.buffer[:n], file.number) {
+	for offset, e := range frames(data, file.number) {
 		r.add(e, place{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash})
 	}
 	// The uncommitted tail outlives the buffer.

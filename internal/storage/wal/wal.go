@@ -97,6 +97,13 @@ func (l *Log) Last() vsr.Index {
 	return l.next() - 1
 }
 
+// Has reports whether the durable log passes through p.
+func (l *Log) Has(p vsr.Point) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return p.Index >= l.first && p.Index < l.next() && l.places[p.Index-l.first].hash == p.Hash
+}
+
 func (l *Log) next() vsr.Index { return l.first + vsr.Index(len(l.places)) }
 
 // Stranded returns how many intact entries [Open] gave up because they lay past

@@ -331,3 +331,23 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+// A restart leaves the files before its checkpoint unread, but keeps them for one that
+// has to fall back on the checkpoint before.
+func TestOpenReadsOnlyFromTheCheckpointOn(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{}, 100, 3000)
+	l, _ := open(t, disk, vsr.Base{}, 32<<10)
+	for i := range entries {
+		prepare(t, l)
+		check(t, l.Write(vsr.Write{Entries: entries[i : i+1]}))
+	}
+	for _, covered := range []int{97, 80, 81, 40, 0} {
+		disk = disk.Clone()
+		l, found := open(t, disk, baseOf(entries[:covered]), 32<<10)
+		const perFile = 8
+		if first := int(l.First()); found.Head() != entries[99].Point || first > covered+1 || first <= covered-perFile {
+			t.Errorf("with a checkpoint at %d, the log runs from %d to %v", covered, first, found.Head())
+		}
+		prepare(t, l)
+	}
+}

@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// roomy segments outgrow a writer's buffer, so that bookmarks rely on drafts.
+var roomy = Settings{SegmentBytes: 14 << 10, CheckpointBytes: 48 << 10, ChunkBytes: 128}
+
+// mixedLog has every outcome, and about twelve entries between two bookmarks.
+func mixedLog(count int) []*vsr.Entry {
+	log, load := &chain{}, &workload{rng: rand.New(rand.NewPCG(3, 3)), accounts: 40}
+	entries := []*vsr.Entry{log.next(vsr.KindFounding, roomy.Encode())}
+	for range count {
+		ops := make([]ledger.Op, 20)
+		for i := range ops {
+			ops[i] = load.next()
+		}
+		entries = append(entries, log.operations(ops...))
+	}
+	return entries
+}
+
+func restart(t *testing.T, fs *memfs.FS, reached map[string]int) *Store {
+	t.Helper()
+	options := tiny
+	options.Probe = func(name string) { reached[name]++ }
+	s := open(t, fs, options)
+	check(t, s.Skip(func(vsr.Point) bool { return true }))
+	return s
+}
+
+// runUntilCut executes entries one by one, and returns the last one that a durable
+// bookmark or checkpoint is known to cover.
+func runUntilCut(t *testing.T, s *Store, entries []*vsr.Entry) (safe vsr.Index) {
+	t.Helper()
+	var err error
+	for state := s.State(); err == nil; state = s.State() {
+		if safe = max(safe, state.Checkpoint.Base.Index); s.flusher.bookmark != nil {
+			safe = s.flusher.bookmark.Manifest.Base.Index
+		}
+		switch {
+		case state.FlushDue || state.CompactDue:
+			err = errors.Join(s.Flush(), s.Compact())
+		case int(state.Applied.Index) < len(entries):
+			_, _, err = s.Apply(entries[state.Applied.Index:][:1], false)
+		default:
+			return safe
+		}
+	}
+	if !errors.Is(err, errPowerCut) {
+		t.Fatal(err)
+	}
+	return safe
+}
+
+// Among the cuts are those around the renaming of a draft and the writing of a
+// checkpoint. Each is followed by a second, while the draft is being taken up again.
+func TestNoPowerCutCostsABookmark(t *testing.T) {
+	entries, rng, reached := mixedLog(110), rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	whole := memfs.New()
+	undisturbed := restart(t, whole, reached)
+	runUntilCut(t, undisturbed, entries)
+	for calls := range whole.Calls() {
+		fs := memfs.New()
+		s := restart(t, fs, reached)
+		for _, fuse := range []int{calls, rng.IntN(12)} {
+			fs.FailAfter(fuse, errPowerCut)
+			safe := runUntilCut(t, s, entries)
+			fs = fs.Crash(rng)
+			if s = restart(t, fs, reached); s.State().Applied.Index < safe {
+				t.Fatalf("cut at call %d: resumed at entry %d, though %d was safe", calls, s.State().Applied.Index, safe)
+			}
+		}
+		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+			t.Fatalf("cut at call %d: ended as %+v", calls, s.State())
+		}
+	}
+	for _, name := range []string{"store: a bookmark's open segment had ended", "store: a bookmark's open segment was a draft"} {
+		if reached[name] == 0 {
+			t.Errorf("no cut reached %q", name)
+		}
+	}
+}
+
+func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
+	entries, rng, reached := mixedLog(130), rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	undisturbed := restart(t, memfs.New(), reached)
+	runUntilCut(t, undisturbed, entries)
+	for stop := 10; stop < 80; stop++ {
+		fs := memfs.New()
+		s := restart(t, fs, reached)
+		runUntilCut(t, s, entries[:stop])
+		fs = fs.Crash(rng)
+		fs.Rot(rng, func(name string) bool {
+			for _, each := range s.flusher.unlisted {
+				if name == each.ref.Load().Path() {
+					return true
+				}
+			}
+			return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-")
+		})
+		s = restart(t, fs, reached)
+		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+			t.Fatalf("stopped at entry %d: ended as %+v", stop, s.State())
+		}
+	}
+	if reached["store: damage on the way to a bookmark"] == 0 {
+		t.Error("no rot was met")
+	}
+}
+
+func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
+	fs := memfs.New()
+	s := restart(t, fs, map[string]int{})
+	last := runUntilCut(t, s, mixedLog(30))
+	s = open(t, fs.Clone(), tiny)
+	check(t, s.Skip(func(p vsr.Point) bool { return p.Index < last }))
+	if at := s.State().Applied.Index; at == 0 || at >= last {
+		t.Errorf("the log ends before the bookmark at entry %d, and the store resumed at %d", last, at)
+	}
+}

@@ -1,0 +1,119 @@
+package checkpoint
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	iofs "io/fs"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A Bookmark is the state after some entry between two checkpoints, but for the
+// accounts. Those follow from the checkpoint's and from the records since, so it
+// costs little however many there are.
+//
+// It is local, and only a hint: the log can make again all that it holds.
+type Bookmark struct {
+	From blob.Ref // the checkpoint's manifest; zero before the first
+	// Manifest lists only the segments since that checkpoint, and no parts.
+	Manifest       Manifest
+	CheckpointTime int64
+	EntryBytes     int64
+	Open           OpenSegment
+
+	Slot int // which of the two files it is in
+}
+
+// An OpenSegment is the beginning of the segment that follows a bookmark's last.
+type OpenSegment struct {
+	Count  int      // of its records
+	Stored int64    // how many of its bytes are in its draft, or in Ended
+	Ended  blob.Ref // what the draft was about to become, if anything
+	Rest   []byte   // the other bytes, with a checksum for the last block
+}
+
+// Bookmarks are written to two files in turn. So a torn one leaves the one before,
+// and so does one that has run ahead of this disk's log.
+var bookmarkFiles = [...]string{Dir + "/bookmark-0", Dir + "/bookmark-1"}
+
+// End returns the position after the last one assigned.
+func (b *Bookmark) End() ledger.Position { return b.Manifest.End() + ledger.Position(b.Open.Count) }
+
+func (b *Bookmark) encode() []byte {
+	out := wire.AppendBytes(b.From.Append(make([]byte, 8, 512+len(b.Open.Rest))), b.Manifest.Encode())
+	for _, field := range [...]int64{b.CheckpointTime, b.EntryBytes, int64(b.Open.Count), b.Open.Stored} {
+		out = binary.AppendVarint(out, field)
+	}
+	out = wire.AppendBytes(b.Open.Ended.Append(out), b.Open.Rest)
+	binary.LittleEndian.PutUint64(out, xxh3.Hash(out[8:]))
+	return out
+}
+
+func decodeBookmark(data []byte) (b *Bookmark, ok bool) {
+	r := wire.NewReader(data)
+	if sum := r.Uint64(); r.Err() != nil || sum != xxh3.Hash(data[8:]) {
+		return nil, false
+	}
+	b = &Bookmark{From: blob.ReadRef(r)}
+	manifest, err := Decode(r.Bytes())
+	if err != nil {
+		return nil, false
+	}
+	b.Manifest, b.CheckpointTime, b.EntryBytes = *manifest, r.Varint(), r.Varint()
+	b.Open = OpenSegment{Count: int(r.Varint()), Stored: r.Varint(), Ended: blob.ReadRef(r), Rest: r.Bytes()}
+	r.Require(b.Open.Count >= 0 && b.Open.Count <= math.MaxInt32 && b.Open.Stored >= 0)
+	return b, r.Finish() == nil
+}
+
+// WriteAfter durably stores b, and spares the file of the last one, which may be nil.
+func (b *Bookmark) WriteAfter(last *Bookmark, fs vfs.FS) error {
+	if b.Slot = 0; last != nil {
+		b.Slot = 1 - last.Slot
+	}
+	file, err := fs.Create(bookmarkFiles[b.Slot], vfs.Cached)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(b.encode(), 0); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return fs.SyncDir(Dir)
+}
+
+// Bookmarks returns those on a disk that are intact, newest first.
+func Bookmarks(fs vfs.FS) (found []*Bookmark, err error) {
+	for slot, name := range bookmarkFiles {
+		data, err := vfs.ReadFile(fs, name)
+		if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+			return nil, err
+		}
+		if b, ok := decodeBookmark(data); ok {
+			b.Slot, found = slot, append(found, b)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Bookmark) int {
+		return cmp.Or(cmp.Compare(b.Manifest.Base.Index, a.Manifest.Base.Index), cmp.Compare(b.Open.Ended.Size, a.Open.Ended.Size))
+	})
+	return found, nil
+}
+
+// DropBookmarks deletes them, once a checkpoint has passed them. A crash may undo that.
+func DropBookmarks(fs vfs.FS) error {
+	for _, name := range bookmarkFiles {
+		if err := fs.Remove(name); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
