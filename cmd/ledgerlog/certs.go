@@ -1,16 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/dev"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 type certsVerb struct {
-	Config string `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description, which names the directory to write."`
+	Config string `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description, which names the directory to write. By default ./cluster.toml."`
 
 	Create  certsCreateVerb  `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
 	Client  certsClientVerb  `cmd:"" help:"Make or renew one client's certificate."`
@@ -21,7 +23,7 @@ type certsVerb struct {
 type certsCreateVerb struct{}
 
 func (certsCreateVerb) Run(parent *certsVerb) error {
-	cluster, err := config.Load(parent.Config)
+	cluster, err := config.Load(cmp.Or(parent.Config, dev.ConfigName))
 	if err != nil {
 		return err
 	}
@@ -43,7 +45,7 @@ type certsClientVerb struct {
 }
 
 func (v *certsClientVerb) Run(parent *certsVerb) error {
-	cluster, err := config.Load(parent.Config)
+	cluster, err := findCluster(parent.Config)
 	if err != nil {
 		return err
 	}
@@ -59,7 +61,7 @@ type certsReplicaVerb struct {
 }
 
 func (v *certsReplicaVerb) Run(parent *certsVerb) error {
-	cluster, err := config.Load(parent.Config)
+	cluster, err := findCluster(parent.Config)
 	if err != nil {
 		return err
 	}
@@ -78,7 +80,7 @@ type certsRevokeVerb struct {
 }
 
 func (v *certsRevokeVerb) Run(parent *certsVerb) error {
-	cluster, err := config.Load(parent.Config)
+	cluster, err := findCluster(parent.Config)
 	if err != nil {
 		return err
 	}

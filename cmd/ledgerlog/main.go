@@ -11,10 +11,13 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/server"
 )
 
 // verbs lists the commands. Each has a file of its own.
 type verbs struct {
+	Version kong.VersionFlag `help:"Show which build this is."`
+
 	Dev   devVerb   `cmd:"" group:"Try it:" help:"Run a whole cluster on this machine."`
 	Bench benchVerb `cmd:"" group:"Try it:" help:"Put a cluster under load, measure it, and perhaps record a history to check."`
 
@@ -24,7 +27,7 @@ type verbs struct {
 	Lookup   lookupVerb   `cmd:"" group:"Use a cluster:" help:"Find an operation by its id."`
 	Tail     tailVerb     `cmd:"" group:"Use a cluster:" help:"Print the log."`
 
-	Certs   certsVerb   `cmd:"" group:"Run a cluster:" help:"Make and renew certificates."`
+	Certs   certsVerb   `cmd:"" group:"Run a cluster:" help:"Make, renew and revoke certificates."`
 	Start   startVerb   `cmd:"" group:"Run a cluster:" help:"Run one replica: the same for a first start, a restart and a blank disk."`
 	Init    initVerb    `cmd:"" group:"Run a cluster:" help:"Found a new cluster, once all of its replicas are running."`
 	Status  statusVerb  `cmd:"" group:"Run a cluster:" help:"Show every replica, and how many more may fail. Needs no quorum."`
@@ -46,18 +49,30 @@ Exit codes: 0 done; 1 failed, and nothing was committed; 2 the ledger declined o
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	command := kong.Parse(&verbs{},
 		kong.Name("ledgerlog"),
 		kong.Description(description),
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"dev_dir": devDir},
+		kong.Vars{"dev_dir": devDir, "version": server.Build()},
+		kong.Exit(exit),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	err := command.Run()
 	if errors.Is(err, client.ErrUnknown) {
 		err = exitError{err, exitUnknown}
 	}
 	command.FatalIfErrorf(err)
+}
+
+// exit keeps to the codes that are promised: the parser has one of its own for a bad flag.
+func exit(code int) {
+	if code > exitUnknown {
+		code = 1
+	}
+	os.Exit(code)
 }
 
 // An exitError ends the program with a code of its own.

@@ -62,7 +62,7 @@ func (v *ceilingVerb) Run(ctx context.Context) error {
 	if v.Rate == 0 {
 		fmt.Println("Rebuilds now have no ceiling.")
 	} else {
-		fmt.Printf("Rebuilds now copy at most %v a second. To make that last, set rebuild.ceiling in the configuration.\n", v.Rate)
+		fmt.Printf("Each replica now serves, or fetches, at most %v a second for rebuilds, until it restarts.\nTo make that last, set rebuild.ceiling in the configuration.\n", v.Rate)
 	}
 	return nil
 }

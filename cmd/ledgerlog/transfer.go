@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -13,7 +14,7 @@ import (
 type transferVerb struct {
 	From   client.ID `arg:"" help:"The account that pays."`
 	To     client.ID `arg:"" help:"The account that is paid."`
-	Amount int64     `arg:"" help:"In minor units, such as cents."`
+	Amount amount    `arg:"" help:"In minor units, such as cents."`
 	ID     client.ID `help:"A UUID or a short name. With the same id, the command can be repeated and the money moves once. By default a new UUID."`
 	Memo   string    `help:"Up to 1,024 bytes, kept with the transfer."`
 	format
@@ -21,8 +22,18 @@ type transferVerb struct {
 }
 
 func (v *transferVerb) Run(ctx context.Context) error {
-	transfer := client.Transfer{ID: v.ID, Debit: v.From, Credit: v.To, Amount: v.Amount, Memo: []byte(v.Memo)}
+	transfer := client.Transfer{ID: v.ID, Debit: v.From, Credit: v.To, Amount: int64(v.Amount), Memo: []byte(v.Memo)}
 	return submit(ctx, &v.target, v.format, transfer.Op())
+}
+
+type amount int64
+
+func (a *amount) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	if *a = amount(n); err != nil {
+		return fmt.Errorf("%q is not a whole number of minor units: for 25.00, write 2500", text)
+	}
+	return nil
 }
 
 // submit commits one operation, and prints what came of it.

@@ -18,6 +18,6 @@ func (v *verifyVerb) Run() error {
 	if problems > 0 {
 		return fmt.Errorf("found %d problems: start the replica, and it will repair damaged files from its peers", problems)
 	}
-	fmt.Println("\nNo problem found.")
+	fmt.Println("\nNo problem found in the checksums, the hash chain or the conservation of money.")
 	return nil
 }

@@ -12,6 +12,14 @@ import (
 	"time"
 )
 
+// Build says what this program was built from, as far as the Go tool recorded it.
+func Build() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version + " " + info.GoVersion
+	}
+	return "unknown"
+}
+
 // maxProcessors is more than a replica uses at its peak. Given more, Go's
 // scheduler spreads the same work over more threads, which then spend their time
 // being woken; journal/wake-ups.md has the figures.

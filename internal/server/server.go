@@ -83,7 +83,7 @@ func Run(ctx context.Context, o Options) error {
 	})
 	monitor.Mount(door, replica.Status, credentials.Expires)
 	o.Logger.Info("listening", "cluster", o.Config.Name, "slot", o.Slot, "dir", o.Dir,
-		"peers", ports.peer.Addr(), "clients", ports.client.Addr())
+		"peers", ports.peer.Addr(), "clients", ports.client.Addr(), "build", Build())
 
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
