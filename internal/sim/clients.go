@@ -34,6 +34,7 @@ type request struct {
 	at       *process
 	horizon  ledger.Position
 	ended    bool
+	settled  bool // its receipts have been checked, so it accounts for nothing that runs later
 	err      error
 	receipts []ledger.Receipt
 	answer   replica.Answer
@@ -101,7 +102,11 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon == 0 || r.horizon >= oldest }) {
 		violate(exactlyOnce, "%v runs with history from %d on, which is past the horizon of every attempt", op.ID, oldest)
 	}
-	if o.receipts = append(o.receipts, receipt); len(o.receipts) > 1 && !receipt.Duplicate && receipt.Outcome != ledger.IDConflict {
+	runs := !receipt.Duplicate && receipt.Outcome != ledger.IDConflict
+	if runs && !slices.ContainsFunc(o.open, func(r *request) bool { return !r.settled }) {
+		violate(exactlyOnce, "%v runs at position %d, after every attempt has had its receipt", op.ID, receipt.Position)
+	}
+	if o.receipts = append(o.receipts, receipt); len(o.receipts) > 1 && runs {
 		w.probes["sim: id is used again after it expired"]++
 	}
 }
@@ -150,6 +155,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 		violate(soundness, "%v answered %d operations with %d receipts and %v", r.at, len(ops), len(r.receipts), r.err)
 	}
 	w.probes["sim: write acknowledged"]++
+	r.settled = true
 	for i, receipt := range r.receipts {
 		switch o := ops[i]; {
 		case receipt.Position < oldest:

@@ -211,6 +211,13 @@ func (s *script) clientCommand(verb string, words []string) bool {
 			}
 			return "absent"
 		})
+	case "bulk":
+		ops := make([]*operation, s.number(words[0]))
+		for i := range ops {
+			ops[i] = s.newOperation()
+		}
+		s.write(s.process(words[2]), ops...)
+		s.runFor(tick)
 	case "load":
 		for range s.number(words[0]) {
 			s.write(s.process(words[2]), s.newOperation())
@@ -340,6 +347,8 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			p.stopClock()
 		case "start-clock":
 			p.startClock()
+		case "skew":
+			m.skew += time.Duration(s.number(words[0])) * election
 		case "hang":
 			p.hang(work.Log)
 		case "hang-reads":
@@ -348,6 +357,8 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			p.hang(work.Apply)
 		case "unhang":
 			p.unhang(work.Log)
+		case "unhang-execution":
+			p.unhang(work.Apply)
 		default:
 			s.t.Fatalf("%s: no such command", s.where)
 		}
