@@ -82,7 +82,8 @@ func (p *process) String() string {
 // start runs a process on a machine that has none. If fuse is positive, the
 // process dies after that many disk calls, perhaps before it has opened its files.
 func (w *world) start(m *machine, fuse int) {
-	if m.process != nil {
+	// A trap may still hold a machine that was scrapped when its twin took its place.
+	if m.process != nil || m != w.machines[m.slot] && m != w.twins[m.slot] {
 		return
 	}
 	w.mount(m)
