@@ -21,11 +21,16 @@ func (b budget) filterBytes() int64  { return int64(b) - int64(b)/8 }
 // filtersFor says how many filters of a size a new section gets. They are built in
 // memory, of which other unfinished runs have taken some, so it leaves out those
 // that do not fit or would push too many others out.
-func (b budget) filtersFor(filterBytes, taken int64) int64 {
+func (b budget) filtersFor(c class, filterBytes, taken int64) int64 {
 	if filterBytes == 0 {
 		return 0
 	}
-	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, maxFilters)
+	// An id asks few large runs, and a time-ordered id few of any size.
+	most := int64(maxFilters)
+	if c == timed || filterBytes > int64(b)/128 {
+		most--
+	}
+	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, most)
 }
 
 // slackBytes must be left over for a filter to be loaded, so that the comings and
@@ -38,7 +43,7 @@ func (b budget) tableIDs() int {
 	return 1 << (bits.Len64(uint64(ids)) - 1)
 }
 
-// timedDiscount says how much more seldom a timed section is asked than a
+// timedDiscount says how much more seldom an old timed section is asked than a
 // scattered one: only by retries and by clients whose clocks are off.
 const timedDiscount = 16
 
@@ -63,7 +68,7 @@ func (p place) price() int64 {
 	for range p.number {
 		price *= filterGain
 	}
-	if p.class == timed {
+	if p.class == timed && p.run.demand.shares[timed]*timedDiscount < 1 {
 		price *= timedDiscount
 	}
 	return price
@@ -88,21 +93,14 @@ type load struct {
 
 // balanceFilters takes one step toward having the most useful filters in memory.
 func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
-	evict, wanted := x.chooseFilters()
-	for _, p := range evict {
-		x.mu.Lock()
-		evicted := *p.filter()
-		*p.filter() = filter{}
-		x.mu.Unlock()
-		evicted.free()
-	}
-	l := &x.chores.load
-	if !slices.Contains(wanted, l.place) {
+	x.chooseFilters()
+	c, l := &x.chores, &x.chores.load
+	if !slices.Contains(c.wanted, l.place) {
 		l.abandon()
-		if len(wanted) == 0 {
+		if len(c.wanted) == 0 {
 			return false, nil
 		}
-		*l = load{place: wanted[0], partial: newFilter(wanted[0].number, wanted[0].blocks(), x.disk.blockBytes)}
+		*l = load{place: c.wanted[0], partial: newFilter(c.wanted[0].number, c.wanted[0].blocks(), x.disk.blockBytes)}
 	}
 	piece := l.partial.bytes[l.done:min(l.done+stepBytes, len(l.partial.bytes))]
 	if err := l.run.read(piece, l.firstBlock()+int64(l.done/x.disk.blockBytes)); err != nil {
@@ -115,6 +113,7 @@ func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
 		x.mu.Lock()
 		*l.filter() = l.partial
 		x.mu.Unlock()
+		c.wanted = slices.DeleteFunc(c.wanted, func(p place) bool { return p == l.place })
 		*l = load{}
 	}
 	return true, nil
@@ -125,27 +124,47 @@ func (l *load) abandon() {
 	*l = load{}
 }
 
-// chooseFilters returns the filters that must leave memory, and those that should enter it.
-func (x *Index) chooseFilters() (evict, wanted []place) {
-	var places []place
+// A choice is all that the best set of filters depends on.
+type choice struct {
+	surveys uint64
+	room    int64
+}
+
+// chooseFilters evicts the filters that must leave memory, and lists those that should enter it.
+func (x *Index) chooseFilters() {
+	c, room := &x.chores, x.budget.filterBytes()-x.chores.filterBytes()
 	x.mu.RLock()
-	for _, r := range x.runs {
+	if c.chosen == (choice{x.surveys, room}) {
+		x.mu.RUnlock()
+		return
+	}
+	c.chosen, c.wanted = choice{x.surveys, room}, nil
+	runs := slices.Clone(x.runs)
+	x.mu.RUnlock()
+
+	var places []place
+	weigh(runs)
+	for _, r := range runs {
 		places = r.places(places)
 	}
-	x.mu.RUnlock()
 	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(a.price(), b.price()) })
-
-	room := x.budget.filterBytes() - x.chores.filterBytes()
 	for _, p := range places {
 		switch size, resident := p.bytes(), p.filter().resident(); {
 		case resident && size <= room:
 			room -= size
 		case resident:
-			evict = append(evict, p)
+			x.evict(p)
 		case size <= room-x.budget.slackBytes():
 			room -= size
-			wanted = append(wanted, p)
+			c.wanted = append(c.wanted, p)
 		}
 	}
-	return evict, wanted
+}
+
+func (x *Index) evict(p place) {
+	x.mu.Lock()
+	evicted := *p.filter()
+	*p.filter() = filter{}
+	x.mu.Unlock()
+	evicted.free()
 }

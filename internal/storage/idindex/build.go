@@ -67,7 +67,7 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 		section.homes = homesFor(ids[c], d.blockBytes)
 		section.filterBlocks = filterBlocksFor(ids[c], d.blockBytes)
 		filterBytes := section.filterBlocks * int64(d.blockBytes)
-		section.filterCount = x.budget.filtersFor(filterBytes, taken)
+		section.filterCount = x.budget.filtersFor(class(c), filterBytes, taken)
 		taken += section.filterCount * filterBytes
 		for i := range int(section.filterCount) {
 			section.filters[i] = newFilter(i, section.filterBlocks, d.blockBytes)

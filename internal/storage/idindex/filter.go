@@ -9,10 +9,10 @@ const (
 	// A filter has four bits an id, and lets one absent id in filterGain through.
 	filterBitsPerID = 4
 	filterGain      = 6
-	// maxFilters in a row let through one in 10,000. That is stricter than is usual,
+	// maxFilters in a row let through one in 60,000. That is stricter than is usual,
 	// because a false alarm is a disk read on the serial path, and costs as much as
 	// several thousand probes.
-	maxFilters = 5
+	maxFilters = 6
 )
 
 // A filter is a small Bloom filter: a key sets three bits of one 64-bit word.
@@ -41,7 +41,7 @@ func ceilDivide(a, b int64) int64 { return (a + b - 1) / b }
 
 func newFilter(number int, blocks int64, blockBytes int) filter {
 	return filter{
-		region:     allocate(int(blocks) * blockBytes),
+		region:     allocate(int(blocks)*blockBytes, minMappedFilterBytes),
 		blockBytes: uint64(blockBytes), blocks: uint64(blocks),
 		salt: uint64(number+1) * 0xa0761d6478bd642f,
 	}

@@ -2,7 +2,6 @@ package idindex
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 )
@@ -40,15 +39,15 @@ type read struct {
 
 // A search is the working memory for one piece of a batch.
 type search struct {
-	start            int // of the piece, in the batch
-	keys             []key
-	questions        [classes][]question
-	earliest, latest tick // of the timed questions
-	timely, passed   []question
-	found            []candidate
-	reads            []read
-	probes           int
-	pages            [maxReaders]page
+	start          int // of the piece, in the batch
+	keys           []key
+	questions      [classes][]question
+	times          timeline // of the timed questions
+	timely, passed []question
+	found          []candidate
+	reads          []read
+	probes         int
+	pages          [maxReaders]page
 }
 
 var searches = sync.Pool{New: func() any { return new(search) }}
@@ -92,9 +91,7 @@ func (x *Index) Suspects(ids [][16]byte) (places []int) {
 	for start := 0; start < len(ids); start += pieceIDs {
 		s.prepare(x.disk.seed, ids, start)
 		x.mu.RLock()
-		for _, r := range x.runs {
-			s.askRun(r)
-		}
+		s.askRuns(x.runs)
 		x.mu.RUnlock()
 	}
 	for _, r := range s.reads {
@@ -117,9 +114,9 @@ func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 		s.keys = append(s.keys, k)
 		s.questions[k.class()] = append(s.questions[k.class()], question{i, k.hash(), tickOf(&ids[i])})
 	}
-	s.earliest, s.latest = math.MaxUint64, 0
+	s.times = s.times[:0]
 	for _, q := range s.questions[timed] {
-		s.earliest, s.latest = min(s.earliest, q.tick), max(s.latest, q.tick)
+		s.times.add(q.tick)
 	}
 }
 
@@ -136,11 +133,7 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 		}
 	}
 	earlier := len(s.reads)
-	for _, r := range x.runs {
-		if r.span.overlaps(within) {
-			s.askRun(r)
-		}
-	}
+	s.askRuns(overlapping(x.runs, within))
 	for _, r := range s.reads[earlier:] {
 		r.run.readers.Add(1)
 	}
@@ -149,12 +142,22 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	return true
 }
 
-func (s *search) askRun(r *run) {
-	s.ask(r, scattered, s.questions[scattered])
-	if r.times.overlaps(s.earliest, s.latest) {
+func (s *search) askRuns(runs []*run) {
+	if len(s.questions[scattered]) > 0 {
+		for _, r := range runs {
+			s.ask(r, scattered, s.questions[scattered])
+		}
+	}
+	if len(s.times) == 0 {
+		return
+	}
+	for _, r := range since(runs, s.times[0].from) {
+		if s.times.idsDuring(r.times) == 0 {
+			continue
+		}
 		s.timely = s.timely[:0]
 		for _, q := range s.questions[timed] {
-			if r.times.overlaps(q.tick, q.tick) {
+			if r.times.has(q.tick) {
 				s.timely = append(s.timely, q)
 			}
 		}

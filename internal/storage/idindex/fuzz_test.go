@@ -61,7 +61,7 @@ func FuzzTimeline(f *testing.F) {
 			t.Fatalf("%d periods are left", len(whole))
 		}
 		for _, tick := range ticks {
-			if !whole.overlaps(tick, tick) {
+			if !whole.has(tick) {
 				t.Fatalf("tick %d is not in %v", tick, whole)
 			}
 		}

@@ -19,12 +19,11 @@
 //     no longer fit, the least useful stay on disk (budget.go).
 //   - Time-ordered ids are kept apart from the rest, and ask only the runs that
 //     hold ids from the same second (timeline.go).
-//   - Neighbouring runs are merged, so that there are few to ask (plan.go), in
+//   - Neighbouring runs are merged when there are too many to ask (plan.go), in
 //     small steps that keep pace with the arrival of ids (work.go, pace.go).
 package idindex
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -49,6 +48,7 @@ type Index struct {
 	capacity     int      // of the next table
 	segmentBytes int64    // of the tables that were sealed last
 	runs         []*run   // by position; none lies wholly within another
+	surveys      uint64   // how often those have changed
 	retired      []*run   // out of use, for Work to delete
 	expired      uint64   // positions before this are no longer wanted
 	copying      bool     // ids last came from AddSegment, not from Add
@@ -104,7 +104,7 @@ func (x *Index) addBesideReaders(first uint64, ids [][16]byte) bool {
 	}
 	t, added := x.tables[len(x.tables)-1], span{first, first + uint64(len(ids))}
 	if t.sealed || t.span().end != first || t.room() < len(ids) || x.nextCapacity(t, len(t.keys)+len(ids)) > x.capacity ||
-		slices.ContainsFunc(x.runs, func(r *run) bool { return r.span.overlaps(added) }) {
+		len(overlapping(x.runs, added)) > 0 {
 		return false
 	}
 	t.add(x.disk.seed, ids)
@@ -112,13 +112,9 @@ func (x *Index) addBesideReaders(first uint64, ids [][16]byte) bool {
 }
 
 func (x *Index) retireOverlapping(s span) {
-	x.runs = slices.DeleteFunc(x.runs, func(r *run) bool {
-		if r.span.overlaps(s) {
-			x.retired = append(x.retired, r)
-			x.changed.Store(true)
-		}
-		return r.span.overlaps(s)
-	})
+	if len(overlapping(x.runs, s)) > 0 {
+		x.retire(func(r *run) bool { return r.span.overlaps(s) })
+	}
 }
 
 // Settle says that a restart will add no position before end again. Once it has
@@ -281,27 +277,6 @@ func (x *Index) onDisk(s span) bool {
 	return covered(s, x.runs, nil)
 }
 
-// covered reports whether the runs and the tables hold all of s between them.
-func covered(s span, runs []*run, tables []*table) bool {
-	for s.first < s.end {
-		before := s.first
-		for _, r := range runs {
-			if r.span.contains(s.first) {
-				s.first = r.span.end
-			}
-		}
-		for _, t := range tables {
-			if t.span().contains(s.first) {
-				s.first = t.span().end
-			}
-		}
-		if s.first == before {
-			return false
-		}
-	}
-	return true
-}
-
 // Expire gives up the positions before the given one. Work deletes each run once
 // all of it has expired.
 func (x *Index) Expire(before uint64) {
@@ -311,41 +286,6 @@ func (x *Index) Expire(before uint64) {
 		x.expired = before
 		x.prune()
 	}
-}
-
-// prune puts the runs in order, and retires those that add nothing.
-func (x *Index) prune() {
-	slices.SortFunc(x.runs, func(a, b *run) int {
-		return cmp.Or(cmp.Compare(a.span.first, b.span.first), cmp.Compare(b.span.end, a.span.end),
-			cmp.Compare(b.sequence, a.sequence))
-	})
-	reached, kept := x.expired, x.runs[:0]
-	for _, r := range x.runs {
-		if r.span.end > reached {
-			reached, kept = r.span.end, append(kept, r)
-		} else {
-			x.retired = append(x.retired, r)
-			x.changed.Store(true)
-		}
-	}
-	clear(x.runs[len(kept):])
-	x.runs = kept
-}
-
-// dropIfDamaged takes r out of use if err says that it has rotted.
-func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
-	if !errors.Is(err, ErrDamaged) {
-		return false
-	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if i := slices.Index(x.runs, r); i >= 0 {
-		x.runs = slices.Delete(x.runs, i, i+1)
-		x.retired = append(x.retired, r)
-		x.counters.damaged.Add(1)
-		x.changed.Store(true)
-	}
-	return true
 }
 
 // Due reports whether Work should be called. It never blocks.

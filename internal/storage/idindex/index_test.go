@@ -134,16 +134,40 @@ func TestTimeOrderedIDsSkipOldRunsDespiteBadClocks(t *testing.T) {
 	}
 }
 
-func TestTimeOrderedRunsAreMergedOnlyWhenMany(t *testing.T) {
-	const segmentIDs = 1000
-	rng, x := newRand(), open(t, memfs.New(), Options{})
-	ids := generate(5*tolerableRuns*segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+uint64(i)) })
-	few := tolerableRuns / 2 * segmentIDs
-	if feed(t, x, 1, ids[:few], segmentIDs); len(x.runs) < tolerableRuns/2 {
-		t.Errorf("%d segments left %d runs", tolerableRuns/2, len(x.runs))
+func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
+	const segmentIDs = 200
+	rng := newRand()
+	for name, load := range map[string]struct {
+		id        func(i int) [16]byte
+		tolerable int // runs
+	}{
+		"random":        {func(int) [16]byte { return v4(rng) }, tolerableBurden - 2},
+		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, tolerableBurden - 2},
+		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (tolerableBurden - 2) / leastBurden},
+	} {
+		x, few := open(t, memfs.New(), Options{BlockBytes: 256}), load.tolerable*segmentIDs
+		ids := generate(5*few+1, load.id)
+		if feed(t, x, 1, ids[:few], segmentIDs); len(x.runs) < load.tolerable {
+			t.Errorf("%s: %d segments left %d runs", name, load.tolerable, len(x.runs))
+		}
+		if feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs); len(x.runs) > 2*load.tolerable {
+			t.Errorf("%s: %d runs were left unmerged", name, len(x.runs))
+		}
+		if probes, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); probes > 3*tolerableBurden/2 {
+			t.Errorf("%s: a new id asks %.0f runs", name, probes)
+		}
+		check(t, findAll(t, x, 1, ids[:5*few]))
 	}
-	if feed(t, x, uint64(few+1), ids[few:], segmentIDs); len(x.runs) > tolerableRuns+2 {
-		t.Errorf("%d runs were left unmerged", len(x.runs))
+}
+
+func TestTheNewestTimedRunIsTheLastToLoseFilters(t *testing.T) {
+	const segmentIDs, segments = 2000, 40
+	rng := newRand()
+	x := open(t, memfs.New(), Options{BlockBytes: 256, MemoryBytes: segments * segmentIDs})
+	feed(t, x, 1, generate(segments*segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+uint64(i)) }), segmentIDs)
+	late := generate(2000, func(int) [16]byte { return v7(rng, testEpoch+segments*segmentIDs-1) })
+	if _, reads := costOfAbsent(t, x, segments*segmentIDs, late); x.Stats().Evicted == 0 || reads > 0.02 {
+		t.Errorf("with %d filters evicted, a new id costs %.3f reads", x.Stats().Evicted, reads)
 	}
 }
 
@@ -158,6 +182,9 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	}{{32, 0.005}, {16, 0.05}, {8, 1}, {2, 6}} {
 		memory := limit.bitsPerID * history / 8
 		x := open(t, fs.Clone(), Options{MemoryBytes: memory, BlockBytes: 512})
+		settle(t, x)
+		x.pacer.earn(10 * history) // runs that are short of filters are merged as ids arrive
+		settle(t, x)
 		check(t, findAll(t, x, 1000, ids[999:3000]))
 		_, reads := costOfAbsent(t, x, history, ids[history:])
 		if used := x.Stats().MemoryBytes; used > memory || reads > limit.reads {
@@ -207,7 +234,7 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs := x.Stats().Runs; runs > crowdedRunsCopying {
+	if runs := x.Stats().Runs; runs > 2*crowdedBurdenCopying {
 		t.Errorf("%d runs are left", runs)
 	}
 }
@@ -216,7 +243,7 @@ func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	const stepBytes, batchIDs, segmentIDs = 16 << 10, 100, 70_000
 	x := open(t, memfs.New(), Options{StepBytes: stepBytes})
 	rng, next := newRand(), uint64(1)
-	for next < 16*segmentIDs {
+	for next < 2*tolerableBurden*segmentIDs {
 		x.Add(next, randomIDs(rng, batchIDs))
 		if next += batchIDs; next%segmentIDs == 1 {
 			x.Seal()
@@ -228,7 +255,7 @@ func TestWritingKeepsPaceWithIDs(t *testing.T) {
 			t.Fatalf("the batch before position %d set off %d bytes of writing", next, written)
 		}
 	}
-	if runs := x.Stats().Runs; runs > 10 || !x.onDisk(span{1, next - segmentIDs}) {
+	if runs := x.Stats().Runs; runs > tolerableBurden+6 || !x.onDisk(span{1, next - segmentIDs}) {
 		t.Errorf("the writing fell behind: %d runs, %d tables", runs, len(x.tables))
 	}
 }

@@ -17,10 +17,14 @@ type region struct {
 	mapped bool
 }
 
-const minMappedBytes = 1 << 20
+const (
+	minMappedBytes = 1 << 20
+	// Filters last, and may be many and small.
+	minMappedFilterBytes = 128 << 10
+)
 
-func allocate(size int) region {
-	if size >= minMappedBytes {
+func allocate(size, mapFrom int) region {
+	if size >= mapFrom {
 		if bytes, ok := mapMemory(size); ok {
 			return region{bytes: bytes, mapped: true}
 		}

@@ -3,7 +3,11 @@ package idindex
 import "sync/atomic"
 
 // creditPerID is enough to write each id nine times; 15 billion ids need seven.
-const creditPerID = 128
+// Merges that are not urgent take only a share of it, but at least leastUrgency.
+const (
+	creditPerID  = 128
+	leastUrgency = 0.2
+)
 
 // A pacer spreads writing out without a clock: each id that arrives earns the right
 // to write some bytes. So a large run trickles to disk beside the log, however fast

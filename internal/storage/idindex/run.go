@@ -61,6 +61,9 @@ type run struct {
 	salt       uint32
 	file       vfs.File
 	readers    sync.WaitGroup // joined under Index.mu, while the run is in use
+
+	neighbourhood        // guarded by Index.mu
+	demand        demand // Work's own
 }
 
 // A section is the part of a run that holds one class of ids.

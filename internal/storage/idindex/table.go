@@ -27,7 +27,7 @@ type table struct {
 
 // newTable makes a table for a number of ids, which must be a power of two.
 func newTable(capacity int) *table {
-	memory := allocate(capacity * tableBytesPerID)
+	memory := allocate(capacity*tableBytesPerID, minMappedBytes)
 	half := len(memory.bytes) / 2
 	all := view[key](memory.bytes[:half])
 	return &table{

@@ -41,10 +41,25 @@ func (l timeline) search(t tick) int {
 	return low
 }
 
-// overlaps reports whether any id may have a time in the given range.
-func (l timeline) overlaps(from, to tick) bool {
-	i := l.search(from)
-	return i < len(l) && l[i].from <= to
+// has reports whether any id may have this time.
+func (l timeline) has(t tick) bool {
+	i := l.search(t)
+	return i < len(l) && l[i].from <= t
+}
+
+// idsDuring counts the ids in those of l's periods that overlap any of other's.
+func (l timeline) idsDuring(other timeline) (ids uint64) {
+	for len(l) > 0 && len(other) > 0 {
+		if other[0].to < l[0].from {
+			other = other[1:]
+			continue
+		}
+		if other[0].from <= l[0].to {
+			ids += l[0].ids
+		}
+		l = l[1:]
+	}
+	return ids
 }
 
 func (l *timeline) add(t tick) {

@@ -7,11 +7,6 @@ import (
 )
 
 const (
-	// crowdedRuns is the number of runs beyond which merges go at full speed.
-	crowdedRuns = 36
-	// AddSegment earns no credit, so a rebuild merges only when crowded, and many
-	// runs at once. Its limit is lower, so that no such burst is left for afterwards.
-	crowdedRunsCopying = 20
 	// minPacedIDs is the size of table that is too big to write out in one burst.
 	minPacedIDs = 1 << 16
 	maxMerges   = 8
@@ -23,6 +18,8 @@ type chores struct {
 	flushWaits bool       // for credit, to which it has the first claim
 	merges     []*builder // the smallest goes first, so that a huge one holds nothing up
 	load       load
+	wanted     []place // the filters still to be loaded
+	chosen     choice  // what that list was made for
 }
 
 func (c *chores) abandon() error {
@@ -163,13 +160,8 @@ func (x *Index) offerSpare(t *table) {
 // mergeRuns starts a merge, or takes one step of the smallest, if it has the credit.
 func (x *Index) mergeRuns() (more bool, err error) {
 	c := &x.chores
-	x.mu.RLock()
-	crowded := len(x.runs) > crowdedRuns || x.copying && len(x.runs) > crowdedRunsCopying
-	inputs := slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool {
-		return c.mergeOf(r) >= 0 || !crowded && x.settled > 0 && r.span.end > x.settled
-	}))
-	x.mu.RUnlock()
-
+	inputs, urgency := x.nextMerge()
+	crowded := urgency > 1
 	switch {
 	case len(inputs) == 0 && len(c.merges) == 0:
 		if !c.flushWaits {
@@ -188,7 +180,7 @@ func (x *Index) mergeRuns() (more bool, err error) {
 		return true, nil
 	}
 	b := c.merges[0]
-	x.pacer.spend(len(b.buffer))
+	x.pacer.spend(int(float64(len(b.buffer)) / min(max(urgency, leastUrgency), 1)))
 	done, err := x.advance(b)
 	if done || err != nil {
 		c.merges = slices.Delete(c.merges, 0, 1)
@@ -197,6 +189,26 @@ func (x *Index) mergeRuns() (more bool, err error) {
 		return true, nil
 	}
 	return crowded, err
+}
+
+// nextMerge returns the runs that should be merged next, if any, and the share of
+// the pacer's allowance that merges should take. Above one they need no credit.
+func (x *Index) nextMerge() (inputs []*run, urgency float64) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	burden, crowded := weigh(x.runs), float64(crowdedBurden)
+	if x.copying {
+		crowded = crowdedBurdenCopying
+	}
+	if urgency = (burden - tolerableBurden) / (crowded - tolerableBurden); slices.ContainsFunc(x.runs, (*run).starved) {
+		urgency = max(urgency, 1)
+	}
+	if urgency <= 0 {
+		return nil, 0
+	}
+	return slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool {
+		return x.chores.mergeOf(r) >= 0 || urgency <= 1 && x.settled > 0 && r.span.end > x.settled
+	})), urgency
 }
 
 // scrubPlace is how far Scrub has come. It goes by position, which outlives merges.
