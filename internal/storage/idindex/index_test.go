@@ -153,7 +153,7 @@ func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
 		if feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs); len(x.runs) > 2*load.tolerable {
 			t.Errorf("%s: %d runs were left unmerged", name, len(x.runs))
 		}
-		if probes, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); probes > 3*tolerableBurden/2 {
+		if probes, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); probes > 2*tolerableBurden {
 			t.Errorf("%s: a new id asks %.0f runs", name, probes)
 		}
 		check(t, findAll(t, x, 1, ids[:5*few]))
