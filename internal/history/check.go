@@ -29,13 +29,13 @@ import (
 //  4. The cells are replayed through the model, which must give every outcome
 //     and every balance that was read.
 //
-// Traces are streamed. Memory is 16 bytes an operation and 32 a balance read.
+// Traces are streamed. Memory is 16 bytes an operation, or 24 with a limit on age, and 32 a balance read.
 func Check(dir string) (*Report, error) {
 	meta, err := readMeta(dir)
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), positions: newTable(), contested: newTable()}
+	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), stamps: newTable(), positions: newTable(), contested: newTable()}
 	defer c.close()
 	if err := c.open(dir); err != nil {
 		return nil, err
@@ -68,6 +68,7 @@ type checker struct {
 	outages          outages
 
 	cells     table  // by position
+	stamps    table  // likewise, but only if history expires by age
 	last      uint64 // the highest position that anyone saw
 	positions table  // by operation: the first at which it ran
 	// reruns lists all the positions of each operation that ran more than once.

@@ -76,6 +76,15 @@ func toldOf(r Record) Call {
 	return Call{Subject: r.Operation, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Duplicate: true}
 }
 
+// rerunAt lets history expire at an age, and has the first account's opening run again
+// at another, by the log's own time.
+func rerunAt(s *story, limit, age time.Duration) {
+	s.meta.Retention.Age = limit
+	s.calls = append(s.calls, Call{Retry: true, Sent: at(storyCalls), Done: at(storyCalls + 1), Status: Unknown})
+	s.extend(Record{Time: s.log[0].Time + int64(age), Outcome: AccountExists})
+	s.expire(100)
+}
+
 // moveElsewhere gives the second half of the calls to a machine whose clock is ahead.
 func moveElsewhere(s *story, ahead time.Duration) {
 	s.calls, s.elsewhere = s.calls[:storyCalls/2], s.calls[storyCalls/2:]
@@ -137,6 +146,7 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			s.calls = append(s.calls, rival)
 		},
 		"an id expires between two attempts of a batch": func(s *story) { batch(s, true, 1, 0)[1].Duplicate = true },
+		"an id runs again at its full age":              func(s *story) { rerunAt(s, 4*time.Second, 4*time.Second) },
 		"a preloaded log": func(s *story) {
 			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
 		},
@@ -213,7 +223,7 @@ var doctorings = map[string]struct {
 		s.expire(100)
 	}},
 	"P1: history goes before its age is reached": {[]rule{expiryIsJustified}, func(s *story) {
-		s.meta.Retention.Age = time.Hour
+		s.meta.Retention.Age = 5500 * time.Millisecond
 		s.expire(100)
 	}},
 
@@ -226,6 +236,13 @@ var doctorings = map[string]struct {
 	"P2: a retained id runs again": {[]rule{exactlyOnce}, func(s *story) {
 		s.meta.Retention.Bytes = 10_000
 		retryExpired(s)
+	}},
+	"P2: an id runs again just short of its age": {[]rule{exactlyOnce}, func(s *story) { rerunAt(s, 4*time.Second, 4*time.Second-1) }},
+	"P2: a look-up misses what will expire only later": {[]rule{lookupsMatch}, func(s *story) {
+		s.meta.Retention.Age = 5 * time.Second
+		call := s.find(func(c *Call) bool { return c.Kind == Lookup })
+		call.Subject, call.Found = 0, false
+		s.expire(10)
 	}},
 	"P2: two callers are each told that they were first": {[]rule{exactlyOnce}, func(s *story) {
 		s.calls = append(s.calls, *s.find(isNew))

@@ -49,6 +49,9 @@ func (c *checker) claim(r Record, flags cell) (was cell, ok bool) {
 	}
 	word, claimed := c.cells.at(r.Position), cellOf(r)
 	if word.Load() == 0 && word.CompareAndSwap(0, uint64(claimed|flags)) {
+		if c.meta.Retention.Age > 0 {
+			c.stamps.at(r.Position).Store(uint64(r.Time))
+		}
 		return 0, true
 	}
 	was = cell(word.Load())
@@ -234,7 +237,7 @@ func (c *checker) index() error {
 	for n, positions := range c.reruns {
 		slices.Sort(positions)
 		for i, again := range positions[1:] {
-			if !c.mayHaveExpired(positions[i], again) {
+			if !c.mayHaveExpired(positions[i], moment{again, c.stamp(again)}) {
 				c.fail(exactlyOnce, "%s ran at position %d and again at %d", c.name(n), positions[i], again)
 			}
 		}

@@ -104,7 +104,7 @@ func (c *checker) judgeRead(w *worker, sent int64, at, seen uint64) {
 func (c *checker) judgeAbsence(call *Call) {
 	c.eachPosition(call.Subject, func(position uint64) {
 		// Retention may have moved on while the answer was being prepared.
-		if position <= call.ReadAt && !c.mayHaveExpired(position, max(call.ReadAt, c.seenBy(call.Done))) {
+		if position <= call.ReadAt && !c.mayHaveExpired(position, c.momentOf(call.Done, call.ReadAt)) {
 			c.fail(lookupsMatch, "a look-up as of position %d, at %s, missed %s at %d", call.ReadAt, c.when(call.Done), c.name(call.Subject), position)
 		}
 	})

@@ -1,5 +1,7 @@
 package history
 
+import "time"
+
 // An id is remembered only while its operation is retained. After that a retry
 // runs again and a look-up finds nothing, and neither is a fault. So that this
 // can't excuse a real loss, an operation counts as expired only if a replica
@@ -9,14 +11,32 @@ package history
 // without its memo. It turns retained bytes into a number of operations that must still be held.
 const recordBytes = 64
 
-// mayHaveExpired reports whether the operation at old could be gone by the time
-// that the log had reached now.
-func (c *checker) mayHaveExpired(old, now uint64) bool {
+// clockSlack is for the drift between a witness's clock and its machine's.
+const clockSlack = 100 * time.Millisecond
+
+// A moment is how far the log may have come: in positions, and in its own time.
+type moment struct {
+	position uint64
+	stamp    int64
+}
+
+// stamp returns a position's timestamp, if history expires by age and anyone saw it.
+func (c *checker) stamp(position uint64) int64 { return int64(c.stamps.load(position)) }
+
+// momentOf returns the moment of an answer. An entry can expire history without taking
+// a position, so its time is known only to be before the next one's, or the witness's own.
+func (c *checker) momentOf(done int64, readAt uint64) moment {
+	position := max(readAt, c.seenBy(done))
+	return moment{position, max(c.stamp(position+1), done+int64(c.meta.Skew+clockSlack))}
+}
+
+// mayHaveExpired reports whether the operation at old could be gone by some moment.
+func (c *checker) mayHaveExpired(old uint64, now moment) bool {
 	// A history with no final log fails anyway, and has no replica's word to go by.
 	return (old < c.oldest.Load() || len(c.finals) == 0) && c.retentionAllows(old, now)
 }
 
-func (c *checker) retentionAllows(old, now uint64) bool {
+func (c *checker) retentionAllows(old uint64, now moment) bool {
 	keep := c.meta.Retention
 	if keep.Bytes > 0 {
 		// Strangers' memos may be of any size.
@@ -24,30 +44,18 @@ func (c *checker) retentionAllows(old, now uint64) bool {
 		if c.meta.Shared || c.meta.Before > 0 {
 			size = recordBytes + maxMemoBytes
 		}
-		if old <= now && now-old >= uint64(keep.Bytes/size) {
+		if old <= now.position && now.position-old >= uint64(keep.Bytes/size) {
 			return true
 		}
 	}
-	if keep.Age > 0 {
-		// Had anyone seen it, or what came before it, that long before the end?
-		// The slack is for the time that an answer takes to arrive.
-		slack := int64(c.meta.resumeWithin())
-		if old <= max(c.meta.Preloaded, c.meta.Before) {
-			return true
-		}
-		for _, f := range c.frontiers {
-			if f.before(c.latest-int64(keep.Age)+slack) >= old {
-				return true
-			}
-		}
-	}
-	return false
+	// What nobody saw has no stamp, and passes: it was there beforehand, or the record is incomplete.
+	return keep.Age > 0 && now.stamp-c.stamp(old) >= int64(keep.Age)
 }
 
 func (c *checker) judgeExpiries(w *worker) {
 	for _, p := range c.expiries {
 		w.checked[expiryIsJustified]++
-		if p.Oldest <= p.From || !c.retentionAllows(p.Oldest-1, c.last) {
+		if p.Oldest <= p.From || !c.retentionAllows(p.Oldest-1, moment{c.last, c.momentOf(p.Done, 0).stamp}) {
 			c.fail(expiryIsJustified, "a reader of position %d was told at %s that the oldest is %d, of %d in all", p.From, c.when(p.Done), p.Oldest, c.last)
 		}
 	}
