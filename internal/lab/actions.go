@@ -207,15 +207,17 @@ func (d *deed) partition() error {
 	return err
 }
 
-// cutClients parts some replicas from all clients, and leaves them their peers.
+// cutClients parts some replicas from the clients in From's sites, and leaves them their peers.
 func (d *deed) cutClients() error {
 	if len(d.on) == 0 {
 		return errors.New("say whose clients to cut off")
 	}
 	for _, m := range d.on {
-		for _, path := range d.clientPathsOf(m) {
-			if inbound := path.To == m.node().Name; d.OneWay == "" || inbound == (d.OneWay == "deaf") {
-				d.cuts[path] = true
+		for _, other := range d.from {
+			for _, path := range bothWays(m.node(), clientsOf(other.site)) {
+				if inbound := path.To == m.node().Name; d.OneWay == "" || inbound == (d.OneWay == "deaf") {
+					d.cuts[path] = true
+				}
 			}
 		}
 	}

@@ -33,7 +33,7 @@ type Step struct {
 
 	// The rest are particular actions' arguments.
 	Shape                         // limit, ceiling
-	From          string          `toml:"from"`           // partition: a selector; all others if empty
+	From          string          `toml:"from"`           // partition, cut-clients: a selector; all others if empty
 	OneWay        string          `toml:"one_way"`        // partition, cut-clients: "deaf" or "mute"
 	Clients       bool            `toml:"clients"`        // partition: also from the clients in From's sites
 	Tear          bool            `toml:"tear"`           // power-loss
