@@ -14,8 +14,8 @@ same function preloads a log and tells the checker what was preloaded, so the tw
 verified. Each receipt, look-up and log record claims that a position holds an operation; the first
 claim fills an 8-byte cell and the rest must agree. Real time is checked against a table of the highest
 position that anyone had seen by each moment, in place of comparing pairs of calls. One rule covers
-refusals, unknown outcomes and inventions together: every position must be accounted for by some call
-that was not refused, and that was sent before that position had been seen.
+refusals, unknown outcomes and inventions together: every position must be accounted for by a call of its
+own, which was sent before that position had been seen, and either was told that position or ended unknown.
 
 | Synthetic history: 100 million calls, 10 million accounts, five final logs (`BenchmarkCheck`) | |
 |---|---|
@@ -32,12 +32,14 @@ an operation and 32 a balance read. Tables on disk would bound it, and weren't n
 - A timestamp is compared by a 16-bit fingerprint, so one wrong timestamp in 65,536 passes.
 - Expiry excuses a forgotten id only if a replica reported it and the settings allow it, at 64 bytes an
   operation plus the memo. Segments use about 26, so a replica that kept two thirds of what it was told
-  to keep would pass.
+  to keep would pass. An age is held to the log's own timestamps.
+- A stray copy passes if another call for the same id and body was under way, and was told its position or ended unknown.
+- A batch's order is checked only among the operations that no other call could have run.
 - P3 rests partly on what replicas say of themselves. One rule doesn't: a wiped replica must not vote
   before a quorum of others has been in its reach.
 - "Resumes" needs a number. It is ten seconds, unless a scenario says otherwise.
 
-**Who checks the checker.** Each of its 21 rules must reject at least one doctored history, and a test
+**Who checks the checker.** Each of its 23 rules must reject at least one doctored history, and a test
 fails if a rule has none. Every report says how many items each rule saw, and calls a rule that saw none
 untested. Porcupine judges small histories too, with a state that shares only the ledger's arithmetic
 with the main check.
@@ -53,6 +55,17 @@ with the main check.
 - A dump that skipped the preloaded history never met an expiry, so retries of expired ids were blamed.
 - With a second of clock skew, Porcupine reached no verdict on 600 calls in 3 s. It now gets only
   histories on one clock.
+- An answered call could account for any position that held its id, on the reasoning that a copy may arrive after an
+  expiry. That excused a real wrong answer, which [an independent check](final-promise-check.md) found with a checker of its own.
+  Now one call accounts for one execution. At 3c11b95, `hostile/late-copies` showed 122 stray executions in 520,175, and its
+  variant by size 62 in 338,765. Three were traced by hand through the calls, and were real.
+- With a limit on age, an id was excused for running again if it was old enough by the *end* of the run, with ten seconds of
+  slack. In a short run that was every id.
+- The load sent one operation a call, so no batch's order was checked. With `batched`, the lab finds the fault that the same
+  check had found at ac306e1: 1,543 of 234,510 pairs were out of order.
+- The log readers began at the head as it was when they connected. On a starved machine that was after the first writes,
+  which then expired unseen, and a conflict that named one was reported as a lost write. They now begin at a position taken
+  before any write. What expires unseen still fails the run, as a gap in the record.
 
 ## The generator
 
