@@ -150,5 +150,6 @@ func (conn *connection) nextStanding() (*pb.Standing, error) {
 	defer giveUp.Stop()
 	var response pb.ExchangeResponse
 	err := conn.reader.Read(&response)
+	conn.window = windowOf(&response)
 	return response.GetStanding(), err
 }

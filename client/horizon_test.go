@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
 // paid returns a client of the first replica, and a transfer that it has committed.
@@ -72,5 +73,21 @@ func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
 		if w.must(err); time.Since(began) > 2*time.Millisecond {
 			w.Errorf("it took %v, want two round trips", time.Since(began))
 		}
+	})
+}
+
+func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		w.machines[0].Set(apitest.Recovering)
+		time.AfterFunc(500*time.Millisecond, func() {
+			w.log.Commit((&ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: ledger.Currency{'E', 'U', 'R'}}).Append(nil))
+			w.log.Expire(1)
+			w.machines[0].Set(apitest.Forgetful)
+			time.Sleep(time.Second)
+			w.machines[0].Set(apitest.Sound)
+		})
+		time.Sleep(100 * time.Millisecond)
+		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
+		w.must(err)
 	})
 }
