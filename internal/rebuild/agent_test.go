@@ -269,3 +269,12 @@ func TestAProbeChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 		t.Errorf("the pace is %d", donor.pace[2])
 	}
 }
+
+// What the floor then does is in TestACopyAtItsFloorGainsWhatThePrimaryGivesUp.
+func TestACopyHearsThatThePrimaryRests(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	w.nodes[0].resting = true
+	n := w.nodes[3]
+	n.wipe()
+	w.runUntil("it has heard", time.Second, func() bool { return n.agent.peers.find(0).offer.Resting })
+}

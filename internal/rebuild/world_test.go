@@ -182,9 +182,9 @@ type node struct {
 	blobs *blob.Store
 	life  int
 
-	leading, down, behind, blocked bool
-	lying                          bool
-	sendRate                       int64 // if set, all that it can send
+	leading, resting, down, behind, blocked bool
+	lying                                   bool
+	sendRate                                int64 // if set, all that it can send
 
 	first, commit           vsr.Index
 	checkpoint, aim, pinned storage.Checkpoint
@@ -212,7 +212,7 @@ func (n *node) restart() {
 func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Commit: n.commit, Stored: n.commit, Behind: n.behind, Blocked: n.blocked, Room: true,
-		Leading: n.leading, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+		Leading: n.leading, Resting: n.resting, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 	}
 }
 

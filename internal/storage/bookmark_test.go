@@ -61,6 +61,16 @@ func runUntilCut(t *testing.T, s *Store, entries []*vsr.Entry) (safe vsr.Index) 
 	return safe
 }
 
+// checkStoredSegments reads them back. A segment's name comes from the bytes in memory,
+// so it says nothing of those that a draft has inherited.
+func checkStoredSegments(t *testing.T, s *Store) {
+	t.Helper()
+	for _, each := range s.machine.sealed {
+		_, err := s.blobs.ReadAll(*each.ref.Load())
+		check(t, err)
+	}
+}
+
 // Among the cuts are those around the renaming of a draft and the writing of a
 // checkpoint. Each is followed by a second, while the draft is being taken up again.
 func TestNoPowerCutCostsABookmark(t *testing.T) {
@@ -82,6 +92,7 @@ func TestNoPowerCutCostsABookmark(t *testing.T) {
 		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
 			t.Fatalf("cut at call %d: ended as %+v", calls, s.State())
 		}
+		checkStoredSegments(t, s)
 	}
 	for _, name := range []string{"store: a bookmark's open segment had ended", "store: a bookmark's open segment was a draft"} {
 		if reached[name] == 0 {
@@ -125,5 +136,34 @@ func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
 	check(t, s.Skip(func(p vsr.Point) bool { return p.Index < last }))
 	if at := s.State().Applied.Index; at == 0 || at >= last {
 		t.Errorf("the log ends before the bookmark at entry %d, and the store resumed at %d", last, at)
+	}
+}
+
+// The simulator's segments are too small for drafts. Here those meet kills, power cuts
+// and rot in any order, and bookmarks that were passed over come to count later.
+func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
+	entries, reached := mixedLog(110), map[string]int{}
+	undisturbed := restart(t, memfs.New(), reached)
+	runUntilCut(t, undisturbed, entries)
+	for seed := range uint64(100) {
+		fs, rng := memfs.New(), rand.New(rand.NewPCG(seed, 2))
+		s := restart(t, fs, reached)
+		for range 30 {
+			fs.FailAfter(rng.IntN(1<<rng.IntN(8)), errPowerCut)
+			runUntilCut(t, s, entries)
+			logged := s.State().Applied.Index - min(s.State().Applied.Index, vsr.Index(rng.IntN(2)*rng.IntN(30)))
+			if fs = fs.Clone(); rng.IntN(2) == 0 {
+				fs = fs.Crash(rng)
+			}
+			if rng.IntN(8) == 0 {
+				fs.Rot(rng, func(name string) bool { return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-") })
+			}
+			s = open(t, fs, tiny)
+			check(t, s.Skip(func(p vsr.Point) bool { return p.Index <= logged }))
+		}
+		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+			t.Fatalf("seed %d: ended as %+v", seed, s.State())
+		}
+		checkStoredSegments(t, s)
 	}
 }
