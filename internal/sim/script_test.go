@@ -403,6 +403,8 @@ func (s *script) condition(words []string) func() bool {
 			}
 			return false
 		}
+	case "ready":
+		return func() bool { return s.process(words[1]).replica.Ready() }
 	case "follows": // it has the log with which its view began
 		return func() bool {
 			p := s.process(words[1])
