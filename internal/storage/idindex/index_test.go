@@ -234,8 +234,8 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs := x.Stats().Runs; runs > 2*crowdedBurdenCopying {
-		t.Errorf("%d runs are left", runs)
+	if runs, asked := x.Stats().Runs, weigh(x.runs); runs > 2*crowdedBurdenCopying || asked > crowdedBurdenCopying {
+		t.Errorf("%d runs are left, of which a new id asks %.0f", runs, asked)
 	}
 }
 
