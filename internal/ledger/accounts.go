@@ -95,7 +95,8 @@ func (a *Accounts) find(id *ID) Ordinal {
 }
 
 // Execute carries out a first-time operation. The route is what Resolve gave for
-// it, or zero, and is left with the parties that exist.
+// it, or zero, and is left with the parties that exist. An abridged transfer
+// needs either a route or its accounts' ids.
 func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 	if op.Kind == OpenAccount {
 		if a.find(&op.ID) != 0 {
@@ -112,7 +113,7 @@ func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 		}
 	}
 	switch {
-	case op.Debit == op.Credit:
+	case route.Debit == route.Credit && op.Debit == op.Credit:
 		return SameAccount
 	case route.Debit == 0:
 		return UnknownDebitAccount
@@ -134,7 +135,7 @@ func (a *Accounts) Redo(op *Op, parties Parties) bool {
 }
 
 func (a *Accounts) has(p Parties) bool {
-	return p.Known() && int(max(p.Debit, p.Credit)) <= a.directory.count
+	return p.Known() && a.directory.Holds(p)
 }
 
 func (a *Accounts) move(route *Route, amount int64) Outcome {

@@ -77,7 +77,7 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	// A stranger's word in the table, with the very tag of account count+1.
 	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7, func(Ordinal) bool { return false })
 	routes, resolved := make([]Route, len(ops)), 0
-	a.Directory().Resolve(ops, routes)
+	a.Directory().Resolve(ops, make([]Parties, len(ops)), routes)
 	for i, route := range routes {
 		p := route.Parties
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
@@ -106,7 +106,7 @@ func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
 		}
 	})
 	for range 2 { // during, and after
-		directory.Resolve(ops, routes)
+		directory.Resolve(ops, make([]Parties, len(ops)), routes)
 		if !routes[count-1].Known() || slices.ContainsFunc(routes[count:], Route.Known) {
 			t.Error("the directory did not keep to the accounts that it was taken with")
 		}

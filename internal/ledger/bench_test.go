@@ -19,13 +19,13 @@ func BenchmarkTransfer(b *testing.B) {
 			accounts[i] = int32(draw())
 		}
 		b.Run(name, func(b *testing.B) {
-			ops, routes := make([]Op, batch), make([]Route, batch)
+			ops, named, routes := make([]Op, batch), make([]Parties, batch), make([]Route, batch)
 			for done := 0; done < b.N; done += batch {
 				for i := range ops {
 					at := 2 * (done + i) % len(accounts)
 					ops[i] = *transfer(int(accounts[at]), int(accounts[at+1]), 1)
 				}
-				a.Directory().Resolve(ops, routes)
+				a.Directory().Resolve(ops, named, routes)
 				a.Warm(ops, routes)
 				for i := range ops {
 					a.Execute(&ops[i], &routes[i])

@@ -120,7 +120,10 @@ func (op *Op) Append(b []byte) []byte {
 	if op.Kind == OpenAccount {
 		return binary.AppendUvarint(append(b, op.Currency[:]...), uint64(op.Overdraft)+1)
 	}
-	b = append(append(b, op.Debit[:]...), op.Credit[:]...)
+	return op.appendTail(append(append(b, op.Debit[:]...), op.Credit[:]...))
+}
+
+func (op *Op) appendTail(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(op.Amount))
 	return append(binary.AppendUvarint(b, uint64(len(op.Memo))), op.Memo...)
 }
@@ -157,7 +160,11 @@ func (op *Op) decodeTransfer(b []byte) (rest []byte, ok bool) {
 	}
 	op.Debit, op.Credit = ID(b[1+idBytes:]), ID(b[1+2*idBytes:])
 	op.Currency, op.Overdraft, op.Memo = Currency{}, 0, nil
-	amount, rest, _ := uvarint(b[transferFixedBytes:])
+	return op.decodeTail(b[transferFixedBytes:])
+}
+
+func (op *Op) decodeTail(b []byte) (rest []byte, ok bool) {
+	amount, rest, _ := uvarint(b)
 	size, rest, ok := uvarint(rest)
 	if op.Amount = int64(amount); !ok || op.Amount <= 0 || size > uint64(min(len(rest), MaxMemoBytes)) {
 		return nil, false
@@ -180,25 +187,31 @@ func uvarint(b []byte) (v uint64, rest []byte, ok bool) {
 	return v, b[n:], true
 }
 
-// CountOps returns the number of operations joined in b, all of which must be valid.
-func CountOps(b []byte) (int, error) {
+// CountOps returns the number of operations that a client has joined in b, all of
+// which must be valid.
+func CountOps(b []byte) (int, error) { return countOps(b, false) }
+
+// CountLogged is CountOps for operations that may be abridged.
+func CountLogged(b []byte) (int, error) { return countOps(b, true) }
+
+func countOps(b []byte, abridged bool) (count int, err error) {
 	var op Op
-	count := 0
 	for ; len(b) > 0; count++ {
-		var err error
-		if b, err = DecodeOp(b, &op); err != nil {
-			return 0, fmt.Errorf("operation %d: %w", count, err)
+		var named Parties
+		if named, b, err = DecodeLogged(b, &op); err != nil || named.Known() && !abridged {
+			return 0, fmt.Errorf("operation %d: %w", count, ErrMalformed)
 		}
 	}
 	return count, nil
 }
 
-// Split yields the place and the encoding of each valid operation that is joined in b.
+// Split yields the place and the encoding of each valid operation, abridged or not,
+// that is joined in b.
 func Split(b []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		var op Op
 		for place := 0; len(b) > 0; place++ {
-			rest, err := DecodeOp(b, &op)
+			_, rest, err := DecodeLogged(b, &op)
 			if err != nil || !yield(place, b[:len(b)-len(rest)]) {
 				return
 			}

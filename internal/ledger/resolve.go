@@ -20,49 +20,66 @@ func (d *Directory) route(p Parties) (Route, bool) {
 	return Route{p, debit.overdraft}, debit.currency == d.terms(p.Credit).currency
 }
 
-// Resolve finds a route for each operation, where this directory has one.
-func (d Directory) Resolve(ops []Op, routes []Route) {
+// Resolve finds a route for each operation, where this directory has one. Named has
+// the parties of those that are abridged.
+func (d Directory) Resolve(ops []Op, named []Parties, routes []Route) {
 	clear(routes)
 	for i := 0; i < len(ops) && d.count > 0; i += Stride {
-		d.resolveStride(ops[i:min(i+Stride, len(ops))], routes[i:])
+		d.resolveStride(ops[i:min(i+Stride, len(ops))], named[i:], routes[i:])
 	}
 }
 
 // Among millions of accounts, finding one costs two cache misses: its slot and its
 // terms. One operation at a time, they would be waited for one after another. So
 // each step is a tight loop over many operations, whose loads overlap.
-func (d *Directory) resolveStride(ops []Op, routes []Route) {
+func (d *Directory) resolveStride(ops []Op, named []Parties, routes []Route) {
 	var (
-		hashBuffer  [2 * Stride]uint64
-		guessBuffer [2 * Stride]Ordinal
-		touched     uint64 // keeps the compiler from dropping loads that only warm the cache
+		guesses [Stride]Parties
+		touched int64 // keeps the compiler from dropping loads that only warm the cache
 	)
-	hashes, guesses := hashBuffer[:2*len(ops)], guessBuffer[:2*len(ops)]
-	for i := range ops {
-		hashes[2*i], hashes[2*i+1] = d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
-	}
-	for _, hash := range hashes {
-		touched += uint64(d.table.first(hash))
-	}
-	for i, hash := range hashes {
-		// The table may be ahead of this directory.
-		guesses[i] = d.table.find(hash, func(o Ordinal) bool { return int(o) <= d.count })
-	}
-	for _, guess := range guesses {
-		if guess != 0 {
-			touched += uint64(d.terms(guess).overdraft)
+	copy(guesses[:], named[:len(ops)])
+	d.guess(ops, guesses[:])
+	for i, p := range guesses[:len(ops)] {
+		if p.Known() && d.Holds(p) {
+			touched += d.terms(p.Debit).overdraft + d.terms(p.Credit).overdraft
+		} else {
+			guesses[i] = Parties{}
 		}
 	}
 	runtime.KeepAlive(touched)
 
 	// A tag can match the wrong account. That leaves no route, and Execute looks again.
 	for i := range ops {
-		op, p := &ops[i], Parties{Debit: guesses[2*i], Credit: guesses[2*i+1]}
-		if op.Kind == Transfer && p.Known() && d.terms(p.Debit).id == op.Debit && d.terms(p.Credit).id == op.Credit {
+		op, p := &ops[i], guesses[i]
+		if p.Known() && (named[i].Known() || d.terms(p.Debit).id == op.Debit && d.terms(p.Credit).id == op.Credit) {
 			if route, ok := d.route(p); ok {
 				routes[i] = route
 			}
 		}
+	}
+}
+
+// guess asks the table for the parties of the transfers that have none yet.
+func (d *Directory) guess(ops []Op, guesses []Parties) {
+	var (
+		places  [Stride]int
+		hashes  [2 * Stride]uint64
+		touched uint64
+	)
+	count := 0
+	for i := range ops {
+		if ops[i].Kind == Transfer && !guesses[i].Known() {
+			places[count], hashes[2*count], hashes[2*count+1] = i, d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
+			count++
+		}
+	}
+	for _, hash := range hashes[:2*count] {
+		touched += uint64(d.table.first(hash))
+	}
+	runtime.KeepAlive(touched)
+	held := func(o Ordinal) bool { return int(o) <= d.count } // the table may be ahead of this directory
+	for n, i := range places[:count] {
+		guesses[i] = Parties{d.table.find(hashes[2*n], held), d.table.find(hashes[2*n+1], held)}
 	}
 }
 

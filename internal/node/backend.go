@@ -29,6 +29,7 @@ func (n *Node) admit(bytes int, request func()) error {
 // Submit is [replica.Replica.Submit]. It never waits, and done must not either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	suspects := n.replica.Store().Suspects(w.Ops)
+	w.Ops = n.replica.Store().Abridge(w.Ops)
 	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, suspects, done) }); err != nil {
 		done(nil, err)
 	}

@@ -110,7 +110,7 @@ func readForward(r *wire.Reader) Forward {
 	var err error
 	switch m.Kind {
 	case vsr.KindOperations:
-		m.Count, err = ledger.CountOps(m.Body)
+		m.Count, err = ledger.CountLogged(m.Body)
 	case vsr.KindSettings:
 		_, err = storage.DecodeSettings(m.Body)
 	default:

@@ -86,7 +86,7 @@ func (r *Replica) ready() bool {
 
 // A Write is a client's request to commit operations.
 type Write struct {
-	Ops   []byte // valid and joined; the replica keeps them
+	Ops   []byte // valid, joined and best abridged; the replica keeps them
 	Count int
 	// It runs only while all from its Horizon on is retained. If that is zero, the
 	// replica answers for the time that the write spends with it, and for no more.

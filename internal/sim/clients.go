@@ -122,7 +122,7 @@ func (w *world) writeWithin(horizon ledger.Position, p *process, ops ...*operati
 		body, o.open = o.Append(body), append(o.open, r)
 	}
 	p.input(func() {
-		write := replica.Write{Ops: body, Count: len(ops), Horizon: horizon}
+		write := replica.Write{Ops: p.replica.Store().Abridge(body), Count: len(ops), Horizon: horizon}
 		p.replica.Submit(write, p.replica.Store().Suspects(body), func(receipts []ledger.Receipt, err error) {
 			w.clients.horizon = p.replica.Horizon()
 			r.receipts = slices.Clone(receipts)

@@ -14,6 +14,7 @@ type model struct {
 	records  []ledger.Record // position p is at p-1
 	uses     map[ledger.ID][]ledger.Position
 	accounts map[ledger.ID][]version
+	opened   []ledger.ID // in order
 }
 
 // A version is an account from a position on.
@@ -58,6 +59,9 @@ func (m *model) execute(op ledger.Op, time int64, oldest ledger.Position) ledger
 	}
 	at := m.position() + 1
 	outcome, changed := m.decide(op, at)
+	if op.Kind == ledger.OpenAccount && outcome == ledger.Applied {
+		m.opened = append(m.opened, op.ID)
+	}
 	for _, account := range changed {
 		m.accounts[account.ID] = append(m.accounts[account.ID], version{at, *account})
 	}

@@ -431,7 +431,7 @@ func (s *script) holdings(p *process) string {
 	for e := s.oracle.entries[p.state.Head.Hash]; e != nil; e = s.oracle.entries[e.Parent] {
 		for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
 			var op ledger.Op
-			body, _ = ledger.DecodeOp(body, &op)
+			_, body, _ = ledger.DecodeLogged(body, &op)
 			logged[op.ID] = true
 		}
 	}

@@ -61,11 +61,16 @@ func (t *truth) recalls(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Pos
 // execute takes the next committed entry.
 func (w *world) execute(e *vsr.Entry) {
 	t := w.oracle.truth
+	opened := t.opened
 	for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
 		var op ledger.Op
-		var err error
-		if body, err = ledger.DecodeOp(body, &op); err != nil {
-			violate(soundness, "the committed entry %v is malformed: %v", e.Point, err)
+		named, rest, err := ledger.DecodeLogged(body, &op)
+		if body = rest; err != nil || int(max(named.Debit, named.Credit)) > len(opened) {
+			violate(soundness, "the committed entry %v is malformed (%v), or names accounts %v of %d", e.Point, err, named, len(opened))
+		}
+		if named.Known() {
+			w.probes["sim: abridged transfer commits"]++
+			op.Debit, op.Credit = opened[named.Debit-1], opened[named.Credit-1]
 		}
 		w.committed(op, t.execute(op, e.Time, t.oldest()))
 	}

@@ -53,8 +53,9 @@ func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]le
 // prepare does all that can fail or wait for the disk, and changes no state: it
 // decodes a group of entries and settles their retries.
 func (s *Store) prepare(entries []*vsr.Entry) error {
-	g := &s.group
+	g, v := &s.group, s.view.Load()
 	g.release()
+	g.accounts = s.machine.accounts.Directory()
 	if g.previews = s.previews.ready(g.previews, entries); len(g.previews) > 0 {
 		s.options.Probe("store: execution used a preview")
 		entries = entries[:len(g.previews)]
@@ -70,7 +71,6 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 		return ErrBusy
 	}
 	s.previews.drop(g.entries[len(g.entries)-1].Index + 1)
-	v := s.view.Load()
 	if err := s.examine(g, v, g.adoptPreviews(v.oldest())); err != nil {
 		return err
 	}
@@ -91,11 +91,11 @@ func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 	settle := func(share int) error {
 		start, end := share*len(g.ids)/shares, (share+1)*len(g.ids)/shares
 		if len(g.previews) == 0 {
-			v.accounts.Resolve(g.ops[start:end], g.routes[start:end])
+			g.accounts.Resolve(g.ops[start:end], g.named[start:end], g.routes[start:end])
 		}
 		return s.search(&g.searches[share], v, from, g.ids[start:end], func(i int, first *segment.Record) {
 			receipt := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome}
-			g.receipts[start+i] = retry(&g.ops[start+i], &first.Op, receipt)
+			g.receipts[start+i] = retry(g.spelled(start+i), &first.Op, receipt)
 		})
 	}
 	if shares == 1 {
@@ -130,7 +130,7 @@ func (s *Store) execute() (count int) {
 			s.executeOp(i, e.Time)
 		}
 		entryBytes := m.entryBytes
-		m.advance(e.Entry)
+		m.advance(e.Entry, e.abridged)
 		settings := m.settings
 		if e.settings != nil {
 			settings = *e.settings
@@ -162,8 +162,11 @@ func (s *Store) executeOp(i int, time int64) {
 	switch twin := int(g.twins[i]); {
 	case receipt.Position != 0: // history has settled it
 	case twin != i:
-		*receipt = retry(&g.ops[i], &g.ops[twin], g.receipts[twin])
+		*receipt = retry(g.spelled(i), g.spelled(twin), g.receipts[twin])
 	default:
+		if !g.routes[i].Known() {
+			g.spelled(i)
+		}
 		*receipt = s.machine.execute(&g.ops[i], g.routes[i], time)
 		g.fresh = append(g.fresh, g.ids[i])
 	}

@@ -61,7 +61,11 @@ func (n *bench) entry(size int, timed bool) *vsr.Entry {
 		op.Memo = memo
 		ops[i], n.recent[n.count%uint64(len(n.recent))] = op, op
 	}
-	return n.log.operations(ops...)
+	var body []byte
+	for i := range ops {
+		body = ops[i].Append(body)
+	}
+	return n.log.next(vsr.KindOperations, n.Abridge(body))
 }
 
 // BenchmarkApply reports the time that each lane spends on an operation; ns/op is

@@ -13,19 +13,21 @@ import (
 // groupBytes bounds the entries that are executed together, unless one alone is
 // larger. Their operations and accounts stay in a core's own cache from one pass
 // to the next, and a reader of balances waits for no more than one group.
-const groupBytes = 128 << 10
+const groupBytes = 96 << 10
 
 // A group is a run of entries on their way through Apply. Each step is a pass
 // over all their operations, so that many small entries are as cheap as one large
 // one. The memory is used again by the next group.
 type group struct {
 	entries  []member
-	previews []*preview // of every entry, or of none
+	previews []*preview       // of every entry, or of none
+	accounts ledger.Directory // before the first entry
 
 	// These have an element for each operation.
 	ops      []ledger.Op
 	ids      [][16]byte
-	twins    []int32 // the group's first operation with the same id; usually itself
+	named    []ledger.Parties // zero unless abridged
+	twins    []int32          // the group's first operation with the same id; usually itself
 	routes   []ledger.Route
 	receipts []ledger.Receipt // zero until settled
 
@@ -39,6 +41,7 @@ type group struct {
 type member struct {
 	*vsr.Entry
 	from, to int       // its operations
+	abridged int       // of those
 	settings *Settings // if it sets them
 }
 
@@ -55,12 +58,34 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 		if err := g.add(e); err != nil {
 			return unreadable(e, err)
 		}
+		if last := len(g.entries) - 1; last > 0 && !g.canSpell(g.entries[last]) {
+			g.dropLast() // it may name an account that this very group opens
+			break
+		}
 		if after = e.Point; e.Kind == vsr.KindFounding {
 			break // what follows is prepared knowing the log's id
 		}
 	}
 	g.size()
 	return nil
+}
+
+func (g *group) canSpell(e member) bool {
+	return !slices.ContainsFunc(g.named[e.from:e.to], func(p ledger.Parties) bool { return !g.accounts.Holds(p) })
+}
+
+func (g *group) dropLast() {
+	last := len(g.entries) - 1
+	from := g.entries[last].from
+	g.entries, g.ops = slices.Delete(g.entries, last, last+1), slices.Delete(g.ops, from, len(g.ops))
+	g.ids, g.named = g.ids[:from], g.named[:from]
+}
+
+// spelled returns an operation with its accounts' ids. Each costs a cache miss, and
+// few operations need them.
+func (g *group) spelled(i int) *ledger.Op {
+	g.accounts.Spell(&g.ops[i], g.named[i])
+	return &g.ops[i]
 }
 
 // size makes room for what is worked out about the operations that were added.
@@ -98,8 +123,11 @@ func (g *group) add(e *vsr.Entry) (err error) {
 		for rest := e.Body; len(rest) > 0 && err == nil; {
 			g.ops = slices.Grow(g.ops, 1)[:len(g.ops)+1]
 			op := &g.ops[len(g.ops)-1]
-			rest, err = ledger.DecodeOp(rest, op)
-			g.ids = append(g.ids, op.ID)
+			var named ledger.Parties
+			if named, rest, err = ledger.DecodeLogged(rest, op); named.Known() {
+				added.abridged++
+			}
+			g.ids, g.named = append(g.ids, op.ID), append(g.named, named)
 		}
 	case vsr.KindFounding, vsr.KindSettings:
 		added.settings = new(Settings)
@@ -147,4 +175,5 @@ func (g *group) release() {
 	clear(g.ops)
 	clear(g.previews)
 	g.entries, g.ops, g.ids, g.previews = g.entries[:0], g.ops[:0], g.ids[:0], g.previews[:0]
+	g.named, g.accounts = g.named[:0], ledger.Directory{}
 }

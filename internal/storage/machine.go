@@ -87,11 +87,12 @@ func (m *machine) execute(op *ledger.Op, route ledger.Route, time int64) ledger.
 }
 
 // advance ends the execution of an entry.
-func (m *machine) advance(e *vsr.Entry) {
+func (m *machine) advance(e *vsr.Entry, abridged int) {
 	m.applied.Advance(e)
 	m.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
-	// A small entry still takes a whole block of the log that a checkpoint frees.
-	m.entryBytes += max(int64(len(e.Encoded())), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
+	// A small entry still takes a whole block of the log that a checkpoint frees, and
+	// an abridged transfer is as much for a restart to do again as any other.
+	m.entryBytes += max(int64(len(e.Encoded())+abridged*ledger.AbridgedBytes), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
 	if e.Index == 1 {
 		m.checkpointTime = e.Time
 	}

@@ -101,6 +101,7 @@ func (p *previews) begin() []*preview {
 
 func (s *Store) preview(pass []*preview) error {
 	g, v := &s.previews.group, s.view.Load()
+	g.accounts = v.accounts
 	defer g.release()
 	for _, each := range pass {
 		if g.add(each.entry) != nil {
@@ -110,6 +111,11 @@ func (s *Store) preview(pass []*preview) error {
 	g.size()
 	if err := s.examine(g, v, v.oldest()); err != nil {
 		return err
+	}
+	for i, receipt := range g.receipts {
+		if receipt.Position != 0 && !g.accounts.Holds(g.named[i]) {
+			return nil // whether it is a retry or a conflict can't be told yet
+		}
 	}
 	routes := slices.Clone(g.routes)
 	for i, each := range pass {

@@ -41,6 +41,9 @@ func (s *Store) Suspects(ops []byte) (suspects []Suspect) {
 	return suspects
 }
 
+// Abridge returns valid operations in the shorter form that the log takes.
+func (s *Store) Abridge(ops []byte) []byte { return s.view.Load().accounts.Abridge(ops) }
+
 // Recall returns the receipt that history gives each operation as a retry, or a
 // zero one where it lacks the id. Its errors are those of [Store.Lookup].
 func (s *Store) Recall(ops []*ledger.Op) ([]ledger.Receipt, error) {
