@@ -30,6 +30,9 @@ const (
 	firstFileBytes = 1 << 20
 	// prewriteBytes is one step of zeros: the most that a commit waits behind.
 	prewriteBytes = 256 << 10
+	// Zeros save each write about 0.1 ms, and double its bytes. A log whose writes are
+	// larger than this on average is short of bandwidth, and does better without.
+	heavyWriteBytes = 32 << 10
 )
 
 type logFile struct {
@@ -76,7 +79,7 @@ func (l *Log) makeRoom(size int64) error {
 	}
 	l.mu.Lock()
 	file := l.spare
-	if file == nil && l.current != nil && l.offset < l.fileBytes {
+	if (file == nil || file.size < size) && l.current != nil && l.offset < l.fileBytes {
 		l.mu.Unlock()
 		return nil
 	}
@@ -196,6 +199,9 @@ func (l *Log) growSpare() (err error) {
 func (l *Log) spareBytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.usualBytes > heavyWriteBytes {
+		return 0
+	}
 	var used int64
 	for _, file := range l.files {
 		used += file.size

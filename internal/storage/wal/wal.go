@@ -8,8 +8,8 @@
 //
 // Syncing is cheapest when the file system has nothing of its own to record.
 // So writes bypass the page cache and land in space that was written before:
-// a trimmed file under a new number, or else zeros. What such a file held in
-// its earlier life is harmless, because every entry is framed with the number
+// a trimmed file under a new number, or else, unless they are large, zeros. What
+// such a file held in its earlier life is harmless, because every entry is framed with the number
 // of the file that it was written to, and a file's number only rises.
 //
 // The promise lives in a small file of its own, since it seldom changes and must
@@ -71,6 +71,8 @@ type Log struct {
 	free     []string   // names of files that wait to be reused
 	spare    *logFile   // ready to become current
 	numbered uint64     // the highest number that any file has had
+
+	usualBytes int64 // of a write, lately
 }
 
 // A place is where one entry's frame lies.
@@ -227,6 +229,7 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 		l.files = append(l.files, file)
 	}
 	file.size = max(file.size, l.offset)
+	l.usualBytes += (l.offset - offset - l.usualBytes) / 64
 	if e := entries[0]; e.Index <= l.first {
 		l.first, l.before = e.Index, e.Parent
 	}

@@ -246,6 +246,36 @@ func TestSteadyWritesCostTwoCallsAndBoundedSpace(t *testing.T) {
 	}
 }
 
+func TestAHeavyLogWritesNoZerosAhead(t *testing.T) {
+	const fileBytes, writes = 1 << 20, 200
+	disk, head := memfs.New(), vsr.Point{}
+	l, _ := open(t, disk, vsr.Base{}, fileBytes)
+	write := func(bodyBytes int) (ahead int64) {
+		before := disk.Bytes()
+		prepare(t, l)
+		ahead = disk.Bytes() - before
+		entries := chain(head, 1, bodyBytes)
+		check(t, l.Write(vsr.Write{Entries: entries}))
+		head = entries[0].Point
+		return ahead
+	}
+	for i := range writes {
+		if ahead := write(4 * heavyWriteBytes); i > writes/2 && ahead > 0 {
+			t.Fatalf("%d bytes of zeros came before write %d", ahead, i)
+		}
+	}
+	if len(l.files) > 2*writes*4*heavyWriteBytes/fileBytes {
+		t.Errorf("%d writes took %d files", writes, len(l.files))
+	}
+	var ahead int64
+	for range 4 * fileBytes / vfs.BlockSize {
+		ahead += write(100)
+	}
+	if again, _ := open(t, disk.Clone(), vsr.Base{}, fileBytes); ahead == 0 || again.Last() != head.Index {
+		t.Errorf("small writes got %d bytes of zeros, and %d of %d entries were found again", ahead, again.Last(), head.Index)
+	}
+}
+
 func TestInspectChangesNothing(t *testing.T) {
 	disk, entries := memfs.New(), chain(vsr.Point{}, 5, 0)
 	if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Files != 0 {
