@@ -176,15 +176,23 @@ func (r *Replica) tickExecutor() {
 		x.progressed, x.blocked = r.now, false
 	}
 	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy())
+	r.yieldIfStuck()
+}
 
-	// A primary that commits but cannot execute answers nobody. But every replica
-	// executes the same entries, so what holds one up may well hold up all. A
-	// successor must have shown that it can get past them.
+// yieldIfStuck deals with a primary that commits but cannot execute, and so answers nobody.
+//
+// Every replica executes the same entries, so what holds one up may well hold up all.
+// A successor must have shown that it can get past them. It may have done so on the
+// last of its memory, so it must also have written out what came of them, as a sound
+// disk soon does when nothing new commits. Long upkeep can hide that, but not for ever.
+func (r *Replica) yieldIfStuck() {
+	x := &r.executor
 	switch idle := r.now - x.progressed; {
 	case idle <= r.tuning.Election:
 		x.stuckOn = r.state.Commit.Index
 	case idle > 2*r.tuning.Election && r.state.Leading:
-		if successor := r.bestSuccessor(); r.gossip.peers[successor].Applied >= max(x.stuckOn, r.applied()+1) {
+		successor := r.bestSuccessor()
+		if p := &r.gossip.peers[successor]; p.Applied >= max(x.stuckOn, r.applied()+1) && (!p.Backlogged || idle > 10*r.tuning.Election) {
 			r.probe("primary that cannot execute hands over")
 			r.protocol.HandOver(successor, "it cannot execute")
 		}

@@ -69,6 +69,7 @@ type Beacon struct {
 	Eligible   bool          // it could lead now
 	Reach      time.Duration // its round trip to the nearest quorum
 	Applied    vsr.Index
+	Backlogged bool // what it has executed is not all written
 	Position   ledger.Position
 	Mark       Mark
 	Rebuild    *status.Rebuild // its progress, while it copies, so that any replica can show it
@@ -156,7 +157,7 @@ func readResult(r *wire.Reader) Result {
 func (m Beacon) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, []byte(m.Role)), m.Eligible)
 	b = appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
-	b = appendNumbers(b, uint64(m.Applied))
+	b = wire.AppendBool(appendNumbers(b, uint64(m.Applied)), m.Backlogged)
 	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
 		b = appendProgress(b, m.Rebuild)
 	}
@@ -168,7 +169,7 @@ func readBeacon(r *wire.Reader) Beacon {
 	r.Require(len(m.Role) <= 32)
 	m.Sent, m.Echo, m.Reach = time.Duration(r.Uvarint()), time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
 	m.Position, m.Mark = ledger.Position(r.Uvarint()), Mark{vsr.Index(r.Uvarint()), r.Uvarint()}
-	m.Applied = vsr.Index(r.Uvarint())
+	m.Applied, m.Backlogged = vsr.Index(r.Uvarint()), r.Bool()
 	if r.Bool() {
 		m.Rebuild = readProgress(r)
 	}

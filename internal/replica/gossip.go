@@ -81,6 +81,7 @@ func (r *Replica) tickGossip() {
 	}
 	g.nextBeacon = r.now + 2*r.tuning.Heartbeat
 	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position(), Applied: r.applied()}
+	self.Backlogged = r.executor.stored.FlushDue || r.executor.stored.CompactDue
 	if n := len(g.marks); n > 0 {
 		self.Mark = g.marks[n-1]
 	}

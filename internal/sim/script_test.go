@@ -353,6 +353,10 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			p.hang(work.Log)
 		case "hang-reads":
 			p.hang(work.Screen)
+		case "hang-upkeep":
+			p.hang(work.Flush)
+		case "unhang-upkeep":
+			p.unhang(work.Flush)
 		case "hang-execution":
 			p.hang(work.Apply)
 		case "unhang":
