@@ -64,7 +64,7 @@ type Store interface {
 	Unpin(storage.Checkpoint)
 	Aim(storage.Checkpoint) (storage.Plan, error)
 	Forgo(before ledger.Position)
-	IndexCopied() (more bool, err error)
+	IndexCopied() (waiting int, err error)
 	Abandon()
 }
 
@@ -161,7 +161,7 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 	a.listRepairs()
 	a.advance()
 	if a.peers.surveying {
-		a.peers.tick(now, a.config, a.donor.strain.strained(), a.storing > maxStoringBytes/2)
+		a.peers.tick(now, a.config, a.donor.strain.strained(), a.storing > maxStoringBytes/2 || a.copy.waiting > maxUnindexed)
 		a.survey()
 	}
 	a.tickProgress()

@@ -1,11 +1,14 @@
 package rebuild
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -234,6 +237,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(offer{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, First: 1, Last: 1 << 61, Live: 1 << 61}.encode())
 	f.Add(pieceRequest{Piece: tablePiece}.encode(kindPieceRequest))
 	f.Add(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}.header())
+	f.Add(append(pieceReply{pieceRequest: pieceRequest{Blob: blob.Sum([]byte("x"), 1)}, Held: true, Packed: true}.header(), 0xff, 0xff, 0xff, 0xff, 0x07))
 	f.Add(logRequest{First: 1, Last: 1 << 61}.encode(kindLogRequest))
 	f.Add(append(logRequest{First: 1, Last: 1}.encode(kindLogReply), vsr.Entry{Point: vsr.Point{Index: 1}, Kind: vsr.KindNoop}.Seal().Encoded()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -277,4 +281,43 @@ func TestACopyHearsThatThePrimaryRests(t *testing.T) {
 	n := w.nodes[3]
 	n.wipe()
 	w.runUntil("it has heard", time.Second, func() bool { return n.agent.peers.find(0).offer.Resting })
+}
+
+func TestChunksThatCompressTakeLessOfTheLink(t *testing.T) {
+	for _, lying := range []bool{false, true} {
+		s := usual
+		s.blank = 40
+		w := newWorld(t, 1, s, 50)
+		n := w.nodes[3]
+		w.nodes[2].lying = lying
+		n.wipe()
+		n.rejoin(20 * time.Second)
+		n.receivedAtMost(usualBytes * 7 / 10)
+	}
+}
+
+func TestChunksThatDoNotCompressAreSeldomTried(t *testing.T) {
+	var k packer
+	random, text := make([]byte, 4096), bytes.Repeat([]byte("invoice "), 512)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	if _, packed := k.pack(text, 2*maxPackedRate); packed {
+		t.Error("a chunk was packed for a fast link")
+	}
+	k.pack(random, 1e6)
+	for i := range untried + 2 {
+		if _, packed := k.pack(text, 1e6); packed != (i >= untried) {
+			t.Errorf("chunk %d after a random one: packed is %v", i, packed)
+		}
+	}
+}
+
+func TestACopyDoesNotRunFarAheadOfItsIndexing(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	n := w.nodes[3]
+	n.unindexed = maxUnindexed + 1
+	n.wipe()
+	w.runFor(5 * time.Second) // in which it would have copied everything
+	n.receivedAtMost(usualBytes * 9 / 10)
+	n.unindexed = 0
+	n.rejoin(20 * time.Second)
 }

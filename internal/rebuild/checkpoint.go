@@ -42,6 +42,7 @@ type checkpointCopy struct {
 
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
+	waiting   int  // how many had, when the last one that ended began
 
 	// The jobs that are under way.
 	planning, indexing, installing bool
@@ -289,6 +290,11 @@ func (a *Agent) retry(err error) {
 	}
 }
 
+// maxUnindexed is how many segments a copy may get ahead of its indexing before it slows.
+// Running further ahead would only burden the donors, and then stage the log for as long
+// as the indexing took.
+const maxUnindexed = 12
+
 // index keeps the Index lane busy with the ids of the segments that have come.
 func (a *Agent) index() {
 	c := &a.copy
@@ -297,9 +303,9 @@ func (a *Agent) index() {
 	}
 	c.indexing, c.unindexed = true, false
 	a.host.Go(work.Index, func() func() {
-		more, err := a.store.IndexCopied()
+		waiting, err := a.store.IndexCopied()
 		return func() {
-			c.indexing, c.unindexed = false, c.unindexed || more
+			c.indexing, c.unindexed, c.waiting = false, c.unindexed || waiting > 0, waiting
 			if err != nil {
 				a.retry(err)
 			} else if !c.installing {

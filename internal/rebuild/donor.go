@@ -30,6 +30,7 @@ type donor struct {
 	leased    storage.Checkpoint
 	served    int64
 
+	packer    packer
 	reserve   reserve
 	strain    strain
 	hardUntil time.Duration // somebody is copying hard
@@ -207,12 +208,13 @@ func (a *Agent) serve(to vsr.Slot, t ticket, read func() (header, data []byte, e
 
 func (a *Agent) onPieceRequest(from vsr.Slot, m pieceRequest) {
 	a.serve(from, m.ticket, func() (header, data []byte, err error) {
+		packed := false
 		if m.Piece == tablePiece {
 			data, err = a.blobs.ReadTable(m.Blob)
-		} else {
-			data, err = a.blobs.ReadChunk(m.Blob, m.Piece)
+		} else if data, err = a.blobs.ReadChunk(m.Blob, m.Piece); err == nil {
+			data, packed = a.donor.packer.pack(data, m.Rate)
 		}
-		return pieceReply{pieceRequest: m, Held: err == nil}.header(), data, err
+		return pieceReply{pieceRequest: m, Held: err == nil, Packed: packed}.header(), data, err
 	})
 }
 

@@ -57,14 +57,15 @@ func (a *Agent) requestPiece(p *peer) bool {
 		a.host.Probe("rebuild: took a piece from a slow donor")
 	}
 	request := pieceRequest{Blob: w.ref, Piece: piece.number}
-	request.ticket, piece.claim = a.ask(p, w.size(piece.number))
+	request.ticket, piece.claim = a.ask(p, p.flow.onWire(w.size(piece.number)))
 	a.host.Send(p.slot, request.encode(kindPieceRequest))
 	return true
 }
 
 func (a *Agent) onPiece(p *peer, m pieceReply) {
 	p.flow.answered(a.now, m.ticket, len(m.Data), a.config.Timeout)
-	a.progress.received(a.now, p.slot, len(m.Data))
+	p.flow.notePacking(len(m.Data), m.size())
+	a.progress.received(a.now, p.slot, m.size())
 	w := a.wishes.find(m.Blob)
 	if w == nil {
 		return
@@ -80,28 +81,46 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 		return
 	}
 	piece.arrived = true
-	a.storing += len(m.Data)
-	a.host.Go(work.Receive, func() func() {
-		missing, whole, err := a.storePiece(w, m)
+	a.storing += m.size()
+	done := func(missing []int, whole bool, err error) {
+		a.storing -= m.size()
+		a.onStored(p, w, m.Piece, missing, whole, err)
+		a.request()
+	}
+	if m.Piece == tablePiece {
+		a.write(w, done, func() (err error) { w.download, err = a.blobs.Download(w.ref, m.Data); return err })
+		return
+	}
+	// Hashing takes half as long as writing, so one chunk is checked while another is written.
+	a.host.Go(work.Serve, func() func() {
+		chunk, err := w.download.Verify(m.Piece, m.unpacked())
 		return func() {
-			a.storing -= len(m.Data)
-			a.onStored(p, w, m.Piece, missing, whole, err)
-			a.request()
+			switch {
+			case w.dropped: // and its download closed
+				a.storing -= m.size()
+			case err != nil:
+				done(nil, false, err)
+			default:
+				a.write(w, done, func() error { return w.download.Write(chunk) })
+			}
 		}
 	})
 }
 
-// storePiece runs on the Receive lane. For a table it returns the missing chunks.
-func (a *Agent) storePiece(w *wish, m pieceReply) (missing []int, whole bool, err error) {
-	if m.Piece != tablePiece {
-		err = w.download.Write(m.Piece, m.Data)
-	} else if w.download, err = a.blobs.Download(w.ref, m.Data); err == nil {
-		missing = w.download.Missing()
-	}
-	if err != nil || !w.download.Complete() {
-		return missing, false, err
-	}
-	return nil, true, w.download.Commit()
+// write takes a step of a download on the Receive lane, and commits it if that was the last.
+func (a *Agent) write(w *wish, done func(missing []int, whole bool, err error), step func() error) {
+	opening := !w.opened()
+	a.host.Go(work.Receive, func() func() {
+		var missing []int
+		err := step()
+		whole := err == nil && w.download.Complete()
+		if whole {
+			err = w.download.Commit()
+		} else if err == nil && opening {
+			missing = w.download.Missing()
+		}
+		return func() { done(missing, whole, err) }
+	})
 }
 
 func (a *Agent) onStored(p *peer, w *wish, number int, missing []int, whole bool, err error) {

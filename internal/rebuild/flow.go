@@ -31,12 +31,14 @@ type flow struct {
 	delay    time.Duration // what probes have met beyond the base, over the last second or so
 
 	pending   []*request
-	bytes     int // that they will bring
+	bytes     int // that they will put on the wire
 	tickets   uint64
 	askedAt   time.Duration
 	repliedAt time.Duration
 	latest    ticket        // that data has come for
 	response  time.Duration // the usual time from request to reply
+
+	saving float64 // the part of a chunk that packing usually saves
 
 	meterAt    time.Duration // zero unless the window has been full ever since
 	meterBytes int

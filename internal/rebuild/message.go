@@ -72,8 +72,9 @@ type pieceRequest struct {
 
 type pieceReply struct {
 	pieceRequest
-	Held bool
-	Data []byte
+	Held   bool
+	Packed bool
+	Data   []byte
 }
 
 // A logRequest asks for the entries from First to Last, or as many as fit in Bytes.
@@ -147,7 +148,15 @@ func readPieceRequest(r *wire.Reader) pieceRequest {
 	return m
 }
 
-func (m pieceReply) header() []byte { return wire.AppendBool(m.encode(kindPieceReply), m.Held) }
+func (m pieceReply) header() []byte {
+	return wire.AppendBool(wire.AppendBool(m.encode(kindPieceReply), m.Held), m.Packed)
+}
+
+func readPieceReply(r *wire.Reader) pieceReply {
+	m := pieceReply{readPieceRequest(r), r.Bool(), r.Bool(), r.Take(r.Len())}
+	r.Require(!m.Packed || m.Piece != tablePiece)
+	return m
+}
 
 func (m logRequest) encode(kind byte) []byte {
 	return appendNumbers(appendNumbers(m.ticket.encode(kind), m.First, m.Last), m.Bytes)
@@ -169,7 +178,7 @@ func decode(payload []byte) (m any, err error) {
 	case kindPieceRequest:
 		m = readPieceRequest(r)
 	case kindPieceReply:
-		m = pieceReply{readPieceRequest(r), r.Bool(), r.Take(r.Len())}
+		m = readPieceReply(r)
 	case kindLogRequest:
 		m = readLogRequest(r)
 	case kindLogReply:

@@ -318,7 +318,7 @@ func (s *peers) engage(now time.Duration, config Config, p *peer) {
 }
 
 // tick moves every flow on. Strained is this replica's own strain. Swamped says that
-// its disk is what holds the copy back: rates that went on rising would then send
+// its disk or its indexing is what holds the copy back: rates that went on rising would then send
 // each lot of requests back as a burst, at the full speed of links that carry commits.
 func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 	elapsed := min(now-s.tickAt, 50*time.Millisecond)

@@ -44,7 +44,7 @@ type wish struct {
 	refusals [vsr.MaxSlots]time.Duration // until when each donor is not asked
 	dropped  bool
 
-	download *blob.Download // belongs to the Receive lane
+	download *blob.Download // belongs to the Receive lane, but for verifying
 }
 
 func newWish(ref blob.Ref) *wish {

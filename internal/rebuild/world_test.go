@@ -44,6 +44,7 @@ type shape struct {
 	linkRate       int64         // into each node
 	distance       time.Duration // one way between sites, if more than 2 ms
 	loss           float64
+	blank          int           // of every 64 bytes in a blob, so many are zero
 	saturation     time.Duration // the longest that a job or a message waits for a processor
 }
 
@@ -150,7 +151,9 @@ func (w *world) appendEntry() {
 func (w *world) invent(size int) blob.Ref {
 	var data []byte
 	for len(data) < size {
-		data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64())
+		if data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64()); len(data)%64 == 0 {
+			clear(data[len(data)-w.blank:])
+		}
 	}
 	ref := blob.Sum(data, chunkBytes)
 	w.contents[ref] = data
@@ -185,6 +188,7 @@ type node struct {
 	leading, resting, down, behind, blocked bool
 	lying                                   bool
 	sendRate                                int64 // if set, all that it can send
+	unindexed                               int
 
 	first, commit           vsr.Index
 	checkpoint, aim, pinned storage.Checkpoint
@@ -374,13 +378,13 @@ func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
 	return n.plans[c.Manifest], nil
 }
 
-func (n *node) Blobs() *blob.Store         { return n.blobs }
-func (n *node) Unpin(storage.Checkpoint)   { n.pinned = noCheckpoint }
-func (n *node) IndexCopied() (bool, error) { return false, nil }
-func (n *node) Forgo(ledger.Position)      {}
-func (n *node) Abandon()                   { n.aim = noCheckpoint }
-func (n *node) First() vsr.Index           { return n.first }
-func (n *node) Last() vsr.Index            { return n.commit }
+func (n *node) Blobs() *blob.Store        { return n.blobs }
+func (n *node) Unpin(storage.Checkpoint)  { n.pinned = noCheckpoint }
+func (n *node) IndexCopied() (int, error) { return n.unindexed, nil }
+func (n *node) Forgo(ledger.Position)     {}
+func (n *node) Abandon()                  { n.aim = noCheckpoint }
+func (n *node) First() vsr.Index          { return n.first }
+func (n *node) Last() vsr.Index           { return n.commit }
 
 func (n *node) Read(from vsr.Index, maxBytes int) (entries []*vsr.Entry, err error) {
 	if from < n.first {

@@ -1,12 +1,23 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+const (
+	// maxIndexers bounds the segments that are indexed at once. Each takes about 40 bytes
+	// of memory an id.
+	maxIndexers = 4
+	// minSharedBytes keeps the indexing of tiny segments, the simulator's, in a fixed order.
+	minSharedBytes = 1 << 18
 )
 
 // Aim begins or redirects the copying of a peer's checkpoint, whose manifest must
@@ -70,26 +81,38 @@ func (s *Store) Abandon() {
 	}
 }
 
-// IndexCopied takes in one blob of the aim that has arrived, so that little is left
-// for Install: a segment's ids, or some accounts. It reports whether there may be another.
-func (s *Store) IndexCopied() (more bool, err error) {
+// IndexCopied takes in some of the aim's blobs that have arrived, so that little is left
+// for Install: some accounts, or a few segments' ids. It returns how many blobs were waiting.
+func (s *Store) IndexCopied() (waiting int, err error) {
 	_, aim := s.newestAndAim()
 	if aim == nil {
-		return false, nil
+		return 0, nil
 	}
 	if err := s.warmIndex(aim); err != nil {
-		return false, err
+		return 0, err
 	}
 	if loaded, err := aim.loader.Advance(aim.manifest, s.blobs); loaded || err != nil {
 		s.options.Probe("store: accounts loaded ahead of an install")
-		return true, asDamage(err)
+		return 1, asDamage(err)
 	}
+	var gaps []*gap
 	for _, listed := range slices.Backward(aim.manifest.Segments) {
 		if s.blobs.Has(listed.Ref) && !s.covers(listed.First, listed.End()) {
-			return true, asDamage(s.fill(&gap{Span: listed.Span, ref: listed.Ref}))
+			gaps = append(gaps, &gap{Span: listed.Span, ref: listed.Ref})
 		}
 	}
-	return false, nil
+	if len(gaps) == 0 {
+		return 0, nil
+	}
+	// One core indexes what a gigabit brings. Segments wait only on a faster link.
+	var others errgroup.Group
+	for _, g := range gaps[1:min(len(gaps), maxIndexers)] {
+		if g.Size >= minSharedBytes {
+			others.Go(func() error { return s.fill(g) })
+		}
+	}
+	err = s.fill(gaps[0])
+	return len(gaps), asDamage(cmp.Or(others.Wait(), err))
 }
 
 // Install replaces the state with a checkpoint whose blobs are all held, durably

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -231,7 +232,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 
 	s = open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), tiny)
 	check(t, s.collect())
-	for must(s.IndexCopied()) {
+	for must(s.IndexCopied()) > 0 {
 	}
 	if err := s.Install(c); !errors.Is(err, ErrDamaged) || s.State().Position != 0 {
 		t.Fatalf("installing without the accounts gave %v", err)
@@ -508,5 +509,28 @@ func TestWhatIsSureToBeRetainedIs(t *testing.T) {
 	}
 	if state := s.State(); state.Oldest == 1 || sure[len(entries)-1] == 0 {
 		t.Fatalf("nothing expired, or nothing was sure: %+v", state)
+	}
+}
+
+func TestLargeSegmentsAreIndexedSeveralAtATime(t *testing.T) {
+	const entries = 10_000
+	donor, s := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
+	applyAll(t, donor, payments(&chain{}, Settings{SegmentBytes: minSharedBytes, CheckpointBytes: entries * 4096, ChunkBytes: 1 << 16}, entries+10)...)
+	c := donor.State().Checkpoint
+	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	plan := must(s.Aim(c))
+	for _, ref := range slices.Concat(plan.Segments, plan.State) {
+		must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+	}
+	if before, after := must(s.IndexCopied()), must(s.IndexCopied()); before != len(plan.Segments) || after != before-maxIndexers {
+		t.Errorf("of %d segments, %d were waiting, and then %d", len(plan.Segments), before, after)
+	}
+	for must(s.IndexCopied()) > 0 {
+	}
+	check(t, s.Install(c))
+	for n := uint64(0); n < 9*entries; n += 997 {
+		if found, _, err := s.Lookup([]ledger.ID{numbered(n)}); err != nil || found[0] == nil || found[0].Position != ledger.Position(n+1) {
+			t.Fatalf("the look-up of %d gave %v, %v", n, found, err)
+		}
 	}
 }

@@ -21,8 +21,8 @@ const (
 	Flush               // writes segments and checkpoints
 	Compact             // writes and merges the id index
 	Scrub               // rereads stored data in search of rot
-	Serve               // reads bulk data for a peer
-	Receive             // verifies and stores bulk data from a peer
+	Serve               // reads bulk data for a peer, and verifies what comes from one
+	Receive             // stores bulk data from a peer
 	Index               // indexes the ids of copied segments
 
 	Lanes // the number of lanes

@@ -32,7 +32,7 @@ func download(from, to *Store, ref Ref) (fetched int, err error) {
 	}
 	defer d.Close()
 	for _, i := range slices.Backward(d.Missing()) {
-		if err := d.Write(i, must(from.ReadChunk(ref, i))); err != nil {
+		if err := d.Write(must(d.Verify(i, must(from.ReadChunk(ref, i))))); err != nil {
 			return fetched, err
 		}
 		fetched++
@@ -95,10 +95,10 @@ func TestADownloadRefusesLiesAndResumes(t *testing.T) {
 		t.Errorf("a wrong table gave %v", err)
 	}
 	d := must(to.Download(ref, table))
-	if err := d.Write(3, must(from.ReadChunk(ref, 4))); !errors.Is(err, ErrDamaged) {
+	if _, err := d.Verify(3, must(from.ReadChunk(ref, 4))); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a wrong chunk gave %v", err)
 	}
-	if err := d.Write(4, must(from.ReadChunk(ref, 4))); err != nil {
+	if err := d.Write(must(d.Verify(4, must(from.ReadChunk(ref, 4))))); err != nil {
 		t.Fatal(err)
 	}
 	if fetched := must(download(from, must(Open(fs.Clone())), ref)); fetched != 9 {

@@ -108,16 +108,27 @@ func (d *Download) Missing() []int {
 // Complete reports whether every chunk has arrived.
 func (d *Download) Complete() bool { return d.missing == 0 }
 
-// Write verifies chunk i and stores it. A wrong one is [ErrDamaged], and
-// changes nothing.
-func (d *Download) Write(i int, chunk []byte) error {
-	if i < 0 || i >= len(d.present) || !d.table.accepts(i, chunk) {
-		return fmt.Errorf("chunk %d of %v: %w", i, d.ref, ErrDamaged)
+// A Chunk is one that has been verified.
+type Chunk struct {
+	number int
+	data   []byte
+}
+
+// Verify checks data against the hash of chunk i. A wrong one is [ErrDamaged]. Unlike
+// the other methods, it may be called at any time and from any goroutine.
+func (d *Download) Verify(i int, data []byte) (Chunk, error) {
+	if i < 0 || i >= d.ref.Chunks() || !d.table.accepts(i, data) {
+		return Chunk{}, fmt.Errorf("chunk %d of %v: %w", i, d.ref, ErrDamaged)
 	}
-	if d.present[i] {
+	return Chunk{i, data}, nil
+}
+
+// Write stores a chunk that this Download has verified.
+func (d *Download) Write(c Chunk) error {
+	if d.present[c.number] {
 		return nil
 	}
-	return d.keep(i, chunk)
+	return d.keep(c.number, c.data)
 }
 
 func (d *Download) keep(i int, chunk []byte) error {
