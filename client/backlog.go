@@ -47,7 +47,7 @@ type finding struct {
 }
 
 // observe takes the time that one request took, and whether its callers had given up.
-func (b *backlog) observe(took time.Duration, wasted bool, now instant) {
+func (b *backlog) observe(took time.Duration, wasted bool, now instant) (usual time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.answers == 0 || took < b.usual {
@@ -74,6 +74,7 @@ func (b *backlog) observe(took time.Duration, wasted bool, now instant) {
 	case turned || old == nil || delay > old.delay+old.delay/8 || delay == 0 && old.delay > 0:
 		b.finding.Store(&finding{now, delay, lasting})
 	}
+	return b.usual
 }
 
 // turn begins a new period.

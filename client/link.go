@@ -20,9 +20,10 @@ type link struct {
 
 	flights map[uint64]*batch  // by tag
 	request pb.ExchangeRequest // scratch space
-	wake    chan struct{}      // closed when the link is dropped
-	writing bool               // the writer is awake, or has been woken
-	parked  bool               // it waits to be woken
+	lanes   int
+	wake    chan struct{} // closed when the link is dropped
+	writing bool          // the writer is awake, or has been woken
+	parked  bool          // it waits to be woken
 	dropped bool
 
 	called instant       // when a new writer was asked for, until it begins
@@ -57,7 +58,7 @@ const (
 )
 
 func newLink(conn *connection, r *replica) *link {
-	l := &link{connection: conn, replica: r, ready: true, flights: map[uint64]*batch{}, wake: make(chan struct{}, 1)}
+	l := &link{connection: conn, replica: r, ready: true, lanes: leastLanes, flights: map[uint64]*batch{}, wake: make(chan struct{}, 1)}
 	l.listening.Store(1)
 	return l
 }
@@ -251,7 +252,7 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 	}
 	c.gap.add(now.since(l.progress))
 	c.latency[b.verb].add(now.since(b.sent))
-	l.replica.backlog.observe(l.waited+now.since(b.sent), b.abandoned(), now)
+	l.lanes = lanesFor(l.replica.backlog.observe(l.waited+now.since(b.sent), b.abandoned(), now))
 	l.waited = 0
 	c.countAnswer(now)
 }

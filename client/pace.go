@@ -1,7 +1,17 @@
 package client
 
-// lanes is about how many requests of one verb a busy link has under way.
-const lanes = 8
+import "time"
+
+// A busy link has about as many requests of one verb under way as it has lanes. One
+// that is far from the quorum has more, and so sends as often as a near one does.
+const (
+	leastLanes, mostLanes = 8, 32
+	laneTime              = 600 * time.Microsecond
+)
+
+func lanesFor(quickest time.Duration) int {
+	return min(max(int(quickest/laneTime), leastLanes), mostLanes)
+}
 
 // worthSending is the size of a batch that costs more to execute than to deliver.
 const worthSending = 32
@@ -10,9 +20,9 @@ const worthSending = 32
 //
 // It needs no timer. While few requests are under way, a call leaves at once.
 // Beyond that, a batch leaves when it holds its share of all that is under way, which
-// comes about as calls arrive or as answers do. So whatever the rate and the
-// distance, requests leave evenly, some eight to a round trip, and a call waits on
-// average for a sixteenth of one. A plain window of eight would let them bunch up
+// comes about as calls arrive or as answers do. So whatever the rate, requests
+// leave evenly, one for each lane in a round trip, and a call waits on average for
+// half of that gap. A plain window would let them bunch up
 // behind the answers, and then hold calls for most of a round trip.
 //
 // Behind a backlog, a small batch waits for the answer to the last. The later the
@@ -23,5 +33,5 @@ func (c *Client) wants(l *link, b *batch, now instant) bool {
 	if !sealed && owed.batches > 0 && b.count < worthSending && l.replica.backlog.delay(now) > 0 {
 		return false
 	}
-	return sealed || owed.batches < lanes || b.count*lanes >= owed.items
+	return sealed || owed.batches < l.lanes || b.count*l.lanes >= owed.items
 }

@@ -33,7 +33,9 @@ func TestBatching(t *testing.T) {
 			slices.Sort(added)
 			requests, _ := w.machines[0].Seen()
 			roundTrip, roundTrips := w.machines[0].roundTrip, calls/test.perSecond*1000/test.roundTrip
-			if added[calls/2] > roundTrip/12 || added[calls*99/100] > roundTrip/4 || float64(requests) > 12*roundTrips+50 {
+			// A far client waits about as little as a near one, and sends as often.
+			if near := min(roundTrip, 5*time.Millisecond); added[calls/2] > near/12 || added[calls*99/100] > near/3 && roundTrip > near ||
+				added[calls*99/100] > roundTrip/4 || float64(requests) > 12*roundTrips*float64(roundTrip)/float64(near)+50 {
 				w.Fail()
 			}
 			w.Logf("%v/s over %v ms: %.1f calls a request, adding %v at p50 and %v at p99",

@@ -68,6 +68,10 @@ is the same trade the other way, so we left that.
 A client keeps about eight requests under way. With four, the primary used 2.22 cores against 2.44 to 2.47, but p50 in its
 site rose by 0.25 ms, and p99 for all clients by 1.7 (two short runs each). Latency is the main job, so it stays at eight.
 
+Eight to a round trip made a client in the far site wait three times as long as a near one, and that site sets p99 for all clients.
+A link now has a lane for each 0.6 ms of its quickest answer, and at least eight. In three alternating pairs the far site went
+from 18.05 / 20.9, 18.18 / 21.4 and 18.30 / 21.5 to 17.54 / 19.8, 17.79 / 20.7 and 17.54 / 20.1. The extra messages go to that site's own replica.
+
 ## Where a commit's time goes
 
 At 120,000/s, p50, from timers inside the primary (not committed): 2.0 ms round trip; 0.5 ms for the
