@@ -37,3 +37,24 @@ peak, and with two, background jobs stand in a commit's way.
 
 A write to a loopback socket costs tens of microseconds here, and a replica makes one for nearly every
 client message. The primary is still above 2 cores at 120,000/s on this machine.
+
+## Later: as many processors as the load needs
+
+Another profile put 28% in the scheduler, nearly all of it threads being woken for an idle processor and going back to sleep.
+`steady`, 10 s a run, two runs each on a calm machine (a third, on a busy one, is left out):
+
+| | p50 / p99 ms | Primary's cores |
+|---|---|---|
+| Six processors | 4.67 / 6.8, 4.61 / 6.8 | 2.53, 2.37 |
+| Four | 4.64 / 6.7, 4.54 / 6.5 | 2.23, 2.19 |
+| Three, with socket calls hidden from the scheduler | 4.64 / 7.1, 4.80 / 7.5 | 1.96, 2.00 |
+| Six, with socket calls hidden | 4.54 / 6.6, 4.61 / 6.7 | 2.41, 2.45 |
+| Six, without the screen for old retries | 4.67 / 6.7, 4.51 / 6.5 | 2.42, 2.30 |
+
+Four cost nothing at this load, but at `peak` gave a p99 of 29 and 33 ms against 30 and 21 with six. So the number now follows the
+load, from four up; that gave 25 and 24. Three would meet the target for CPU and miss the one for p99, which matters more. Hiding
+the calls needs `unsafe`, for a gain that we could not tell from noise. The screen stays, for disks that read more slowly than this one.
+
+Of the 4.54 ms, the tracer puts 2.0 in the link, 0.6 in four crossings of the emulator and the kernel, 0.35 in the follower's write, 0.1
+in execution and 0.35 in waiting for an entry; 1.0 is before and after the replica. We had meant to overlap a follower's writes, but they wait
+only 0.07 ms for each other.
