@@ -14,12 +14,12 @@ import (
 // which a call could still take effect twice, and it ends with one of them instead.
 var (
 	errOutlived  = errors.New("an earlier attempt may have committed so long ago that its ids have expired")
-	errAtTheEdge = failure(true, errors.New("an id is about to expire, and an earlier attempt may arrive after it has"))
+	errAtTheEdge = failure(true, errors.New("an id is older than the duplicate window, and an earlier attempt may yet run it again"))
 )
 
 // A window is what a replica last said of the log.
 type window struct {
-	horizon uint64 // the first position that will not expire soon
+	horizon uint64 // where the duplicate window begins
 	next    uint64 // whatever is sent now will commit here or later
 }
 

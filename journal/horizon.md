@@ -42,9 +42,18 @@ field replaced two in the message between replicas.
 - **A replica leaves strays too,** when it forwards a batch again to a new primary. It now drops an answer to the earlier attempt if
   the later one could overturn it.
 
+## Two mistakes in the first version
+
+It put the horizon *inside* the window, by an eighth and at most one checkpoint interval. Reviews found both halves wrong. A retry in that
+last stretch was within the promise and yet unguarded. And with tiny checkpoints, a client 400 ms away could never name a horizon that was
+still good on arrival: it wrote nothing. Now the horizon is the configured limit itself, and history is kept beyond it, by an eighth and at
+most 64 MiB or a minute. A rebuild of 4 GB copies 1.6% more for that.
+
 ## What it costs
 
-- A client that has been quiet for longer than the margin pays one more round trip to its replica.
+- A client that has been quiet for longer than the grace pays one more round trip to its replica.
+- When a replica dies, a retry in flight whose id is past the window but not yet expired ends as unknown. The lab retries ids
+  of every age, so it sees one to four such calls at each kill.
 - A new primary proposes nothing until it has executed the log that it inherited, which might change the retention.
 - The pipeline holds at most a third of the window. Only the simulator's windows are that small, and two of its scripts had
   to be told anew.

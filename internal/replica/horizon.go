@@ -13,8 +13,8 @@ import (
 // arbitrarily late: in the socket of a frozen replica, say, long after its client has
 // had an answer elsewhere. So each request names a position, and runs only if all of
 // history from there on is still retained at that very point in the log. No clock
-// decides that. The position is one that a replica recommended a little earlier, far
-// enough from the end of history that an honest request has time to spare.
+// decides that. The position is where the duplicate window began a little earlier, as a
+// replica reported it. History is kept for somewhat longer, so a request has time to spare.
 //
 // Any position is safe, if whoever has left a copy behind remembers it: an answer
 // about an id from that position on is final, and one about an older id is not.

@@ -109,14 +109,14 @@ func (s *script) quietly(do func()) {
 func (s *script) newCluster(words []string) {
 	p := steadyPlan(s.number(words[0]))
 	if slices.Contains(words, "tiny") {
-		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 2<<10
+		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 1821 // 2 KiB, with its grace
 		p.replica.Protocol.WindowBytes = 1
 	}
 	if slices.Contains(words, "unexpiring") {
 		p.settings.RetainBytes = 0
 	}
 	if slices.Contains(words, "aging") {
-		p.settings.RetainAge = 10 * election
+		p.settings.RetainAge = 10 * election * 8 / 9
 	}
 	if slices.Contains(words, "deep") {
 		p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes = 0, 1

@@ -1,20 +1,37 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// Horizon returns the first position that is in no danger of expiring soon after a
-// time in Unix nanoseconds. Soon is within an eighth of the window, and at most
-// one checkpoint interval or one minute.
+// A retention is how much history to keep. Either limit is enough to expire a segment.
+type retention struct{ bytes, age int64 }
+
+// window returns what the settings promise: the duplicate window.
+func (s Settings) window() retention {
+	return retention{cmp.Or(s.RetainBytes, math.MaxInt64), cmp.Or(int64(s.RetainAge), math.MaxInt64)}
+}
+
+// kept returns a little more, which is the time that a request has to arrive in.
+func (s Settings) kept() retention {
+	const graceBytes, graceAge = 64 << 20, int64(time.Minute)
+	extend := func(limit, most int64) int64 { return limit + min(limit/8, most, math.MaxInt64-limit) }
+	return retention{extend(s.window().bytes, graceBytes), extend(s.window().age, graceAge)}
+}
+
+// holds reports whether a segment is kept, given the bytes of all newer ones and the
+// age of its last record.
+func (r retention) holds(newer, age int64) bool { return newer < r.bytes && age < r.age }
+
+// Horizon returns the start of the duplicate window, at a time in Unix nanoseconds.
+// What precedes it may be retained for a while yet.
 func (s *Store) Horizon(now int64) ledger.Position {
 	v := s.view.Load()
-	bytes := min(v.settings.RetainBytes/8, v.settings.CheckpointBytes)
-	age := min(v.settings.RetainAge/8, time.Minute)
-	return v.survivor(bytes, max(now, v.applied.Time)+int64(age))
+	return v.first(v.settings.window(), 0, max(now, v.applied.Time))
 }
 
 // Last returns the last position executed.
@@ -23,7 +40,7 @@ func (s *Store) Last() ledger.Position { return s.view.Load().last() }
 // Doomed reports whether a position has expired, or only awaits a checkpoint to.
 func (s *Store) Doomed(p ledger.Position) bool {
 	v := s.view.Load()
-	return p < v.survivor(0, v.applied.Time)
+	return p < v.first(v.settings.kept(), 0, v.applied.Time)
 }
 
 // Retains reports whether history from a position on is sure to outlast some more
@@ -31,32 +48,25 @@ func (s *Store) Doomed(p ledger.Position) bool {
 // with new settings. With no more entries, that is so of whatever is not doomed.
 func (s *Store) Retains(p ledger.Position, entryBytes, by int64) bool {
 	v := s.view.Load()
-	bytes := 3 * entryBytes // no record is thrice its operation
+	kept, bytes := v.settings.kept(), 3*entryBytes // no record is thrice its operation
 	// A long wait or a short window may expire even what those entries add.
-	if bytes >= v.settings.byteLimit() || p > v.last() && v.settings.tooOld(v.applied.Time, by) {
+	if bytes >= kept.bytes || p > v.last() && by-v.applied.Time >= kept.age {
 		return false
 	}
-	return p >= v.survivor(bytes, by)
+	return p >= v.first(kept, bytes, by)
 }
 
-// survivor returns the first position that a checkpoint would leave, at a later time
-// and after more bytes of records.
-func (v *view) survivor(bytes, at int64) ledger.Position {
-	newer := v.sealedBytes + v.open.Size + v.open.Size/8 + 16 + bytes // sealing adds a little to each block
+// first returns the first position that a retention would leave, at a later time and
+// after more bytes of records.
+func (v *view) first(r retention, moreBytes, at int64) ledger.Position {
+	newer := v.sealedBytes + v.open.SealedSize() + moreBytes
 	for _, each := range v.sealed {
-		if newer -= each.Size; newer < v.settings.byteLimit() && !v.settings.tooOld(each.LastTime, at) {
+		if newer -= each.Size; r.holds(newer, at-each.LastTime) {
 			return each.First
 		}
 	}
-	if v.settings.tooOld(v.open.LastTime, at) {
-		return v.open.End()
+	if r.holds(0, at-v.open.LastTime) {
+		return v.open.First
 	}
-	return v.open.First
-}
-
-func (s Settings) byteLimit() int64 {
-	if s.RetainBytes == 0 {
-		return math.MaxInt64
-	}
-	return s.RetainBytes
+	return v.open.End()
 }

@@ -121,8 +121,7 @@ func (m *machine) seal() (*sealed, *segment.Builder) {
 // expire applies retention, and returns the number of segments that it removed.
 func (m *machine) expire() (count int) {
 	for _, oldest := range m.sealed {
-		tooMuch := m.sealedBytes-oldest.Size >= m.settings.byteLimit()
-		if !tooMuch && !m.settings.tooOld(oldest.LastTime, m.applied.Time) {
+		if m.settings.kept().holds(m.sealedBytes-oldest.Size, m.applied.Time-oldest.LastTime) {
 			break
 		}
 		m.sealedBytes, count = m.sealedBytes-oldest.Size, count+1

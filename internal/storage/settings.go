@@ -20,11 +20,10 @@ type Settings struct {
 	CheckpointBytes int64
 	// ChunkBytes is the unit in which stored data is verified and copied.
 	ChunkBytes int64
-	// RetainBytes lets the oldest segment expire, at a checkpoint, if the others
-	// hold at least this much. Zero sets no limit.
+	// RetainBytes of the newest history are the duplicate window. What precedes them
+	// expires a little later, by whole segments, at a checkpoint. Zero sets no limit.
 	RetainBytes int64
-	// RetainAge lets a segment expire once its newest operation is this old, by
-	// the log's clock. Zero sets no limit. Either limit is enough to expire it.
+	// RetainAge bounds the window likewise, by the log's clock. Either limit is enough.
 	RetainAge time.Duration
 }
 
@@ -80,10 +79,4 @@ func DecodeSettings(b []byte) (Settings, error) {
 		return Settings{}, fmt.Errorf("settings: %w", err)
 	}
 	return s, s.Validate()
-}
-
-// tooOld reports whether a segment may expire for the age of its last record. The
-// times are in Unix nanoseconds.
-func (s Settings) tooOld(last, now int64) bool {
-	return s.RetainAge > 0 && now-last >= int64(s.RetainAge)
 }

@@ -99,8 +99,8 @@ var mutants = []mutant{
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.inFlight+sealBytes*len(s.proposed))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/horizon.go", `applied.View != r.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/horizon.go", `s.settings.Index > applied.Index`, `false`}}},
-	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= v.settings.byteLimit() || `, ``}}},
-	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && v.settings.tooOld(v.applied.Time, by)`, ``}}},
+	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= kept.bytes || `, ``}}},
+	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && by-v.applied.Time >= kept.age`, ``}}},
 	{name: "earlier-attempts-answer-is-final", patches: []patch{{"replica/front.go", `return receipt.Position < b.horizon`, `return false`}}},
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 

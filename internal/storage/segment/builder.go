@@ -161,6 +161,17 @@ func (b *Builder) endBlock() {
 	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, m.lastChecksum())
 }
 
+// SealedSize returns the size that an open segment would have if it ended now.
+func (m *Image) SealedSize() int64 {
+	switch {
+	case m.Count == 0:
+		return 0
+	case m.Count%blockRecords != 0:
+		return m.Size + checksumBytes + m.tableBytes()
+	}
+	return m.Size + m.tableBytes()
+}
+
 // Seal ends a segment that is not empty. Drain then gives the rest of its bytes.
 func (b *Builder) Seal() {
 	m := &b.image

@@ -341,7 +341,7 @@ type ExchangeResponse struct {
 	Position uint64    `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Failure  *Failure  `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	Standing *Standing `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
-	// The first position that will not expire soon. Every answer has it.
+	// The first position of the duplicate window. Every answer has it.
 	Horizon       uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
