@@ -161,7 +161,7 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 	a.listRepairs()
 	a.advance()
 	if a.peers.surveying {
-		a.peers.tick(now, a.config, a.donor.strain.strained(), a.storing > maxStoringBytes/2 || a.copy.waiting > maxUnindexed)
+		a.peers.tick(now, a.config, a.donor.strain.strained(), a.storing > maxStoringBytes/2 || a.copy.aheadOfIndexing())
 		a.survey()
 	}
 	a.tickProgress()

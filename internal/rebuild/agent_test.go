@@ -321,3 +321,16 @@ func TestACopyDoesNotRunFarAheadOfItsIndexing(t *testing.T) {
 	n.unindexed = 0
 	n.rejoin(20 * time.Second)
 }
+
+func TestACopyThatIsGivenUpNoLongerSlowsThePull(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	n := w.nodes[3]
+	n.unindexed = maxUnindexed + 1
+	n.wipe()
+	w.runUntil("it is ahead of its indexing", time.Second, n.agent.copy.aheadOfIndexing)
+	n.agent.endCopy()
+	w.runUntil("its last job has ended", time.Second, func() bool { return !n.agent.copy.indexing })
+	if n.agent.copy.aheadOfIndexing() {
+		t.Error("whatever it fetches next would be held to the floor")
+	}
+}

@@ -295,6 +295,9 @@ func (a *Agent) retry(err error) {
 // as the indexing took.
 const maxUnindexed = 12
 
+// aheadOfIndexing disregards the count of a last job that outlived its copy.
+func (c *checkpointCopy) aheadOfIndexing() bool { return c.indexing && c.waiting > maxUnindexed }
+
 // index keeps the Index lane busy with the ids of the segments that have come.
 func (a *Agent) index() {
 	c := &a.copy
