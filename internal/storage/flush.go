@@ -32,6 +32,11 @@ type backlog struct {
 	tasks       []task
 	bytes       int64
 	checkpoints int
+
+	// While a checkpoint is being written no bytes leave the backlog. If that is full,
+	// execution would stop for all that time, which on a slow disk is over a second.
+	// So each part lends it a little room, which the next segments' writes take back.
+	lent int64
 }
 
 // maxFrozen bounds the copies of the balances that are alive. Execution waits
@@ -45,6 +50,7 @@ func (b *backlog) push(t task) {
 
 func (b *backlog) pop() {
 	b.count(b.tasks[0], -1)
+	b.lent = max(b.lent-int64(len(b.tasks[0].write))/2, 0)
 	b.tasks[0], b.tasks = task{}, b.tasks[1:]
 }
 
@@ -56,7 +62,7 @@ func (b *backlog) count(t task, sign int) {
 
 func (s *Store) backlogFull() bool {
 	s.mu.Lock()
-	full := s.backlog.bytes > s.options.MemoryBytes/2 || s.backlog.checkpoints >= maxFrozen
+	full := s.backlog.bytes > s.options.MemoryBytes/2+s.backlog.lent || s.backlog.checkpoints >= maxFrozen
 	s.mu.Unlock()
 	if full {
 		s.options.Probe("store: execution waits for the disk")
@@ -162,7 +168,14 @@ func (s *Store) writePart(f *frozen) error {
 	if newest, _ := s.newestAndAim(); newest != nil {
 		earlier = newest.manifest.Parts
 	}
-	return f.WritePart(s.blobs, earlier)
+	if err := f.WritePart(s.blobs, earlier); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	most, part := s.options.MemoryBytes/16, f.Manifest.Parts[len(f.Manifest.Parts)-1]
+	s.backlog.lent = min(s.backlog.lent+most*int64(part.Accounts)/int64(f.Accounts.Len()), most)
+	return nil
 }
 
 func (s *Store) commitCheckpoint(f *frozen) error {
