@@ -180,7 +180,9 @@ func (x *Index) mergeRuns() (more bool, err error) {
 		return true, nil
 	}
 	b := c.merges[0]
-	x.pacer.spend(int(float64(len(b.buffer)) / min(max(urgency, leastUrgency), 1)))
+	// Unfinished merges hold memory, so the more they hold the less they may dawdle.
+	urgency = max(urgency, leastUrgency) + 2*float64(c.filterBytes())/float64(x.budget)
+	x.pacer.spend(int(float64(len(b.buffer)) / min(urgency, 1)))
 	done, err := x.advance(b)
 	if done || err != nil {
 		c.merges = slices.Delete(c.merges, 0, 1)
