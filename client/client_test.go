@@ -206,6 +206,55 @@ func TestRetriesDoNotFeedAnOverload(t *testing.T) {
 	})
 }
 
+func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		_, err := c.Transfer(w.Context(), payment())
+		w.must(err)
+		var refused, slowly atomic.Int64
+		began := time.Now()
+		offer := func(mood apitest.Mood, span time.Duration) {
+			m.Set(mood)
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				start := time.Now()
+				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
+					if err != nil && start.Sub(began) > 3*time.Second {
+						if refused.Add(1); time.Since(start) > 10*time.Millisecond {
+							slowly.Add(1)
+						}
+					}
+				})
+			}
+		}
+		// What it takes it answers late, and each answer earns a part of a retry.
+		for range 10 {
+			offer(apitest.Hung, 500*time.Millisecond)
+			offer(apitest.Sound, 5*time.Millisecond)
+			offer(apitest.Overloaded, 800*time.Millisecond)
+		}
+		if refused.Load() < 1000 || slowly.Load() > 0 {
+			w.Errorf("%d calls were refused, %d of them slowly", refused.Load(), slowly.Load())
+		}
+	})
+}
+
+func TestSlowLookupsAreNoReasonToRefuseWrites(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		for range 20 {
+			m.Set(apitest.Lagging)
+			for range 8 {
+				c.LookupsAsync(time.Time{}, make([]client.ID, client.MaxRead), func([]*client.Record, uint64, error) {})
+			}
+			time.Sleep(300 * time.Millisecond)
+			m.Set(apitest.Sound)
+			time.Sleep(10 * time.Millisecond)
+			_, err := c.Transfer(w.within(100*time.Millisecond), payment())
+			w.must(err)
+		}
+	})
+}
+
 func TestTheQueueIsBoundedAndLookupsHaveTheirOwn(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c := w.connected(client.Options{MaxPending: 10})

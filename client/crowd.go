@@ -29,6 +29,7 @@ const maxSpares = 256
 type host struct {
 	dials   [troubles]*dialQueue
 	backlog backlog
+	byVerb  [verbs]backlog // so that slow look-ups hold back no writes
 }
 
 var present struct {

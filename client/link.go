@@ -252,7 +252,9 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 	}
 	c.gap.add(now.since(l.progress))
 	c.latency[b.verb].add(now.since(b.sent))
-	l.lanes = lanesFor(l.replica.backlog.observe(l.waited+now.since(b.sent), b.abandoned(), now))
+	took, wasted := l.waited+now.since(b.sent), b.abandoned()
+	l.lanes = lanesFor(l.replica.backlog.observe(took, wasted, now))
+	l.replica.byVerb[b.verb].observe(took, wasted, now)
 	l.waited = 0
 	c.countAnswer(now)
 }

@@ -30,7 +30,7 @@ const worthSending = 32
 // that the cluster can take, and all their calls still go.
 func (c *Client) wants(l *link, b *batch, now instant) bool {
 	owed, sealed := &l.owed[b.verb], c.open[b.verb] != b
-	if !sealed && owed.batches > 0 && b.count < worthSending && l.replica.backlog.delay(now) > 0 {
+	if !sealed && owed.batches > 0 && b.count < worthSending && l.replica.byVerb[b.verb].delay(now) > 0 {
 		return false
 	}
 	return sealed || owed.batches < l.lanes || b.count*l.lanes >= owed.items

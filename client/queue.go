@@ -11,8 +11,9 @@ import (
 )
 
 // Retrying after an overload must not add to it. Each operation that is answered
-// earns a tenth of a retry, so a cluster that refuses much is soon sent each
-// operation only once, and the caller hears of the refusal promptly.
+// earns a tenth of a retry, which is enough to see a call through a hiccup. Once a
+// refusal has reached a caller it is no hiccup. A retry could then only take the
+// place of a newer call, so every caller hears of its refusal at once.
 const (
 	retryCost        = 10
 	firstRetryBudget = 256 * retryCost
@@ -39,10 +40,19 @@ type throttle struct {
 	lapses instant
 }
 
-const throttleFor = 250 * time.Millisecond
+const (
+	throttleFor = 250 * time.Millisecond
+	// A throttle lapses in order to try the cluster. So an overload is over only when
+	// that has brought no refusal for a while.
+	overloadOver = time.Second
+)
 
 func (t *throttle) tighten(accepted int, now instant) { *t = throttle{accepted, now.add(throttleFor)} }
 func (t *throttle) ease(answered int)                 { t.limit += (answered + 7) / 8 }
+
+func (t *throttle) overloaded(now instant) bool {
+	return t.lapses != 0 && now < t.lapses.add(overloadOver)
+}
 
 // enqueue adds a call of count items, which encode appends in at most size bytes.
 func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w waiter, encode func([]byte) []byte) ticket {
@@ -80,7 +90,7 @@ func (c *Client) admit(verb pb.Verb, count int, deadline, now instant) error {
 		return failure(false, err)
 	}
 	switch pending, t := c.pending[verb], c.throttles[verb]; {
-	case c.link != nil && verb != pb.Verb_VERB_READ_LOG && c.link.replica.backlog.outlasts(deadline, now):
+	case c.link != nil && c.link.replica.byVerb[verb].outlasts(deadline, now):
 		return errBacklog
 	case pending == 0:
 	case pending+count > c.options.MaxPending:
@@ -168,7 +178,7 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 		retry = false
 	case pb.Reason_REASON_OVERLOADED:
 		// A batch in doubt goes on, since only an answer can settle it.
-		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || c.spendRetry(b)
+		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || c.spendRetry(b, now)
 		if !retry {
 			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
 		}
@@ -195,9 +205,9 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 	return nil
 }
 
-func (c *Client) spendRetry(b *batch) bool {
+func (c *Client) spendRetry(b *batch, now instant) bool {
 	cost := b.count * retryCost
-	if b.attempts >= overloadAttempts || cost > c.retryBudget {
+	if c.throttles[b.verb].overloaded(now) || b.attempts >= overloadAttempts || cost > c.retryBudget {
 		return false
 	}
 	c.retryBudget -= cost
