@@ -155,6 +155,25 @@ func TestStatsMergeAndCutIntoPhases(t *testing.T) {
 	}
 }
 
+func TestOnlyWritesThatRanAreCommits(t *testing.T) {
+	stats := newStats()
+	stats.Length = time.Second
+	for _, call := range []history.Call{
+		{Outcome: history.Applied},
+		{Outcome: history.Applied, Retry: true}, // its first call was refused
+		{Outcome: history.Applied, Retry: true, Duplicate: true},
+		{Outcome: history.IDConflict, Retry: true},
+		{Status: history.Refused},
+		{Status: history.Unknown},
+		{Kind: history.Lookup, Outcome: history.Applied},
+	} {
+		stats.add("a", &call, 0, 0, time.Millisecond)
+	}
+	if s := stats.Summary(0, time.Second, ""); s.Rate != 1 || s.Commits != 2 {
+		t.Errorf("the rate is %v, with %v commits", s.Rate, s.Commits)
+	}
+}
+
 func TestARecoveryIsReportedApart(t *testing.T) {
 	stats, began := newStats(), time.Now()
 	stats.Length = 10 * time.Second

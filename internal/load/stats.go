@@ -30,6 +30,7 @@ type Slice struct {
 
 	// These are about the answers that came in it.
 	Committed int64     // first-time transfers
+	Executed  int64     // writes that took a place in the log, whichever call brought them
 	Answered  [2]uint64 // a bit for each millisecond in which a write was acknowledged
 }
 
@@ -71,6 +72,9 @@ func (s *Stats) add(site string, call *history.Call, due, sent, done time.Durati
 		if !call.Retry {
 			slice.Committed++
 		}
+		if !call.Duplicate && call.Outcome != history.IDConflict {
+			slice.Executed++
+		}
 	}
 }
 
@@ -84,6 +88,7 @@ func (s *Slice) merge(other *Slice) {
 	s.Unknown += other.Unknown
 	s.FailedReads += other.FailedReads
 	s.Committed += other.Committed
+	s.Executed += other.Executed
 	s.Answered[0] |= other.Answered[0]
 	s.Answered[1] |= other.Answered[1]
 }
@@ -109,6 +114,9 @@ type Summary struct {
 	Seconds float64 `json:"seconds"`
 	Offered float64 `json:"offered"` // first-time transfers a second that were due
 	Rate    float64 `json:"rate"`    // and that were acknowledged
+	// Commits are the writes a second that ran, and whose callers were told so in time. A
+	// transfer that was refused at first counts if a retry commits it; a duplicate never does.
+	Commits float64 `json:"commits"`
 
 	P50Ms            float64 `json:"p50_ms"`
 	P99Ms            float64 `json:"p99_ms"`
@@ -161,6 +169,7 @@ func (s *Stats) Summary(from, to time.Duration, site string) Summary {
 	}
 	summary.Seconds = float64(end-first) / float64(perSecond)
 	summary.Offered, summary.Rate = float64(all.Offered)/summary.Seconds, float64(all.Committed)/summary.Seconds
+	summary.Commits = float64(all.Executed) / summary.Seconds
 	summary.P50Ms, summary.P99Ms = all.Writes.milliseconds(0.5), all.Writes.milliseconds(0.99)
 	summary.P999Ms, summary.MaxMs = all.Writes.milliseconds(0.999), all.Writes.milliseconds(1)
 	summary.Refused, summary.Unknown, summary.FailureP99Ms = all.Refused, all.Unknown, all.Failures.milliseconds(0.99)
