@@ -115,7 +115,7 @@ func (r *Replica) fetch() {
 }
 
 func (r *Replica) startApply(entries []*vsr.Entry) {
-	x, wantReceipts := &r.executor, len(r.sequencer.proposed) > 0
+	x, wantReceipts, queued := &r.executor, len(r.sequencer.proposed) > 0, r.now
 	x.jobs, x.offered = x.jobs+1, entries[len(entries)-1].Index
 	r.env.Go(work.Apply, func() func() {
 		done := execution{short: true}
@@ -124,7 +124,10 @@ func (r *Replica) startApply(entries []*vsr.Entry) {
 			done = apply(r.store, entries, wantReceipts)
 		}
 		state := r.store.State()
-		return func() { r.onExecuted(done, state) }
+		return func() {
+			r.onExecuted(done, state)
+			r.front.admission.executions.stop(queued, r.now)
+		}
 	})
 }
 

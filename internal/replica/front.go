@@ -14,17 +14,7 @@ import (
 // MaxRequestBytes bounds the encoded operations of one request.
 const MaxRequestBytes = 2 << 20
 
-// The front admits about as much as it has lately seen answered in one
-// admission window. By Little's law that bounds the wait, whatever the
-// cluster's capacity is, and the excess is refused at once instead of timing out.
 const (
-	admissionWindow   = 200 * time.Millisecond
-	admissionMinBytes = 3 << 20 // rides out a change of primary
-	admissionMaxBytes = 32 << 20
-	// When batches time out under a primary that is in touch, a link is too thin
-	// for the minimum. That then starts again from this, and grows with prompt
-	// answers, as TCP's window does.
-	admissionRestartBytes = 16 << 10
 	// A client that is refused holds back by itself for a while, so refusals come in bursts.
 	strainFor = time.Second
 	// batchLifetime is how many election timeouts a batch may wait for its answer.
@@ -42,10 +32,8 @@ type front struct {
 	bytes   int
 	late    int // of those bytes, in batches that may have been lost
 
+	admission     admission
 	lastSent      time.Duration
-	answered      [2]int // bytes, in this admission window and the last
-	floor         int    // what it admits whatever was answered
-	windowEnds    time.Duration
 	lastContact   time.Duration
 	strainedUntil time.Duration // a while after the last refusal for overload
 	worstLatency  time.Duration // since the last tick
@@ -64,6 +52,7 @@ type batch struct {
 
 	serial   uint64 // of the latest attempt; zero before the first
 	sent     time.Duration
+	logged   int64 // the log's length then
 	view     vsr.View
 	inFlight bool // the latest attempt has had no answer
 	doubtful bool // nor had some earlier one, so it may yet commit
@@ -105,12 +94,12 @@ func (r *Replica) Submit(w Write, suspects []storage.Suspect, done func([]ledger
 	case w.Horizon != 0 && r.store.Doomed(w.Horizon):
 		r.renewHorizon()
 		refusal = ErrStale
-	case f.bytes-f.late > min(max(f.answered[0], f.answered[1], f.floor), admissionMaxBytes):
+	case f.bytes-f.late+r.screen.bytes > f.admission.limit():
 		refusal = ErrOverloaded
 	case len(suspects) == 0:
 		r.enqueue(vsr.KindOperations, req)
 		return
-	case r.screen.full():
+	case r.screen.full(f.admission.window / 3):
 		refusal = ErrOverloaded
 	default:
 		r.screen.add(&screened{req, make([]ledger.Receipt, w.Count)}, suspects)
@@ -177,6 +166,7 @@ func (r *Replica) forward(accompanied bool) {
 		f.serial++
 		b.doubtful = b.doubtful || b.inFlight
 		b.serial, b.sent, b.view, b.inFlight = f.serial, r.now, r.state.View, true
+		b.logged = r.replicatedBytes()
 
 		m := Forward{
 			Attempt: Attempt{f.session, b.id, b.serial}, To: r.state.Leader, View: b.view,
@@ -203,9 +193,7 @@ func (r *Replica) onResult(m Result) {
 	case m.Serial != b.serial && slices.ContainsFunc(m.Receipts, func(receipt ledger.Receipt) bool { return receipt.Position < b.horizon }):
 		r.probe("answer that a later attempt may overturn is dropped")
 	case m.Verdict == Committed && len(m.Receipts) == b.count:
-		if f.answered[0] += b.bytes; r.now-b.arrived < admissionWindow {
-			f.floor = min(f.floor+b.bytes, admissionMinBytes)
-		}
+		f.admission.answered(b, r.now, r.replicatedBytes())
 		f.worstLatency = max(f.worstLatency, r.now-b.arrived)
 		r.counters.Committed += int64(b.count)
 		r.counters.CommitLatency.Observe(r.now-b.arrived, b.count)
@@ -259,9 +247,7 @@ func (r *Replica) tickFront() {
 	f := &r.front
 	if r.state.InTouch {
 		f.lastContact = r.now
-	}
-	if r.now >= f.windowEnds {
-		f.answered, f.windowEnds = [2]int{0, f.answered[0]}, r.now+admissionWindow
+		r.tickAdmission()
 	}
 	adrift := r.now-f.lastContact >= r.tuning.Election
 	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > batchLifetime*r.tuning.Election })
@@ -273,6 +259,7 @@ func (r *Replica) tickFront() {
 		if !r.state.InTouch || b.view != r.state.View || r.now-b.sent <= 2*r.tuning.Election {
 			break
 		}
-		f.floor, f.late = admissionRestartBytes, f.late+b.bytes
+		f.admission.restart()
+		f.late += b.bytes
 	}
 }

@@ -19,7 +19,9 @@ const (
 	maxPendingLookups  = 8 << 10
 	// Look-ups share the disk with the log. While writes are being refused, they get an
 	// eighth of the time: after each job, more are refused for this many times as long.
-	lookupRest = 7
+	// Few are taken at a time, or one job would outlast the strain and never be paid for.
+	lookupRest      = 7
+	strainedLookups = 256
 )
 
 // A Query asks for accounts, and for operations by id.
@@ -59,12 +61,17 @@ func (r *Replica) Read(q Query, done func(Answer, error)) {
 	switch {
 	case !r.ready() || r.stopping:
 		done(Answer{}, ErrNotReady)
-	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && (s.lookups > maxPendingLookups || r.now < s.restUntil):
+	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && r.enoughLookups():
 		done(Answer{}, ErrOverloaded)
 	default:
 		s.accounts, s.lookups = s.accounts+len(q.Accounts), s.lookups+len(q.Operations)
 		s.waiting = append(s.waiting, &read{Query: q, done: done, arrived: r.env.Now(), ticket: r.protocol.BeginRead()})
 	}
+}
+
+func (r *Replica) enoughLookups() bool {
+	s := &r.readers
+	return s.lookups > maxPendingLookups || r.now < r.front.strainedUntil && (s.lookups > strainedLookups || r.now < s.restUntil)
 }
 
 func (r *Replica) serveReads() {

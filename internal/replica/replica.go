@@ -6,6 +6,7 @@
 // A write travels like this:
 //
 //	front.go      takes it from a client, and forwards it to the primary
+//	admission.go  unless the cluster has too much to do
 //	screen.go     on the way, answers it from this disk if it is an old retry
 //	sequencer.go  on the primary, batches it into an entry and proposes that
 //	horizon.go    unless it is so late that its ids may have been forgotten
@@ -137,7 +138,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.state = r.protocol.State()
 	r.courtesy = newCourtesy(r.tuning.Election)
 	r.front.session = config.Rand.Uint64()
-	r.front.lastContact, r.front.floor = r.now, admissionMinBytes
+	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
 	r.executor.stored = r.store.State()
 	r.renewHorizon()
 	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
@@ -214,7 +215,7 @@ func (r *Replica) Flush() {
 
 	sends, write := r.protocol.Drain()
 	if write != nil {
-		r.env.Go(work.Log, func() func() { return r.then("write the log", r.log.Write(*write), r.protocol.Written) })
+		r.writeLog(write)
 		r.preview(write.Entries)
 	}
 	for _, send := range sends {
@@ -228,6 +229,16 @@ func (r *Replica) Flush() {
 	}
 	r.execute()
 	r.serveReads()
+}
+
+func (r *Replica) writeLog(write *vsr.Write) {
+	queued := r.now
+	r.env.Go(work.Log, func() func() {
+		return r.then("write the log", r.log.Write(*write), func() {
+			r.front.admission.syncs.stop(queued, r.now)
+			r.protocol.Written()
+		})
+	})
 }
 
 // then returns a job's continuation: next if it succeeded, and otherwise the end

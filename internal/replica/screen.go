@@ -13,10 +13,7 @@ import (
 )
 
 const (
-	// Beyond either bound a request with suspects is refused, so a storm of old
-	// retries holds up only its own kind.
-	maxSuspects      = 4 << 10
-	maxScreenedBytes = 3 << 20
+	maxSuspects = 4 << 10
 	// passSuspects keeps a job short on any disk that works.
 	passSuspects = 128
 	// While this disk is stalled, so many a tick go to the log on average, and the rest are refused.
@@ -38,6 +35,7 @@ type screen struct {
 	bytes   int
 	running bool
 	began   time.Duration
+	took    time.Duration // the last job
 	stuck   bool          // the job's suspects are gone from the queue
 	paidUp  time.Duration // when those that were let through will have had their share of ticks
 }
@@ -54,7 +52,11 @@ type screened struct {
 	receipts []ledger.Receipt
 }
 
-func (s *screen) full() bool { return len(s.queue) > maxSuspects || s.bytes > maxScreenedBytes }
+// full reports whether a request with suspects is to be refused, so that a storm
+// of old retries holds up only its own kind, and those for no longer than a wait.
+func (s *screen) full(wait time.Duration) bool {
+	return len(s.queue) > maxSuspects || time.Duration(len(s.queue)/passSuspects)*s.took > wait
+}
 
 func (s *screen) add(request *screened, suspects []storage.Suspect) {
 	s.bytes += len(request.ops)
@@ -86,7 +88,7 @@ func (r *Replica) recall() {
 				}
 				r.release(len(receipts))
 			}
-			s.running, s.stuck = false, false
+			s.running, s.stuck, s.took = false, false, r.env.Now()-s.began
 		}
 	})
 }

@@ -83,9 +83,14 @@ func (s *sequencer) firstSight(a Attempt) bool {
 
 func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
 	m := Result{Attempt: p.Attempt, Verdict: verdict, Horizon: r.ownHorizon(), Receipts: receipts}
-	if p.origin == r.config.Slot {
+	switch {
+	case p.origin == r.config.Slot:
 		r.onResult(m)
-	} else {
+	case r.protocol.Congested(p.origin):
+		// The quorum can outrun a follower's link or disk. Its clients need not wait for it.
+		r.probe("result overtakes a congested stream")
+		r.env.SendUrgent(p.origin, m.append(header(resultChannel, r.state.Sender)))
+	default:
 		r.env.Send(p.origin, m.append(header(resultChannel, r.state.Sender)))
 	}
 }

@@ -32,6 +32,7 @@ type link struct {
 	cuts   int           // how many faults have it cut
 	toTwin bool          // this sender reaches the slot's twin, if it has one
 	last   time.Duration // when the latest ordered frame arrives
+	rate   int64         // of ordered frames, in bytes a second; 0 if unlimited
 }
 
 type packet struct {
@@ -104,19 +105,21 @@ func (w *world) send(p *packet) {
 		}
 	}
 	w.traceFrame(p, "sent")
-	w.after(w.transit(link, p.apart), func() { w.arrive(p) })
+	w.after(w.transit(link, p), func() { w.arrive(p) })
 	if w.chance(net.duplicate) {
-		w.after(w.transit(link, p.apart)+w.span(election), func() { w.arrive(p) })
+		w.after(w.transit(link, p)+w.span(election), func() { w.arrive(p) })
 	}
 }
 
-func (w *world) transit(link *link, apart bool) time.Duration {
+func (w *world) transit(link *link, p *packet) time.Duration {
 	delay := w.net.latency + w.around(w.net.jitter)
 	switch {
 	case w.chance(w.net.straggle):
 		delay += w.span(20 * election)
-	case w.net.ordered && !apart:
-		delay = max(delay, link.last-w.now)
+	case w.net.ordered && !p.apart:
+		if delay = max(delay, link.last-w.now); link.rate > 0 {
+			delay += time.Duration(len(p.frame)) * time.Second / time.Duration(link.rate)
+		}
 		link.last = w.now + delay
 	}
 	return delay

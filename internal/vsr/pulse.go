@@ -22,9 +22,13 @@ func Urgent(m Message) bool {
 	return false
 }
 
+// Congested reports whether this is a primary whose stream to a slot is answered late.
+func (r *Replica) Congested(slot Slot) bool {
+	return r.lead != nil && r.now-r.lead.followers[slot].streamed > 2*r.tuning.Heartbeat
+}
+
 func (r *Replica) sendPulse(slot Slot) {
-	late := r.now - r.lead.followers[slot].streamed
-	if late > 2*r.tuning.Heartbeat && late < pulsesFor*r.tuning.Election {
+	if r.Congested(slot) && r.now-r.lead.followers[slot].streamed < pulsesFor*r.tuning.Election {
 		r.send(slot, Pulse{View: r.promise.View, Sent: r.now})
 	}
 }

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A crush is a cluster with real timeouts and thin links, and clients that never hold back.
+type crush struct {
+	*world
+	calls []timedCall
+	next  func() *operation
+}
+
+type timedCall struct {
+	*request
+	sent time.Duration
+	ops  int
+}
+
+// A goodput is what came of some seconds' calls.
+type goodput struct {
+	timely, late, refused, unknown int // operations
+	slowest, slowestRefusal        time.Duration
+}
+
+const (
+	crushDeadline = time.Second
+	crushCapacity = 2000 // of the large operations, a second, on each link
+	crushOpBytes  = 1100
+)
+
+func newCrush(change func(*plan)) *crush {
+	p := steadyPlan(3)
+	p.auditing, p.replica = 0, replica.Config{Cluster: "sim", Sites: p.replica.Sites}
+	p.settings = storage.Settings{SegmentBytes: 1 << 20, CheckpointBytes: 1 << 30, ChunkBytes: 64 << 10}
+	change(&p)
+	c := &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}
+	c.next = func() *operation { return c.transfer(1024) }
+	for from, m := range c.machines {
+		c.start(m, 0)
+		for to := range c.machines {
+			c.net.links[from][to].rate = crushCapacity * crushOpBytes
+		}
+	}
+	c.found(c.machines[0].process)
+	c.runFor(3 * time.Second)
+	c.offer(5, time.Second)
+	return c
+}
+
+func (c *crush) transfer(memoBytes int) *operation {
+	return c.clients.operation(ledger.Op{Kind: ledger.Transfer, ID: c.newID(), Debit: c.newID(), Credit: c.newID(), Amount: 1, Memo: make([]byte, memoBytes)})
+}
+
+// offer spreads so many operations a second over the replicas. It counts the answers that
+// come meanwhile, whenever their calls were made.
+func (c *crush) offer(rate int, span time.Duration) (g goodput) {
+	const step = 2 * time.Millisecond
+	owed := 0
+	for range span / step {
+		owed += rate
+		ops := make([]*operation, owed/int(time.Second/step))
+		owed %= int(time.Second / step)
+		for i := range ops {
+			ops[i] = c.next()
+		}
+		if len(ops) > 0 {
+			c.calls = append(c.calls, timedCall{c.write(pick(c.rand, c.machines...).process, ops...), c.now, len(ops)})
+		}
+		c.runFor(step)
+		c.calls = slices.DeleteFunc(c.calls, func(call timedCall) bool { return g.count(call, c.now-call.sent) })
+	}
+	return g
+}
+
+func (g *goodput) count(call timedCall, took time.Duration) (ended bool) {
+	switch {
+	case !call.ended:
+	case errors.Is(call.err, replica.ErrUnknown):
+		g.unknown += call.ops
+	case call.err != nil:
+		g.refused, g.slowestRefusal = g.refused+call.ops, max(g.slowestRefusal, took)
+	case took > crushDeadline:
+		g.late, g.slowest = g.late+call.ops, max(g.slowest, took)
+	default:
+		g.timely, g.slowest = g.timely+call.ops, max(g.slowest, took)
+	}
+	return call.ended
+}
+
+func (g goodput) lost() int { return g.late + g.refused + g.unknown }
+
+func TestAnOverloadedClusterWorksAtCapacityAndRefusesTheRestAtOnce(t *testing.T) {
+	// Ten times the capacity has queued more than a second's work before the queue shows.
+	for times, grace := range map[float64]time.Duration{1.5: 0, 3: 0, 10: 2 * time.Second} {
+		t.Run(fmt.Sprint(times), func(t *testing.T) {
+			c, rate := newCrush(func(*plan) {}), int(times*crushCapacity)
+			c.offer(rate, grace)
+			for second := range 4 {
+				g := c.offer(rate, time.Second)
+				if g.timely < crushCapacity*9/10 || g.late+g.unknown > 0 || g.slowestRefusal > tick || second > 1 && g.slowest > crushDeadline*2/3 {
+					t.Errorf("second %d: %+v", second, g)
+				}
+			}
+			c.offer(crushCapacity/2, time.Second)
+			if g := c.offer(crushCapacity/2, time.Second); g.lost() > 0 || g.slowest > 2*tick {
+				t.Errorf("afterwards: %+v", g)
+			}
+		})
+	}
+}
+
+func TestSlowAnswersWithNoQueueAreNoOverload(t *testing.T) {
+	for name, slow := range map[string]func(*crush){
+		"distance": func(c *crush) { c.net.latency = 100 * time.Millisecond },
+		"disks":    func(c *crush) { c.plan.jobTime[work.Log] = 150 * time.Millisecond },
+		"execution": func(c *crush) { c.plan.jobTime[work.Apply] = 200 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrush(func(*plan) {})
+			slow(c)
+			for _, when := range []string{"before", "after"} {
+				c.offer(crushCapacity/2, 4*time.Second)
+				if g := c.offer(crushCapacity/2, 2*time.Second); g.lost() > 0 {
+					t.Errorf("%s an overload: %+v", when, g)
+				}
+				c.offer(3*crushCapacity, 2*time.Second)
+			}
+		})
+	}
+}
+
+// Nothing but the answers tells a replica that it is the others' disks that are slow.
+func TestHoldingBackInVainEnds(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	for _, m := range c.machines {
+		if m.process != c.primary() {
+			m.slowness[work.Log] = 250 * time.Millisecond
+		}
+	}
+	c.offer(3*crushCapacity, 2*time.Second)
+	c.offer(crushCapacity/10, 4*time.Second)
+	if g := c.offer(crushCapacity/10, 2*time.Second); g.lost() > 0 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestAPauseIsNoOverload(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	for range 3 {
+		g, primary := c.offer(crushCapacity/2, time.Second), c.primary()
+		primary.hang(work.Apply)
+		paused := c.offer(crushCapacity/2, 300*time.Millisecond)
+		primary.unhang(work.Apply)
+		if g.lost()+paused.lost() > 0 {
+			t.Fatalf("%+v, then %+v", g, paused)
+		}
+	}
+}
+
+func TestClientsDoNotWaitForTheirReplicaToCatchUp(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	c.net.links[c.primary().slot][(c.primary().slot+1)%3].rate /= 4
+	if g := c.offer(crushCapacity*3/4, 4*time.Second); g.lost() > 0 || g.slowest > crushDeadline/2 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
+	c := newCrush(func(p *plan) {
+		p.settings.SegmentBytes, p.jobTime[work.Screen] = 4<<10, 40*time.Millisecond
+		p.replica.Store = steadyPlan(3).replica.Store
+	})
+	c.next = func() *operation { return c.transfer(0) }
+	c.offer(5000, 2*time.Second)
+	c.offer(0, time.Second)
+	c.next = func() *operation { return pick(c.rand, c.clients.sent[:5000]...) }
+	if g := c.offer(20_000, 3*time.Second); g.timely < 20_000 || g.refused == 0 || g.slowest > crushDeadline/2 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	burst := func() (taken int) {
+		for range 8 {
+			if !c.read(c.primary(), replica.Query{Operations: make([]ledger.ID, 1024)}).ended {
+				taken++
+			}
+		}
+		return taken
+	}
+	if taken := burst(); taken != 8 {
+		t.Errorf("an idle replica took %d requests", taken)
+	}
+	c.offer(3*crushCapacity, time.Second)
+	if taken := burst(); taken != 1 {
+		t.Errorf("an overloaded replica took %d requests", taken)
+	}
+}
