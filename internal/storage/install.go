@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxIndexers bounds the segments that are indexed at once. Each takes about 40 bytes
-	// of memory an id.
-	maxIndexers = 4
+	// These bound the segments that are indexed at once. An id takes 40 bytes meanwhile.
+	maxIndexers    = 4
+	maxIndexingIDs = 8 << 20
 	// minSharedBytes keeps the indexing of tiny segments, the simulator's, in a fixed order.
 	minSharedBytes = 1 << 18
 )
@@ -106,8 +106,9 @@ func (s *Store) IndexCopied() (waiting int, err error) {
 	}
 	// One core indexes what a gigabit brings. Segments wait only on a faster link.
 	var others errgroup.Group
+	ids := gaps[0].Count
 	for _, g := range gaps[1:min(len(gaps), maxIndexers)] {
-		if g.Size >= minSharedBytes {
+		if ids += g.Count; g.Size >= minSharedBytes && ids <= maxIndexingIDs {
 			others.Go(func() error { return s.fill(g) })
 		}
 	}
