@@ -181,10 +181,11 @@ func (s *peers) leads(now time.Duration, q *peer) bool {
 }
 
 // yielding reports whether p is to leave the link to a near follower. It still
-// takes what that one leaves unused, which is how a crawling one is found out.
+// takes what that one leaves unused, which is how a crawling one is found out. One
+// that has about an equal share, as after a busy spell, wins the rest back.
 func (s *peers) yielding(now time.Duration, p *peer) bool {
 	return !p.near && slices.ContainsFunc(s.all, func(q *peer) bool {
-		return s.leads(now, q) && (!p.engaged || q.flow.throttle.rate > p.flow.throttle.rate)
+		return s.leads(now, q) && (!p.engaged || 2*q.flow.throttle.rate > p.flow.throttle.rate)
 	})
 }
 
@@ -348,17 +349,16 @@ func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 	s.share(now, config)
 }
 
-// level moves flows toward equal burdens, unless one leads. Left to contend, the flow
+// level moves flows toward equal burdens, unless some yield. Left to contend, the flow
 // with most jitter is the last to see each queue, and the busiest donor ends up with all.
 func (s *peers) level(now, elapsed time.Duration) {
 	var least, most *throttle
 	for _, p := range s.all {
-		if s.leads(now, p) {
-			return
-		}
 		t := &p.flow.throttle
 		if !p.engaged {
 			continue
+		} else if s.yielding(now, p) {
+			return
 		}
 		if most == nil || t.burden() > most.burden() {
 			most = t

@@ -19,8 +19,9 @@ const (
 	// leastRate keeps a flow alive enough to learn that its path has cleared.
 	leastRate = 64 << 10
 
-	// backOff is the shallowest cut.
-	backOff = 0.95
+	// These are the shallowest cuts.
+	backOff         = 0.95
+	yieldingBackOff = 0.7
 	// The rate's relative growth in a second rises from the first of these to the second,
 	// by growthSlope times its distance from the knee.
 	creepGrowth  = 0.05
@@ -129,7 +130,11 @@ func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
 	}
 	// A cut is deep enough to drain the queue by the next review, but no more than half.
 	if t.excess() > t.reviewed*9/10 {
-		t.cut(max(backOff-t.excess().Seconds()/reaction.Seconds(), 0.5))
+		factor := backOff
+		if yielding {
+			factor = yieldingBackOff
+		}
+		t.cut(max(factor-t.excess().Seconds()/reaction.Seconds(), 0.5))
 	}
 	t.reviewAt, t.reviewed = now+reaction, t.excess()
 }

@@ -402,3 +402,19 @@ func TestAStallIsNotTakenForASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestANearDonorGetsTheWorkBackAfterABusySpell(t *testing.T) {
+	for _, busy := range [][]vsr.Slot{{2}, {1, 2, 4}} {
+		for _, spell := range []time.Duration{time.Second, 10 * time.Second} {
+			p := newPath(gigabit, 1, 2, 4)
+			p.makeBusy(t, busy...)
+			p.run(spell)
+			p.noise = nil
+			p.run(slowTime + 20*time.Second) // it gains a part each time that the link fills
+			r := p.run(10 * time.Second)
+			if r.expect(t, 0.88, 2*time.Millisecond); r.bySlot[2] < 0.85 {
+				t.Errorf("after %v with %v busy, the shares are %.2f", spell, busy, r.bySlot[:len(sites)])
+			}
+		}
+	}
+}
