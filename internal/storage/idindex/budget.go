@@ -33,6 +33,15 @@ func (b budget) filtersFor(c class, filterBytes, taken int64) int64 {
 	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, most)
 }
 
+// mergeIDs bounds a new merge, given the memory that unfinished ones have taken. Its
+// filters push others out, so large merges go one at a time.
+func (b budget) mergeIDs(taken int64) uint64 {
+	if taken < int64(b)/8 {
+		return maxRunSpan
+	}
+	return uint64(b) / 16 * 8 / (maxFilters * filterBitsPerID)
+}
+
 // slackBytes must be left over for a filter to be loaded, so that the comings and
 // goings of small runs do not push a large filter in and out.
 func (b budget) slackBytes() int64 { return int64(b) / 32 }

@@ -160,6 +160,18 @@ func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
 	}
 }
 
+func TestOneRunTooManySetsOffOneMerge(t *testing.T) {
+	const segmentIDs = 2000
+	rng, x := newRand(), open(t, memfs.New(), Options{BlockBytes: 256, StepBytes: 256})
+	for n := uint64(0); len(x.chores.merges) == 0; n += segmentIDs {
+		feed(t, x, n+1, generate(segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+n+uint64(i)) }), segmentIDs)
+	}
+	x.pacer.earn(segmentIDs)
+	if settle(t, x); len(x.chores.merges) > 1 {
+		t.Errorf("%d merges began", len(x.chores.merges))
+	}
+}
+
 func TestTheNewestTimedRunIsTheLastToLoseFilters(t *testing.T) {
 	const segmentIDs, segments = 2000, 40
 	rng := newRand()

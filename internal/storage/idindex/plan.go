@@ -52,6 +52,15 @@ func (r *run) burden() float64 {
 	return max(r.demand.shares[timed]+r.demand.shares[scattered], leastScatteredBurden)
 }
 
+// relief is about how much of the burden a merge of these runs removes.
+func relief(runs []*run) float64 {
+	var sum, heaviest float64
+	for _, r := range runs {
+		sum, heaviest = sum+r.burden(), max(heaviest, r.burden())
+	}
+	return sum - heaviest
+}
+
 // starved reports whether new ids ask the run short of the filters that every run
 // should have. A probe then often costs a read, and no burden is tolerable.
 func (r *run) starved() bool {
@@ -59,7 +68,8 @@ func (r *run) starved() bool {
 	return s.ids > 0 && r.demand.shares[scattered] >= leastScatteredBurden && !s.filters[maxFilters-2].resident()
 }
 
-// planMerge picks neighbouring runs that are worth merging, or none.
+// planMerge picks neighbouring runs that are worth merging, or none. They hold
+// at most so many ids.
 //
 // There are no levels, because runs come in all sizes and from both ends: a
 // rebuild adds old segments while new ones arrive. A merge is worth it if the
@@ -67,7 +77,7 @@ func (r *run) starved() bool {
 // by a logarithm. Near the cap, where growing that much is impossible, 1.5 times
 // will do. Of all such merges, the one that costs least for the burden that it
 // removes comes first.
-func planMerge(runs []*run, expired uint64, busy func(*run) bool) []*run {
+func planMerge(runs []*run, expired, most uint64, busy func(*run) bool) []*run {
 	var retained uint64
 	for _, r := range runs {
 		retained += r.span.end - max(r.span.first, expired)
@@ -81,18 +91,16 @@ func planMerge(runs []*run, expired uint64, busy func(*run) bool) []*run {
 			continue // it is on its way out
 		}
 		var largest uint64
-		var burden, heaviest float64
 		for j := i; j < min(len(runs), i+maxMergeInputs); j++ {
 			total := runs[j].span.end - first.span.first
-			if total > limit || busy(runs[j]) || j > i && runs[j].span.first > runs[j-1].span.end {
+			if total > min(limit, most) || busy(runs[j]) || j > i && runs[j].span.first > runs[j-1].span.end {
 				break
 			}
 			largest = max(largest, runs[j].span.size())
-			burden, heaviest = burden+runs[j].burden(), max(heaviest, runs[j].burden())
 			if 2*total < 7*largest && (2*total <= limit || 2*total < 3*largest) {
 				continue
 			}
-			if cost := float64(total) / (burden - heaviest); best == nil || cost < bestCost {
+			if cost := float64(total) / relief(runs[i:j+1]); best == nil || cost < bestCost {
 				best, bestCost = runs[i:j+1], cost
 			}
 		}

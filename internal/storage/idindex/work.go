@@ -202,13 +202,16 @@ func (x *Index) nextMerge() (inputs []*run, urgency float64) {
 	if x.copying {
 		crowded = crowdedBurdenCopying
 	}
-	if urgency = (burden - tolerableBurden) / (crowded - tolerableBurden); slices.ContainsFunc(x.runs, (*run).starved) {
+	urgency = (burden - tolerableBurden) / (crowded - tolerableBurden)
+	for _, b := range x.chores.merges {
+		burden -= relief(b.inputs)
+	}
+	if slices.ContainsFunc(x.runs, (*run).starved) {
 		urgency = max(urgency, 1)
+	} else if burden <= tolerableBurden {
+		return nil, urgency
 	}
-	if urgency <= 0 {
-		return nil, 0
-	}
-	return slices.Clone(planMerge(x.runs, x.expired, func(r *run) bool {
+	return slices.Clone(planMerge(x.runs, x.expired, x.budget.mergeIDs(x.chores.filterBytes()), func(r *run) bool {
 		return x.chores.mergeOf(r) >= 0 || urgency <= 1 && x.settled > 0 && r.span.end > x.settled
 	})), urgency
 }
