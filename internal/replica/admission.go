@@ -28,7 +28,7 @@ type admission struct {
 	window   time.Duration
 	replicas int
 
-	usual     time.Duration // for an answer, with no queue
+	learned   time.Duration // what an answer takes with no queue, if that is more than atBest
 	own, even float64       // bytes a window: this replica's, and an even share of the log's
 	credit    float64
 	period    period
@@ -54,9 +54,11 @@ func newAdmission(election time.Duration, replicas int) admission {
 // limit lets a replica count on an even share, or the one that had most under way
 // at first would keep it for as long as the overload lasted.
 func (a *admission) limit() int {
-	share := max(a.own, a.even) * (1 + a.windows(a.usual))
+	share := max(a.own, a.even) * (1 + a.windows(a.usual()))
 	return min(max(int(share+a.credit), admissionMinBytes), admissionMaxBytes)
 }
+
+func (a *admission) usual() time.Duration { return max(a.atBest, a.learned) }
 
 func (a *admission) windows(d time.Duration) float64 { return float64(d) / float64(a.window) }
 
@@ -66,14 +68,13 @@ func (a *admission) late(wait time.Duration) bool { return wait > a.window/perio
 func (a *admission) answered(b *batch, now time.Duration, logged int64) {
 	took := now - b.sent
 	switch {
-	case took < a.usual:
-		a.usual -= (a.usual - took) / 16
+	case took < a.learned:
+		a.learned -= (a.learned - took) / 16
 	case a.credit == 0 && a.following && logged-b.logged < int64(b.bytes+unqueuedBytes):
-		a.usual = took // holding back has not helped, so this is no queue
+		a.learned = took // holding back has not helped, so this is no queue
 	}
-	a.usual = max(a.usual, a.atBest)
 	a.period.answered += b.bytes
-	a.advance(now, logged, took-a.usual)
+	a.advance(now, logged, took-a.usual())
 }
 
 func (a *admission) advance(now time.Duration, logged int64, wait time.Duration) {
@@ -132,7 +133,7 @@ func (r *Replica) tickAdmission() {
 	// A batch that is late while the log grows is in a queue. A sudden flood could
 	// spend all the credit before its answer said so.
 	if len(f.batches) > 0 && f.batches[0].view == r.state.View && logged > a.logged {
-		if wait := r.now - f.batches[0].sent - a.usual; a.late(wait) {
+		if wait := r.now - f.batches[0].sent - a.usual(); a.late(wait) {
 			a.advance(r.now, logged, wait)
 		}
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	applyBytes  = 512 << 10 // of entries in one job
 	replayBytes = 2 << 20   // or of those that come from the disk
+	// previewAhead is how far previews may run ahead of execution: beyond a primary's pipeline.
+	previewAhead = 16 << 20
 	// A replica is close enough to ask for a seat when this few committed entries
 	// remain to be executed.
 	closeEnough = 128
@@ -28,7 +30,8 @@ type executor struct {
 	stored     storage.State // as of the last job or tick
 	jobs       int
 	offered    vsr.Index // the last entry in a job
-	fetching   bool      // the entries after that, from the disk
+	expected   vsr.Index // and the last that is to be previewed
+	fetching   bool      // the next entries, from the disk
 	installing bool
 	waiting    bool // the store has asked for a rest: try again after other work
 	blocked    bool // on damaged data
@@ -50,9 +53,14 @@ func (r *Replica) applied() vsr.Index { return r.executor.stored.Applied.Index }
 // Position returns the last position executed.
 func (r *Replica) Position() ledger.Position { return r.executor.stored.Position }
 
-// preview lets the store do the slow half of execution while entries replicate.
-func (r *Replica) preview(entries []*vsr.Entry) {
-	if !r.store.Expect(entries) {
+// preview lets the store do the slow half of execution while entries replicate. It
+// goes by what will be executed next, and not by what has just arrived, or a replica
+// that had fallen behind would also be the slowest.
+func (r *Replica) preview() {
+	x := &r.executor
+	x.expected = max(min(x.expected, r.state.Head.Index), r.applied())
+	entries := r.protocol.Upcoming(x.expected, r.applied(), previewAhead)
+	if x.expected += vsr.Index(len(entries)); len(entries) == 0 || !r.store.Expect(entries) {
 		return
 	}
 	r.env.Go(work.Preview, func() func() {
@@ -117,6 +125,7 @@ func (r *Replica) fetch() {
 func (r *Replica) startApply(entries []*vsr.Entry) {
 	x, wantReceipts, queued := &r.executor, len(r.sequencer.proposed) > 0, r.now
 	x.jobs, x.offered = x.jobs+1, entries[len(entries)-1].Index
+	level := x.offered == r.state.Commit.Index
 	r.env.Go(work.Apply, func() func() {
 		done := execution{short: true}
 		// The job before this one may have stopped short.
@@ -125,8 +134,9 @@ func (r *Replica) startApply(entries []*vsr.Entry) {
 		}
 		state := r.store.State()
 		return func() {
-			r.onExecuted(done, state)
-			r.front.admission.executions.stop(queued, r.now)
+			if r.onExecuted(done, state); level { // the time of a full job is a queue's doing
+				r.front.admission.executions.stop(queued, r.now)
+			}
 		}
 	})
 }

@@ -216,8 +216,8 @@ func (r *Replica) Flush() {
 	sends, write := r.protocol.Drain()
 	if write != nil {
 		r.writeLog(write)
-		r.preview(write.Entries)
 	}
+	r.preview()
 	for _, send := range sends {
 		r.dispatch(send)
 	}

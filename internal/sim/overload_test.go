@@ -208,3 +208,22 @@ func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
 		t.Errorf("an overloaded replica took %d requests", taken)
 	}
 }
+
+// Without previews it would wait for the disk at every step, and never catch up.
+func TestAReplicaFarBehindStillHasPreviews(t *testing.T) {
+	const backlogBytes, groupBytes, probe = 52 << 20, 128 << 10, "store: execution used a preview"
+	c := newCrush(func(*plan) {})
+	for from := range c.net.links {
+		clear(c.net.links[from][:])
+	}
+	straggler := c.machines[(c.primary().slot+1)%3].process
+	straggler.hang(work.Apply)
+	c.offer(backlogBytes/crushOpBytes, time.Second)
+	c.offer(0, time.Second)
+	before := c.probes[probe]
+	straggler.unhang(work.Apply)
+	c.offer(0, time.Second)
+	if previewed := c.probes[probe] - before; previewed < backlogBytes/groupBytes {
+		t.Errorf("only %d groups had previews", previewed)
+	}
+}

@@ -13,7 +13,7 @@ const (
 	maxPreviewedBytes = 32 << 20
 	// previewBytes bounds one pass. It is large, because a pass waits for the disk
 	// about as long whatever its size.
-	previewBytes = 2 << 20
+	previewBytes = 4 << 20
 )
 
 // A preview is the search for an entry's ids and accounts, done while it is being replicated.

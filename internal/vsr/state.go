@@ -70,3 +70,12 @@ func (r *Replica) Committed(after Index, maxBytes int64) []*Entry {
 	}
 	return r.log.slice(after, r.log.committed.Index, maxBytes)
 }
+
+// Upcoming returns the entries after an index, committed or not, as far as about maxBytes
+// beyond an earlier one. It returns none if what follows that one is no longer in memory.
+func (r *Replica) Upcoming(after, earlier Index, maxBytes int64) []*Entry {
+	if earlier < r.log.start.Index || after >= r.log.head().Index {
+		return nil
+	}
+	return r.log.slice(after, r.log.head().Index, maxBytes-(r.log.bytesThrough(after)-r.log.bytesThrough(earlier)))
+}
