@@ -38,7 +38,7 @@ peak, and with two, background jobs stand in a commit's way.
 A write to a loopback socket costs tens of microseconds here, and a replica makes one for nearly every
 client message. The primary is still above 2 cores at 120,000/s on this machine.
 
-## Later: as many processors as the load needs
+## Later: fewer processors at a lighter load, built and undone
 
 Another profile put 28% in the scheduler, nearly all of it threads being woken for an idle processor and going back to sleep.
 `steady`, 10 s a run, two runs each on a calm machine (a third, on a busy one, is left out):
@@ -51,8 +51,18 @@ Another profile put 28% in the scheduler, nearly all of it threads being woken f
 | Six, with socket calls hidden | 4.54 / 6.6, 4.61 / 6.7 | 2.41, 2.45 |
 | Six, without the screen for old retries | 4.67 / 6.7, 4.51 / 6.5 | 2.42, 2.30 |
 
-Four cost nothing at this load, but at `peak` gave a p99 of 29 and 33 ms against 30 and 21 with six. So the number now follows the
-load, from four up; that gave 25 and 24. Three would meet the target for CPU and miss the one for p99, which matters more. Hiding
+Four cost nothing at this load, but at `peak` gave a p99 of 29 and 33 ms against 30 and 21 with six. So we made the number follow the
+load, from four up (302d4ca); that gave 25 and 24. Then `rebuild` got worse. A donor uses hardly more CPU than before, but in longer
+jobs, and commits waited behind them:
+
+| `rebuild`, the primary's site | p50 / p99 during it |
+|---|---|
+| Following the load | 5.41 / 9.3, 5.41 / 8.9, 5.22 / 9.0 |
+| Four | 5.38 / 9.0 |
+| Six | 5.12 / 8.3, 5.15 / 8.4 |
+| Eight | 5.22 / 8.6 |
+
+That is the main job, so it is six again, and `steady` pays 0.2 cores for it. Three would meet the target for CPU and miss the one for p99. Hiding
 the calls needs `unsafe`, for a gain that we could not tell from noise. The screen stays, for disks that read more slowly than this one.
 
 Of the 4.54 ms, the tracer puts 2.0 in the link, 0.6 in four crossings of the emulator and the kernel, 0.35 in the follower's write, 0.1

@@ -57,7 +57,7 @@ func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
 	}
-	fitProcessors(ctx)
+	limitProcessors()
 	go limitGarbage(ctx)
 	settings, err := foundingSettings(o.Config)
 	if err != nil {
