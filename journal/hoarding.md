@@ -24,9 +24,19 @@ held 1,024 tails, or 256 MiB of unfinished bodies, shut everyone else out.
 bytes that had arrived would have missed that. So the door now reads each message whole before the library sees it, and buffers
 count by their capacity. To cut off is to close the socket, since resetting a stream frees nothing while the connection can't be written.
 
+**The budget was kept, and the process still grew by a gigabyte.** An independent check's hoarder, with 1,500 connections a replica
+that never finish a request or never read, took a replica from 0.2 to 1.2 GiB when we repeated it. Of that, 630 MB were live. The
+collector's goal was 1,198. We allow four times as much garbage as there is memory to scan, but Go's figure for the latter includes
+whatever has been allocated since the last collection. So garbage with pointers, here pages of the log, kept earning room for more.
+
+That figure is now read only just after a collection. And the budget is 256 MiB, so that what is held, its garbage and the connections'
+own buffers come to the 512 that we had told operators. The same hoarder then took two replicas to 569 and 584 MiB, beside one at 162
+that it left alone (`2fbbd3a`; one run each, and we did not separate the two changes). Other clients lost no call. The older bound on stuck sessions
+together, also 256 MiB, could no longer be reached, and is gone.
+
 **What is left.**
 
-- One certificate can still take all of `max_connections`.
-- Sound clients are cut off too if they have more than the budget on its way at once: some 250 requests of a mebibyte.
+- Each connection's own buffers, some tens of KiB, are bounded only by [their number](sharing-the-door.md).
+- Sound clients are cut off too if they have more than the budget on its way at once: over a hundred requests of a mebibyte.
 - A page of the log counts once it has been read. Until then only the number of readers bounds it.
 - The kernel's socket buffers are not counted.
