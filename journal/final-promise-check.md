@@ -93,7 +93,7 @@ was sent at 1.0 s and ran 11.9 s later. It happened 28 times at c26f526 and 18 a
 9127a0e; and in the rehearsal from seed 333 on. The lab's checker allows it. The checker for batches at first saw only the conflicts, and was
 made stricter. The guarantees and the API said otherwise, and have been corrected.
 
-**A restart was late, twice. Open.** Both times it resumed by itself.
+**A restart was late, twice. Open at the time; [bookmarks](bookmarks.md) came later.** Both times it resumed by itself.
 
 - At d83143f, `stale-images` with seed 1 acknowledged nothing for 10.7 s. The images were not the cause: the current disks took
   3 s to open and 6.5 s to execute their logs since the last checkpoint. The caller also began to rest for a straggler meanwhile. At
