@@ -85,6 +85,8 @@ second on that disk; 120,000 needs 16 GiB**. Allow 2 bytes for each retained ran
 reads rare. Time-ordered ids from sound clocks need no filters for old runs. The index is about a
 quarter of the size of the segments, which keep only 58 bytes an operation: more than we had hoped.
 
+Merges have since become lazier, which changes these figures a little: see [fewer bytes](fewer-bytes.md).
+
 ## What we got wrong
 
 - **One Bloom filter a run.** It had to stay in memory whole or go. With 25 and 13 bits of memory an
