@@ -36,7 +36,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
-		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize)},
+		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
 		Store: storage.Options{
 			MemoryBytes: int64(c.Storage.Memory),
 			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},

@@ -156,7 +156,9 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 				fs = fs.Crash(rng)
 			}
 			if rng.IntN(8) == 0 {
-				fs.Rot(rng, func(name string) bool { return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-") })
+				fs.Rot(rng, func(name string) bool {
+					return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-")
+				})
 			}
 			s = open(t, fs, tiny)
 			check(t, s.Skip(func(p vsr.Point) bool { return p.Index <= logged }))

@@ -24,6 +24,8 @@ const (
 	dir        = "wal"
 	liveSuffix = ".log"
 	freeSuffix = ".free"
+	// secretShift leaves 48 bits of a secret for a number, which then fits a name's 16 digits.
+	secretShift = 16
 
 	// The spare is as large as the log in use, from firstFileBytes up to
 	// [Options.FileBytes], so that a small log takes little disk.

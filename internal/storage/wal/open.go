@@ -52,6 +52,7 @@ func (f *Finding) Open(options Options) (*Log, vsr.Disk, error) {
 		return nil, vsr.Disk{}, f.err
 	}
 	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, defaultFileBytes))
+	l.numbered = max(l.numbered, options.Secret>>secretShift)
 	if err := l.settle(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
@@ -193,8 +194,9 @@ func (r *replay) firstNeeded(files []*logFile) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		for _, e := range frames(data, file.number) {
-			if e.Index <= r.base.Index {
+		// Any later frame may be in the body of a first entry that the peek has cut short.
+		for offset, e := range frames(data, file.number) {
+			if offset == 0 && e.Index <= r.base.Index {
 				return i, nil
 			}
 			break

@@ -32,11 +32,14 @@ var (
 	ErrDamaged = errors.New("wal: the entry is damaged on disk")
 )
 
-// Options are a log's sizes. Zero means the default.
+// Options are a log's own. Zero means the default.
 type Options struct {
 	// FileBytes is the size at which the log moves on to another file. The first
 	// files are smaller, and one write is never split, so a file can be larger.
 	FileBytes int64
+	// Secret should be random. It keeps clients from guessing the files' numbers, and so
+	// from writing memos that would pass for frames in a torn entry or a reused file.
+	Secret uint64
 }
 
 const (
