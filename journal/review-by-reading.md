@@ -180,3 +180,42 @@ rests, which end with the straggler's progress or the budget; giving way, which 
 
 Seen and left, from reading alone: a client doesn't call its link stalled while the probe on its spare is slow or refused, and tries no third replica. If the link's
 replica answers pings but its loop hangs, and the spare's is bad too, that lasts until the spare lapses, ten seconds later.
+
+## A fifth review
+
+Another independent reader took [the horizon](horizon.md), [bookmarks](bookmarks.md), [ordinals in the log and lazier merges](fewer-bytes.md), packed chunks,
+the client's new steering, admission, and [seats and revocation](sharing-the-door.md), and read the protocol's core again. All but the second
+finding have a test that failed before the fix. The second was seen in a script, and has a test that fails without the grace.
+
+1. **A client could make a restart drop the log** (`wal/forgery_test.go`; 4025320). Frames are found by searching for a tag, which came from the
+   file's number, and those counted from 1. So a memo could hold a valid frame. One with an index at or before the checkpoint is taken to
+   have replaced all that followed, and every replica holds the same memos. It takes the write role and a right guess at number and offset.
+   It had always been possible with a torn entry or, by reasoning, a reused file. Since bookmarks it needed neither: the glance at each file's first
+   512 KiB cuts a larger first entry short, and went on to search its body. The glance now believes only a frame at offset 0, and numbers start from 48 random bits.
+2. **A retry in the last stretch of the window could move money twice,** against the guarantees' bold sentence. The script `overturned-answer` showed it
+   and called it right. [History is now kept beyond the window](horizon.md#two-mistakes-in-the-first-version).
+3. **A call could end as unknown for no reason** (`TestAClientThatWaitedForAReplicaKnowsItsHorizon`). A client that had waited for a replica
+   to recover kept the horizon from when it had dialled.
+4. **A pull could be held to the floor** (`TestACopyThatIsGivenUpNoLongerSlowsThePull`). A copy that was given up while far ahead of its indexing left
+   that count behind, and it slowed everything that the process fetched until its next copy.
+
+**Nothing found,** by reasoning: bookmarks that are stale, torn, ahead of the log or older than an install; the index beside them; a restart's backdated
+clock; each way in which the client gives an attempt up; refusals; abridged transfers in groups, previews, twins and the screen; finding runs by
+their neighbours; chunks that are verified on another lane; results that overtake the stream; and the protocol's core, but for founding and its codec.
+
+The simulator's segments are too small for drafts. `TestDraftsSurviveAnyRunOfRestarts` mixes kills, power cuts, rot and logs that end early, and
+reads the segments back. It passed 3,000 seeds of 30 restarts, and runs 100.
+
+**The changed tests.**
+
+| | |
+|---|---|
+| `stalest-disk` | Its first read was answered or refused as timing had it. It now comes at the first moment that the replica takes requests. |
+| `TestACopyAtItsFloorGainsWhatThePrimaryGivesUp` | It now sets the primary's flag itself, so nothing showed that the flag travels. A second test does. |
+| `TestRebuildFromBothEndsLeavesFewRuns` | It allows 40 runs where it allowed 20. The old bound now holds of the runs that an id asks. |
+| `TestWritingKeepsPaceWithIDs`, `TestLessMemoryCostsReadsByDegrees`, `TestBatching` | Looser, and left so: 18 runs for 10, merges before the measurement, and more requests from a far client. Each is the price of a design. |
+| `overload` | Its target counts `commits`, which includes retries of refused transfers, so it reads higher than the `rate` of earlier reports. |
+| `TestConnectionsAreBounded`, the checker's expiry by age, the scripts' scaled limits, the simulator's scrapped machines | As strict, or stricter. |
+
+Seen and left, from reading alone: the grace is an eighth of a small window, so with 16 MB retained at 120,000 transfers a second, a request that takes
+over 0.3 s to arrive may be refused every time. And results that overtake a congested stream share a connection with pulses and votes, and are not always small.
