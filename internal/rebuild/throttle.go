@@ -73,10 +73,10 @@ func (t *throttle) excess() time.Duration {
 func (t *throttle) full() bool { return t.excess() > 0 }
 
 // sudden reports whether the delay came as noise does. A queue of our making is either
-// still short, or longer at each probe.
+// still short, or longer at each probe, but on an unsteady path noise can look like both.
 func (t *throttle) sudden() bool {
 	growing := t.trips[0] > t.trips[1] && t.trips[1] > t.trips[2] && t.trips[2] > t.trips[3]
-	return !growing && slices.Max(t.trips[:])-t.base() > 2*(queueTarget+t.jitter)
+	return t.unsteady() || !growing && slices.Max(t.trips[:])-t.base() > 2*(queueTarget+t.jitter)
 }
 
 // unsteady reports whether round trips scatter by more than a full link would add.
