@@ -34,6 +34,10 @@ own buffers come to the 512 that we had told operators. The same hoarder then to
 that it left alone (`2fbbd3a`; one run each, and we did not separate the two changes). Other clients lost no call. The older bound on stuck sessions
 together, also 256 MiB, could no longer be reached, and is gone.
 
+The mistake had been of use elsewhere. Without it, a replica with 8,000 sound connections collected every 6.5 s, where it had every 7 to 14, and each
+collection took 0.1 s. So the factor is now eight, which gives 9 to 10 s. That alone let the hoarder reach 754 MiB, so what clients hold now comes
+out of the room for garbage: 593 and 595 MiB, beside 164.
+
 **What is left.**
 
 - Each connection's own buffers, some tens of KiB, are bounded only by [their number](sharing-the-door.md).

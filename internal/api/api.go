@@ -68,6 +68,8 @@ type Options struct {
 	// MaxHeldBytes bounds the memory that clients' requests and answers take, all
 	// together. Zero means 256 MiB, which with the garbage that it leaves comes to about 512.
 	MaxHeldBytes int64
+	// Held, if set, is where the server keeps count of that memory.
+	Held *atomic.Int64
 	// Settings are those with which Init founds the cluster.
 	Settings storage.Settings
 }
@@ -108,7 +110,10 @@ func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
-	s.budget = &budget{limit: cmp.Or(options.MaxHeldBytes, 256<<20), logger: options.Logger, accounts: map[string]*account{}}
+	s.budget = &budget{
+		limit: cmp.Or(options.MaxHeldBytes, 256<<20), held: cmp.Or(options.Held, new(atomic.Int64)),
+		logger: options.Logger, accounts: map[string]*account{},
+	}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.leaving, s.leave = context.WithCancel(s.closed)
 	s.writers.jobs, s.writers.disband = make(chan *session), s.closed.Done()

@@ -20,7 +20,7 @@ import (
 type budget struct {
 	limit  int64
 	logger *slog.Logger
-	held   atomic.Int64
+	held   *atomic.Int64
 	rounds atomic.Int64 // of the patrol: a clock that costs nothing to read
 	places [pursuits]atomic.Int64
 

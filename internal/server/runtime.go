@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -61,7 +62,10 @@ const minGarbageBytes = 128 << 20
 // of a replica's heap is accounts and history, which hold no pointers and cost
 // nothing to mark. A gigabyte of garbage would buy nothing, and each new page of it
 // would be a fault on some commit's path.
-func limitGarbage(ctx context.Context) {
+//
+// What clients make the replica hold comes out of the room for garbage, so that a
+// hoarder can't earn more of that too.
+func limitGarbage(ctx context.Context, held *atomic.Int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -76,20 +80,21 @@ func limitGarbage(ctx context.Context) {
 		}
 		metrics.Read(samples)
 		// Only just after a collection is there a true figure for what must be scanned. From
-		// then on it includes new garbage, which would earn room for four times as much.
+		// then on it includes new garbage, which would earn room for eight times as much.
 		if samples[2].Value.Uint64() == cycles {
 			continue
 		}
 		cycles = samples[2].Value.Uint64()
 		live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		// A change stops the world for a moment, so small ones aren't made.
-		if want := garbagePercent(live, scanned); want > percent+percent/4 || want < percent-percent/4 {
+		if want := garbagePercent(live, scanned, uint64(held.Load())); want > percent+percent/4 || want < percent-percent/4 {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func garbagePercent(live, scanned uint64) int {
-	return int(min(100*max(minGarbageBytes, 4*scanned)/(live+1)+1, 100))
+func garbagePercent(live, scanned, held uint64) int {
+	room := max(minGarbageBytes+held, 8*scanned) - held
+	return int(min(100*room/(live+1)+1, 100))
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,17 +14,19 @@ import (
 
 func TestGarbageFollowsTheCostOfMarking(t *testing.T) {
 	for _, c := range []struct {
-		heap          string
-		live, scanned uint64
-		want          int
+		heap                string
+		live, scanned, held uint64
+		want                int
 	}{
-		{"before the first collection", 0, 0, 100},
-		{"small", 40 << 20, 4 << 20, 100},
-		{"mostly accounts", 1 << 30, 10 << 20, 13},
-		{"mostly connections", 1 << 30, 300 << 20, 100},
-		{"enormous", 64 << 30, 10 << 20, 1},
+		{"before the first collection", 0, 0, 0, 100},
+		{"small", 40 << 20, 4 << 20, 0, 100},
+		{"mostly accounts", 1 << 30, 10 << 20, 0, 13},
+		{"mostly connections", 1 << 30, 300 << 20, 0, 100},
+		{"partly connections", 1 << 30, 40 << 20, 0, 32},
+		{"partly hoarded", 1 << 30, 40 << 20, 256 << 20, 13},
+		{"enormous", 64 << 30, 10 << 20, 0, 1},
 	} {
-		if got := garbagePercent(c.live, c.scanned); got != c.want {
+		if got := garbagePercent(c.live, c.scanned, c.held); got != c.want {
 			t.Errorf("a heap that is %s allows %d%% of garbage, want %d%%", c.heap, got, c.want)
 		}
 	}
@@ -49,7 +52,7 @@ func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
 		kept = make([]byte, 512<<20) // never touched
 		defer func() { kept = nil }()
 		runtime.GC()
-		go limitGarbage(t.Context())
+		go limitGarbage(t.Context(), new(atomic.Int64))
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 		for range 25 {
 			time.Sleep(time.Second)

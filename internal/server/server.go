@@ -14,6 +14,7 @@ import (
 	"net/http/pprof"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
@@ -58,7 +59,8 @@ func Run(ctx context.Context, o Options) error {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
 	}
 	limitProcessors()
-	go limitGarbage(ctx)
+	held := new(atomic.Int64)
+	go limitGarbage(ctx, held)
 	settings, err := foundingSettings(o.Config)
 	if err != nil {
 		return err
@@ -77,7 +79,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	door := api.New(api.Options{
-		Backend: replica, Logger: o.Logger, Credentials: credentials, Settings: settings,
+		Backend: replica, Logger: o.Logger, Credentials: credentials, Settings: settings, Held: held,
 		Plaintext:      allowsPlaintext(o.Config.Clients.Plaintext, ports.client),
 		MaxConnections: fitConnections(cmp.Or(o.Config.Clients.MaxConnections, api.DefaultMaxConnections), openFileLimit(), o.Logger),
 	})
