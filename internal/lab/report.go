@@ -129,6 +129,11 @@ func (l *lab) describeEmulator() *Emulator {
 		l.locked(func() { l.fail("the link emulator stopped: %s", lastWords(l.logPath("links"))) })
 		return nil
 	}
+	if stats.Starved {
+		l.locked(func() {
+			l.fail("the link emulator ran out of open files, and turned connections away; it needs two for each, so lower load.connections")
+		})
+	}
 	e := &Emulator{
 		Writes: stats.Writes, Cores: l.links.usage().cpu.Seconds() / l.report.Seconds,
 		LateP50Ms: milliseconds(stats.LateP50), LateP99Ms: milliseconds(stats.LateP99),

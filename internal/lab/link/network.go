@@ -61,6 +61,8 @@ type Network struct {
 	turn  atomic.Uint64
 	wires map[[2]string]*wire
 
+	starved atomic.Bool // it has run out of descriptors
+
 	mutex     sync.Mutex
 	ports     map[string]*port
 	paths     map[Path]*path
@@ -154,10 +156,11 @@ func (n *Network) accept(listener net.Listener, target string, out, back *path) 
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
+			n.suffer(err)
 			time.Sleep(10 * time.Millisecond) // out of descriptors: let some close
 			continue
 		}
-		near := detach(dialer)
+		near := n.detach(dialer)
 		if near == noSocket {
 			continue
 		}
@@ -165,10 +168,19 @@ func (n *Network) accept(listener net.Listener, target string, out, back *path) 
 		// becomes a connection whose far end has already closed.
 		far := noSocket
 		if listening, err := net.DialTimeout("tcp", n.present(target), time.Second); err == nil {
-			far = detach(listening)
+			far = n.detach(listening)
+		} else {
+			n.suffer(err)
 		}
 		l := n.loops[n.turn.Add(1)%uint64(len(n.loops))]
 		l.do(func() { l.add(newConnection(near, far, out, back)) })
+	}
+}
+
+// suffer notes whether an error is for want of descriptors, which is a fault that nobody asked for.
+func (n *Network) suffer(err error) {
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
+		n.starved.Store(true)
 	}
 }
 
@@ -182,11 +194,14 @@ func (n *Network) present(target string) string {
 }
 
 // detach takes a connection's socket away from Go's poller.
-func detach(conn net.Conn) int {
+func (n *Network) detach(conn net.Conn) int {
 	defer conn.Close()
 	socket := noSocket
 	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { socket, _ = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+		_ = raw.Control(func(fd uintptr) {
+			socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+			n.suffer(err)
+		})
 	}
 	return socket
 }
@@ -271,7 +286,8 @@ func (n *Network) eachFlow(visit func(*flow)) {
 
 // Stats describes the traffic since the network started.
 type Stats struct {
-	Bytes map[Path]int64 // delivered
+	Bytes   map[Path]int64 // delivered
+	Starved bool           // some connection was delayed or dropped for want of descriptors
 	// The emulator's own added delay: from when each write to a receiver was
 	// due, counted from the kernel's timestamp of its arrival, until it was done.
 	Writes                             int64
@@ -288,7 +304,7 @@ func (n *Network) Stats() Stats {
 		return time.Duration(late.ValueAtQuantile(quantile)) * time.Microsecond
 	}
 	stats := Stats{
-		Bytes: map[Path]int64{}, Writes: late.TotalCount(),
+		Bytes: map[Path]int64{}, Starved: n.starved.Load(), Writes: late.TotalCount(),
 		LateP50: at(50), LateP99: at(99), LateP999: at(99.9), Latest: at(100),
 	}
 	n.mutex.Lock()

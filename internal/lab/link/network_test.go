@@ -8,10 +8,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -212,5 +216,26 @@ func BenchmarkRoundTrip(b *testing.B) {
 func BenchmarkGoTimer(b *testing.B) {
 	for b.Loop() {
 		time.Sleep(72 * time.Microsecond)
+	}
+}
+
+func TestRunningOutOfDescriptorsIsReported(t *testing.T) {
+	b := newBench(t, Shape{})
+	if b.connect(); b.Stats().Starved {
+		t.Fatal("one connection starved it")
+	}
+	socket := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0))
+	defer unix.Close(socket)
+	var limit unix.Rlimit
+	must(0, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	must(0, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+	defer func() { must(0, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)) }()
+
+	address := netip.MustParseAddrPort(b.address)
+	must(0, unix.Connect(socket, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
+	for began := time.Now(); !b.Stats().Starved; runtime.Gosched() {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it said nothing")
+		}
 	}
 }
