@@ -63,6 +63,13 @@ On five separate machines, alternating, unchecked:
 
 The model had not shown that loss on the long link. We put it down to real noise passing for a growing queue more often than the model's does.
 
+In the lab, `rebuild` with 2 GB and 10,000 transfers a second ran twelve times each way, alternating, on six eight-core machines, unchecked. The two builds
+differed only in the copying. The median time was 19.0 s before and 18.6 after; the worst, 20.5 and **27.0**, which we did not trace. In the primary's site p99 rose by a median of 1.6 times
+in both, which misses its target: those machines are too small for five replicas.
+
+**Two full-size runs missed the p99 target too,** on 22 cores of a machine that had much other work. They voted after 36.3 s (checked) and 37.3 s. In the primary's site p99 went from 7.9 to 10.4 ms
+and from 9.2 to 14.7, with worst seconds of 35 and 54. We have no run of the old code beside them, and none on a quiet machine.
+
 ## Left
 
 - On a long link, TCP's slow start passes for a slow donor, and costs a copy's first few seconds.
