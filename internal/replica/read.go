@@ -18,8 +18,8 @@ const (
 	maxPendingAccounts = 64 << 10
 	maxPendingLookups  = 8 << 10
 	// Look-ups share the disk with the log. While writes are being refused, they get an
-	// eighth of the time: after each job, more are refused for this many times as long.
-	// Few are taken at a time, or one job would outlast the strain and never be paid for.
+	// eighth of the time: after each job, the next waits for this many times as long.
+	// Meanwhile enough gather to be worth a job, but no more, or that wait would be too long.
 	lookupRest      = 7
 	strainedLookups = 256
 )
@@ -71,31 +71,34 @@ func (r *Replica) Read(q Query, done func(Answer, error)) {
 
 func (r *Replica) enoughLookups() bool {
 	s := &r.readers
-	return s.lookups > maxPendingLookups || r.now < r.front.strainedUntil && (s.lookups > strainedLookups || r.now < s.restUntil)
+	return s.lookups > maxPendingLookups || r.now < r.front.strainedUntil && s.lookups > strainedLookups
 }
 
 func (r *Replica) serveReads() {
 	s := &r.readers
 	ticket, index := r.protocol.ReadIndex()
 	var balances, lookups []*read
-	served := 0
-	for i, q := range s.waiting {
-		if q.ticket > ticket {
-			break
-		}
+	due := 0
+	for due < len(s.waiting) && s.waiting[due].ticket <= ticket {
+		due++
+	}
+	kept := slices.DeleteFunc(s.waiting[:due], func(q *read) bool {
 		if !q.confirmed {
 			q.confirmed, q.index = true, index
 		}
-		if i > served || q.index > r.applied() || !r.state.Voter {
-			continue
-		}
-		if served++; len(q.Operations) == 0 {
+		switch {
+		case q.index > r.applied() || !r.state.Voter:
+			return false
+		case len(q.Operations) == 0:
 			balances = append(balances, q)
-		} else {
+		case r.now < s.restUntil:
+			return false
+		default:
 			lookups = append(lookups, q)
 		}
-	}
-	s.waiting = slices.Delete(s.waiting, 0, served)
+		return true
+	})
+	s.waiting = slices.Delete(s.waiting, len(kept), due)
 	r.readOn(work.Read, balances)
 	r.readOn(work.Lookup, lookups)
 }
@@ -129,7 +132,7 @@ func (r *Replica) restLookups(queued time.Duration) {
 	s, now := &r.readers, r.env.Now()
 	if now < r.front.strainedUntil {
 		rest := lookupRest * (now - max(queued, s.finished))
-		s.restUntil = min(max(s.restUntil, now)+rest, r.front.strainedUntil)
+		s.restUntil = min(max(s.restUntil, now)+rest, now+r.tuning.Election)
 	}
 	s.finished = now
 }

@@ -122,8 +122,8 @@ func TestAnOverloadedClusterWorksAtCapacityAndRefusesTheRestAtOnce(t *testing.T)
 
 func TestSlowAnswersWithNoQueueAreNoOverload(t *testing.T) {
 	for name, slow := range map[string]func(*crush){
-		"distance": func(c *crush) { c.net.latency = 100 * time.Millisecond },
-		"disks":    func(c *crush) { c.plan.jobTime[work.Log] = 150 * time.Millisecond },
+		"distance":  func(c *crush) { c.net.latency = 100 * time.Millisecond },
+		"disks":     func(c *crush) { c.plan.jobTime[work.Log] = 150 * time.Millisecond },
 		"execution": func(c *crush) { c.plan.jobTime[work.Apply] = 200 * time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -206,6 +206,22 @@ func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
 	c.offer(3*crushCapacity, time.Second)
 	if taken := burst(); taken != 1 {
 		t.Errorf("an overloaded replica took %d requests", taken)
+	}
+}
+
+// A client that has been refused tries again with a single id, so if a resting replica
+// refused those, its jobs would be of one id each.
+func TestLookupsGatherWhileTheyRest(t *testing.T) {
+	c := newCrush(func(p *plan) { p.jobTime[work.Lookup] = 10 * time.Millisecond })
+	c.offer(3*crushCapacity, time.Second)
+	var reads []*request
+	for range 100 {
+		reads = append(reads, c.read(c.primary(), replica.Query{Operations: make([]ledger.ID, 1)}))
+		c.offer(3*crushCapacity, 20*time.Millisecond)
+	}
+	c.offer(0, 2*time.Second)
+	if i := slices.IndexFunc(reads, func(r *request) bool { return !r.ended || r.err != nil }); i >= 0 {
+		t.Errorf("look-up %d: %v", i, reads[i].err)
 	}
 }
 
