@@ -51,11 +51,12 @@ What failed on the way:
 | d0ff6c7, short climb | 1,350,000 | 710,000, 53% | 630,000 | 150 ms | 0 s |
 | With 0b92717's previews, the whole scenario | 1,251,000 | 793,000, **63%** | 709,000, 57% | 112 ms | 0 s |
 | Eight cores, likewise, checked | 627,000 | 227,000, 36% | 201,000 | 1,081 ms | 0.9 s |
+| 100 Mbit/s links, short climb, about 5d4c177, checked | 206,000 | 192,000, **93%** | 172,000, 84% | 1,004 ms | 5.1 s |
 
 The first three are *unchecked*. Capacity rose between the first two because [transfers became smaller](fewer-bytes.md), and the rate under overload did not rise with it.
 On eight cores a wiped follower then voted within 12 s, with the overload going on, and no promise was broken.
 
-On 100 Mbit/s links the rule does what it should. Capacity was 204,000/s. Acknowledgements, duplicates included, ran at 171,000 to 212,000 at three times that, 158,000 to 191,000
+In an earlier run on 100 Mbit/s links, capacity was 204,000/s. Acknowledgements, duplicates included, ran at 171,000 to 212,000 at three times that, 158,000 to 191,000
 at ten times, and 205,000 to 213,000 for two minutes at one and a half. Before, they swung between 95,000 and 156,000, with larger transfers, and p99 took 4 s to be normal again.
 Stock clients that never hold back, with batches of 100 on those links, got 138,000 to 151,000/s of the 147,000 that the links carry: gRPC at three times, with refusals in 11 ms at p99,
 and JSON at twice, in 28 ms.
@@ -72,4 +73,6 @@ and JSON at twice, in 28 ms.
   No replica was refusing. We did not make it cheaper: of its 10 cores on the large machine, two walk the schedule once for each pacer, and the rest is spread thin.
 - Stock gRPC at ten times capacity collapsed. The client shared 14 cores with the replicas, and we did not find out which was short. A replica decodes a request before it refuses it.
 - Under a lasting overload of thin links, the two followers that share one link never caught up, and so took no clients. That run waited for them until we stopped it, and has no verdict.
+- On those links the same site's clients had 74,000 calls end as unknown at their deadline, and p99 took 5.1 s to be normal, which is no better than before. The other sites had none, and
+  refusals in 4 and 40 ms. We did not trace it.
 - A sudden rise of the round trip by 200 ms brings refusals for up to two seconds, until the beacons show it. The old rule bore that.
