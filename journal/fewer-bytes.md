@@ -58,6 +58,22 @@ less memory than it had also starts with more runs: 8.0 reads an id in one test,
 **No zeros under large writes** (788f4d9). They save each write about 0.1 ms and double its bytes. Above an average of 32 KiB a write the log
 appends until it has files to reuse.
 
+## Where it stands
+
+One run each, on a 32-core machine whose other users kept up to ten cores busy. `peak-20g` (3475e23) held 800,000 a second at a p99 of
+23.9 ms, and `peak-random-20g` (05675f1) 400,000 at 17.3. Both ran at full length, and kept every promise.
+
+| `capacity` at 05675f1, *unchecked*: the best rate at any latency; peak memory | The accounts alone | 4 GB | 20 GB |
+|---|---|---|---|
+| Time-ordered ids | 1,380,000; 1.51 GB | 1,334,000; 1.61 GB | 1,396,000; 2.54 GB |
+| The same at 3475e23, best rung | 1,382,000; 1.57 GB | 1,570,000; 1.68 GB | 1,140,000; 2.44 GB |
+| Random ids | 1,325,000; 1.63 GB | 1,125,000; 1.71 GB | **691,000**; 2.47 GB |
+
+**With random ids, 20 GB leaves only 52% of the capacity.** In that climb the disk's calls slowed to between 3 and 8 ms at under 600 MB/s, and
+we don't know why. But probing filters also took 22% of a follower's processor at 400,000 a second, or 1.3 µs a transfer, and lazy merges
+must have added to that. The old policy was not run beside it, so for this load the change may be a loss. Worth trying: a lower
+`tolerableBurden` once the first filters outgrow the caches, and huge pages for small filters.
+
 ## A slow disk and the needless hand-over
 
 A primary that has executed nothing for 0.8 s hands over to a follower that has got past the same entries. But a follower can get past
