@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -241,5 +242,24 @@ func TestAReplicaFarBehindStillHasPreviews(t *testing.T) {
 	c.offer(0, time.Second)
 	if previewed := c.probes[probe] - before; previewed < backlogBytes/groupBytes {
 		t.Errorf("only %d groups had previews", previewed)
+	}
+}
+
+func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	primary := c.primary()
+	checkpoint := func() vsr.Index { return primary.replica.Store().State().Checkpoint.Base.Index }
+	before := checkpoint()
+	if c.offer(20, 6*time.Second); checkpoint() != before {
+		t.Error("there was a checkpoint while execution was quick")
+	}
+	for range 60 {
+		primary.hang(work.Apply)
+		c.offer(500, 90*time.Millisecond)
+		primary.unhang(work.Apply)
+		c.offer(500, 10*time.Millisecond)
+	}
+	if checkpoint() == before {
+		t.Error("there was none after five seconds of executing")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -21,8 +22,14 @@ import (
 // Nothing rests on a bookmark. The log is kept, and checked, from the checkpoint on,
 // and if anything is amiss it is executed from there.
 
-// maxBookmarkSpacing is the most log that lies between two bookmarks.
-const maxBookmarkSpacing = 16 << 20
+const (
+	// maxBookmarkSpacing is the most log that lies between two bookmarks.
+	maxBookmarkSpacing = 16 << 20
+	// What came slowly may have been slow to execute, and will be again. So time brings
+	// a bookmark too, unless the log is all but idle.
+	bookmarkPeriod     = 3 * time.Second
+	minBookmarkSpacing = 256 << 10
+)
 
 // A place is a bookmark that is not yet written.
 type place struct {
@@ -34,11 +41,13 @@ type place struct {
 // entryBytes was before it.
 func (m *machine) bookmarkDue(before int64) bool {
 	spacing := min(m.settings.CheckpointBytes/4, maxBookmarkSpacing)
-	return m.entryBytes/spacing > before/spacing
+	return m.entryBytes/spacing > before/spacing ||
+		m.entryBytes-m.bookmarkBytes >= minBookmarkSpacing && m.applied.Time-m.bookmarkTime >= int64(bookmarkPeriod)
 }
 
 func (s *Store) beginBookmark() {
 	m := &s.machine
+	m.bookmarkTime, m.bookmarkBytes = m.applied.Time, m.entryBytes
 	s.drain(m.open)
 	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointTime, m.entryBytes}})
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
@@ -167,5 +168,20 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 			t.Fatalf("seed %d: ended as %+v", seed, s.State())
 		}
 		checkStoredSegments(t, s)
+	}
+}
+
+func TestASlowLogIsBookmarkedByTheClock(t *testing.T) {
+	log, fs := &chain{}, memfs.New()
+	s := open(t, fs, tiny)
+	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()))
+	for n := range uint64(400) {
+		log.head.Time += int64(25 * time.Millisecond)
+		applyAll(t, s, log.operations(opening(n+1)))
+	}
+	settle(t, s)
+	last, again := s.State().Applied, restart(t, fs.Clone(), map[string]int{}).State().Applied
+	if behind := time.Duration(last.Time - again.Time); behind > bookmarkPeriod {
+		t.Errorf("a restart executes the last %v of the log", behind)
 	}
 }
