@@ -76,3 +76,14 @@ and JSON at twice, in 28 ms.
 - On those links the same site's clients had 74,000 calls end as unknown at their deadline, and p99 took 5.1 s to be normal, which is no better than before. The other sites had none, and
   refusals in 4 and 40 ms. We did not trace it.
 - A sudden rise of the round trip by 200 ms brings refusals for up to two seconds, until the beacons show it. The old rule bore that.
+
+## Later: the log must not outrun execution
+
+An independent check cut the power to seven replicas whose indexes were short of memory, and rotted those too. Nothing was
+acknowledged for 16 s, and for 33 s when we repeated it. We expected to find the time in remaking the index; that took 2 s. In
+those two seconds the primary committed a full pipeline, 8 MiB, which then took half a minute to execute, for callers who had long gone.
+
+A pipeline's bytes are a poor measure of its time. The primary now starts with room for one entry, earns more by executing
+promptly, and loses it when a committed entry has waited for two election timeouts. It refuses a batch that has been queued for
+three. With one timeout in place of two, the same case gave a gap of 6.6 s, but a simulated cluster whose execution was slow and
+yet keeping up had needless refusals. `failover` (79 ms) and `peak` (p99 17 ms) were as before, in one unchecked run each.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -13,6 +14,11 @@ const (
 	pipelineBytes = 8 << 20   // proposed and not yet executed
 	queueBytes    = 64 << 20  // waiting to be proposed
 	backlogBytes  = 32 << 20  // of the log not yet on this replica's own disk
+
+	// These are how many election timeouts a batch may wait to be proposed, and an
+	// entry to be executed before that counts as slow.
+	queueLifetime = 3
+	slowExecution = 2
 
 	entrySpacing   = 150 * time.Microsecond
 	forwardSpacing = 80 * time.Microsecond
@@ -35,13 +41,15 @@ type sequencer struct {
 	queued   int
 	proposed []proposedEntry // in log order
 	inFlight int
+	earned   int // what may be in flight beyond one entry; see paceByExecution
 	lastCut  time.Duration
 	settings vsr.Point // the last entry of that kind proposed
 	sessions []Attempt // the latest from each process heard lately
 }
 
 type proposal struct {
-	origin vsr.Slot
+	origin  vsr.Slot
+	arrived time.Duration
 	Forward
 }
 
@@ -49,6 +57,7 @@ type proposedEntry struct {
 	point     vsr.Point
 	bytes     int
 	proposals []proposal
+	committed time.Duration // when; zero until then
 }
 
 func (r *Replica) onForward(origin vsr.Slot, m Forward) {
@@ -56,7 +65,7 @@ func (r *Replica) onForward(origin vsr.Slot, m Forward) {
 	if m.To != r.protocol.Self().Incarnation || !s.firstSight(m.Attempt) {
 		return
 	}
-	switch p := (proposal{origin, m}); {
+	switch p := (proposal{origin, r.now, m}); {
 	case m.View != r.state.View:
 		// Its origin has sent it again since, and that attempt may have committed long ago.
 		r.answer(p, NotPrimary, nil)
@@ -110,12 +119,36 @@ func (r *Replica) sequence() {
 	for n := len(s.proposed); n > 0 && s.proposed[n-1].point.Index > r.state.Head.Index; n-- {
 		s.proposed, s.inFlight = s.proposed[:n-1], s.inFlight-s.proposed[n-1].bytes
 	}
+	r.paceByExecution()
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
-		r.protocol.Accepting() && s.inFlight < r.courtesy.pipeline() && r.state.UnwrittenBytes < backlogBytes {
+		r.protocol.Accepting() && s.inFlight < min(entryBytes+s.earned, r.courtesy.pipeline()) && r.state.UnwrittenBytes < backlogBytes {
 		if !r.cut() {
 			return
 		}
+	}
+}
+
+// paceByExecution keeps the log from running far ahead of execution. What is committed
+// must be executed before anything later, wanted or not, and a full pipeline is a
+// tenth of a second's work or a minute's, depending on the index and the disk. So room
+// is earned by executing promptly, as TCP's window is, and lost when an entry has waited
+// too long. Batches that then outstay their callers' patience are refused.
+func (r *Replica) paceByExecution() {
+	s := &r.sequencer
+	uncommitted := sort.Search(len(s.proposed), func(i int) bool { return s.proposed[i].point.Index > r.state.Commit.Index })
+	for i := uncommitted - 1; i >= 0 && s.proposed[i].committed == 0; i-- {
+		s.proposed[i].committed = r.now
+	}
+	if uncommitted > 0 && r.now-s.proposed[0].committed > slowExecution*r.tuning.Election {
+		s.earned = 0
+	}
+	for len(s.queue) > 0 && r.now-s.queue[0].arrived > queueLifetime*r.tuning.Election {
+		p := s.queue[0]
+		s.queue[0] = proposal{}
+		s.queue, s.queued = s.queue[1:], s.queued-len(p.Body)
+		r.probe("batch that waited too long is refused")
+		r.answer(p, Overloaded, nil)
 	}
 }
 
@@ -149,7 +182,7 @@ func (r *Replica) cut() bool {
 		return len(stale) > 0
 	}
 	entry := r.protocol.Propose(kind, parts...)
-	s.proposed, s.inFlight = append(s.proposed, proposedEntry{entry.Point, size, proposals}), s.inFlight+size
+	s.proposed, s.inFlight = append(s.proposed, proposedEntry{point: entry.Point, bytes: size, proposals: proposals}), s.inFlight+size
 	if s.lastCut = r.now; kind == vsr.KindSettings {
 		s.settings = entry.Point
 	}
@@ -166,6 +199,9 @@ func (r *Replica) executed(point vsr.Point, receipts []ledger.Receipt) {
 		s.proposed, s.inFlight = s.proposed[1:], s.inFlight-e.bytes
 		if e.point != point {
 			continue
+		}
+		if e.committed == 0 || r.now-e.committed <= slowExecution*r.tuning.Election {
+			s.earned = min(s.earned+e.bytes, pipelineBytes)
 		}
 		for _, p := range e.proposals {
 			r.answer(p, Committed, receipts[:p.Count:p.Count])

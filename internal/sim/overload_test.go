@@ -263,3 +263,25 @@ func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
 		t.Error("there was none after five seconds of executing")
 	}
 }
+
+// After a power cut, every client comes back at once, and execution may be slow.
+func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	for from, m := range c.machines {
+		clear(c.net.links[from][:])
+		m.process.hang(work.Apply)
+	}
+	before := c.oracle.truth.position()
+	c.offer(50*crushCapacity, 100*time.Millisecond)
+	c.offer(0, 2*time.Second)
+	for _, m := range c.machines {
+		m.process.unhang(work.Apply)
+	}
+	c.offer(0, 2*time.Second)
+	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 1<<20 {
+		t.Errorf("it committed %d bytes for callers who had given up", ahead)
+	}
+	if g := c.offer(crushCapacity/2, time.Second); g.lost() > 0 {
+		t.Errorf("afterwards: %+v", g)
+	}
+}
