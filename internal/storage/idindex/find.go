@@ -2,6 +2,7 @@ package idindex
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -226,5 +227,8 @@ func (s *search) readShare(reader, readers, blockBytes int) {
 	for i := reader; i < len(s.reads); i += readers {
 		r := &s.reads[i]
 		r.positions, r.err = r.run.find(r.key, s.pages[reader], nil)
+		// A quick read keeps its processor. Dozens of readers, each for a whole time slice, would
+		// keep a replica that has only one from its heartbeats.
+		runtime.Gosched()
 	}
 }
