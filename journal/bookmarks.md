@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last check](final-promise-check.md#failures) saw two restarts break P5's ten seconds. A replica took 2 to 3 s to open, and up
+[The third check](third-promise-check.md#failures) saw two restarts break P5's ten seconds. A replica took 2 to 3 s to open, and up
 to 7 s more to execute its log since the last checkpoint.
 
 With the whole lab on eight cores of a faster machine, `stale-images` had its first primary after 5.4 s, which misses its own

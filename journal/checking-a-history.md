@@ -56,7 +56,7 @@ with the main check.
 - With a second of clock skew, Porcupine reached no verdict on 600 calls in 3 s. It now gets only
   histories on one clock.
 - An answered call could account for any position that held its id, on the reasoning that a copy may arrive after an
-  expiry. That excused a real wrong answer, which [an independent check](final-promise-check.md) found with a checker of its own.
+  expiry. That excused a real wrong answer, which [an independent check](third-promise-check.md) found with a checker of its own.
   Now one call accounts for one execution. At 3c11b95, `hostile/late-copies` showed 122 stray executions in 520,175, and its
   variant by size 62 in 338,765. Three were traced by hand through the calls, and were real.
 - With a limit on age, an id was excused for running again if it was old enough by the *end* of the run, with ten seconds of

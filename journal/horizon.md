@@ -2,7 +2,7 @@
 
 ## The problem
 
-[An independent check](final-promise-check.md#failures) saw money move twice. A client sent a retry to a frozen replica, gave up
+[An independent check](third-promise-check.md#failures) saw money move twice. A client sent a retry to a frozen replica, gave up
 on it, and was told "duplicate" by another. The id expired, the first replica woke, and its copy ran as new. With 12 s of
 history that failed 16 runs of 21. We first wrote it into the guarantees as a limit. That was the wrong answer: the client had
 done nothing but retry once, well inside the window.

@@ -7,7 +7,7 @@ is **6befd42**. A rehearsal ran on 2410d8e, which has the same code.
 **No run lost an acknowledged write or gave a wrong answer. P5's time limit was broken in two ways, and both are
 open:** a restart by roll call waits for the stalest disk, and a replica on a saturated machine does not catch up.
 
-They were taken up later, in [the roll call](stalest-disk.md) and [the crowd](crowd.md), and [the last check](final-promise-check.md) repeated both.
+They were taken up later, in [the roll call](stalest-disk.md) and [the crowd](crowd.md), and [the third check](third-promise-check.md) repeated both.
 
 ## What was run
 
