@@ -1,5 +1,8 @@
 # Bookmarks: a restart that executes little
 
+*An independent check later showed that bytes are a poor measure of the time to execute a log. So a busy log also gets a bookmark every 3 s,
+and slow execution brings a checkpoint forward (99f1259).*
+
 ## The problem
 
 [The third check](third-promise-check.md#failures) saw two restarts break P5's ten seconds. A replica took 2 to 3 s to open, and up
