@@ -59,7 +59,7 @@ linters:
         ledger:
           files: ["**/internal/ledger/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire, github.com/ledgerlog/ledgerlog/internal/work]
         checker: # judges the server, so it shares none of its logic
           files: ["**/internal/history/*.go"]
           list-mode: lax
@@ -76,6 +76,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/work
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
         simulated:

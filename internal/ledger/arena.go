@@ -1,8 +1,9 @@
 package ledger
 
 import (
-	"sync"
 	"unsafe"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
@@ -51,7 +52,8 @@ func block[T any](count int) []T {
 func touchedBlock[T any](count int) []T {
 	s := block[T](count)
 	bytes := bytesOf(s)
-	sideBySide(len(bytes) > maxBlockBytes, func(worker, workers int) {
+	workers := workersFor(len(bytes) > maxBlockBytes)
+	work.SideBySide(workers, workers, func(worker, _ int) {
 		for at := len(bytes) / workers * worker; at < len(bytes)/workers*(worker+1); at += 4 << 10 {
 			bytes[at] = 0
 		}
@@ -65,15 +67,10 @@ func bytesOf[T any](s []T) []byte {
 
 const maxWorkers = 4
 
-// sideBySide shares a large piece of work among goroutines, and waits for them.
-func sideBySide(large bool, work func(worker, workers int)) {
-	if !large {
-		work(0, 1)
-		return
+// workersFor says among how many cores some work is shared.
+func workersFor(large bool) int {
+	if large {
+		return maxWorkers
 	}
-	var all sync.WaitGroup
-	for worker := range maxWorkers {
-		all.Go(func() { work(worker, maxWorkers) })
-	}
-	all.Wait()
+	return 1
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // minSharedAccounts is the size of ledger from which several cores restore it.
@@ -61,21 +62,21 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 }
 
 // Index enters the accounts added so far in the table, which spares Finish that.
-func (r *Restorer) Index() error { return r.index(false) }
+func (r *Restorer) Index() error { return r.index(1) }
 
 // index goes by rounds: the workers each hash some of the accounts, and then each
 // enter those that belong in their share of the table's shards.
-func (r *Restorer) index(shared bool) error {
+func (r *Restorer) index(workers int) error {
 	const roundAccounts = 1 << 18
 	d := &r.accounts.directory
 	var sorted [maxWorkers][maxWorkers][]entrant // by who hashed them, and who enters them
 	var errs [maxWorkers]error
 	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
 		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
-		sideBySide(shared, func(worker, workers int) {
+		work.SideBySide(workers, workers, func(worker, _ int) {
 			sorted[worker] = d.sortOut(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
 		})
-		sideBySide(shared, func(worker, workers int) {
+		work.SideBySide(workers, workers, func(worker, _ int) {
 			for from := 0; from < workers && errs[worker] == nil; from++ {
 				errs[worker] = d.enter(sorted[from][worker])
 			}
@@ -91,7 +92,7 @@ func (r *Restorer) Finish() (*Accounts, error) {
 	if r.balanced != count {
 		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
 	}
-	return r.accounts, r.index(count-r.indexed >= minSharedAccounts)
+	return r.accounts, r.index(workersFor(count-r.indexed >= minSharedAccounts))
 }
 
 // An entrant is an account on its way into the table.

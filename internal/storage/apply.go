@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Apply executes committed entries of every kind, in order, and returns how many
@@ -102,7 +103,7 @@ func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 		return settle(0)
 	}
 	var errs [maxShares]error
-	sideBySide(shares, func(share int) { errs[share] = settle(share) })
+	work.SideBySide(shares, shares, func(_, share int) { errs[share] = settle(share) })
 	// A failing disk matters more to the caller than what it can wait out.
 	if i := slices.IndexFunc(errs[:], isFatal); i >= 0 {
 		return errs[i]

@@ -3,11 +3,11 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
@@ -97,25 +97,9 @@ func (s *Store) readCandidates(memory *search, v *view) {
 		}
 		s.readCandidate(v, c)
 	}
-	if len(memory.slow) == 0 {
-		return
+	if len(memory.slow) > 0 {
+		work.SideBySide(maxReaders, len(memory.slow), func(_, i int) { s.readCandidate(v, memory.slow[i]) })
 	}
-	readers := min(len(memory.slow), maxReaders)
-	sideBySide(readers, func(reader int) {
-		for i := reader; i < len(memory.slow); i += readers {
-			s.readCandidate(v, memory.slow[i])
-		}
-	})
-}
-
-// sideBySide does the first share of some work itself, and waits for the others.
-func sideBySide(shares int, work func(share int)) {
-	var others sync.WaitGroup
-	for share := 1; share < shares; share++ {
-		others.Go(func() { work(share) })
-	}
-	work(0)
-	others.Wait()
 }
 
 func (s *Store) readCandidate(v *view, c *candidate) {

@@ -2,9 +2,10 @@ package idindex
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
@@ -196,13 +197,13 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 			readers++
 		}
 	}
-	readers = min(max(readers, 1), maxReaders)
-	var others sync.WaitGroup
-	for reader := 1; reader < readers; reader++ {
-		others.Go(func() { s.readShare(reader, readers, x.disk.blockBytes) })
-	}
-	s.readShare(0, readers, x.disk.blockBytes)
-	others.Wait()
+	work.SideBySide(min(readers, maxReaders), len(s.reads), func(reader, i int) {
+		if len(s.pages[reader]) != x.disk.blockBytes {
+			s.pages[reader] = buffer(x.disk.blockBytes)
+		}
+		r := &s.reads[i]
+		r.positions, r.err = r.run.find(r.key, s.pages[reader], nil)
+	})
 
 	for _, r := range s.reads {
 		r.run.readers.Done()
@@ -218,17 +219,4 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 	}
 	s.reads = slices.Delete(s.reads, 0, len(s.reads))
 	return err
-}
-
-func (s *search) readShare(reader, readers, blockBytes int) {
-	if len(s.pages[reader]) != blockBytes {
-		s.pages[reader] = buffer(blockBytes)
-	}
-	for i := reader; i < len(s.reads); i += readers {
-		r := &s.reads[i]
-		r.positions, r.err = r.run.find(r.key, s.pages[reader], nil)
-		// A quick read keeps its processor. Dozens of readers, each for a whole time slice, would
-		// keep a replica that has only one from its heartbeats.
-		runtime.Gosched()
-	}
 }
