@@ -142,16 +142,22 @@ func BenchmarkRead(b *testing.B) {
 	})
 }
 
-// BenchmarkScanIDs reads a segment from the disk as a rebuild does to index it.
-func BenchmarkScanIDs(b *testing.B) {
+// BenchmarkIndexCopied reads a segment from the disk and indexes it, as a rebuild does.
+func BenchmarkIndexCopied(b *testing.B) {
 	n := newBench(b)
-	for range 2000 {
-		applyAll(b, n.Store, n.entry(1000, false))
+	for i := range 2000 {
+		applyAll(b, n.Store, n.entry(1000, i%2 == 0))
 	}
 	last := n.machine.sealed[len(n.machine.sealed)-1]
-	for b.Loop() {
-		must(segment.ScanIDs(n.blobs.Stream(*last.ref.Load()), last.Span))
-		b.ReportMetric(float64(last.Size)/float64(last.Count), "bytes/record")
-		b.SetBytes(last.Size)
+	index := n.index.get()
+	b.ReportAllocs()
+	for first := uint64(1 << 40); b.Loop(); first += uint64(last.Count) {
+		check(b, index.ScanSegment(first, last.Count, func(take func([][16]byte)) error {
+			return segment.ScanIDs(n.blobs.Stream(*last.ref.Load()), last.Span, take)
+		}))
+		for index.Expire(first); index.Due(); {
+			check(b, index.Work())
+		}
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*last.Count), "ns/id")
 }

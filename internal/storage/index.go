@@ -142,15 +142,17 @@ func (s *Store) Compact() error {
 
 // fill indexes a segment. One on disk is read in short pieces, which the log's
 // syncs can pass.
-func (s *Store) fill(g *gap) (err error) {
-	var ids [][16]byte
-	if g.image != nil {
-		ids, err = segment.IDs(g.image, g.Span)
-	} else if ids, err = segment.ScanIDs(s.blobs.Stream(g.ref), g.Span); errors.Is(err, segment.ErrDamaged) {
-		s.blobs.MarkDamaged(g.ref)
-	}
-	if err != nil {
+func (s *Store) fill(g *gap) error {
+	return s.index.get().ScanSegment(uint64(g.First), g.Count, func(take func([][16]byte)) error {
+		if g.image != nil {
+			ids, err := segment.IDs(g.image, g.Span)
+			take(ids)
+			return err
+		}
+		err := segment.ScanIDs(s.blobs.Stream(g.ref), g.Span, take)
+		if errors.Is(err, segment.ErrDamaged) {
+			s.blobs.MarkDamaged(g.ref)
+		}
 		return err
-	}
-	return s.index.get().AddSegment(uint64(g.First), ids)
+	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// These bound the segments that are indexed at once. An id takes 40 bytes meanwhile.
+	// These bound the segments that are indexed at once. An id takes 16 bytes meanwhile.
 	maxIndexers    = 4
 	maxIndexingIDs = 8 << 20
 	// minSharedBytes keeps the indexing of tiny segments, the simulator's, in a fixed order.

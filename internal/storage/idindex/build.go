@@ -12,7 +12,8 @@ const temporarySuffix = ".tmp"
 type builder struct {
 	disk    *disk
 	run     *run
-	inputs  []*run // of a merge
+	inputs  []*run  // of a merge
+	sorter  *sorter // of a list
 	sources [classes]merger
 	class   class // whose pages are being written; classes once all have been
 	next    int64 // block
@@ -21,11 +22,12 @@ type builder struct {
 
 // buildFromList starts a run that holds a list's ids.
 func (x *Index) buildFromList(list *idList) (*builder, error) {
-	b := &builder{}
+	b := &builder{sorter: newSorter(list, x.scratch.borrow(len(list.keys)))}
 	var ids [classes]int64
-	for c, entries := range list.sorted() {
-		b.sources[c].cursors = []cursor{{entries: entries}}
-		ids[c] = int64(len(entries))
+	for c := range classes {
+		source := cursor{sorter: b.sorter}
+		source.next, source.end, ids[c] = b.sorter.partitions(c)
+		b.sources[c].cursors = []cursor{source}
 	}
 	return b, x.begin(b, list.span(), ids, list.times, 0)
 }
@@ -90,6 +92,9 @@ func (x *Index) advance(b *builder) (done bool, err error) {
 		return false, errors.Join(err, b.abandon())
 	}
 	if done {
+		if b.sorter != nil {
+			x.scratch.giveBack(b.sorter.dealt)
+		}
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		x.runs = append(x.runs, b.run)

@@ -38,8 +38,9 @@ var ErrDamaged = errors.New("id index is damaged or incomplete")
 // goroutine at a time, and so must Work, and so must Scrub. Everything else is
 // safe from anywhere, but nothing may run beside Close.
 type Index struct {
-	disk   disk
-	budget budget
+	disk    disk
+	budget  budget
+	scratch scratchpad
 
 	// mu is never held across I/O, nor for longer than one piece of a batch takes.
 	mu           sync.RWMutex
@@ -249,14 +250,25 @@ func (x *Index) noteBacklog() {
 // AddSegment durably indexes a whole segment, whose first id is at position first.
 // Segments may come in any order, and more than once.
 func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
-	if len(ids) == 0 || x.onDisk(span{first, first + uint64(len(ids))}) {
+	return x.ScanSegment(first, len(ids), func(take func([][16]byte)) error {
+		take(ids)
 		return nil
+	})
+}
+
+// ScanSegment is [Index.AddSegment] for a number of ids that scan hands over a few at a time.
+func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
+	if count == 0 || x.onDisk(span{first, first + uint64(count)}) {
+		return nil
+	}
+	segment := idList{first: first, keys: x.scratch.borrow(count)[:0]}
+	defer x.scratch.giveBack(segment.keys)
+	if err := scan(func(ids [][16]byte) { segment.append(x.disk.seed, ids) }); err != nil {
+		return err
 	}
 	x.mu.Lock()
 	x.copying = true
 	x.mu.Unlock()
-	segment := idList{first: first, keys: make([]key, 0, len(ids))}
-	segment.append(x.disk.seed, ids)
 	b, err := x.buildFromList(&segment)
 	for done := false; !done && err == nil; {
 		done, err = x.advance(b)

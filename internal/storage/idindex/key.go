@@ -1,10 +1,8 @@
 package idindex
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -74,45 +72,6 @@ func (l *idList) append(seed uint64, ids [][16]byte) {
 		l.keys = append(l.keys, k)
 		if k.class() == timed {
 			l.times.add(tickOf(&ids[i]))
-		}
-	}
-}
-
-// sorted returns each class's entries in order of hash. Hashes are uniform, so one
-// pass of bucket sort leaves only a few entries to put right in each bucket.
-func (l *idList) sorted() (byClass [classes][]entry) {
-	perClass := int64(len(l.keys)/4 + 1)
-	bucketOf := func(k key) int64 { return int64(k.class())*perClass + k.among(perClass) }
-	next := make([]uint32, int64(classes)*perClass+1)
-	for _, k := range l.keys {
-		next[bucketOf(k)+1]++
-	}
-	for i := 1; i < len(next); i++ {
-		next[i] += next[i-1]
-	}
-	split := next[perClass]
-	entries := make([]entry, len(l.keys))
-	for i, k := range l.keys {
-		place := &next[bucketOf(k)]
-		entries[*place] = entry{k.hash(), l.first + uint64(i)}
-		*place++
-	}
-	start := uint32(0)
-	for _, end := range next {
-		sortBucket(entries[start:end])
-		start = end
-	}
-	return [classes][]entry{scattered: entries[:split], timed: entries[split:]}
-}
-
-func sortBucket(bucket []entry) {
-	if len(bucket) > 32 { // only if ids were chosen to collide
-		slices.SortStableFunc(bucket, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
-		return
-	}
-	for i := 1; i < len(bucket); i++ {
-		for j := i; j > 0 && bucket[j].hash < bucket[j-1].hash; j-- {
-			bucket[j], bucket[j-1] = bucket[j-1], bucket[j]
 		}
 	}
 }

@@ -2,40 +2,53 @@ package idindex
 
 import "math"
 
-// A cursor yields one sorted list of entries: from memory, or from a run's section.
+// A cursor yields one sorted list of entries: from a sorter, or from a run's section.
 type cursor struct {
-	entries []entry // ready to be taken
+	entries   []entry // ready to be taken
+	decoded   []entry // the memory for those
+	next, end int64   // partitions still to sort, or blocks still to read
 
-	run       *run   // nil if entries is all there is
-	from      uint64 // earlier positions come from another cursor
-	next, end int64  // blocks still to read
-	unread    []byte // pages read, but not yet decoded
-	buffer    []byte
-	decoded   []entry
+	sorter *sorter
+
+	run    *run
+	from   uint64 // earlier positions come from another cursor
+	unread []byte // pages read, but not yet decoded
+	buffer []byte
 }
 
 // refill makes entries non-empty, unless the list has ended.
 func (c *cursor) refill(stepBytes int) error {
 	for len(c.entries) == 0 && (len(c.unread) > 0 || c.next < c.end) {
-		blockBytes := c.run.blockBytes
-		if len(c.unread) == 0 {
-			size := min(int64(stepBytes), (c.end-c.next)*int64(blockBytes))
-			if c.buffer == nil {
-				c.buffer = buffer(int(size))
-			}
-			if err := c.run.read(c.buffer[:size], c.next); err != nil {
-				return err
-			}
-			c.unread, c.next = c.buffer[:size], c.next+size/int64(blockBytes)
+		if c.sorter != nil {
+			c.decoded = c.sorter.appendPartition(c.decoded[:0], c.next)
+			c.next++
+		} else if err := c.decodePage(stepBytes); err != nil {
+			return err
 		}
-		p, decoded := page(c.unread[:blockBytes]), c.decoded[:0]
-		for i := range p.count() {
-			if position := c.run.span.first + p.offset(i); position >= c.from {
-				decoded = append(decoded, entry{p.hash(i), position})
-			}
-		}
-		c.entries, c.decoded, c.unread = decoded, decoded, c.unread[blockBytes:]
+		c.entries = c.decoded
 	}
+	return nil
+}
+
+func (c *cursor) decodePage(stepBytes int) error {
+	blockBytes := c.run.blockBytes
+	if len(c.unread) == 0 {
+		size := min(int64(stepBytes), (c.end-c.next)*int64(blockBytes))
+		if c.buffer == nil {
+			c.buffer = buffer(int(size))
+		}
+		if err := c.run.read(c.buffer[:size], c.next); err != nil {
+			return err
+		}
+		c.unread, c.next = c.buffer[:size], c.next+size/int64(blockBytes)
+	}
+	p, decoded := page(c.unread[:blockBytes]), c.decoded[:0]
+	for i := range p.count() {
+		if position := c.run.span.first + p.offset(i); position >= c.from {
+			decoded = append(decoded, entry{p.hash(i), position})
+		}
+	}
+	c.decoded, c.unread = decoded, c.unread[blockBytes:]
 	return nil
 }
 

@@ -52,6 +52,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		disk:     disk{fs: fs, owner: xxh3.Hash(key[:]), seed: options.Secret, blockBytes: options.BlockBytes, stepBytes: options.StepBytes},
 		budget:   budget(options.MemoryBytes),
 		capacity: minTableIDs,
+		scratch:  newScratchpad(),
 	}
 	if err := x.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open id index: %w", err), x.Close())

@@ -40,17 +40,14 @@ func Scan(r io.Reader, span Span, visit func(block []Record) error) error {
 	return nil
 }
 
-// ScanIDs is [IDs] by way of [Scan].
-func ScanIDs(r io.Reader, span Span) ([][16]byte, error) {
-	ids := make([][16]byte, 0, span.Count)
-	err := Scan(r, span, func(block []Record) error {
+// ScanIDs is [Scan] for the ids alone.
+func ScanIDs(r io.Reader, span Span, visit func(ids [][16]byte)) error {
+	var ids [blockRecords][16]byte
+	return Scan(r, span, func(block []Record) error {
 		for i := range block {
-			ids = append(ids, block[i].Op.ID)
+			ids[i] = block[i].Op.ID
 		}
+		visit(ids[:len(block)])
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return ids, nil
 }

@@ -76,7 +76,7 @@ func TestEveryReaderGivesBackWhatWasAppended(t *testing.T) {
 		}
 		if ids, err := IDs(FileOf(b.Span(), data), b.Span()); err != nil || len(ids) != count || ids[count-1] != want[count-1].Op.ID {
 			t.Fatalf("%d ids of %d, %v", len(ids), count, err)
-		} else if scanned, err := ScanIDs(bytes.NewReader(data), b.Span()); !slices.Equal(scanned, ids) {
+		} else if scanned, err := scannedIDs(data, b.Span()); !slices.Equal(scanned, ids) {
 			t.Fatalf("scanned %d ids of %d, %v", len(scanned), count, err)
 		}
 	}
@@ -89,7 +89,7 @@ func TestEveryFlippedBitIsFound(t *testing.T) {
 		if _, err := IDs(FileOf(b.Span(), data), b.Span()); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("bit %d: %v", bit, err)
 		}
-		if _, err := ScanIDs(bytes.NewReader(data), b.Span()); (err == nil) != (bit/8 >= len(data)-int(b.Span().tableBytes())) {
+		if _, err := scannedIDs(data, b.Span()); (err == nil) != (bit/8 >= len(data)-int(b.Span().tableBytes())) {
 			t.Fatalf("bit %d, scanning: %v", bit, err)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
@@ -117,7 +117,7 @@ func FuzzFile(f *testing.F) {
 		if ids, err := IDs(FileOf(span, data), span); err == nil && len(ids) != count {
 			t.Fatalf("%d ids of %d", len(ids), count)
 		}
-		if ids, err := ScanIDs(bytes.NewReader(data), span); err == nil && len(ids) != count {
+		if ids, err := scannedIDs(data, span); err == nil && len(ids) != count {
 			t.Fatalf("scanned %d ids of %d", len(ids), count)
 		}
 		// No fuzzer gets past a checksum, so try the bytes as a bare block too.
@@ -128,4 +128,9 @@ func FuzzFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func scannedIDs(data []byte, span Span) (all [][16]byte, err error) {
+	err = ScanIDs(bytes.NewReader(data), span, func(ids [][16]byte) { all = append(all, ids...) })
+	return all, err
 }
