@@ -130,14 +130,14 @@ func (b *batch) compact() (removed int) {
 }
 
 // deliver gives each call of a finished batch its share of the answer.
-func (b *batch) deliver(a *answer) {
+func (b *batch) deliver(a *answer, now instant) {
 	from := 0
 	for _, call := range b.calls {
 		to := from + int(call.count)
 		switch {
 		case call.waiter == nil:
 		case b.mayHaveCommitted() && b.strays.mayOverturn(a.receipts[from:to]):
-			call.waiter.fail(errAtTheEdge)
+			go b.strays.settle(call.waiter, answer{receipts: a.receipts[from:to]}, call.deadline.since(now))
 		default:
 			call.waiter.deliver(a, from, to)
 		}

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -29,12 +32,14 @@ func windowOf(response *pb.ExchangeResponse) window {
 
 // strays are a batch's attempts that ended in doubt.
 type strays struct {
-	horizon uint64 // none can run once this has expired
-	first   uint64 // none has committed before this; zero if there is no stray
+	horizon uint64  // none can run once this has expired
+	earlier uint64  // nor can any but the latest, once this has
+	first   uint64  // none has committed before this; zero if there is no stray
+	latest  *sequel // nil if its answer will never be heard
 }
 
-func (s *strays) add(attempt window) {
-	s.horizon, s.first = max(s.horizon, attempt.horizon), min(s.limit(), attempt.next)
+func (s *strays) add(attempt window, rest *sequel) {
+	*s = strays{horizon: max(s.horizon, attempt.horizon), earlier: s.horizon, first: min(s.limit(), attempt.next), latest: rest}
 }
 
 // limit returns the furthest horizon under which an attempt is sure to meet what they did.
@@ -45,7 +50,61 @@ func (s *strays) limit() uint64 {
 	return s.first
 }
 
-// mayOverturn reports whether one could yet run an operation that has these receipts.
+// mayOverturn reports whether one could yet run, or may have run, an operation that has
+// these receipts. The latest has not, if it was answered with the same position.
 func (s *strays) mayOverturn(receipts []Receipt) bool {
-	return slices.ContainsFunc(receipts, func(r Receipt) bool { return r.Position < s.horizon })
+	return slices.ContainsFunc(receipts, func(r Receipt) bool {
+		return r.Position < s.earlier || r.Position < s.horizon && !s.latest.names(r.Position)
+	})
+}
+
+// settle ends a call whose receipts may be overturned, once no more can be learned.
+func (s strays) settle(w waiter, a answer, timeLeft time.Duration) {
+	if s.latest != nil {
+		select {
+		case <-s.latest.awaited.Done():
+		case <-time.After(timeLeft):
+		}
+	}
+	if s.mayOverturn(a.receipts) {
+		w.fail(errAtTheEdge)
+	} else {
+		w.deliver(&a, 0, len(a.receipts))
+	}
+}
+
+// A sequel is what becomes of an attempt after the client has left its link. A replica
+// that is left in haste has mostly just paused, and answers a moment later.
+type sequel struct {
+	count     int // of operations
+	awaited   context.Context
+	end       context.CancelFunc
+	positions atomic.Pointer[[]uint64] // in its answer, sorted
+}
+
+func newSequel(listening context.Context, count int) *sequel {
+	s := &sequel{count: count}
+	s.awaited, s.end = context.WithCancel(listening)
+	return s
+}
+
+func (s *sequel) hear(response *pb.ExchangeResponse) {
+	defer s.end()
+	var a answer
+	if response.GetFailure() != nil || a.decode(pb.Verb_VERB_SUBMIT, s.count, response) != nil {
+		return
+	}
+	positions := make([]uint64, len(a.receipts))
+	for i, r := range a.receipts {
+		positions[i] = r.Position
+	}
+	slices.Sort(positions)
+	s.positions.Store(&positions)
+}
+
+func (s *sequel) names(position uint64) (found bool) {
+	if s != nil && s.positions.Load() != nil {
+		_, found = slices.BinarySearch(*s.positions.Load(), position)
+	}
+	return found
 }

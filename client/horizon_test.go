@@ -91,3 +91,56 @@ func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
 		w.must(err)
 	})
 }
+
+// A busy client leaves a replica that pauses for a few milliseconds.
+func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		c, transfer := paid(w)
+		w.stream(c, 2*time.Second)
+		w.log.Doom(1)
+		w.stream(c, 10*time.Millisecond)
+		w.machines[0].freeze()
+		time.AfterFunc(30*time.Millisecond, w.machines[0].thaw)
+		receipt, err := c.Transfer(w.Context(), transfer)
+		if w.must(err); !receipt.Duplicate || receipt.Position != 1 || c.Address() != w.machines[1].address {
+			w.Errorf("got %+v from %s, want the first receipt from the spare", receipt, c.Address())
+		}
+	})
+}
+
+func TestAReceiptThatACopyDidOverturnIsWithheld(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+		c, transfer := paid(w)
+		w.stream(c, 2*time.Second)
+		w.log.Doom(1)
+		w.stream(c, 10*time.Millisecond)
+		w.machines[0].freeze()
+		time.AfterFunc(30*time.Millisecond, func() {
+			w.log.Expire(1)
+			w.machines[0].thaw()
+		})
+		_, err := c.Transfer(w.Context(), transfer)
+		if w.wantFailure(err, client.ErrUnknown); w.position(transfer.ID) == 1 {
+			w.Error("the copy did not run")
+		}
+	})
+}
+
+func TestOneCopysAnswerDoesNotSpeakForAnother(t *testing.T) {
+	inWorld(t, []float64{0.2, 0.3, 0.4}, func(w *world) {
+		c, transfer := paid(w)
+		w.stream(c, 2*time.Second)
+		w.log.Doom(1)
+		w.stream(c, 10*time.Millisecond)
+		w.machines[0].freeze()
+		hang(w.machines[1])
+		go func() {
+			for c.Address() != w.machines[2].address {
+				time.Sleep(time.Millisecond)
+			}
+			w.machines[1].Set(apitest.Sound)
+		}()
+		_, err := c.Transfer(w.Context(), transfer)
+		w.wantFailure(err, client.ErrUnknown)
+	})
+}

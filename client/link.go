@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -25,6 +26,10 @@ type link struct {
 	writing bool          // the writer is awake, or has been woken
 	parked  bool          // it waits to be woken
 	dropped bool
+
+	// Once dropped, it stays open for a while for the answers to its writes.
+	sequels map[uint64]*sequel // by tag
+	hangUp  context.CancelFunc
 
 	called instant       // when a new writer was asked for, until it begins
 	waited time.Duration // how long the last one took to
@@ -199,7 +204,7 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	c.mu.Unlock()
 	failed.tell()
 	if b != nil {
-		b.deliver(decoded)
+		b.deliver(decoded, now)
 		b.recycle()
 	}
 	l.listening.Store(int64(c.now()))
@@ -209,7 +214,11 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 // settle does the bookkeeping for a message, and returns the batch that it
 // answers with success, if any.
 func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer, now instant) (*batch, failures, error) {
-	if standing := response.GetStanding(); standing != nil && !l.dropped {
+	if l.dropped {
+		l.overhear(response)
+		return nil, nil, nil
+	}
+	if standing := response.GetStanding(); standing != nil {
 		c.note(l, standing, now)
 	}
 	b, f := l.flights[response.GetTag()], response.GetFailure()
@@ -296,27 +305,44 @@ func (c *Client) broke(l *link, err error) {
 		l.replica.avoid(now, patience)
 	}
 	c.drop(l)
+	l.hangUp()
 	c.steer(now)
 }
 
-// drop closes a link. Whatever it had in flight is in doubt, and is queued again.
+// drop gives up a link. Whatever it had in flight is in doubt, and is queued again.
 func (c *Client) drop(l *link) {
 	if l == nil || l.dropped {
 		return
 	}
-	l.dropped = true
-	l.close()
+	listening, hangUp := context.WithTimeout(c.life, stallAfter)
+	context.AfterFunc(listening, l.close)
+	l.dropped, l.sequels, l.hangUp = true, map[uint64]*sequel{}, hangUp
 	close(l.wake)
-	for _, b := range l.flights {
+	for tag, b := range l.flights {
+		if b.verb == pb.Verb_VERB_SUBMIT {
+			l.sequels[tag] = newSequel(listening, b.count)
+		}
 		b.inFlight = false
-		b.strays.add(b.window)
+		b.strays.add(b.window, l.sequels[tag])
 		c.requeue(b)
 	}
-	l.flights = nil
+	if l.flights = nil; len(l.sequels) == 0 {
+		hangUp()
+	}
 	if l == c.link {
 		c.link = nil
 	} else if l == c.spare {
 		c.spare = nil
 		c.kick()
+	}
+}
+
+// overhear handles a message on a link that has been dropped.
+func (l *link) overhear(response *pb.ExchangeResponse) {
+	if s := l.sequels[response.GetTag()]; s != nil {
+		s.hear(response)
+	}
+	if delete(l.sequels, response.GetTag()); len(l.sequels) == 0 {
+		l.hangUp()
 	}
 }

@@ -193,7 +193,7 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 		l.failed = now
 	default:
 		l.failed = now
-		b.strays.add(b.window)
+		b.strays.add(b.window, nil)
 	}
 	if !retry {
 		c.finish(b)

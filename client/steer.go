@@ -23,8 +23,9 @@ import "time"
 // 0.3 s. But a busy client has its spare at hand and knows what is usual, so it moves in
 // haste, after a few round trips, as long as its budget for retries can pay. A link that
 // still answers becomes the spare and finishes what it has taken, so a planned move sends
-// nothing twice. Any other is closed, and its batches go again, in doubt. Either way a
-// batch is in one place at a time, and a wrong guess costs only time.
+// nothing twice. Any other is dropped, and its batches go again, in doubt. Either way a
+// batch is in one place at a time, and a wrong guess costs only time: what a dropped link
+// still answers serves just to settle that doubt (horizon.go).
 //
 // Moving is work, and a crowd that moves on a false alarm brings on the next. So dials take
 // turns (dials.go), limits stretch while a replica's answers are late (backlog.go), and

@@ -57,3 +57,17 @@ most 64 MiB or a minute. A rebuild of 4 GB copies 1.6% more for that.
 - A new primary proposes nothing until it has executed the log that it inherited, which might change the retention.
 - The pipeline holds at most a third of the window. Only the simulator's windows are that small, and two of its scripts had
   to be told anew.
+
+## Later: a false alarm left calls in doubt
+
+On eight cores `rolling-restart` ended one call as unknown in two runs of six. We suspected the shutdown. With every dropped link
+traced, in four more runs no shutdown dropped one. But one to five times a run a *sound* replica was silent for 13 to 16 ms, often while
+another process was starting, and its clients [left it in haste](dodging.md). They closed the connection, so the answers that came a moment
+later were never read, and every batch in flight was a stray for good. A retry in one, of an id past the window, then had to end as unknown.
+
+More patience would have cost every real freeze its latency. Now a dropped link stays open until its writes are answered, for 0.6 s at most,
+and only a call whose receipt is in question waits for that. If the stray's answer names the same position, the stray ran nothing, and the receipt
+stands. Any other answer, or none, leaves the call unknown as before. Sending such a call a third time was not built: it could have run as new
+when we already held its receipt.
+
+A kill or a long freeze still costs those one to four calls. Nobody can say what became of that copy.
