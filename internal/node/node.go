@@ -88,6 +88,7 @@ func Start(config Config) (*Node, error) {
 		Credentials: config.Credentials, Logger: config.Replica.Logger,
 		Deliver: n.deliver,
 		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
+		Up:      func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerUp(peer) }) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.replica.Close())

@@ -22,8 +22,8 @@ const (
 )
 
 // front holds this replica's clients' writes until the primary answers. It
-// follows a change of primary by itself: operations carry their own ids, so
-// sending a batch twice is harmless.
+// follows a change of primary, or of connection, by itself: operations carry their
+// own ids, so sending a batch twice is harmless.
 type front struct {
 	session uint64
 	serial  uint64
@@ -52,10 +52,10 @@ type batch struct {
 
 	serial   uint64 // of the latest attempt; zero before the first
 	sent     time.Duration
-	logged   int64 // the log's length then
-	view     vsr.View
-	inFlight bool // the latest attempt has had no answer
-	doubtful bool // nor had some earlier one, so it may yet commit
+	logged   int64    // the log's length then
+	view     vsr.View // zero if it is to be sent whatever the view
+	inFlight bool     // the latest attempt has had no answer
+	doubtful bool     // nor had some earlier one, so it may yet commit
 }
 
 type request struct {
@@ -181,6 +181,15 @@ func (r *Replica) forward(accompanied bool) {
 	}
 }
 
+// sendAgain makes every unanswered write due. Settings have no id, so they wait for a new view.
+func (f *front) sendAgain() {
+	for _, b := range f.batches {
+		if b.inFlight && b.kind == vsr.KindOperations {
+			b.view, f.unsent = 0, true
+		}
+	}
+}
+
 func (r *Replica) onResult(m Result) {
 	f := &r.front
 	i := slices.IndexFunc(f.batches, func(b *batch) bool { return b.id == m.Batch })
@@ -251,7 +260,7 @@ func (r *Replica) tickFront() {
 	}
 	adrift := r.now-f.lastContact >= r.tuning.Election
 	r.abandonWrites(func(b *batch) bool { return adrift || r.now-b.arrived > batchLifetime*r.tuning.Election })
-	// A late batch may have gone down with a connection, and its clients will then
+	// A late batch may have been dropped on its way, and its clients will then
 	// try again. More likely it is in a queue, and sending it again would add to that.
 	// So little is admitted after it, but not nothing: only an answer can tell which.
 	f.late = 0

@@ -200,6 +200,13 @@ func (r *Replica) PeerDown(slot vsr.Slot) {
 	r.gossip.peers[slot].hungUp = true
 }
 
+// PeerUp reports a new connection with a peer. Frames may have gone down with the last.
+func (r *Replica) PeerUp(slot vsr.Slot) {
+	if slot == r.state.Primary {
+		r.front.sendAgain()
+	}
+}
+
 // Flush acts on everything that has happened since the last call. Handling
 // several inputs before each call is what makes batches grow with load.
 func (r *Replica) Flush() {

@@ -198,11 +198,12 @@ func (w *world) holdFrames(t *task, m *machine) {
 	w.release(held, nil)
 }
 
-// falseAlarm closes the connections to a process that is alive and well.
+// falseAlarm closes the connections to a process that is alive and well, and opens new ones.
 func (w *world) falseAlarm(_ *task, m *machine) {
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots), w.everyone()&^only(m.slot)).each {
 		if p := w.machines[slot].process; p != nil {
 			p.input(func() { p.replica.PeerDown(m.slot) })
+			w.after(w.net.latency, func() { p.input(func() { p.replica.PeerUp(m.slot) }) })
 		}
 	}
 }

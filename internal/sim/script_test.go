@@ -337,6 +337,8 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			s.untwin(m.slot, false)
 		case "flood":
 			s.flood(p)
+		case "reconnect":
+			p.input(func() { p.replica.PeerUp(vsr.Slot(s.number(words[0]))) })
 		case "stop":
 			p.input(p.replica.Stop)
 		case "pause":

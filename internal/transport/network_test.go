@@ -155,6 +155,7 @@ type node struct {
 	mu     sync.Mutex
 	frames []received
 	downs  []vsr.Slot
+	ups    atomic.Int32
 	logged bytes.Buffer
 	gate   chan struct{} // if set, Deliver waits for it to close
 }
@@ -172,6 +173,7 @@ func (n *network) start(slot vsr.Slot, edit ...func(*Config)) *node {
 		Self: slot, Addresses: []string{"a", "b"}, Dial: n.dial, sleep: time.Sleep,
 		Credentials: load(n.t, n.certs, pki.ReplicaName(slot)), Logger: slog.New(slog.NewTextHandler(r, nil)),
 		Deliver: r.deliver,
+		Up:      func(vsr.Slot) { r.ups.Add(1) },
 		Down: func(peer vsr.Slot) {
 			r.mu.Lock()
 			defer r.mu.Unlock()

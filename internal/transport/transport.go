@@ -46,6 +46,9 @@ type Config struct {
 	// ended, after its last frame was delivered, or the first could not be made.
 	// It is called once for each outage.
 	Down func(peer vsr.Slot)
+	// Up, if set, hints that protocol frames to or from a peer may have been lost until
+	// now: a new connection is in use, in one direction or the other.
+	Up func(peer vsr.Slot)
 
 	// Dial, if set, stands in for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -219,8 +222,21 @@ func (t *Transport) serve(p *peer, c *connection) error {
 		defer t.countConnections(p, -1)
 	}
 	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], c.socket.close)()
-	reply := c.send
-	return c.run(t.ctx, func(frame []byte) { t.config.Deliver(p.slot, frame, reply) })
+	reply, announced := c.send, c.lane != protocolLane || t.config.Up == nil
+	announce := func() {
+		if !announced {
+			announced = true
+			t.config.Up(p.slot)
+		}
+	}
+	// Only its first frame shows that the peer has begun to use a connection that it dialled.
+	if p.dialled[c.lane].Load() == c {
+		announce()
+	}
+	return c.run(t.ctx, func(frame []byte) {
+		announce()
+		t.config.Deliver(p.slot, frame, reply)
+	})
 }
 
 // countConnections calls Down when a peer is first found to have none.

@@ -197,3 +197,19 @@ func TestPaceIsEvenAndCanChange(t *testing.T) {
 		expect(t, "frames once the limit is lifted", len(b.take()), 1)
 	})
 }
+
+func TestANewConnectionIsAnnouncedOnceItCarriesFrames(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		n.losing[0].Store(true)
+		pass(2 * time.Second)
+		a.ups.Store(0)
+		n.losing[0].Store(false)
+		pass(2 * time.Second)
+		expect(t, "hints of its own connection", a.ups.Load(), 1)
+		b.Send(0, []byte("one"))
+		b.Send(0, []byte("two"))
+		expect(t, "after healing", a.heard(), "1:one 1:two")
+		expect(t, "hints of both", a.ups.Load(), 2)
+	})
+}
