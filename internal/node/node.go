@@ -94,8 +94,8 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.replica.Close())
 	}
 	n.publish()
-	for _, lane := range n.lanes {
-		n.workers.Go(func() { n.work(lane) })
+	for name, lane := range n.lanes {
+		n.workers.Go(func() { n.work(lane, &watch{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
 	}
 	go n.tick()
 	go n.loop.run()
@@ -114,12 +114,12 @@ func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
 	}
 }
 
-func (n *Node) work(lane *queue[work.Job]) {
+func (n *Node) work(lane *queue[work.Job], watch *watch) {
 	var jobs []work.Job
 	for lane.wait() {
 		jobs = lane.take(jobs)
 		for i, job := range jobs {
-			switch then := job(); {
+			switch then := watch.run(job); {
 			case then == nil:
 			case i+1 < len(jobs) || !lane.empty():
 				n.loop.delegate(then)
