@@ -23,6 +23,7 @@ type gossip struct {
 	marks      []Mark // this replica's latest
 
 	outplacedSince time.Duration // zero unless another replica would lead better
+	lag            lag
 }
 
 type peer struct {
@@ -99,6 +100,7 @@ func (r *Replica) tickGossip() {
 		r.env.SendUrgent(slot, m.append(header(beaconChannel, r.state.Sender)))
 	}
 	r.compareMarks()
+	r.reviewLag()
 	r.protocol.SetElectionTimeout(r.electionTimeout())
 	r.placeLeadership(self.Reach)
 }
@@ -182,8 +184,12 @@ func (r *Replica) certainReach() time.Duration { return max(r.reach()-2*r.unrest
 // clearlyNearer needs a wide margin, so that leadership doesn't chase noise.
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
 
-// hampered reports whether clients would do much better at a replica next door.
+// hampered reports whether clients would do much better at another replica: at any, if
+// this one lags, or at the one next door, if this one's link is slow.
 func (r *Replica) hampered() bool {
+	if r.gossip.lag.chronic {
+		return r.ready()
+	}
 	reach := r.certainReach()
 	for slot, site := range r.config.Sites {
 		p := &r.gossip.peers[slot]

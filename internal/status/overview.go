@@ -153,7 +153,7 @@ func remark(r, witness *Replica) string {
 	case r.Damaged > 0:
 		return fmt.Sprintf("%d damaged files await repair from its peers", r.Damaged)
 	case r.Hampered:
-		return "its link is much slower than its neighbour's, so clients are sent there"
+		return "its link or its disk is much slower than the others', so clients are sent to them"
 	case r.Role.Votes() && !r.Ready && witness.Ready:
 		return "serves no clients for now"
 	}

@@ -426,7 +426,7 @@ type Standing struct {
 	// Names one founding of the cluster. Empty until the replica knows it.
 	LogId []byte `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	Slot  uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
-	// It serves, but over a much slower link than another replica in its site.
+	// It serves, but its link or its disk is much slower than others'.
 	Hampered      bool `protobuf:"varint,4,opt,name=hampered,proto3" json:"hampered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
