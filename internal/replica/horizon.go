@@ -19,6 +19,7 @@ import (
 // Any position is safe, if whoever has left a copy behind remembers it: an answer
 // about an id from that position on is final, and one about an older id is not.
 type horizon struct {
+	own         ledger.Position // by this replica's history, as of the last tick or later
 	heard       ledger.Position // from the primary, which may have executed much more
 	recommended atomic.Uint64
 }
@@ -27,10 +28,12 @@ type horizon struct {
 // any goroutine.
 func (r *Replica) Horizon() ledger.Position { return ledger.Position(r.horizon.recommended.Load()) }
 
-func (r *Replica) ownHorizon() ledger.Position { return r.store.Horizon(r.env.Wall().UnixNano()) }
-
+// renewHorizon runs at each tick, and before a horizon is refused, so that the refusal
+// can name a better one.
 func (r *Replica) renewHorizon() {
-	r.horizon.recommended.Store(uint64(max(r.ownHorizon(), r.horizon.heard)))
+	h := &r.horizon
+	h.own = r.store.Horizon(r.env.Wall().UnixNano())
+	h.recommended.Store(uint64(max(h.own, h.heard)))
 }
 
 func (r *Replica) hearHorizon(p ledger.Position) {

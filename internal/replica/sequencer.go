@@ -91,7 +91,7 @@ func (s *sequencer) firstSight(a Attempt) bool {
 }
 
 func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
-	m := Result{Attempt: p.Attempt, Verdict: verdict, Horizon: r.ownHorizon(), Receipts: receipts}
+	m := Result{Attempt: p.Attempt, Verdict: verdict, Horizon: r.horizon.own, Receipts: receipts}
 	switch {
 	case p.origin == r.config.Slot:
 		r.onResult(m)
@@ -162,12 +162,12 @@ func (r *Replica) cut() bool {
 		if len(proposals) > 0 && (kind != vsr.KindOperations || size+len(p.Body) > entryBytes) || p.Kind != kind {
 			break
 		}
-		if r.store.Doomed(p.Horizon) {
+		if !r.willRetain(p.Horizon) {
+			if !r.store.Doomed(p.Horizon) {
+				break // execution will tell
+			}
 			s.queued, stale = s.queued-len(p.Body), append(stale, p)
 			continue
-		}
-		if !r.willRetain(p.Horizon) {
-			break
 		}
 		parts, size = append(parts, p.Body), size+len(p.Body)
 		p.Body = nil
@@ -176,6 +176,7 @@ func (r *Replica) cut() bool {
 	s.queue, s.queued = slices.Delete(s.queue, 0, len(proposals)+len(stale)), s.queued-size
 	for _, p := range stale {
 		r.probe("batch from beyond the horizon is refused")
+		r.renewHorizon()
 		r.answer(p, Stale, nil)
 	}
 	if len(proposals) == 0 {

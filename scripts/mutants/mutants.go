@@ -91,7 +91,7 @@ var mutants = []mutant{
 	{name: "read-joins-an-earlier-round", patches: []patch{{"vsr/read.go", `r.reads.wanted = r.reads.asked + 1`, `r.reads.wanted = r.reads.answered + 1`}}},
 	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > r.applied() || `, ``}}},
 	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
-	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue, s.queued = append(s.queue, p),`, `p.Horizon = r.ownHorizon(); s.queue, s.queued = append(s.queue, p),`}}},
+	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue, s.queued = append(s.queue, p),`, `r.renewHorizon(); p.Horizon = r.horizon.own; s.queue, s.queued = append(s.queue, p),`}}},
 	{name: "clients-horizon-is-ignored", patches: []patch{{"replica/horizon.go", `latest := cmp.Or(`, `w.Horizon = 0; latest := cmp.Or(`}}},
 	{name: "renewal-outlives-history", patches: []patch{{"replica/horizon.go", `req.horizon = min(r.Horizon(), req.latest)`, `req.horizon = r.Horizon()`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `r.protocol.HeadTime()`, `applied.Time`}}},
