@@ -18,6 +18,7 @@ type builder struct {
 	class   class // whose pages are being written; classes once all have been
 	next    int64 // block
 	buffer  []byte
+	parity  parity
 }
 
 // buildFromList starts a run that holds a list's ids.
@@ -77,8 +78,9 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 		b.sources[c].stepBytes = d.stepBytes
 		blocks += section.homes + section.filterBlocks*section.filterCount
 	}
-	b.disk, b.run = d, r
-	b.buffer = buffer(int(min(int64(d.stepBytes), blocks*int64(d.blockBytes))))
+	r.groups = groupsFor(blocks)
+	b.disk, b.run, b.parity = d, r, make(parity, r.groups*int64(d.blockBytes))
+	b.buffer = buffer(int(min(int64(d.stepBytes), (blocks+r.groups)*int64(d.blockBytes))))
 	return nil
 }
 
@@ -113,6 +115,7 @@ func (b *builder) step() (done bool, err error) {
 		if done, err = b.fill(block); err != nil {
 			return false, err
 		}
+		b.parity.add(block, b.next)
 		b.run.stamp(block, b.next)
 		b.next++
 	}
@@ -149,6 +152,10 @@ func (b *builder) fill(block []byte) (last bool, err error) {
 			copy(block, s.filters[i/s.filterBlocks].bytes[i%s.filterBlocks*int64(len(block)):])
 			return false, nil
 		}
+	}
+	if b.next < b.run.blocks()-1 {
+		copy(block, b.parity.of(block, b.next))
+		return false, nil
 	}
 	b.run.appendTrailer(block[:0])
 	return true, nil

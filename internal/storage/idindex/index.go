@@ -5,7 +5,8 @@
 // which the caller confirms against the records. A candidate may be false, but a
 // true one is never left out: where the index cannot be sure, it says so, and
 // the caller feeds it the missing segments again. So it needs no log of its own
-// and no manifest, and its answer to any damage is to throw the file away.
+// and no manifest, and a file with more damage than its parity can mend (parity.go)
+// is just thrown away.
 //
 // Nearly every answer is "no", and the design is about giving that answer
 // without touching the disk:

@@ -324,7 +324,8 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 			}
 			x := open(t, fs, options)
 			_, err := x.Scrub(1 << 20)
-			if check(t, err); x.Covers(1, 1) {
+			check(t, err)
+			if now, _ := vfs.ReadFile(fs, path); x.Covers(1, 1) && !slices.Equal(now, image) {
 				t.Fatalf("a scrub missed damage at byte %d", at)
 			}
 			check(t, x.AddSegment(1, ids))

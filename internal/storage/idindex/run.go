@@ -41,7 +41,7 @@ func (d *disk) mode() vfs.Mode {
 
 // A run is an immutable file that indexes a span of positions. It is made of blocks:
 //
-//	scattered pages | timed pages | scattered filters | timed filters | trailer
+//	scattered pages | timed pages | scattered filters | timed filters | parity | trailer
 //
 // Every block ends in a CRC that also depends on the index's key, the format
 // version, the file's name and the block's number, so a block that is sound but in
@@ -58,6 +58,7 @@ type run struct {
 	sections   [classes]section
 	times      timeline
 	blockBytes int
+	groups     int64 // of blocks, each with one of parity
 	salt       uint32
 	file       vfs.File
 	readers    sync.WaitGroup // joined under Index.mu, while the run is in use
@@ -100,7 +101,7 @@ func (r *run) firstFilterBlock(c class) int64 {
 	return block
 }
 
-func (r *run) blocks() int64 { return r.firstFilterBlock(classes) + 1 }
+func (r *run) blocks() int64 { return r.firstFilterBlock(classes) + r.groups + 1 }
 
 // openRun reads a run's trailer. A file that is not a sound run gives ErrDamaged.
 func (d *disk) openRun(name string) (*run, error) {
@@ -132,9 +133,10 @@ func (r *run) readTrailer() error {
 	if err := r.read(trailer, blocks-1); err != nil {
 		return err
 	}
-	if r.decodeTrailer(trailer) != nil || r.blocks() != blocks {
+	if r.decodeTrailer(trailer) != nil || r.blocks() > blocks {
 		return ErrDamaged
 	}
+	r.groups = blocks - r.blocks() // the trailer's checksum has vouched for its place
 	return nil
 }
 
@@ -193,21 +195,34 @@ func (r *run) stamp(block []byte, number int64) {
 	binary.LittleEndian.PutUint32(block[len(block)-checksumBytes:], r.checksum(block, number))
 }
 
-// read fills p with whole blocks, starting at the given one, and verifies them.
+func (r *run) sound(block []byte, number int64) bool {
+	return binary.LittleEndian.Uint32(block[len(block)-checksumBytes:]) == r.checksum(block, number)
+}
+
+func (r *run) rotten(number int64) error {
+	return fmt.Errorf("%w: block %d of %s fails its checksum", ErrDamaged, number, r.path())
+}
+
+// read fills p with whole blocks, starting at the given one, and verifies or mends them.
 func (r *run) read(p []byte, number int64) error {
-	if n, err := r.file.ReadAt(p, number*int64(r.blockBytes)); n < len(p) {
-		if errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: %s is cut short", ErrDamaged, r.path())
+	err := r.readUnchecked(p, number)
+	for ; len(p) > 0 && err == nil; p, number = p[r.blockBytes:], number+1 {
+		if block := p[:r.blockBytes]; !r.sound(block, number) {
+			err = r.mend(block, number)
 		}
+	}
+	return err
+}
+
+func (r *run) readUnchecked(p []byte, number int64) error {
+	switch n, err := r.file.ReadAt(p, number*int64(r.blockBytes)); {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: %s is cut short", ErrDamaged, r.path())
+	default:
 		return fmt.Errorf("read %s: %w", r.path(), err)
 	}
-	for ; len(p) > 0; p, number = p[r.blockBytes:], number+1 {
-		block := p[:r.blockBytes]
-		if binary.LittleEndian.Uint32(block[len(block)-checksumBytes:]) != r.checksum(block, number) {
-			return fmt.Errorf("%w: block %d of %s fails its checksum", ErrDamaged, number, r.path())
-		}
-	}
-	return nil
 }
 
 // find appends the positions of a key's entries. It reads into the given page.

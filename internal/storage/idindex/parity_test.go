@@ -1,0 +1,38 @@
+package idindex
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+)
+
+func TestRotCostsARunOnlyIfItStrikesOneGroupTwice(t *testing.T) {
+	const blockBytes = 256
+	options, ids, sound := Options{BlockBytes: blockBytes}, mixedIDs(newRand(), 3000), memfs.New()
+	x := open(t, sound, options)
+	check(t, x.AddSegment(1, ids))
+	path, groups := x.runs[0].path(), int(x.runs[0].groups)
+	image, err := vfs.ReadFile(sound, path)
+	check(t, err)
+
+	for stretch, survives := range map[int]bool{1: true, groups: true, groups + 1: false, 4 * groups: false} {
+		for at := 0; at+stretch*blockBytes < len(image); at += blockBytes {
+			fs, harmed := sound.Clone(), slices.Clone(image)
+			clear(harmed[at:][:stretch*blockBytes])
+			check(t, vfs.WriteFileAtomic(fs, path, harmed))
+			x := open(t, fs, options)
+			if err := findAll(t, x, 1, ids); err != nil && (survives || !errors.Is(err, ErrDamaged)) {
+				t.Fatalf("%d bad blocks at byte %d: %v", stretch, at, err)
+			}
+			_, err := x.Scrub(1 << 20)
+			check(t, err)
+			if now, _ := vfs.ReadFile(fs, path); x.Covers(1, 1) != survives || survives && !bytes.Equal(now, image) {
+				t.Fatalf("after %d bad blocks at byte %d, the run should be as it was: %v", stretch, at, survives)
+			}
+		}
+	}
+}
