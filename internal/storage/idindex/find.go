@@ -211,6 +211,9 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 		if damaged := x.dropIfDamaged(r.run, r.err); r.err != nil && (err == nil || !damaged) {
 			err = r.err
 		}
+		if len(r.positions) == 0 {
+			x.pacer.wasted(x.disk.blockBytes)
+		}
 		for _, position := range r.positions {
 			if within.contains(position) {
 				visit(r.index, position)

@@ -205,6 +205,22 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	}
 }
 
+func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
+	const history = 50_000
+	ids, fs := randomIDs(newRand(), history+20_000), memfs.New()
+	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
+	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512, StepBytes: 512})
+	var costs []float64
+	for absent := range slices.Chunk(ids[history:], 1000) {
+		settle(t, x)
+		_, reads := costOfAbsent(t, x, history, absent)
+		costs = append(costs, reads)
+	}
+	if costs[len(costs)-1] > costs[0]*3/4 {
+		t.Errorf("reads for each new id: %.2f", costs)
+	}
+}
+
 func TestRetentionBoundsEverything(t *testing.T) {
 	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
 	rng, fs := newRand(), memfs.New()

@@ -26,6 +26,10 @@ func (p *pacer) earn(ids int) {
 	}
 }
 
+// wasted earns as much as a filter's false alarm has cost. Short of memory, each run
+// brings many, and so few ids get through that they could never pay for a merge.
+func (p *pacer) wasted(bytes int) { p.earn(bytes / creditPerID) }
+
 func (p *pacer) due() bool { return p.active.Load() && p.credit.Load() > 0 }
 
 // allows reports whether a write may go ahead. If not, it will be due once it may.
