@@ -97,6 +97,7 @@ type Replica struct {
 	readers   readers
 	executor  executor
 	upkeep    upkeep
+	toil      toil
 	gossip    gossip
 	courtesy  courtesy
 	replies   []reply
@@ -189,6 +190,7 @@ func (r *Replica) Tick() {
 	r.tickReaders()
 	r.tickExecutor()
 	r.tickUpkeep()
+	r.tickToil()
 	r.tickGossip()
 	r.tickCourtesy()
 }

@@ -28,7 +28,6 @@ type upkeep struct {
 	checkpoint vsr.Index // the newest seen
 	trimTo     vsr.Index // the one before it
 	trimmed    vsr.Index
-	toil       time.Duration // spent executing since that checkpoint
 
 	appended   int64         // the bytes appended to the log, as of the last tick
 	appendedAt time.Duration // when that last changed
@@ -49,23 +48,6 @@ func (r *Replica) tickUpkeep() {
 	}
 	r.maintain()
 	r.scrub()
-	r.boundReplay()
-}
-
-// boundReplay asks for a checkpoint early if execution is slow, as with an index that is
-// short of memory. A restart that has no bookmark must do all that work again, and
-// nobody is served meanwhile. A large checkpoint has to be earned by more toil.
-func (r *Replica) boundReplay() {
-	const leastToil, toilPerAccount = 3 * time.Second, 2 * time.Microsecond
-	u, x := &r.upkeep, &r.executor
-	if x.jobs == 0 || r.now-x.progressed > r.tuning.Election {
-		return
-	}
-	if u.toil += TickInterval; r.state.Leading && u.toil > leastToil+time.Duration(x.stored.Accounts)*toilPerAccount {
-		r.probe("slow execution brings a checkpoint forward")
-		u.toil = 0
-		r.askForCheckpoint()
-	}
 }
 
 func (r *Replica) maintain() {
@@ -73,7 +55,7 @@ func (r *Replica) maintain() {
 	// The log is kept from the checkpoint before the newest, so that a peer that is
 	// a little behind can catch up without copying one.
 	if newest := stored.Checkpoint.Base.Index; newest > u.checkpoint {
-		u.trimTo, u.checkpoint, u.toil = u.checkpoint, newest, 0
+		u.trimTo, u.checkpoint = u.checkpoint, newest
 	}
 	through := min(u.trimTo, r.agent.KeepLogAfter())
 	trimDue := through > u.trimmed && through <= r.state.Stored

@@ -144,6 +144,9 @@ func (p *process) finish(which work.Lane, then func()) {
 		return
 	}
 	p.w.checkStore(p)
+	if which == work.Apply && p.w.chance(p.w.plan.marking) {
+		p.replica.Store().Bookmark()
+	}
 	// Continuations keep their order, yet the next job may run before this one's does.
 	p.w.after(p.delay(which)/4, func() {
 		l := &p.lanes[which]

@@ -264,6 +264,21 @@ func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
 	}
 }
 
+func TestARestartExecutesLittleHoweverSlowExecutionWas(t *testing.T) {
+	for name, lane := range map[string]work.Lane{"execution": work.Apply, "previews": work.Preview} {
+		c := newCrush(func(*plan) {})
+		m := c.machines[(c.primary().slot+1)%3]
+		m.slowness[lane] = 20 * time.Millisecond
+		c.offer(100, 2500*time.Millisecond)
+		last := m.process.replica.Store().State().Applied
+		c.kill(m, killed)
+		c.start(m, 0)
+		if again := time.Duration(last.Time - m.process.replica.Store().State().Applied.Time); again > time.Second/2 {
+			t.Errorf("with slow %s, a restart executes the last %v of the log", name, again)
+		}
+	}
+}
+
 // After a power cut, every client comes back at once, and execution may be slow.
 func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 	c := newCrush(func(*plan) {})

@@ -29,6 +29,7 @@ type plan struct {
 	steady   bool                      // every job takes exactly that
 	batching float64                   // the chance that an input has no Flush of its own
 	dawdling float64                   // the share of jobs that let others run at their disk calls
+	marking  float64                   // the chance of a bookmark after an execution, which is seldom slow enough here to earn one
 	auditing float64                   // the share of acknowledgements that are checked against the disk
 
 	requestGap time.Duration // the mean
@@ -68,7 +69,7 @@ func steadyPlan(slots int) plan {
 func drawPlan(r *rand.Rand) plan {
 	p := steadyPlan(pick(r, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7))
 	p.steady, p.batching, p.auditing = false, pick(r, 0, 0.2, 0.7), 0.01
-	p.dawdling = pick(r, 0, 0.05, 0.4)
+	p.dawdling, p.marking = pick(r, 0, 0.05, 0.4), pick(r, 0.02, 0.2, 0.5)
 	p.drawSizes(r)
 	p.weather = weather{
 		latency: pick(r, tick/50, tick/10, tick/2), jitter: pick(r, tick/100, tick/10, tick/2), ordered: r.IntN(2) == 0,

@@ -130,7 +130,6 @@ func (s *Store) execute() (count int) {
 		for i := e.from; i < e.to; i++ {
 			s.executeOp(i, e.Time)
 		}
-		entryBytes := m.entryBytes
 		m.advance(e.Entry, e.abridged)
 		settings := m.settings
 		if e.settings != nil {
@@ -143,7 +142,7 @@ func (s *Store) execute() (count int) {
 		// The segment that was open ended under the old settings.
 		if m.settings = settings; checkpointed {
 			s.beginCheckpoint()
-		} else if m.bookmarkDue(entryBytes) {
+		} else if s.bookmarkWanted.Swap(false) {
 			s.beginBookmark()
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -15,21 +14,12 @@ import (
 // A checkpoint writes every balance, so checkpoints are far apart, and to execute
 // the log between two again takes seconds. But nearly all of that work is to find
 // out what the segments already say: which operations were new, whose accounts they
-// named and what came of them. So the store leaves bookmarks as it goes. A restart
+// named and what came of them. So its owner has the store leave bookmarks. A restart
 // moves the money as the records up to the last bookmark say, and executes only the
 // entries after it.
 //
 // Nothing rests on a bookmark. The log is kept, and checked, from the checkpoint on,
 // and if anything is amiss it is executed from there.
-
-const (
-	// maxBookmarkSpacing is the most log that lies between two bookmarks.
-	maxBookmarkSpacing = 16 << 20
-	// What came slowly may have been slow to execute, and will be again. So time brings
-	// a bookmark too, unless the log is all but idle.
-	bookmarkPeriod     = 3 * time.Second
-	minBookmarkSpacing = 256 << 10
-)
 
 // A place is a bookmark that is not yet written.
 type place struct {
@@ -37,17 +27,11 @@ type place struct {
 	checkpointTime, entryBytes int64
 }
 
-// bookmarkDue reports whether one falls on the entry just executed, given what
-// entryBytes was before it.
-func (m *machine) bookmarkDue(before int64) bool {
-	spacing := min(m.settings.CheckpointBytes/4, maxBookmarkSpacing)
-	return m.entryBytes/spacing > before/spacing ||
-		m.entryBytes-m.bookmarkBytes >= minBookmarkSpacing && m.applied.Time-m.bookmarkTime >= int64(bookmarkPeriod)
-}
+// Bookmark asks for one after the next entry that is executed. It never blocks.
+func (s *Store) Bookmark() { s.bookmarkWanted.Store(true) }
 
 func (s *Store) beginBookmark() {
 	m := &s.machine
-	m.bookmarkTime, m.bookmarkBytes = m.applied.Time, m.entryBytes
 	s.drain(m.open)
 	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointTime, m.entryBytes}})
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
@@ -15,7 +14,7 @@ import (
 // roomy segments outgrow a writer's buffer, so that bookmarks rely on drafts.
 var roomy = Settings{SegmentBytes: 14 << 10, CheckpointBytes: 48 << 10, ChunkBytes: 128}
 
-// mixedLog has every outcome, and about twelve entries between two bookmarks.
+// mixedLog has every outcome.
 func mixedLog(count int) []*vsr.Entry {
 	log, load := &chain{}, &workload{rng: rand.New(rand.NewPCG(3, 3)), accounts: 40}
 	entries := []*vsr.Entry{log.next(vsr.KindFounding, roomy.Encode())}
@@ -38,8 +37,8 @@ func restart(t *testing.T, fs *memfs.FS, reached map[string]int) *Store {
 	return s
 }
 
-// runUntilCut executes entries one by one, and returns the last one that a durable
-// bookmark or checkpoint is known to cover.
+// runUntilCut executes entries one by one, with a bookmark for every tenth. It returns the
+// last one that a durable bookmark or checkpoint is known to cover.
 func runUntilCut(t *testing.T, s *Store, entries []*vsr.Entry) (safe vsr.Index) {
 	t.Helper()
 	var err error
@@ -51,6 +50,9 @@ func runUntilCut(t *testing.T, s *Store, entries []*vsr.Entry) (safe vsr.Index) 
 		case state.FlushDue || state.CompactDue:
 			err = errors.Join(s.Flush(), s.Compact())
 		case int(state.Applied.Index) < len(entries):
+			if state.Applied.Index%10 == 9 {
+				s.Bookmark()
+			}
 			_, _, err = s.Apply(entries[state.Applied.Index:][:1], false)
 		default:
 			return safe
@@ -140,8 +142,8 @@ func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
 	}
 }
 
-// The simulator's segments are too small for drafts. Here those meet kills, power cuts
-// and rot in any order, and bookmarks that were passed over come to count later.
+// Drafts meet kills, power cuts and rot in any order, and bookmarks that were passed
+// over come to count later.
 func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 	entries, reached := mixedLog(110), map[string]int{}
 	undisturbed := restart(t, memfs.New(), reached)
@@ -168,20 +170,5 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 			t.Fatalf("seed %d: ended as %+v", seed, s.State())
 		}
 		checkStoredSegments(t, s)
-	}
-}
-
-func TestASlowLogIsBookmarkedByTheClock(t *testing.T) {
-	log, fs := &chain{}, memfs.New()
-	s := open(t, fs, tiny)
-	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()))
-	for n := range uint64(400) {
-		log.head.Time += int64(25 * time.Millisecond)
-		applyAll(t, s, log.operations(opening(n+1)))
-	}
-	settle(t, s)
-	last, again := s.State().Applied, restart(t, fs.Clone(), map[string]int{}).State().Applied
-	if behind := time.Duration(last.Time - again.Time); behind > bookmarkPeriod {
-		t.Errorf("a restart executes the last %v of the log", behind)
 	}
 }

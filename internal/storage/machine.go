@@ -28,9 +28,6 @@ type machine struct {
 	// These start afresh at a checkpoint, which therefore need not store them.
 	checkpointTime int64
 	entryBytes     int64
-
-	// Those two as they were at the last bookmark. Replicas need not agree on them.
-	bookmarkTime, bookmarkBytes int64
 }
 
 func newMachine(supply segment.Supply) machine {
@@ -138,7 +135,6 @@ func (m *machine) expire() (count int) {
 // freeze begins a checkpoint. The open segment must be empty.
 func (m *machine) freeze() *frozen {
 	m.checkpointTime, m.entryBytes = m.applied.Time, 0
-	m.bookmarkTime, m.bookmarkBytes = m.applied.Time, 0
 	return &frozen{sealed: m.sealed, Writer: checkpoint.Writer{
 		Manifest: checkpoint.Manifest{Base: m.applied, Hash: uint64(m.hash), Settings: m.settings.Encode(), Oldest: m.view().oldest()},
 		Accounts: m.accounts.Snapshot(), ChunkBytes: int(m.settings.ChunkBytes),

@@ -248,6 +248,9 @@ func (r *trial) expect() {
 func (r *trial) apply() error {
 	applied := int(r.state().Applied.Index)
 	from := max(0, applied-r.rng.IntN(2))
+	if r.rng.IntN(2) == 0 {
+		r.store.Bookmark()
+	}
 	done, out, err := r.store.Apply(r.truth.entries[from:min(applied+1+r.rng.IntN(8), len(r.truth.entries))], true)
 	for i := applied; i < from+done; i++ {
 		if !slices.Equal(out[i-from], r.truth.receipts[i]) {

@@ -68,6 +68,13 @@ func (s *Store) Expect(entries []*vsr.Entry) (start bool) {
 	return start
 }
 
+// Previewing reports whether Preview has work in hand.
+func (s *Store) Previewing() bool {
+	s.previews.mu.Lock()
+	defer s.previews.mu.Unlock()
+	return s.previews.running
+}
+
 // Preview searches history for the ids of expected entries, until none is left.
 func (s *Store) Preview() error {
 	for {

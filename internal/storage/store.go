@@ -72,6 +72,8 @@ type Store struct {
 	slabs     segment.Supply // from Flush to Apply
 	previews  previews
 
+	bookmarkWanted atomic.Bool
+
 	// writing is held while blobs are made or deleted, so that a collection never
 	// meets one that is written and not yet listed. It is taken before mu.
 	writing sync.Mutex
