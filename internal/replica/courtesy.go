@@ -85,7 +85,7 @@ type sighting struct {
 
 func (r *Replica) tickCourtesy() {
 	c := &r.courtesy
-	if c.tick(r.now, r.applied() < r.state.Commit.Index); c.pipeline() == 0 && len(r.sequencer.queue) > 0 {
+	if c.tick(r.now, r.applied() < r.state.Commit.Index); c.resting() && len(r.sequencer.queue) > 0 {
 		r.probe("writes wait while the primary rests")
 	}
 	var peers [vsr.MaxSlots]sighting
@@ -179,19 +179,10 @@ func (c *courtesy) tick(now time.Duration, executing bool) {
 	default:
 		c.owed = max(c.owed-elapsed, 0)
 	}
-	if c.pipeline() < pipelineBytes {
+	if c.owed > c.credit()/2 { // work and rest are alternating
 		c.spent[0] += elapsed
 	}
 }
 
-// pipeline returns how many bytes may be proposed and not yet executed. Near the limit
-// that is few, so that work and rest alternate quickly.
-func (c *courtesy) pipeline() int {
-	switch {
-	case c.owed > c.credit():
-		return 0
-	case c.owed > c.credit()/2:
-		return 2 * entryBytes
-	}
-	return pipelineBytes
-}
+// resting reports whether the primary should propose nothing for now.
+func (c *courtesy) resting() bool { return c.owed > c.credit() }

@@ -29,7 +29,7 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 	ours, theirs, waiting, now := lag+1, 1, 0, time.Duration(0)
 	for ; now < limit && caughtUp == 0; now += TickInterval {
 		waiting = min(waiting+c.offered, 20*c.capacity)
-		executing := waiting >= c.capacity && courtesy.pipeline() > 0
+		executing := waiting >= c.capacity && !courtesy.resting()
 		if executing {
 			ours, waiting = ours+c.capacity, waiting-c.capacity
 		}
@@ -45,7 +45,7 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 			clear(peers[:])
 		}
 		if courtesy.watch(now, peers, alone); c.watch != nil {
-			c.watch(now, courtesy.pipeline() < pipelineBytes)
+			c.watch(now, courtesy.owed > courtesy.credit()/2)
 		}
 		if courtesy.tick(now, executing); now-courtesy.reviewed >= courtesyPeriod {
 			courtesy.review(now, ledger.Position(ours), peers, c.starved)

@@ -123,7 +123,7 @@ func (r *Replica) fetch() {
 }
 
 func (r *Replica) startApply(entries []*vsr.Entry) {
-	x, wantReceipts, queued := &r.executor, len(r.sequencer.proposed) > 0, r.now
+	x, wantReceipts, queued := &r.executor, len(r.sequencer.pipeline.entries) > 0, r.now
 	x.jobs, x.offered = x.jobs+1, entries[len(entries)-1].Index
 	level := x.offered == r.state.Commit.Index
 	r.env.Go(work.Apply, func() func() {

@@ -74,5 +74,5 @@ func (r *Replica) willRetain(p ledger.Position) bool {
 	if applied.View != r.state.View || s.settings.View == applied.View && s.settings.Index > applied.Index {
 		return false
 	}
-	return r.store.Retains(p, int64(s.inFlight+sealBytes*len(s.proposed)), r.protocol.HeadTime())
+	return r.store.Retains(p, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), r.protocol.HeadTime())
 }

@@ -9,6 +9,7 @@
 //	admission.go  unless the cluster has too much to do
 //	screen.go     on the way, answers it from this disk if it is an old retry
 //	sequencer.go  on the primary, batches it into an entry and proposes that
+//	pipeline.go   once execution has room for it
 //	horizon.go    unless it is so late that its ids may have been forgotten
 //	execute.go    applies the entry once committed, which yields the receipt
 //
@@ -292,7 +293,7 @@ func (r *Replica) Stopped() bool {
 	// A primary that has just resigned stays to vote for its successor.
 	electing := r.state.Voter && !r.state.InTouch && r.ready()
 	// What it proposed and did not commit is the next primary's to answer.
-	proposed := r.sequencer.proposed
+	proposed := r.sequencer.pipeline.entries
 	executing := len(proposed) > 0 && proposed[0].point.Index <= r.state.Commit.Index
 	return r.stopping && !r.state.Leading && !electing && !executing &&
 		len(r.screen.queue) == 0 && len(r.front.batches) == 0 && len(r.readers.waiting) == 0

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -10,15 +9,12 @@ import (
 )
 
 const (
-	entryBytes    = 256 << 10 // an entry is full at about this size
-	pipelineBytes = 8 << 20   // proposed and not yet executed
-	queueBytes    = 64 << 20  // waiting to be proposed
-	backlogBytes  = 32 << 20  // of the log not yet on this replica's own disk
+	entryBytes   = 256 << 10 // an entry is full at about this size
+	queueBytes   = 64 << 20  // waiting to be proposed
+	backlogBytes = 32 << 20  // of the log not yet on this replica's own disk
 
-	// These are how many election timeouts a batch may wait to be proposed, and an
-	// entry to be executed before that counts as slow.
+	// queueLifetime is how many election timeouts a batch may wait to be proposed.
 	queueLifetime = 3
-	slowExecution = 2
 
 	entrySpacing   = 150 * time.Microsecond
 	forwardSpacing = 80 * time.Microsecond
@@ -39,9 +35,7 @@ func spaced(gap time.Duration, underWay int, step time.Duration) bool {
 type sequencer struct {
 	queue    []proposal
 	queued   int
-	proposed []proposedEntry // in log order
-	inFlight int
-	earned   int // what may be in flight beyond one entry; see paceByExecution
+	pipeline pipeline
 	lastCut  time.Duration
 	settings vsr.Point // the last entry of that kind proposed
 	sessions []Attempt // the latest from each process heard lately
@@ -51,13 +45,6 @@ type proposal struct {
 	origin  vsr.Slot
 	arrived time.Duration
 	Forward
-}
-
-type proposedEntry struct {
-	point     vsr.Point
-	bytes     int
-	proposals []proposal
-	committed time.Duration // when; zero until then
 }
 
 func (r *Replica) onForward(origin vsr.Slot, m Forward) {
@@ -114,36 +101,23 @@ func (r *Replica) sequence() {
 		s.queue, s.queued = nil, 0
 		return
 	}
-	// What this replica proposed in an earlier view, beyond today's log, has been
-	// replaced. It will never be executed, and must not keep the pipeline full.
-	for n := len(s.proposed); n > 0 && s.proposed[n-1].point.Index > r.state.Head.Index; n-- {
-		s.proposed, s.inFlight = s.proposed[:n-1], s.inFlight-s.proposed[n-1].bytes
+	r.refuseOverdue()
+	if s.pipeline.truncate(r.state.Head.Index); r.courtesy.resting() {
+		s.pipeline.earned = 0 // so that work and rest alternate quickly
+		return
 	}
-	r.paceByExecution()
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
-		r.protocol.Accepting() && s.inFlight < min(entryBytes+s.earned, r.courtesy.pipeline()) && r.state.UnwrittenBytes < backlogBytes {
+		r.protocol.Accepting() && s.pipeline.room() > 0 && r.state.UnwrittenBytes < backlogBytes {
 		if !r.cut() {
 			return
 		}
 	}
 }
 
-// paceByExecution keeps the log from running far ahead of execution. What is committed
-// must be executed before anything later, wanted or not, and a full pipeline is a
-// tenth of a second's work or a minute's, depending on the index and the disk. So room
-// is earned by executing promptly, as TCP's window is, and lost when an entry has waited
-// too long. Batches that then outstay their callers' patience are refused.
-func (r *Replica) paceByExecution() {
-	s := &r.sequencer
-	uncommitted := sort.Search(len(s.proposed), func(i int) bool { return s.proposed[i].point.Index > r.state.Commit.Index })
-	for i := uncommitted - 1; i >= 0 && s.proposed[i].committed == 0; i-- {
-		s.proposed[i].committed = r.now
-	}
-	if uncommitted > 0 && r.now-s.proposed[0].committed > slowExecution*r.tuning.Election {
-		s.earned = 0
-	}
-	for len(s.queue) > 0 && r.now-s.queue[0].arrived > queueLifetime*r.tuning.Election {
+// refuseOverdue turns away the batches that have outstayed their callers' patience.
+func (r *Replica) refuseOverdue() {
+	for s := &r.sequencer; len(s.queue) > 0 && r.now-s.queue[0].arrived > queueLifetime*r.tuning.Election; {
 		p := s.queue[0]
 		s.queue[0] = proposal{}
 		s.queue, s.queued = s.queue[1:], s.queued-len(p.Body)
@@ -157,9 +131,9 @@ func (r *Replica) cut() bool {
 	s := &r.sequencer
 	var proposals, stale []proposal
 	var parts [][]byte
-	kind, size := s.queue[0].Kind, 0
+	kind, size, most := s.queue[0].Kind, 0, min(entryBytes, s.pipeline.room())
 	for _, p := range s.queue {
-		if len(proposals) > 0 && (kind != vsr.KindOperations || size+len(p.Body) > entryBytes) || p.Kind != kind {
+		if len(proposals) > 0 && (kind != vsr.KindOperations || size+len(p.Body) > most) || p.Kind != kind {
 			break
 		}
 		if !r.willRetain(p.Horizon) {
@@ -183,7 +157,7 @@ func (r *Replica) cut() bool {
 		return len(stale) > 0
 	}
 	entry := r.protocol.Propose(kind, parts...)
-	s.proposed, s.inFlight = append(s.proposed, proposedEntry{point: entry.Point, bytes: size, proposals: proposals}), s.inFlight+size
+	s.pipeline.push(proposedEntry{entry.Point, size, proposals})
 	if s.lastCut = r.now; kind == vsr.KindSettings {
 		s.settings = entry.Point
 	}
@@ -193,16 +167,12 @@ func (r *Replica) cut() bool {
 // executed answers the proposals in an entry. One that another primary's entry
 // has replaced gets no answer: its origin has sent it to that primary.
 func (r *Replica) executed(point vsr.Point, receipts []ledger.Receipt) {
-	s := &r.sequencer
-	for len(s.proposed) > 0 && s.proposed[0].point.Index <= point.Index {
-		e := s.proposed[0]
-		s.proposed[0] = proposedEntry{}
-		s.proposed, s.inFlight = s.proposed[1:], s.inFlight-e.bytes
-		if e.point != point {
+	for {
+		e, ok := r.sequencer.pipeline.pop(point.Index)
+		if !ok {
+			return
+		} else if e.point != point {
 			continue
-		}
-		if e.committed == 0 || r.now-e.committed <= slowExecution*r.tuning.Election {
-			s.earned = min(s.earned+e.bytes, pipelineBytes)
 		}
 		for _, p := range e.proposals {
 			r.answer(p, Committed, receipts[:p.Count:p.Count])

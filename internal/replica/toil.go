@@ -26,6 +26,7 @@ type toil struct {
 func (r *Replica) tickToil() {
 	spent := min(r.now-r.toil.ticked, r.tuning.Election) // more is a pause
 	if r.toil.ticked = r.now; r.applied() < r.state.Commit.Index || r.store.Previewing() {
+		r.sequencer.pipeline.age(spent, r.tuning.Election)
 		r.boundReplay(spent)
 	}
 }

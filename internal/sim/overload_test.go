@@ -279,6 +279,23 @@ func TestARestartExecutesLittleHoweverSlowExecutionWas(t *testing.T) {
 	}
 }
 
+// Keeping up with a trickle shows nothing about a flood.
+func TestALightLoadDoesNotEarnSlowExecutionALongPipeline(t *testing.T) {
+	c := newCrush(func(p *plan) { p.jobTime[work.Apply] = 100 * time.Millisecond })
+	for from := range c.net.links {
+		clear(c.net.links[from][:])
+	}
+	c.offer(300, 20*time.Second)
+	for _, m := range c.machines {
+		m.process.hang(work.Apply)
+	}
+	before := c.oracle.truth.position()
+	c.offer(50*crushCapacity, 100*time.Millisecond)
+	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 1<<20 {
+		t.Errorf("it committed %d bytes beyond execution", ahead)
+	}
+}
+
 // After a power cut, every client comes back at once, and execution may be slow.
 func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 	c := newCrush(func(*plan) {})

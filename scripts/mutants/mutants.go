@@ -96,7 +96,7 @@ var mutants = []mutant{
 	{name: "renewal-outlives-history", patches: []patch{{"replica/horizon.go", `req.horizon = min(r.Horizon(), req.latest)`, `req.horizon = r.Horizon()`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `r.protocol.HeadTime()`, `applied.Time`}}},
 	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `receipt.Position < q.horizon`, `receipt.Position == 0`}}},
-	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.inFlight+sealBytes*len(s.proposed))`, `0`}}},
+	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/horizon.go", `applied.View != r.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/horizon.go", `s.settings.Index > applied.Index`, `false`}}},
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= kept.bytes || `, ``}}},
@@ -136,5 +136,5 @@ var mutants = []mutant{
 		{"replica/courtesy.go", "\t\tc.owed = 0\n", ""}, {"replica/courtesy.go", `max(c.owed-elapsed, 0)`, `max(c.owed, 0)`},
 	}},
 	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `(leading || a.peers`, `(leading && false || a.peers`}}},
-	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/sequencer.go", `point.Index > r.state.Head.Index; n--`, `point.Index == 0; n--`}}},
+	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/pipeline.go", `point.Index > head; n--`, `point.Index == 0; n--`}}},
 }
