@@ -15,7 +15,7 @@ func SideBySide(workers, pieces int, do func(worker, piece int)) {
 	workers = max(min(workers, pieces), 1)
 	share := func(worker int) {
 		for piece := worker; piece < pieces; piece += workers {
-			if piece != worker {
+			if piece != worker && workers > 1 {
 				runtime.Gosched()
 			}
 			do(worker, piece)
