@@ -21,16 +21,25 @@ func (b budget) filterBytes() int64  { return int64(b) - int64(b)/8 }
 // filtersFor says how many filters of a size a new section gets. They are built in
 // memory, of which other unfinished runs have taken some, so it leaves out those
 // that do not fit or would push too many others out.
-func (b budget) filtersFor(c class, filterBytes, taken int64) int64 {
+func (b budget) filtersFor(filterBytes, taken int64) int64 {
 	if filterBytes == 0 {
 		return 0
 	}
-	// An id asks few large runs, and a time-ordered id few of any size.
-	most := int64(maxFilters)
-	if c == timed || filterBytes > int64(b)/128 {
-		most--
-	}
-	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, most)
+	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, maxFilters)
+}
+
+// gatedIDs is the most scattered ids for which gates are used. It leaves each run four
+// filters of its own, which make up for there being so many runs.
+func (b budget) gatedIDs() int64 { return b.filterBytes() * 8 / ((gateFilters + 4) * filterBitsPerID) }
+
+func (b budget) gateBytes() int64 { return int64(b) / 16 }
+
+// allGatesBytes leaves room for gates that are partly empty or partly expired.
+func (b budget) allGatesBytes() int64 { return 9 * b.gateBytes() }
+
+// gateBlocks sizes the filters of a new gate, for a history that may well triple.
+func (b budget) gateBlocks(scatteredIDs int64, blockBytes int) int64 {
+	return min(filterBlocksFor(min(2*scatteredIDs, maxRunSpan/2), blockBytes), b.gateBytes()/gateFilters/int64(blockBytes))
 }
 
 // mergeIDs bounds a new merge, given the memory that unfinished ones have taken. Its
@@ -43,8 +52,13 @@ func (b budget) mergeIDs(taken int64) uint64 {
 }
 
 // slackBytes must be left over for a filter to be loaded, so that the comings and
-// goings of small runs do not push a large filter in and out.
-func (b budget) slackBytes() int64 { return int64(b) / 32 }
+// goings of small runs, or of a gate, do not push filters in and out.
+func (b budget) slackBytes(gated bool) int64 {
+	if gated {
+		return b.gateBytes()
+	}
+	return int64(b) / 32
+}
 
 // tableIDs is the capacity of the largest table.
 func (b budget) tableIDs() int {
@@ -74,13 +88,21 @@ func (p place) firstBlock() int64 {
 // price is the memory that a filter takes for each read that it saves.
 func (p place) price() int64 {
 	price := p.blocks()
-	for range p.number {
+	for range p.run.filtersBefore(p.class) + p.number {
 		price *= filterGain
 	}
 	if p.class == timed && p.run.demand.shares[timed]*timedDiscount < 1 {
 		price *= timedDiscount
 	}
 	return price
+}
+
+// filtersBefore counts those that an id passes before it comes to a section's own.
+func (r *run) filtersBefore(c class) int {
+	if c == scattered && r.gate != nil {
+		return gateFilters
+	}
+	return 0
 }
 
 // places appends the places of all a run's filters, in memory or not.
@@ -141,39 +163,54 @@ type choice struct {
 
 // chooseFilters evicts the filters that must leave memory, and lists those that should enter it.
 func (x *Index) chooseFilters() {
-	c, room := &x.chores, x.budget.filterBytes()-x.chores.filterBytes()
+	c, room := &x.chores, x.budget.filterBytes()-x.chores.filterBytes()-x.gateBytes()
 	x.mu.RLock()
 	if c.chosen == (choice{x.surveys, room}) {
 		x.mu.RUnlock()
 		return
 	}
 	c.chosen, c.wanted = choice{x.surveys, room}, nil
-	runs := slices.Clone(x.runs)
+	weigh(x.runs)
+	var offers []offer
+	for _, r := range x.runs {
+		for _, p := range r.places(nil) {
+			offers = append(offers, offer{p, p.price()})
+		}
+	}
 	x.mu.RUnlock()
 
-	var places []place
-	weigh(runs)
-	for _, r := range runs {
-		places = r.places(places)
-	}
-	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(a.price(), b.price()) })
-	for _, p := range places {
-		switch size, resident := p.bytes(), p.filter().resident(); {
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(a.price, b.price) })
+	var unwanted []place
+	for _, o := range offers {
+		switch size, resident := o.bytes(), o.filter().resident(); {
 		case resident && size <= room:
 			room -= size
 		case resident:
-			x.evict(p)
-		case size <= room-x.budget.slackBytes():
+			unwanted = append(unwanted, o.place)
+		case size <= room-x.budget.slackBytes(len(x.gates) > 0):
 			room -= size
-			c.wanted = append(c.wanted, p)
+			c.wanted = append(c.wanted, o.place)
 		}
+	}
+	if len(unwanted) > 0 {
+		x.evict(unwanted)
 	}
 }
 
-func (x *Index) evict(p place) {
+// An offer is a filter at the price that it had when the choice began.
+type offer struct {
+	place
+	price int64
+}
+
+func (x *Index) evict(places []place) {
+	evicted := make([]filter, len(places))
 	x.mu.Lock()
-	evicted := *p.filter()
-	*p.filter() = filter{}
+	for i, p := range places {
+		evicted[i], *p.filter() = *p.filter(), filter{}
+	}
 	x.mu.Unlock()
-	evicted.free()
+	for i := range evicted {
+		evicted[i].free()
+	}
 }

@@ -26,9 +26,7 @@ func (x *Index) buildFromList(list *idList) (*builder, error) {
 	b := &builder{sorter: newSorter(list, x.scratch.borrow(len(list.keys)))}
 	var ids [classes]int64
 	for c := range classes {
-		source := cursor{sorter: b.sorter}
-		source.next, source.end, ids[c] = b.sorter.partitions(c)
-		b.sources[c].cursors = []cursor{source}
+		b.sources[c].cursors, ids[c] = []cursor{b.sorter.cursor(c)}, b.sorter.ids(c)
 	}
 	return b, x.begin(b, list.span(), ids, list.times, 0)
 }
@@ -41,9 +39,7 @@ func (x *Index) buildFromRuns(inputs []*run) (*builder, error) {
 	whole := span{inputs[0].span.first, inputs[0].span.first}
 	for _, r := range inputs {
 		for c := range classes {
-			first := r.firstPage(c)
-			b.sources[c].cursors = append(b.sources[c].cursors,
-				cursor{run: r, from: whole.end, next: first, end: first + r.sections[c].pages})
+			b.sources[c].cursors = append(b.sources[c].cursors, r.cursor(c, whole.end))
 			ids[c] += r.sections[c].ids
 		}
 		times = append(times, r.times...)
@@ -59,7 +55,7 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 		return fmt.Errorf("id index: %d ids are too many for one segment", s.size())
 	}
 	d := &x.disk
-	r := d.newRun(s, x.sequence.Add(1))
+	r := d.newRun(s, x.sequence.Add(1), runSuffix)
 	r.times = times.simplified(trailerPeriods(d.blockBytes))
 	if r.file, err = d.fs.Create(r.path()+temporarySuffix, d.mode()); err != nil {
 		return err
@@ -70,7 +66,7 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 		section.homes = homesFor(ids[c], d.blockBytes)
 		section.filterBlocks = filterBlocksFor(ids[c], d.blockBytes)
 		filterBytes := section.filterBlocks * int64(d.blockBytes)
-		section.filterCount = x.budget.filtersFor(class(c), filterBytes, taken)
+		section.filterCount = x.budget.filtersFor(filterBytes, taken)
 		taken += section.filterCount * filterBytes
 		for i := range int(section.filterCount) {
 			section.filters[i] = newFilter(i, section.filterBlocks, d.blockBytes)
@@ -78,30 +74,40 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 		b.sources[c].stepBytes = d.stepBytes
 		blocks += section.homes + section.filterBlocks*section.filterCount
 	}
+	b.aim(d, r, blocks)
+	return nil
+}
+
+// aim gets ready to write a run of about so many blocks.
+func (b *builder) aim(d *disk, r *run, blocks int64) {
 	r.groups = groupsFor(blocks)
 	b.disk, b.run, b.parity = d, r, make(parity, r.groups*int64(d.blockBytes))
 	b.buffer = buffer(int(min(int64(d.stepBytes), (blocks+r.groups)*int64(d.blockBytes))))
-	return nil
 }
 
 // advance takes a builder one step on, and puts its run into use if that was the
 // last. After an error the builder has been abandoned.
 func (x *Index) advance(b *builder) (done bool, err error) {
+	if done, err = x.write(b); done {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.runs = append(x.runs, b.run)
+		x.prune() // which retires a merge's inputs
+		if b.sorter != nil {
+			x.keepSorter(b)
+		}
+		x.changed.Store(true)
+	}
+	return done, err
+}
+
+// write takes a builder one step on, or abandons it.
+func (x *Index) write(b *builder) (done bool, err error) {
 	before := b.next
 	done, err = b.step()
 	x.counters.written.Add((b.next - before) * int64(x.disk.blockBytes))
 	if err != nil {
 		return false, errors.Join(err, b.abandon())
-	}
-	if done {
-		if b.sorter != nil {
-			x.scratch.giveBack(b.sorter.dealt)
-		}
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		x.runs = append(x.runs, b.run)
-		x.prune() // which retires a merge's inputs
-		x.changed.Store(true)
 	}
 	return done, nil
 }
@@ -177,10 +183,7 @@ func (b *builder) fillPage(p page, s *section, source *merger) error {
 	}
 	p.setCount(count)
 	for number := range s.filterCount {
-		f := &s.filters[number]
-		for i := range count {
-			f.add(p.hash(i))
-		}
+		s.filters[number].addPage(p)
 	}
 	s.ids += int64(count)
 	s.pages++

@@ -1,18 +1,21 @@
 package idindex
 
 import (
-	"encoding/binary"
 	"math/bits"
+	"slices"
+	"sync/atomic"
 )
 
 const (
 	// A filter has four bits an id, and lets one absent id in filterGain through.
 	filterBitsPerID = 4
 	filterGain      = 6
-	// maxFilters in a row let through one in 60,000. That is stricter than is usual,
+	// maxFilters in a row let through one in 9,000. That is stricter than is usual,
 	// because a false alarm is a disk read on the serial path, and costs as much as
 	// several thousand probes.
-	maxFilters = 6
+	maxFilters = 5
+	// groupSize is how many cache misses are set off together.
+	groupSize = 64
 )
 
 // A filter is a small Bloom filter: a key sets three bits of one 64-bit word.
@@ -37,6 +40,11 @@ func filterBlocksFor(ids int64, blockBytes int) int64 {
 	return ceilDivide(ids*filterBitsPerID, int64(blockBytes-8)*8)
 }
 
+// filterCapacity is the inverse.
+func filterCapacity(blocks int64, blockBytes int) int64 {
+	return blocks * int64(blockBytes-8) * 8 / filterBitsPerID
+}
+
 func ceilDivide(a, b int64) int64 { return (a + b - 1) / b }
 
 func newFilter(number int, blocks int64, blockBytes int) filter {
@@ -47,21 +55,43 @@ func newFilter(number int, blocks int64, blockBytes int) filter {
 	}
 }
 
-func (f *filter) resident() bool { return len(f.bytes) > 0 }
+func (f *filter) resident() bool  { return len(f.bytes) > 0 }
+func (f *filter) capacity() int64 { return filterCapacity(int64(f.blocks), int(f.blockBytes)) }
 
-// locate returns the offset of a hash's word, and its bits there. Hashes that share
+// locate returns the index of a hash's word, and its bits there. Hashes that share
 // a block differ only in their low bits, which are stirred into all the rest.
-func (f *filter) locate(hash key) (offset, mask uint64) {
+func (f *filter) locate(hash key) (index, mask uint64) {
 	block, _ := bits.Mul64(uint64(hash), f.blocks)
 	high, low := bits.Mul64(uint64(hash>>16)^f.salt, 0x9e3779b97f4a7c15)
 	word, p := bits.Mul64(high^low, f.blockBytes/8-1)
-	return block*f.blockBytes + word*8, 1<<(p>>58) | 1<<(p>>52&63) | 1<<(p>>46&63)
+	return block*(f.blockBytes/8) + word, 1<<(p>>58) | 1<<(p>>52&63) | 1<<(p>>46&63)
 }
 
-func (f *filter) add(hash key) {
-	offset, mask := f.locate(hash)
-	word := f.bytes[offset : offset+8]
-	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+// addPage adds a page's entries to a filter that nobody asks yet.
+func (f *filter) addPage(p page) {
+	words := view[uint64](f.bytes)
+	for i := range p.count() {
+		index, mask := f.locate(p.hash(i))
+		words[index] |= mask
+	}
+}
+
+// addBesideReaders adds entries while others may sift. An atomic write waits for its
+// word, so each group's words are sent for first.
+func (f *filter) addBesideReaders(entries []entry) {
+	words := view[uint64](f.bytes)
+	var indexes, masks [groupSize]uint64
+	for group := range slices.Chunk(entries, groupSize) {
+		for i := range group {
+			indexes[i], masks[i] = f.locate(group[i].hash)
+		}
+		for i := range group {
+			atomic.LoadUint64(&words[indexes[i]])
+		}
+		for i := range group {
+			atomic.OrUint64(&words[indexes[i]], masks[i])
+		}
+	}
 }
 
 // sift appends to passed the questions that the filter cannot rule out. The two
@@ -70,16 +100,16 @@ func (f *filter) add(hash key) {
 // Nearly every word is a cache miss, so it works on groups, with no branch that
 // depends on a word until all are loaded. That lets the misses overlap.
 func (f *filter) sift(passed, questions []question) []question {
-	const groupSize = 64
-	var offsets, masks [groupSize]uint64
+	words := view[uint64](f.bytes)
+	var indexes, masks [groupSize]uint64
 	for len(questions) > 0 {
 		group := questions[:min(len(questions), groupSize)]
 		questions = questions[len(group):]
 		for i := range group {
-			offsets[i], masks[i] = f.locate(group[i].hash)
+			indexes[i], masks[i] = f.locate(group[i].hash)
 		}
 		for i := range group {
-			masks[i] &^= binary.LittleEndian.Uint64(f.bytes[offsets[i] : offsets[i]+8])
+			masks[i] &^= atomic.LoadUint64(&words[indexes[i]])
 		}
 		var admitted uint64
 		for i := range group {

@@ -44,7 +44,8 @@ type search struct {
 	start          int // of the piece, in the batch
 	keys           []key
 	questions      [classes][]question
-	times          timeline // of the timed questions
+	times          timeline   // of the timed questions
+	admitted       []question // by a gate
 	timely, passed []question
 	found          []candidate
 	reads          []read
@@ -146,9 +147,7 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 
 func (s *search) askRuns(runs []*run) {
 	if len(s.questions[scattered]) > 0 {
-		for _, r := range runs {
-			s.ask(r, scattered, s.questions[scattered])
-		}
+		s.askThroughGates(runs)
 	}
 	if len(s.times) == 0 {
 		return
@@ -167,6 +166,34 @@ func (s *search) askRuns(runs []*run) {
 	}
 }
 
+// askThroughGates puts the scattered questions to each run that no gate rules out.
+func (s *search) askThroughGates(runs []*run) {
+	for len(runs) > 0 {
+		questions, rest := s.questions[scattered], runs[1:]
+		if g := runs[0].gate; g != nil {
+			s.probes += len(questions)
+			questions, rest = siftAll(g.filters[:], &s.admitted, questions), reaching(runs, g.span.end)
+		}
+		if len(questions) > 0 {
+			for _, r := range runs[:len(runs)-len(rest)] {
+				s.ask(r, scattered, questions)
+			}
+		}
+		runs = rest
+	}
+}
+
+// siftAll returns the questions that pass all the filters that are in memory.
+func siftAll(filters []filter, memory *[]question, questions []question) []question {
+	for i := range filters {
+		if f := &filters[i]; len(questions) > 0 && f.resident() {
+			*memory = f.sift((*memory)[:0], questions)
+			questions = *memory
+		}
+	}
+	return questions
+}
+
 // ask puts questions to a section's filters, and lists reads for those that pass all.
 func (s *search) ask(r *run, c class, questions []question) {
 	section := &r.sections[c]
@@ -174,13 +201,7 @@ func (s *search) ask(r *run, c class, questions []question) {
 		return
 	}
 	s.probes += len(questions)
-	for i := range section.filters {
-		if f := &section.filters[i]; len(questions) > 0 && f.resident() {
-			s.passed = f.sift(s.passed[:0], questions)
-			questions = s.passed
-		}
-	}
-	for _, q := range questions {
+	for _, q := range siftAll(section.filters[:], &s.passed, questions) {
 		s.reads = append(s.reads, read{run: r, index: s.start + q.index, key: s.keys[q.index]})
 	}
 }

@@ -18,10 +18,12 @@
 //   - In front of each run stand filters that cost about one cache miss to ask
 //     (filter.go). Filters are the only memory that grows with history. When they
 //     no longer fit, the least useful stay on disk (budget.go).
+//   - While they do fit, neighbouring runs share their first filters, so that one
+//     miss answers for fifty (gate.go, widen.go).
 //   - Time-ordered ids are kept apart from the rest, and ask only the runs that
 //     hold ids from the same second (timeline.go).
-//   - Neighbouring runs are merged when there are too many to ask (plan.go), in
-//     small steps that keep pace with the arrival of ids (work.go, pace.go).
+//   - Neighbouring runs are merged when there are still too many to ask (plan.go),
+//     in small steps that keep pace with the arrival of ids (work.go, pace.go).
 package idindex
 
 import (
@@ -39,22 +41,26 @@ var ErrDamaged = errors.New("id index is damaged or incomplete")
 // goroutine at a time, and so must Work, and so must Scrub. Everything else is
 // safe from anywhere, but nothing may run beside Close.
 type Index struct {
-	disk    disk
-	budget  budget
-	scratch scratchpad
+	disk     disk
+	budget   budget
+	gatedIDs int64 // as the budget has it
+	scratch  scratchpad
 
 	// mu is never held across I/O, nor for longer than one piece of a batch takes.
 	mu           sync.RWMutex
-	tables       []*table // oldest first; all but the last are full or sealed
-	spare        *table   // empty, for Add to go on with
-	capacity     int      // of the next table
-	segmentBytes int64    // of the tables that were sealed last
-	runs         []*run   // by position; none lies wholly within another
-	surveys      uint64   // how often those have changed
-	retired      []*run   // out of use, for Work to delete
-	expired      uint64   // positions before this are no longer wanted
-	copying      bool     // ids last came from AddSegment, not from Add
-	settled      uint64   // see Settle; zero if it was never called
+	tables       []*table   // oldest first; all but the last are full or sealed
+	spare        *table     // empty, for Add to go on with
+	capacity     int        // of the next table
+	segmentBytes int64      // of the tables that were sealed last
+	runs         []*run     // by position; none lies wholly within another
+	gates        []*gate    // changed only by Work
+	surveys      uint64     // how often those have changed
+	scatteredIDs int64      // in the runs
+	recent       []*builder // of the newest runs, whose ids a gate may yet want
+	retired      []*run     // out of use, for Work to delete
+	expired      uint64     // positions before this are no longer wanted
+	copying      bool       // ids last came from AddSegment, not from Add
+	settled      uint64     // see Settle; zero if it was never called
 
 	sequence atomic.Uint64 // numbers the files
 	changed  atomic.Bool   // Work has something to look at

@@ -28,6 +28,14 @@ func open(t testing.TB, fs vfs.FS, options Options) *Index {
 	return x
 }
 
+// openUngated opens an index that merges as one must whose history is too long for gates.
+func openUngated(t testing.TB, fs vfs.FS, options Options) *Index {
+	t.Helper()
+	x := open(t, fs, options)
+	x.gatedIDs = 0
+	return x
+}
+
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
 func generate(count int, id func(i int) [16]byte) [][16]byte {
@@ -145,7 +153,7 @@ func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
 		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, tolerableBurden - 2},
 		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (tolerableBurden - 2) / leastBurden},
 	} {
-		x, few := open(t, memfs.New(), Options{BlockBytes: 256}), load.tolerable*segmentIDs
+		x, few := openUngated(t, memfs.New(), Options{BlockBytes: 256}), load.tolerable*segmentIDs
 		ids := generate(5*few+1, load.id)
 		if feed(t, x, 1, ids[:few], segmentIDs); len(x.runs) < load.tolerable {
 			t.Errorf("%s: %d segments left %d runs", name, load.tolerable, len(x.runs))
@@ -186,21 +194,25 @@ func TestTheNewestTimedRunIsTheLastToLoseFilters(t *testing.T) {
 func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	const history = 200_000
 	ids := randomIDs(newRand(), history+5000)
-	fs := memfs.New()
-	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, ids[:history], 2_000)
+	plenty := memfs.New()
+	feed(t, open(t, plenty, Options{BlockBytes: 512}), 1, ids[:history], 2_000)
 	for _, limit := range []struct {
 		bitsPerID int64
 		reads     float64
 	}{{32, 0.005}, {16, 0.05}, {8, 1}, {2, 6}} {
-		memory := limit.bitsPerID * history / 8
-		x := open(t, fs.Clone(), Options{MemoryBytes: memory, BlockBytes: 512})
-		settle(t, x)
-		x.pacer.earn(10 * history) // runs that are short of filters are merged as ids arrive
-		settle(t, x)
-		check(t, findAll(t, x, 1000, ids[999:3000]))
-		_, reads := costOfAbsent(t, x, history, ids[history:])
-		if used := x.Stats().MemoryBytes; used > memory || reads > limit.reads {
-			t.Errorf("with %d bits an id: %d of %d bytes used, and %.4f reads an id", limit.bitsPerID, used, memory, reads)
+		options := Options{MemoryBytes: limit.bitsPerID * history / 8, BlockBytes: 512}
+		// One has lost memory that it had, and puts itself in order without any new id.
+		reduced := open(t, plenty.Clone(), options)
+		settle(t, reduced)
+		// The other never had more, and must be in order the moment that it opens.
+		fs := memfs.New()
+		feed(t, open(t, fs, options), 1, ids[:history], 2_000)
+		for name, x := range map[string]*Index{"reduced to": reduced, "reopened with": open(t, fs.Clone(), options)} {
+			check(t, findAll(t, x, 1000, ids[999:3000]))
+			_, reads := costOfAbsent(t, x, history, ids[history:])
+			if used := x.Stats().MemoryBytes; used > options.MemoryBytes || reads > limit.reads {
+				t.Errorf("%s %d bits an id: %d of %d bytes used, and %.4f reads an id", name, limit.bitsPerID, used, options.MemoryBytes, reads)
+			}
 		}
 	}
 }
@@ -208,7 +220,7 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
 	const history = 50_000
 	ids, fs := randomIDs(newRand(), history+20_000), memfs.New()
-	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
+	feed(t, openUngated(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
 	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512, StepBytes: 512})
 	var costs []float64
 	for absent := range slices.Chunk(ids[history:], 1000) {
@@ -224,7 +236,7 @@ func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
 func TestRetentionBoundsEverything(t *testing.T) {
 	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
 	rng, fs := newRand(), memfs.New()
-	x := open(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
+	x := openUngated(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
 	next := uint64(1)
 	for next < 5*retained {
 		ids := mixedIDs(rng, segmentIDs/2+rng.IntN(segmentIDs))
@@ -250,7 +262,7 @@ func TestRetentionBoundsEverything(t *testing.T) {
 func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 	const segments, segmentIDs = 400, 100
 	ids := mixedIDs(newRand(), segments*segmentIDs)
-	x := open(t, memfs.New(), Options{BlockBytes: 256})
+	x := openUngated(t, memfs.New(), Options{BlockBytes: 256})
 	add := func(segment int) {
 		check(t, x.AddSegment(uint64(segment*segmentIDs+1), ids[segment*segmentIDs:][:segmentIDs]))
 		settle(t, x)
@@ -269,7 +281,7 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 
 func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	const stepBytes, batchIDs, segmentIDs = 16 << 10, 100, 70_000
-	x := open(t, memfs.New(), Options{StepBytes: stepBytes})
+	x := openUngated(t, memfs.New(), Options{StepBytes: stepBytes})
 	rng, next := newRand(), uint64(1)
 	for next < 2*tolerableBurden*segmentIDs {
 		x.Add(next, randomIDs(rng, batchIDs))
@@ -353,7 +365,7 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 func TestAPowerCutLosesNoRun(t *testing.T) {
 	rng, fs := newRand(), memfs.New()
 	ids := mixedIDs(rng, 4000)
-	x := open(t, fs, Options{BlockBytes: 256})
+	x := openUngated(t, fs, Options{BlockBytes: 256})
 	for end := 100; end <= len(ids); end += 100 { // enough to set off merges
 		check(t, x.AddSegment(uint64(end-99), ids[end-100:end]))
 		settle(t, x)

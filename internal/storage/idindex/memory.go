@@ -61,7 +61,7 @@ func buffer(size int) []byte {
 }
 
 // view treats memory as an array of integers.
-func view[T key | uint32](bytes []byte) []T {
+func view[T key | uint32 | uint64](bytes []byte) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&bytes[0])), uintptr(len(bytes))/unsafe.Sizeof(T(0)))
 }
 

@@ -16,6 +16,11 @@ type cursor struct {
 	buffer []byte
 }
 
+// cursor returns one over a section's entries, without those before a position.
+func (r *run) cursor(c class, from uint64) cursor {
+	return cursor{run: r, from: from, next: r.firstPage(c), end: r.firstPage(c) + r.sections[c].pages}
+}
+
 // refill makes entries non-empty, unless the list has ended.
 func (c *cursor) refill(stepBytes int) error {
 	for len(c.entries) == 0 && (len(c.unread) > 0 || c.next < c.end) {

@@ -79,7 +79,7 @@ func TestAgainstModel(t *testing.T) {
 		m.restart()
 		m.checkEverything()
 	}
-	for _, path := range []string{"crash", "refused", "damaged", "evicted", "merging", "jump", "full", "overlap"} {
+	for _, path := range []string{"crash", "refused", "damaged", "evicted", "merging", "jump", "full", "overlap", "gated", "gate loaded"} {
 		if reached[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -90,6 +90,7 @@ func (m *model) step(rot bool) error {
 	stats := m.index.Stats()
 	m.reached["damaged"] += int(stats.Damaged)
 	m.reached["evicted"] += stats.Evicted
+	m.reached["gated"] += stats.Gates
 	m.reached["merging"] += len(m.index.chores.merges)
 	switch choice := m.rng.IntN(100); {
 	case choice < 30:
@@ -198,6 +199,7 @@ func (m *model) restart() {
 	if m.index, err = Open(m.fs, testKey, m.options); err != nil {
 		m.t.Fatal(err)
 	}
+	m.reached["gate loaded"] += len(m.index.gates)
 	m.next = m.unsealedFrom()
 	if back := m.rng.IntN(4); back > 0 && back <= len(m.segments) {
 		m.next = max(m.oldest, m.segments[len(m.segments)-back].first)

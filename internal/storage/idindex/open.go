@@ -51,6 +51,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 	x := &Index{
 		disk:     disk{fs: fs, owner: xxh3.Hash(key[:]), seed: options.Secret, blockBytes: options.BlockBytes, stepBytes: options.StepBytes},
 		budget:   budget(options.MemoryBytes),
+		gatedIDs: budget(options.MemoryBytes).gatedIDs(),
 		capacity: minTableIDs,
 		scratch:  newScratchpad(),
 	}
@@ -71,14 +72,19 @@ func (x *Index) recover() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if err = x.adopt(name); errors.Is(err, ErrDamaged) {
-			err = x.disk.fs.Remove(directory + "/" + name)
+	var gates []*run
+	for i := 0; i < len(names) && err == nil; i++ {
+		var r *run
+		if r, err = x.disk.openRun(names[i]); err == nil && r.suffix == gateSuffix {
+			gates = append(gates, r)
+		} else if err == nil {
+			err = x.adopt(r)
 		}
-		if err != nil {
-			return err
+		if errors.Is(err, ErrDamaged) {
+			err = x.disk.fs.Remove(directory + "/" + names[i])
 		}
 	}
+	err = errors.Join(err, x.loadGates(gates))
 	x.prune()
 	for more := true; more && err == nil; {
 		more, err = x.balanceFilters(openStepFactor * x.disk.stepBytes)
@@ -86,13 +92,9 @@ func (x *Index) recover() error {
 	return err
 }
 
-// adopt takes a file into use. The first settles how ids are hashed, and any that
+// adopt takes a run into use. The first settles how ids are hashed, and any that
 // disagrees, having been copied in from another replica, counts as damaged.
-func (x *Index) adopt(name string) error {
-	r, err := x.disk.openRun(name)
-	if err != nil {
-		return err
-	}
+func (x *Index) adopt(r *run) error {
 	if len(x.runs) > 0 && r.seed != x.disk.seed {
 		return cmp.Or(r.close(), ErrDamaged)
 	}
@@ -117,6 +119,9 @@ func (x *Index) Close() error {
 	for _, r := range slices.Concat(x.runs, x.retired) {
 		errs = append(errs, r.close())
 	}
-	x.tables, x.spare, x.runs, x.retired = nil, nil, nil, nil
+	for _, g := range x.gates {
+		g.free()
+	}
+	x.tables, x.spare, x.runs, x.retired, x.gates, x.recent = nil, nil, nil, nil, nil, nil
 	return errors.Join(errs...)
 }

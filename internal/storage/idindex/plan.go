@@ -3,7 +3,7 @@ package idindex
 // A merge reads and writes every id again, on the log's disk, to save probes of
 // memory. So merges are put off for as long as the probes are bearable. What counts is
 // the burden: how many runs the average new id asks. That is every run for a random id,
-// and one or two for a time-ordered one, however many others there are.
+// but for those behind gates, and one or two for a time-ordered one, however many others there are.
 const (
 	// Above tolerableBurden merges begin, gently. By crowdedBurden they go at full speed.
 	tolerableBurden = 12
@@ -14,8 +14,10 @@ const (
 
 	// A run that nobody asks still takes a file handle, and one that has any scattered
 	// ids would be asked by all if clients changed their ways.
-	leastBurden          = 1.0 / 32
+	leastBurden          = 1.0 / 64
 	leastScatteredBurden = 1.0 / 8
+	// A restart would leave some runs without their gate, for a while.
+	unsavedBurden = 1.0 / 8
 
 	maxMergeInputs = 16
 	// minShares caps a run at a third of what is retained. Runs expire whole, so
@@ -46,10 +48,20 @@ func weigh(runs []*run) (burden float64) {
 }
 
 func (r *run) burden() float64 {
-	if r.sections[scattered].ids == 0 {
-		return max(r.demand.shares[timed], leastBurden)
+	return max(r.demand.shares[timed]+r.scatteredBurden(), leastBurden)
+}
+
+func (r *run) scatteredBurden() float64 {
+	share := r.demand.shares[scattered]
+	switch {
+	case r.sections[scattered].ids == 0:
+		return 0
+	case r.gate == nil:
+		return max(share, leastScatteredBurden)
+	case r.gate.saved.includes(r.span):
+		return 0
 	}
-	return max(r.demand.shares[timed]+r.demand.shares[scattered], leastScatteredBurden)
+	return share * unsavedBurden
 }
 
 // relief is about how much of the burden a merge of these runs removes.
@@ -64,12 +76,15 @@ func relief(runs []*run) float64 {
 // starved reports whether new ids ask the run short of the filters that every run
 // should have. A probe then often costs a read, and no burden is tolerable.
 func (r *run) starved() bool {
-	s := &r.sections[scattered]
-	return s.ids > 0 && r.demand.shares[scattered] >= leastScatteredBurden && !s.filters[maxFilters-2].resident()
+	s, last := &r.sections[scattered], maxFilters-1
+	if r.gate != nil {
+		last = gateFilters - 1
+	}
+	return s.ids > 0 && r.demand.shares[scattered] >= leastScatteredBurden && !s.filters[last].resident()
 }
 
 // planMerge picks neighbouring runs that are worth merging, or none. They hold
-// at most so many ids.
+// at most so many ids, and are behind the same gate or none, if gates are to be kept.
 //
 // There are no levels, because runs come in all sizes and from both ends: a
 // rebuild adds old segments while new ones arrive. A merge is worth it if the
@@ -77,7 +92,7 @@ func (r *run) starved() bool {
 // by a logarithm. Near the cap, where growing that much is impossible, 1.5 times
 // will do. Of all such merges, the one that costs least for the burden that it
 // removes comes first.
-func planMerge(runs []*run, expired, most uint64, busy func(*run) bool) []*run {
+func planMerge(runs []*run, expired, most uint64, keepGates bool, busy func(*run) bool) []*run {
 	var retained uint64
 	for _, r := range runs {
 		retained += r.span.end - max(r.span.first, expired)
@@ -93,7 +108,8 @@ func planMerge(runs []*run, expired, most uint64, busy func(*run) bool) []*run {
 		var largest uint64
 		for j := i; j < min(len(runs), i+maxMergeInputs); j++ {
 			total := runs[j].span.end - first.span.first
-			if total > min(limit, most) || busy(runs[j]) || j > i && runs[j].span.first > runs[j-1].span.end {
+			if total > min(limit, most) || busy(runs[j]) || j > i && runs[j].span.first > runs[j-1].span.end ||
+				keepGates && runs[j].gate != first.gate {
 				break
 			}
 			largest = max(largest, runs[j].span.size())

@@ -17,8 +17,10 @@ import (
 
 const (
 	directory     = "index"
-	nameFormat    = "%016x-%016x-%x.run" // first, end, sequence
-	formatVersion = 2
+	nameFormat    = "%016x-%016x-%x%s" // first, end, sequence, suffix
+	runSuffix     = ".run"
+	gateSuffix    = ".gate"
+	formatVersion = 3
 	checksumBytes = 4
 	entryBytes    = 10        // 48 bits of hash, 32 of offset from the run's first position
 	maxRunSpan    = 1<<32 - 1 // so that offsets fit
@@ -54,6 +56,7 @@ func (d *disk) mode() vfs.Mode {
 type run struct {
 	span       span
 	sequence   uint64
+	suffix     string // a gate is saved in the same form
 	seed       uint64
 	sections   [classes]section
 	times      timeline
@@ -77,13 +80,18 @@ type section struct {
 	filters      [maxFilters]filter // guarded by Index.mu; changed only by Work
 }
 
-func (d *disk) newRun(s span, sequence uint64) *run {
-	r := &run{span: s, sequence: sequence, seed: d.seed, blockBytes: d.blockBytes}
-	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.owner+formatVersion))
+func (d *disk) newRun(s span, sequence uint64, suffix string) *run {
+	r := &run{span: s, sequence: sequence, suffix: suffix, seed: d.seed, blockBytes: d.blockBytes}
+	// Filters are in the machine's byte order, so the other order counts as another version.
+	version := binary.NativeEndian.Uint16([]byte{formatVersion, 0})
+	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.owner+uint64(version)))
 	return r
 }
 
-func (r *run) name() string { return fmt.Sprintf(nameFormat, r.span.first, r.span.end, r.sequence) }
+func (r *run) name() string {
+	return fmt.Sprintf(nameFormat, r.span.first, r.span.end, r.sequence, r.suffix)
+}
+
 func (r *run) path() string { return directory + "/" + r.name() }
 
 func (r *run) firstPage(c class) (block int64) {
@@ -107,9 +115,10 @@ func (r *run) blocks() int64 { return r.firstFilterBlock(classes) + r.groups + 1
 func (d *disk) openRun(name string) (*run, error) {
 	var s span
 	var sequence uint64
-	_, err := fmt.Sscanf(name, nameFormat, &s.first, &s.end, &sequence)
-	r := d.newRun(s, sequence)
-	if err != nil || r.name() != name || s.first >= s.end || s.size() > maxRunSpan {
+	var suffix string
+	_, err := fmt.Sscanf(name, nameFormat, &s.first, &s.end, &sequence, &suffix)
+	r := d.newRun(s, sequence, suffix)
+	if err != nil || r.name() != name || s.first >= s.end || suffix != gateSuffix && (suffix != runSuffix || s.size() > maxRunSpan) {
 		return nil, ErrDamaged
 	}
 	if r.file, err = d.fs.Open(r.path(), d.mode()); err != nil {
@@ -175,7 +184,7 @@ func (r *run) decodeTrailer(b []byte) error {
 		}
 		in.Require(s.homes <= s.pages && s.filterCount <= maxFilters)
 		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
-		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)))
+		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)) || r.suffix == gateSuffix)
 	}
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {

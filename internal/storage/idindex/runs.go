@@ -12,12 +12,15 @@ import (
 type neighbourhood struct {
 	unbrokenTo uint64 // the runs from this one on leave no gap before this position
 	latest     tick   // in this run or any before it
+	gate       *gate  // that it is behind, if any
 }
 
-// survey must follow every change to the list of runs.
+// survey must follow every change to the runs or the gates.
 func (x *Index) survey() {
 	var latest tick
+	x.scatteredIDs = 0
 	for _, r := range x.runs {
+		x.scatteredIDs += r.sections[scattered].ids
 		if n := len(r.times); n > 0 {
 			latest = max(latest, r.times[n-1].to)
 		}
@@ -28,6 +31,7 @@ func (x *Index) survey() {
 			r.unbrokenTo = x.runs[i+1].unbrokenTo
 		}
 	}
+	x.surveyGates()
 	x.surveys++
 }
 

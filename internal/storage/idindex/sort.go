@@ -45,10 +45,13 @@ func newSorter(list *idList, scratch []key) *sorter {
 	return &sorter{first: list.first, shift: shift, dealt: scratch, bounds: bounds}
 }
 
-// partitions returns the numbers of a class's partitions, and how many ids they hold.
-func (s *sorter) partitions(c class) (first, end, ids int64) {
-	first, end = int64(c)<<s.shift, int64(c+1)<<s.shift
-	return first, end, int64(s.bounds[end] - s.bounds[first])
+// cursor returns one over a class's entries.
+func (s *sorter) cursor(c class) cursor {
+	return cursor{sorter: s, next: int64(c) << s.shift, end: int64(c+1) << s.shift}
+}
+
+func (s *sorter) ids(c class) int64 {
+	return int64(s.bounds[int(c+1)<<s.shift] - s.bounds[int(c)<<s.shift])
 }
 
 // appendPartition appends the entries of one partition, in order.

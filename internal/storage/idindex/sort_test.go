@@ -22,8 +22,8 @@ func TestTheSorterYieldsEveryEntryInOrder(t *testing.T) {
 				}
 			}
 			slices.SortStableFunc(want, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
-			number, end, held := s.partitions(c)
-			for ; number < end; number++ {
+			source, held := s.cursor(c), s.ids(c)
+			for number := source.next; number < source.end; number++ {
 				got = s.appendPartition(got, number)
 			}
 			if !slices.Equal(got, want) || held != int64(len(want)) {

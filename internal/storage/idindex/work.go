@@ -3,6 +3,7 @@ package idindex
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -17,13 +18,15 @@ type chores struct {
 	flush      *builder   // of the oldest table
 	flushWaits bool       // for credit, to which it has the first claim
 	merges     []*builder // the smallest goes first, so that a huge one holds nothing up
+	gatework   gatework
+	hurried    bool // Open had no room for the gates, so nothing waits for credit until all is in order
 	load       load
 	wanted     []place // the filters still to be loaded
 	chosen     choice  // what that list was made for
 }
 
 func (c *chores) abandon() error {
-	var errs []error
+	errs := []error{c.gatework.abandon()}
 	if c.flush != nil {
 		errs = append(errs, c.flush.abandon())
 	}
@@ -58,7 +61,9 @@ func (x *Index) Work() error {
 	var more bool
 	var err error
 	balanceFilters := func() (bool, error) { return x.balanceFilters(x.disk.stepBytes) }
-	for _, chore := range []func() (bool, error){x.deleteRetired, x.flushTable, x.prepareSpare, balanceFilters, x.mergeRuns} {
+	for _, chore := range []func() (bool, error){
+		x.deleteRetired, x.dropGate, x.flushTable, x.prepareSpare, balanceFilters, x.tendGates, x.mergeRuns,
+	} {
 		if more, err = chore(); more || err != nil {
 			break
 		}
@@ -82,6 +87,9 @@ func (x *Index) deleteRetired() (more bool, err error) {
 	x.retired = slices.Delete(x.retired, 0, 1)
 	x.mu.Unlock()
 
+	if x.chores.gatework.run == r {
+		err = x.chores.gatework.abandon()
+	}
 	if i := x.chores.mergeOf(r); i >= 0 {
 		err = x.chores.merges[i].abandon()
 		x.chores.merges = slices.Delete(x.chores.merges, i, i+1)
@@ -160,11 +168,14 @@ func (x *Index) offerSpare(t *table) {
 // mergeRuns starts a merge, or takes one step of the smallest, if it has the credit.
 func (x *Index) mergeRuns() (more bool, err error) {
 	c := &x.chores
+	if c.gatework.gate != nil {
+		return false, nil // it waits for credit, and will do more with it
+	}
 	inputs, urgency := x.nextMerge()
 	crowded := urgency > 1
 	switch {
 	case len(inputs) == 0 && len(c.merges) == 0:
-		if !c.flushWaits {
+		if c.hurried = false; !c.flushWaits {
 			x.pacer.rest()
 		}
 		return false, nil
@@ -193,16 +204,23 @@ func (x *Index) mergeRuns() (more bool, err error) {
 	return crowded, err
 }
 
-// nextMerge returns the runs that should be merged next, if any, and the share of
-// the pacer's allowance that merges should take. Above one they need no credit.
+// pressure returns the burden, and the share of the pacer's allowance that merges and
+// gates should take to relieve it. Above one they need no credit.
+func (x *Index) pressure() (burden, urgency float64) {
+	burden, crowded := weigh(x.runs), float64(crowdedBurden)
+	if x.chores.hurried {
+		return burden, math.Inf(1)
+	} else if x.copying {
+		crowded = crowdedBurdenCopying
+	}
+	return burden, (burden - tolerableBurden) / (crowded - tolerableBurden)
+}
+
+// nextMerge returns the runs that should be merged next, if any, and how urgently.
 func (x *Index) nextMerge() (inputs []*run, urgency float64) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	burden, crowded := weigh(x.runs), float64(crowdedBurden)
-	if x.copying {
-		crowded = crowdedBurdenCopying
-	}
-	urgency = (burden - tolerableBurden) / (crowded - tolerableBurden)
+	burden, urgency := x.pressure()
 	for _, b := range x.chores.merges {
 		burden -= relief(b.inputs)
 	}
@@ -211,7 +229,11 @@ func (x *Index) nextMerge() (inputs []*run, urgency float64) {
 	} else if burden <= tolerableBurden {
 		return nil, urgency
 	}
-	return slices.Clone(planMerge(x.runs, x.expired, x.budget.mergeIDs(x.chores.filterBytes()), func(r *run) bool {
+	most := x.budget.mergeIDs(x.chores.filterBytes())
+	if len(x.chores.merges) > 0 { // one that would wait its turn would only hold memory
+		most = min(most, x.chores.merges[0].run.span.size()/2)
+	}
+	return slices.Clone(planMerge(x.runs, x.expired, most, x.roomy(), func(r *run) bool {
 		return x.chores.mergeOf(r) >= 0 || urgency <= 1 && x.settled > 0 && r.span.end > x.settled
 	})), urgency
 }

@@ -1,0 +1,163 @@
+package idindex
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// gateFilters in a row let through one absent id in 240.
+const gateFilters = 3
+
+// A gate is the first few filters of many neighbouring runs, held in common. It answers
+// for the scattered ids at a span of positions, and the runs that lie within that span
+// are asked only about the ids that it lets through.
+//
+// So fifty runs cost as many probes as one, and need not be merged: a gate is what a
+// merge would have done for the filters, without what it would have done to the disk.
+// False alarms multiply, so a bit in a gate is worth as much as a bit in a run. The price
+// is that there are more runs to raise them, and so gates are used only while memory is
+// plentiful. Beyond that, merges take over and the gates go.
+//
+// A gate is made empty, and widens by taking in one neighbouring run after another
+// (widen.go). It states a fact about the log, not about those runs, and stays true
+// when they are merged, lost or made again.
+type gate struct {
+	span    span // guarded by Index.mu, and changed only once the filters hold all of it
+	filters [gateFilters]filter
+	behind  int // runs with scattered ids; guarded by Index.mu
+
+	// The rest is Work's own.
+	ids      int64
+	saved    span // as it was when its file was written
+	savedIDs int64
+	path     string // of that file, if there is one
+}
+
+// newGate makes an empty gate, whose filters each have a number of blocks.
+func newGate(at uint64, blocks int64, blockBytes int) *gate {
+	g := &gate{span: span{at, at}}
+	for i := range g.filters {
+		g.filters[i] = newFilter(maxFilters+i, blocks, blockBytes)
+	}
+	return g
+}
+
+func (g *gate) bytes() int64    { return gateFilters * int64(len(g.filters[0].bytes)) }
+func (g *gate) capacity() int64 { return g.filters[0].capacity() }
+
+func (g *gate) free() {
+	for i := range g.filters {
+		g.filters[i].free()
+	}
+}
+
+func (x *Index) gateBytes() (bytes int64) {
+	for _, g := range x.gates {
+		bytes += g.bytes()
+	}
+	return bytes
+}
+
+// surveyGates tells each run which gate it is behind.
+func (x *Index) surveyGates() {
+	for _, r := range x.runs {
+		r.gate = nil
+	}
+	for _, g := range x.gates {
+		g.behind = 0
+		for _, r := range overlapping(x.runs, g.span) {
+			if r.gate == nil && g.span.includes(r.span) {
+				r.gate, g.behind = g, g.behind+int(min(r.sections[scattered].ids, 1))
+			}
+		}
+	}
+}
+
+// dropGate deletes one gate that no longer earns its memory.
+func (x *Index) dropGate() (more bool, err error) {
+	x.mu.RLock()
+	needed := 1
+	if len(x.gates) > 0 && !x.roomy() {
+		needed = gateBurden // merges are taking over
+	}
+	i := slices.IndexFunc(x.gates, func(g *gate) bool { return g.behind < needed && g != x.chores.gatework.gate })
+	if x.mu.RUnlock(); i < 0 {
+		return false, nil
+	}
+	x.mu.Lock()
+	g := x.gates[i]
+	x.gates = slices.Delete(x.gates, i, i+1)
+	x.survey()
+	x.mu.Unlock()
+	g.free()
+	return true, g.replaceFile(&x.disk, "")
+}
+
+// replaceFile deletes the gate's last file. If a crash undoes that, the next Open does it.
+func (g *gate) replaceFile(d *disk, path string) error {
+	if path, g.path = g.path, path; path == "" {
+		return nil
+	}
+	return d.fs.Remove(path)
+}
+
+// beginSaving starts to write a gate, in the form of a run that has filters and no pages.
+// The gate must not change until that is done.
+func (x *Index) beginSaving(g *gate) (b *builder, err error) {
+	d := &x.disk
+	r := d.newRun(g.span, x.sequence.Add(1), gateSuffix)
+	if r.file, err = d.fs.Create(r.path()+temporarySuffix, d.mode()); err != nil {
+		return nil, err
+	}
+	s := &r.sections[scattered]
+	s.ids, s.filterBlocks, s.filterCount = g.ids, int64(g.filters[0].blocks), gateFilters
+	for i := range g.filters {
+		s.filters[i].bytes = g.filters[i].bytes // but not its region, which closing r would free
+	}
+	b = &builder{class: classes}
+	b.aim(d, r, r.blocks())
+	return b, nil
+}
+
+// loadGates takes into use the files that Open has found, and closes them. Any that
+// is damaged, or has a successor, or does not fit in memory, is deleted.
+func (x *Index) loadGates(files []*run) (err error) {
+	slices.SortFunc(files, func(a, b *run) int { return cmp.Compare(b.span.size(), a.span.size()) })
+	for _, r := range files {
+		x.sequence.Store(max(x.sequence.Load(), r.sequence))
+		if err == nil {
+			if err = x.loadGate(r); errors.Is(err, ErrDamaged) {
+				err = x.disk.fs.Remove(r.path())
+			}
+		}
+		err = errors.Join(err, r.close())
+	}
+	return err
+}
+
+func (x *Index) loadGate(r *run) error {
+	s := &r.sections[scattered]
+	if len(x.runs) == 0 || r.seed != x.disk.seed || s.filterCount != gateFilters ||
+		slices.ContainsFunc(x.gates, func(g *gate) bool { return g.span.includes(r.span) }) {
+		return ErrDamaged
+	}
+	if x.gateBytes()+gateFilters*s.filterBlocks*int64(r.blockBytes) > x.budget.allGatesBytes() {
+		x.chores.hurried = true
+		return ErrDamaged
+	}
+	g := newGate(r.span.first, s.filterBlocks, r.blockBytes)
+	block := r.firstFilterBlock(scattered)
+	for i := range g.filters {
+		for piece := range slices.Chunk(g.filters[i].bytes, openStepFactor*x.disk.stepBytes) {
+			if err := r.read(piece, block); err != nil {
+				g.free()
+				return err
+			}
+			block += int64(len(piece) / r.blockBytes)
+		}
+	}
+	g.span, g.saved, g.ids, g.savedIDs, g.path = r.span, r.span, s.ids, s.ids, r.path()
+	x.gates = append(x.gates, g)
+	return nil
+}

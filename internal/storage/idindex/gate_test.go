@@ -1,0 +1,164 @@
+package idindex
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+)
+
+// The proportions of 20 GB of history in the default memory.
+const (
+	gatedSegments, gatedSegmentIDs = 300, 2000
+	gatedHistory                   = gatedSegments * gatedSegmentIDs
+)
+
+var gatedOptions = Options{MemoryBytes: 1536 << 20 / (1_150_000 / gatedSegmentIDs), BlockBytes: 512, StepBytes: 4096}
+
+// asked counts what a random id must ask: the gates, and the runs that are behind none.
+func asked(x *Index) int {
+	return len(x.gates) + len(slices.DeleteFunc(slices.Clone(x.runs), func(r *run) bool { return r.gate != nil }))
+}
+
+// A meteredFS counts the bytes that are read.
+type meteredFS struct {
+	vfs.FS
+	read *atomic.Int64
+}
+
+type meteredFile struct {
+	vfs.File
+	read *atomic.Int64
+}
+
+func (m meteredFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	file, err := m.FS.Create(name, mode)
+	return meteredFile{file, m.read}, err
+}
+
+func (m meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	m.read.Add(int64(len(p)))
+	return m.File.ReadAt(p, offset)
+}
+
+func TestRandomIDsAreWrittenOnceAndAskFewFilters(t *testing.T) {
+	ids, fs := randomIDs(newRand(), 2*gatedHistory+20_000), meteredFS{memfs.New(), new(atomic.Int64)}
+	x := open(t, fs, gatedOptions)
+	for at := 0; at < 2*gatedHistory; at += gatedSegmentIDs {
+		feed(t, x, uint64(at+1), ids[at:at+gatedSegmentIDs], gatedSegmentIDs)
+		x.Expire(uint64(max(at-gatedHistory, 1)))
+		if used := x.Stats().MemoryBytes; used > gatedOptions.MemoryBytes || asked(x) > 16 {
+			t.Fatalf("after %d ids: %d bytes of memory, and %d gates and runs to ask", at, used, asked(x))
+		}
+	}
+	if written, read := x.Stats().WrittenBytes/(2*gatedHistory), fs.read.Load()/(2*gatedHistory); written > 18 || read > 3 {
+		t.Errorf("an id cost %d bytes written and %d read", written, read)
+	}
+	before := x.Stats()
+	check(t, x.Find(gatedHistory, 2*gatedHistory, ids[2*gatedHistory:], func(int, uint64) { t.Error("a new id has a candidate") }))
+	if after := x.Stats(); after.Probes-before.Probes > 12*20_000 || after.Reads-before.Reads > 60 {
+		t.Errorf("20,000 new ids cost %d probes and %d reads", after.Probes-before.Probes, after.Reads-before.Reads)
+	}
+	check(t, findAll(t, x, gatedHistory+1, ids[gatedHistory:2*gatedHistory]))
+}
+
+func TestARebuildNeitherMergesNorReadsBack(t *testing.T) {
+	ids, fs := mixedIDs(newRand(), gatedHistory), meteredFS{memfs.New(), new(atomic.Int64)}
+	x := open(t, fs, gatedOptions)
+	for n := gatedSegments - 1; n >= 0; n-- {
+		at := (n ^ 1) * gatedSegmentIDs // a little out of order
+		check(t, x.AddSegment(uint64(at+1), ids[at:at+gatedSegmentIDs]))
+		settle(t, x)
+	}
+	if runs, read := len(x.runs), fs.read.Load(); runs != gatedSegments || read > 2*gatedHistory || asked(x) > 20 {
+		t.Errorf("%d runs, %d of them or their gates to ask, and %d bytes read", runs, asked(x), read)
+	}
+	check(t, findAll(t, x, 1, ids))
+}
+
+func TestGatesOutliveARestartUnlessDamaged(t *testing.T) {
+	const history = gatedHistory / 3
+	ids, sound := randomIDs(newRand(), history), memfs.New()
+	feed(t, open(t, sound, gatedOptions), 1, ids, gatedSegmentIDs)
+	x := open(t, sound.Clone().Crash(newRand()), gatedOptions)
+	if check(t, findAll(t, x, 1, ids)); asked(x) > crowdedBurden {
+		t.Errorf("an id asks %d gates and runs", asked(x))
+	}
+	for _, g := range x.gates {
+		fs := sound.Clone()
+		image, err := vfs.ReadFile(fs, g.path)
+		check(t, err)
+		clear(image[:len(image)/2]) // more than its parity can mend
+		check(t, vfs.WriteFileAtomic(fs, g.path, image))
+		harmed := open(t, fs, gatedOptions)
+		if check(t, findAll(t, harmed, 1, ids)); len(harmed.gates) != len(x.gates)-1 {
+			t.Errorf("%d of %d gates are left", len(harmed.gates), len(x.gates))
+		}
+	}
+}
+
+func TestAGateWithAnotherSecretIsDiscarded(t *testing.T) {
+	const history = gatedHistory / 10
+	ids, ours, theirs, options := randomIDs(newRand(), history), memfs.New(), memfs.New(), gatedOptions
+	check(t, open(t, ours, options).AddSegment(1, ids[:gatedSegmentIDs]))
+	options.Secret = 2
+	other := open(t, theirs, options)
+	feed(t, other, 1, ids, gatedSegmentIDs)
+	image, err := vfs.ReadFile(theirs, other.gates[0].path)
+	check(t, errors.Join(err, vfs.WriteFileAtomic(ours, other.gates[0].path, image)))
+	check(t, findAll(t, open(t, ours, options), 1, ids[:gatedSegmentIDs]))
+}
+
+func TestMergesTakeOverWhenHistoryOutgrowsGates(t *testing.T) {
+	const history = 2 * gatedHistory
+	ids, fs := randomIDs(newRand(), history+5000), memfs.New()
+	x := open(t, fs, gatedOptions)
+	for end := history / 20; end <= history; end += history / 20 {
+		feed(t, x, uint64(end-history/20+1), ids[end-history/20:end], gatedSegmentIDs)
+		if probes, reads := costOfAbsent(t, x, uint64(end), ids[history:]); probes > 1.25*crowdedBurden || reads > 0.05 {
+			t.Errorf("with %d ids, a new one costs %.1f probes and %.4f reads", end, probes, reads)
+		}
+	}
+	names, err := fs.List(directory)
+	if check(t, err); len(x.gates) > 0 || strings.Contains(strings.Join(names, ""), gateSuffix) {
+		t.Errorf("%d gates are left, and the files %v", len(x.gates), names)
+	}
+	check(t, findAll(t, x, 1, ids[:history]))
+}
+
+func TestGatesAreWrittenAtThePaceOfIDs(t *testing.T) {
+	const batchIDs = 100
+	ids, x := randomIDs(newRand(), gatedHistory/2), open(t, memfs.New(), gatedOptions)
+	saves := map[string]bool{}
+	for at := 0; at < len(ids); at += batchIDs {
+		x.Add(uint64(at+1), ids[at:at+batchIDs])
+		before := x.counters.written.Load()
+		if settle(t, x); x.counters.written.Load()-before > batchIDs*creditPerID {
+			t.Fatalf("the batch at %d set off %d bytes of writing", at, x.counters.written.Load()-before)
+		}
+		if (at+batchIDs)%gatedSegmentIDs == 0 {
+			x.Seal()
+			settle(t, x)
+		}
+		for _, g := range x.gates {
+			saves[g.path] = true
+		}
+	}
+	if len(saves) < len(x.gates) {
+		t.Errorf("%d gates were saved %d times", len(x.gates), len(saves))
+	}
+}
+
+func TestGatesExpireWithTheirRuns(t *testing.T) {
+	ids, fs := randomIDs(newRand(), gatedHistory/4), memfs.New()
+	x := open(t, fs, gatedOptions)
+	feed(t, x, 1, ids, gatedSegmentIDs)
+	x.Expire(uint64(len(ids) + 1))
+	if settle(t, x); fs.Bytes() != 0 || len(x.gates) > 0 {
+		t.Errorf("%d gates and %d bytes are left", len(x.gates), fs.Bytes())
+	}
+}
