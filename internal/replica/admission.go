@@ -141,9 +141,10 @@ func (r *Replica) tickAdmission() {
 }
 
 // replicatedBytes is the length of the log that is known to have got through to followers.
+// Entries go on arriving while disks pause, and would make the pause look like a queue.
 func (r *Replica) replicatedBytes() int64 {
 	if r.state.Leading {
 		return r.state.AppendedBytes - r.state.UncommittedBytes
 	}
-	return r.state.AppendedBytes
+	return r.state.AppendedBytes - r.state.UnwrittenBytes
 }

@@ -130,14 +130,15 @@ func (r *Replica) submitUnsettled(q *screened) {
 
 // tickScreen keeps a bad disk from holding up writes that others could commit.
 func (r *Replica) tickScreen() {
-	s := &r.screen
-	if !s.running || r.now-s.began <= r.tuning.Election/2 || len(s.queue) == 0 {
+	s, patience := &r.screen, r.tuning.Election/2
+	if !s.running || r.now-s.began <= patience || len(s.queue) == 0 {
 		return
 	}
 	r.probe("screen on a stalled disk lets a few through")
 	s.stuck = true
+	// Those that gathered while it waited have that time's share.
 	// A request goes whole, or one with many suspects would never get through.
-	for s.paidUp = max(s.paidUp, r.now-TickInterval); s.paidUp < r.now && len(s.queue) > 0; {
+	for s.paidUp = max(s.paidUp, r.now-patience); s.paidUp < r.now && len(s.queue) > 0; {
 		count := slices.IndexFunc(s.queue, func(each suspect) bool { return each.last }) + 1
 		s.paidUp += time.Duration(count) * TickInterval / stalledSuspects
 		r.release(count)

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -166,6 +167,35 @@ func TestAPauseIsNoOverload(t *testing.T) {
 		if g.lost()+paused.lost() > 0 {
 			t.Fatalf("%+v, then %+v", g, paused)
 		}
+	}
+}
+
+// Followers go on receiving entries while none is written, which is no sign of a queue. And
+// a usual share of old retries is no storm, though they pile up before the screen gives way.
+func TestAStallOfEveryDiskIsNoOverload(t *testing.T) {
+	for name, retryEvery := range map[string]int{"new": math.MaxInt, "with old retries": 20} {
+		t.Run(name, func(t *testing.T) {
+			const rate = 3 * crushCapacity
+			c := newCrush(func(p *plan) { p.replica.Store.MemoryBytes = 16 << 20 })
+			for from := range c.net.links {
+				clear(c.net.links[from][:])
+			}
+			c.offer(rate, 3*time.Second)
+			fresh, count := c.next, 0
+			c.next = func() *operation {
+				if count++; count%retryEvery == 0 {
+					return pick(c.rand, c.clients.sent[:1000]...)
+				}
+				return fresh()
+			}
+			for _, m := range c.machines {
+				c.after(800*time.Millisecond, m.process.hang(work.Log))
+				c.after(800*time.Millisecond, m.process.hang(work.Screen))
+			}
+			if g := c.offer(rate, time.Second); g.lost() > 0 || g.slowest < 750*time.Millisecond {
+				t.Errorf("%+v", g)
+			}
+		})
 	}
 }
 
