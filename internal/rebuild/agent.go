@@ -64,7 +64,7 @@ type Store interface {
 	Unpin(storage.Checkpoint)
 	Aim(storage.Checkpoint) (storage.Plan, error)
 	Forgo(before ledger.Position)
-	IndexCopied() (waiting int, err error)
+	IndexCopied(storage.Fresh) (waiting int, err error)
 	Abandon()
 }
 
@@ -205,6 +205,9 @@ func (a *Agent) SetCeiling(bytesPerSecond int64) { a.config.Ceiling = max(bytesP
 
 // Busy reports whether a checkpoint or its segments are being copied.
 func (a *Agent) Busy() bool { return a.copy.active() }
+
+// Pressing reports whether this replica, or a peer, is copying as fast as it is let.
+func (a *Agent) Pressing() bool { return a.now < a.donor.hardUntil || a.copyingHard() }
 
 // Close closes the Agent's files. No job may be running, or run later.
 func (a *Agent) Close() {

@@ -49,6 +49,16 @@ func TestAWipedReplicaCopiesEachByteOnceAndSparesThePrimary(t *testing.T) {
 	}
 }
 
+func TestMostSegmentsAreIndexedWithoutBeingReadBack(t *testing.T) {
+	w := newWorld(t, 1, usual, 50)
+	n := w.nodes[3]
+	n.wipe()
+	n.rejoin(5 * time.Second)
+	if fresh, all := w.probes["indexed from memory"], len(w.plans[n.checkpoint.Manifest].Segments); 2*fresh < all {
+		t.Errorf("only %d of %d were", fresh, all)
+	}
+}
+
 func TestAReplicaALittleBehindIsBackInTensOfMilliseconds(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	w.linkRate = 125e6

@@ -43,6 +43,7 @@ type checkpointCopy struct {
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
 	waiting   int  // how many had, when the last one that ended began
+	fresh     storage.Fresh
 
 	// The jobs that are under way.
 	planning, indexing, installing bool
@@ -298,15 +299,27 @@ const maxUnindexed = 12
 // aheadOfIndexing disregards the count of a last job that outlived its copy.
 func (c *checkpointCopy) aheadOfIndexing() bool { return c.indexing && c.waiting > maxUnindexed }
 
+// arrived notes a whole blob for the next indexing job.
+func (c *checkpointCopy) arrived(w *wish) {
+	c.unindexed = true
+	if contents := w.contents(); contents != nil && len(c.fresh) < maxKeptBlobs && slices.Contains(c.plan.Segments, w.ref) {
+		if c.fresh == nil {
+			c.fresh = storage.Fresh{}
+		}
+		c.fresh[w.ref] = contents
+	}
+}
+
 // index keeps the Index lane busy with the ids of the segments that have come.
 func (a *Agent) index() {
 	c := &a.copy
 	if c.indexing || !c.unindexed || c.aim == noCheckpoint {
 		return
 	}
-	c.indexing, c.unindexed = true, false
+	fresh := c.fresh
+	c.indexing, c.unindexed, c.fresh = true, false, nil
 	a.host.Go(work.Index, func() func() {
-		waiting, err := a.store.IndexCopied()
+		waiting, err := a.store.IndexCopied(fresh)
 		return func() {
 			c.indexing, c.unindexed, c.waiting = false, c.unindexed || waiting > 0, waiting
 			if err != nil {

@@ -58,7 +58,7 @@ type borrower struct {
 
 func (a *Agent) tickDonor() {
 	d := &a.donor
-	d.strain.observe(a.local.CommitLatency, a.now < d.hardUntil || a.copyingHard())
+	d.strain.observe(a.local.CommitLatency, a.Pressing())
 	// The least limit lets this donor alone gain on the log, whatever made reads slow.
 	reading := slices.ContainsFunc(d.borrowers[:], func(b borrower) bool { return b.reads > 0 })
 	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.Floor))

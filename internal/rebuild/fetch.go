@@ -93,7 +93,8 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 	}
 	// Hashing takes half as long as writing, so one chunk is checked while another is written.
 	a.host.Go(work.Serve, func() func() {
-		chunk, err := w.download.Verify(m.Piece, m.unpacked())
+		data := m.unpacked()
+		chunk, err := w.download.Verify(m.Piece, data)
 		return func() {
 			switch {
 			case w.dropped: // and its download closed
@@ -101,6 +102,7 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 			case err != nil:
 				done(nil, false, err)
 			default:
+				a.wishes.keep(w, m.Piece, data)
 				a.write(w, done, func() error { return w.download.Write(chunk) })
 			}
 		}
@@ -134,7 +136,7 @@ func (a *Agent) onStored(p *peer, w *wish, number int, missing []int, whole bool
 		a.host.Fail(err)
 	case whole:
 		a.wishes.remove(w)
-		a.copy.unindexed = true
+		a.copy.arrived(w)
 		if i := slices.Index(a.repairs, w.ref); i >= 0 {
 			a.host.Probe("rebuild: repaired a blob")
 			a.progress.repaired++

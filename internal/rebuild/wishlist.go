@@ -1,7 +1,9 @@
 package rebuild
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"io"
 	"slices"
 	"time"
 
@@ -9,8 +11,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// maxOpenBlobs is how many blobs are fetched at a time.
-const maxOpenBlobs = 32
+const (
+	// maxOpenBlobs is how many blobs are fetched at a time.
+	maxOpenBlobs = 32
+	// maxKeptBlobs is how many of those also stay in memory, and how many more may
+	// wait there to be indexed.
+	maxKeptBlobs = 2
+)
 
 // A claim says that a donor has been asked for something. It lapses by itself,
 // so a lost request, a lost reply and a dead donor need no handling.
@@ -43,6 +50,7 @@ type wish struct {
 	left     int64                       // bytes
 	refusals [vsr.MaxSlots]time.Duration // until when each donor is not asked
 	dropped  bool
+	chunks   [][]byte // by number; those that are in memory
 
 	download *blob.Download // belongs to the Receive lane, but for verifying
 }
@@ -88,6 +96,21 @@ func (w *wish) stored(number int) {
 	w.left -= int64(w.size(number))
 }
 
+// contents returns the blob, or nil unless all of it is in memory.
+func (w *wish) contents() io.Reader {
+	readers := make([]io.Reader, len(w.chunks))
+	for i, chunk := range w.chunks {
+		if chunk == nil {
+			return nil
+		}
+		readers[i] = bytes.NewReader(chunk)
+	}
+	if len(readers) == 0 {
+		return nil
+	}
+	return io.MultiReader(readers...)
+}
+
 // A wishlist is the blobs to be fetched, most urgent first.
 type wishlist struct {
 	list []*wish
@@ -110,11 +133,25 @@ func (l *wishlist) set(refs []blob.Ref) (dropped []*wish) {
 		if w == nil || len(list) >= 4*maxOpenBlobs && w.opened() { // bounds the open files
 			w = newWish(ref)
 		}
+		if len(list) >= maxKeptBlobs {
+			w.chunks = nil
+		}
 		list, listed[ref], w.dropped = append(list, w), true, false
 	}
 	dropped = slices.DeleteFunc(l.list, func(w *wish) bool { return !w.dropped })
 	l.list = list
 	return dropped
+}
+
+// keep holds on to a chunk if its blob is among the next to be finished.
+func (l *wishlist) keep(w *wish, number int, chunk []byte) {
+	if !slices.Contains(l.list[:min(len(l.list), maxKeptBlobs)], w) {
+		return
+	}
+	if w.chunks == nil {
+		w.chunks = make([][]byte, w.ref.Chunks())
+	}
+	w.chunks[number] = chunk
 }
 
 func (l *wishlist) find(ref blob.Ref) *wish {

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -378,13 +379,22 @@ func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
 	return n.plans[c.Manifest], nil
 }
 
-func (n *node) Blobs() *blob.Store        { return n.blobs }
-func (n *node) Unpin(storage.Checkpoint)  { n.pinned = noCheckpoint }
-func (n *node) IndexCopied() (int, error) { return n.unindexed, nil }
-func (n *node) Forgo(ledger.Position)     {}
-func (n *node) Abandon()                  { n.aim = noCheckpoint }
-func (n *node) First() vsr.Index          { return n.first }
-func (n *node) Last() vsr.Index           { return n.commit }
+func (n *node) Blobs() *blob.Store       { return n.blobs }
+func (n *node) Unpin(storage.Checkpoint) { n.pinned = noCheckpoint }
+func (n *node) Forgo(ledger.Position)    {}
+func (n *node) Abandon()                 { n.aim = noCheckpoint }
+func (n *node) First() vsr.Index         { return n.first }
+func (n *node) Last() vsr.Index          { return n.commit }
+
+func (n *node) IndexCopied(fresh storage.Fresh) (int, error) {
+	for ref, contents := range fresh {
+		if data, _ := io.ReadAll(contents); blob.Sum(data, int(ref.ChunkBytes)) != ref {
+			n.Errorf("what was kept in memory is not %v", ref)
+		}
+		n.probes["indexed from memory"]++
+	}
+	return n.unindexed, nil
+}
 
 func (n *node) Read(from vsr.Index, maxBytes int) (entries []*vsr.Entry, err error) {
 	if from < n.first {

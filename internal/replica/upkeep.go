@@ -105,10 +105,11 @@ func (r *Replica) step(lane work.Lane, c *chore, what string, do func() error) {
 }
 
 // scrub rereads the store and then the log since the newest checkpoint. The
-// store lists its own damage, which the rebuild agent repairs.
+// store lists its own damage, which the rebuild agent repairs. While a peer copies
+// hard, the disk's spare time goes to that, which checks all that it reads anyway.
 func (r *Replica) scrub() {
 	u := &r.upkeep
-	if u.scrubbing || r.now < u.nextScrub || r.agent.Busy() {
+	if u.scrubbing || r.now < u.nextScrub || r.agent.Busy() || r.agent.Pressing() {
 		return
 	}
 	// Steps begin at ticks, so a high rate needs longer ones.

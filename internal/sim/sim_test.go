@@ -42,7 +42,7 @@ func TestSeeds(t *testing.T) {
 		"sim: writes resume before an old image has caught up",
 		"checkpoint replaces the log", "rebuild: a checkpoint slipped away", "rebuild: repaired a blob",
 		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
-		"store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
+		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"store: skipped to a bookmark", "store: bookmark passed over",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",

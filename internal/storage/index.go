@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -79,8 +80,9 @@ func (s *Store) indexed(v *view) bool { return s.covers(v.oldest(), v.open.End()
 // A gap is a segment that the index does not cover.
 type gap struct {
 	segment.Span
-	image *segment.Image
-	ref   blob.Ref // if there is no image
+	image    *segment.Image
+	ref      blob.Ref  // if there is no image
+	contents io.Reader // the blob's, if they are at hand
 }
 
 // gaps returns the newest gap that can be filled, if any, and whether there is one
@@ -149,7 +151,12 @@ func (s *Store) fill(g *gap) error {
 			take(ids)
 			return err
 		}
-		err := segment.ScanIDs(s.blobs.Stream(g.ref), g.Span, take)
+		if g.contents != nil {
+			s.options.Probe("store: copied segment indexed from memory")
+		} else {
+			g.contents = s.blobs.Stream(g.ref)
+		}
+		err := segment.ScanIDs(g.contents, g.Span, take)
 		if errors.Is(err, segment.ErrDamaged) {
 			s.blobs.MarkDamaged(g.ref)
 		}

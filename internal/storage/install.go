@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -81,9 +82,13 @@ func (s *Store) Abandon() {
 	}
 }
 
+// Fresh has the contents of segments that were copied a moment ago, and are still in
+// memory. To read them back would be a third of all that a copy asks of disks.
+type Fresh map[blob.Ref]io.Reader
+
 // IndexCopied takes in some of the aim's blobs that have arrived, so that little is left
 // for Install: some accounts, or a few segments' ids. It returns how many blobs were waiting.
-func (s *Store) IndexCopied() (waiting int, err error) {
+func (s *Store) IndexCopied(fresh Fresh) (waiting int, err error) {
 	_, aim := s.newestAndAim()
 	if aim == nil {
 		return 0, nil
@@ -98,7 +103,7 @@ func (s *Store) IndexCopied() (waiting int, err error) {
 	var gaps []*gap
 	for _, listed := range slices.Backward(aim.manifest.Segments) {
 		if s.blobs.Has(listed.Ref) && !s.covers(listed.First, listed.End()) {
-			gaps = append(gaps, &gap{Span: listed.Span, ref: listed.Ref})
+			gaps = append(gaps, &gap{Span: listed.Span, ref: listed.Ref, contents: fresh[listed.Ref]})
 		}
 	}
 	if len(gaps) == 0 {

@@ -361,7 +361,7 @@ func (r *trial) copy(count int) error {
 			return err
 		}
 		if r.rng.IntN(3) > 0 {
-			if _, err := r.store.IndexCopied(); err != nil {
+			if _, err := r.store.IndexCopied(nil); err != nil {
 				return err
 			}
 		}

@@ -232,7 +232,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 
 	s = open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), tiny)
 	check(t, s.collect())
-	for must(s.IndexCopied()) > 0 {
+	for must(s.IndexCopied(nil)) > 0 {
 	}
 	if err := s.Install(c); !errors.Is(err, ErrDamaged) || s.State().Position != 0 {
 		t.Fatalf("installing without the accounts gave %v", err)
@@ -522,10 +522,10 @@ func TestLargeSegmentsAreIndexedSeveralAtATime(t *testing.T) {
 	for _, ref := range slices.Concat(plan.Segments, plan.State) {
 		must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 	}
-	if before, after := must(s.IndexCopied()), must(s.IndexCopied()); before != len(plan.Segments) || after != before-maxIndexers {
+	if before, after := must(s.IndexCopied(nil)), must(s.IndexCopied(nil)); before != len(plan.Segments) || after != before-maxIndexers {
 		t.Errorf("of %d segments, %d were waiting, and then %d", len(plan.Segments), before, after)
 	}
-	for must(s.IndexCopied()) > 0 {
+	for must(s.IndexCopied(nil)) > 0 {
 	}
 	check(t, s.Install(c))
 	for n := uint64(0); n < 9*entries; n += 997 {
