@@ -87,6 +87,8 @@ type Local struct {
 	Room    bool // Learn can take more
 	Leading bool
 	Resting bool // it takes fewer writes so that a replica can catch up
+	// Bystander says that the replica is so far from the primary that commits go without it.
+	Bystander bool
 	// LiveBytes counts the bytes of all entries appended.
 	LiveBytes int64
 	// CommitLatency is the worst since the last tick, or zero if none was seen.

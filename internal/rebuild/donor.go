@@ -103,6 +103,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
 		Live: d.live, Ceiling: a.ceilingFor(from),
 		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(), Resting: a.local.Resting,
+		Bystander: a.local.Bystander,
 	}.encode())
 }
 

@@ -52,6 +52,7 @@ type offer struct {
 	Copying     bool // it is itself being rebuilt
 	Strained    bool // its commits have slowed since the copying began
 	Resting     bool // it is the primary, and takes fewer writes so that a replica can catch up
+	Bystander   bool // it is so far from the primary that commits go without it
 }
 
 // A ticket goes out with a request and comes back with the reply.
@@ -117,7 +118,7 @@ func (m offer) encode() []byte {
 	b = m.Leased.Append(m.Checkpoint.Append(appendNumbers(b, m.First, m.Last)))
 	b = appendNumbers(b, m.Live, m.Ceiling)
 	b = wire.AppendBool(wire.AppendBool(b, m.Leading), m.Copying)
-	return wire.AppendBool(wire.AppendBool(b, m.Strained), m.Resting)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, m.Strained), m.Resting), m.Bystander)
 }
 
 func readOffer(r *wire.Reader) offer {
@@ -125,7 +126,7 @@ func readOffer(r *wire.Reader) offer {
 		Sent: readNumber[time.Duration](r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r),
 		Checkpoint: storage.ReadCheckpoint(r), Leased: storage.ReadCheckpoint(r),
 		Live: readNumber[int64](r), Ceiling: readNumber[int64](r),
-		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(), Resting: r.Bool(),
+		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(), Resting: r.Bool(), Bystander: r.Bool(),
 	}
 }
 

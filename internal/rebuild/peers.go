@@ -20,6 +20,8 @@ const (
 	// levelling is the part of the lesser rate that moves in a second from the most
 	// burdened flow to the least, while it has over half as much again.
 	levelling = 0.15
+	// bystanderShares is how many times as much is asked of a donor that no commit waits for.
+	bystanderShares = 8
 	// easing is the part of its rate that a flow loses in a second, for a cause that is
 	// not its path's. The knee stays, to be returned to as soon as the cause has gone.
 	easing = 0.7
@@ -66,6 +68,15 @@ func (p *peer) fresh(now time.Duration) bool { return now < p.freshUntil }
 func (p *peer) capped() bool {
 	return p.offer.Ceiling > 0 && p.flow.throttle.rate >= 0.9*float64(p.offer.Ceiling)
 }
+
+func (p *peer) shares() float64 {
+	if p.offer.Bystander {
+		return bystanderShares
+	}
+	return 1
+}
+
+func (p *peer) burden() float64 { return p.flow.throttle.burden() / p.shares() }
 
 func (p *peer) hasEntry(now time.Duration, i vsr.Index) bool {
 	refused := now < p.lacks.until && p.lacks.first <= i && i <= p.lacks.last
@@ -175,9 +186,12 @@ func (s *peers) reserved(now time.Duration, p *peer) bool {
 }
 
 // leads reports whether q is a near follower in good form, to which far ones yield.
-// One whose machine is busy would supply the whole copy at its clients' expense.
+// One whose machine is busy would supply the whole copy at its clients' expense, and one
+// that commits wait for would do so at everybody's, where a bystander could spare them.
 func (s *peers) leads(now time.Duration, q *peer) bool {
-	return q.near && q.engaged && q.fresh(now) && now >= max(q.flow.slowUntil, q.busyUntil) && !q.capped() && s.class(now, q) == follower
+	bystander := func(p *peer) bool { return p.offer.Bystander && s.class(now, p) == follower }
+	return q.near && q.engaged && q.fresh(now) && now >= max(q.flow.slowUntil, q.busyUntil) && !q.capped() &&
+		s.class(now, q) == follower && (q.offer.Bystander || !s.any(now, bystander))
 }
 
 // yielding reports whether p is to leave the link to a near follower. It still
@@ -294,7 +308,7 @@ func (s *peers) rate() (sum float64) {
 
 // engage gives p's flow a rate, if it has none. The first donor gets enough to
 // gain on the log at once. The link may be full by the time of a later one, which
-// therefore takes an equal part of the others' rates, or starts small if it yields.
+// therefore takes its part of the others' rates, or starts small if it yields.
 func (s *peers) engage(now time.Duration, config Config, p *peer) {
 	if p.engaged {
 		return
@@ -307,12 +321,16 @@ func (s *peers) engage(now time.Duration, config Config, p *peer) {
 		rate /= 32
 	default:
 		engaged := slices.DeleteFunc(slices.Clone(s.all), func(q *peer) bool { return !q.engaged })
-		parts := float64(len(engaged) + 1)
+		shares := p.shares()
 		for _, q := range engaged {
-			q.flow.throttle.rate *= 1 - 1/parts
-			q.flow.throttle.knee *= 1 - 1/parts
+			shares += q.shares()
 		}
-		rate /= parts
+		part := p.shares() / shares
+		for _, q := range engaged {
+			q.flow.throttle.rate *= 1 - part
+			q.flow.throttle.knee *= 1 - part
+		}
+		rate *= part
 	}
 	p.flow.throttle.rate, p.flow.throttle.knee, p.engaged = rate, 0, true
 	s.share(now, config)
@@ -352,25 +370,25 @@ func (s *peers) tick(now time.Duration, config Config, strained, swamped bool) {
 // level moves flows toward equal burdens, unless some yield. Left to contend, the flow
 // with most jitter is the last to see each queue, and the busiest donor ends up with all.
 func (s *peers) level(now, elapsed time.Duration) {
-	var least, most *throttle
+	var least, most *peer
 	for _, p := range s.all {
-		t := &p.flow.throttle
 		if !p.engaged {
 			continue
 		} else if s.yielding(now, p) {
 			return
 		}
-		if most == nil || t.burden() > most.burden() {
-			most = t
+		if most == nil || p.burden() > most.burden() {
+			most = p
 		}
-		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && !p.offer.Strained && !t.full()
-		if willing && (least == nil || t.burden() < least.burden()) {
-			least = t
+		willing := p.flow.hungry(now) && now >= p.flow.slowUntil && !p.capped() && !p.offer.Strained && !p.flow.throttle.full()
+		if willing && (least == nil || p.burden() < least.burden()) {
+			least = p
 		}
 	}
 	if least != nil && most.burden() > 1.5*least.burden() {
-		moved := min(least.rate, most.rate) * levelling * elapsed.Seconds()
-		most.rate, least.rate = most.rate-moved, least.rate+moved
+		from, to := &most.flow.throttle, &least.flow.throttle
+		moved := min(from.rate, to.rate) * levelling * elapsed.Seconds()
+		from.rate, to.rate = from.rate-moved, to.rate+moved
 	}
 }
 

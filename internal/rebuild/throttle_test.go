@@ -27,6 +27,7 @@ type path struct {
 	strained       bool
 	swamped        bool
 	resting        bool
+	bystanders     [vsr.MaxSlots]bool
 	strainedDonors [vsr.MaxSlots]bool
 	buffer         time.Duration // if set, the longest that the queue can be: TCP holds back the rest
 	config         Config
@@ -107,7 +108,7 @@ func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	if p.noise != nil && p.now%tick == 0 {
 		arrival += p.noise(slot)
 	}
-	if o := (offer{Sent: p.now, Live: int64(p.live), Resting: p.resting, Strained: p.strainedDonors[slot]}); p.now%tick == 0 {
+	if o := (offer{Sent: p.now, Live: int64(p.live), Resting: p.resting, Strained: p.strainedDonors[slot], Bystander: p.bystanders[slot]}); p.now%tick == 0 {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.peers.hear(p.now, donor, o) })
 	}
 	for donor.fresh(p.now) && !p.peers.reserved(p.now, donor) && donor.flow.hasRoom() {
@@ -223,6 +224,19 @@ func TestFarDonorsYieldToANearOneUnlessItCrawls(t *testing.T) {
 		t.Errorf("the near donor sent only %.2f", r.bySlot[2])
 	}
 	p.limits[2] = gigabit / 10
+	p.run(10 * time.Second)
+	p.run(20*time.Second).expect(t, 0.85, 2*time.Millisecond)
+}
+
+func TestADonorThatNoCommitWaitsForDoesMostOfTheWorkUnlessItCrawls(t *testing.T) {
+	p := newPath(gigabit, 1, 2, 4)
+	p.bystanders[4] = true
+	p.run(5 * time.Second)
+	r := p.run(30 * time.Second)
+	if r.expect(t, 0.88, 2*time.Millisecond); r.bySlot[4] < 0.6 {
+		t.Errorf("the shares are %.2f", r.bySlot[:len(sites)])
+	}
+	p.limits[4] = gigabit / 10
 	p.run(10 * time.Second)
 	p.run(20*time.Second).expect(t, 0.85, 2*time.Millisecond)
 }

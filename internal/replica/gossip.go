@@ -23,6 +23,7 @@ type gossip struct {
 	marks      []Mark // this replica's latest
 
 	outplacedSince time.Duration // zero unless another replica would lead better
+	bystander      bool          // the primary has a quorum well before it hears from this replica
 	lag            lag
 }
 
@@ -99,6 +100,8 @@ func (r *Replica) tickGossip() {
 		}
 		r.env.SendUrgent(slot, m.append(header(beaconChannel, r.state.Sender)))
 	}
+	primary := &g.peers[r.state.Primary]
+	g.bystander = r.state.InTouch && r.reachable(primary) && primary.samples > 0 && clearlyNearer(primary.Reach, primary.roundTrip())
 	r.compareMarks()
 	r.reviewLag()
 	r.protocol.SetElectionTimeout(r.electionTimeout())

@@ -33,6 +33,6 @@ func (r *Replica) local() rebuild.Local {
 	return rebuild.Local{
 		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, Resting: r.courtesy.rest > 0,
 		Behind: s.Behind, Blocked: r.executor.blocked, Room: s.UnwrittenBytes < backlogBytes,
-		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency,
+		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency, Bystander: r.gossip.bystander,
 	}
 }

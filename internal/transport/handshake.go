@@ -23,9 +23,9 @@ import (
 const (
 	// A release that changes what frames mean raises the newest version, and keeps
 	// speaking the one before, so that it can be rolled in one replica at a time.
-	// Version 1 was never released.
-	oldestVersion = 3
-	newestVersion = 3
+	// Versions 1 to 3 were never released.
+	oldestVersion = 4
+	newestVersion = 4
 
 	helloMagic       = "LLog"
 	helloBytes       = len(helloMagic) + 5
