@@ -94,6 +94,18 @@ func (f *filter) addBesideReaders(entries []entry) {
 	}
 }
 
+// appendWords appends the words that sift will load, if the filter is in memory.
+func (f *filter) appendWords(list []*uint64, questions []question) []*uint64 {
+	if f.resident() {
+		words := view[uint64](f.bytes)
+		for i := range questions {
+			index, _ := f.locate(questions[i].hash)
+			list = append(list, &words[index])
+		}
+	}
+	return list
+}
+
 // sift appends to passed the questions that the filter cannot rule out. The two
 // slices may start at the same place.
 //

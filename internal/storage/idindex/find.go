@@ -175,11 +175,29 @@ func (s *search) askThroughGates(runs []*run) {
 			questions, rest = siftAll(g.filters[:], &s.admitted, questions), reaching(runs, g.span.end)
 		}
 		if len(questions) > 0 {
-			for _, r := range runs[:len(runs)-len(rest)] {
-				s.ask(r, scattered, questions)
-			}
+			s.askEach(runs[:len(runs)-len(rest)], questions)
 		}
 		runs = rest
+	}
+}
+
+// askEach puts the same scattered questions to some runs. Behind a gate there are many
+// runs and few questions, so it is across runs that the cache misses must overlap.
+func (s *search) askEach(runs []*run, questions []question) {
+	var memory [2 * groupSize]*uint64
+	for group := range slices.Chunk(runs, max(2*groupSize/len(questions), 1)) {
+		if len(group) > 1 {
+			words := memory[:0]
+			for _, r := range group {
+				words = r.sections[scattered].filters[0].appendWords(words, questions)
+			}
+			for _, word := range words {
+				prefetch(word)
+			}
+		}
+		for _, r := range group {
+			s.ask(r, scattered, questions)
+		}
 	}
 }
 

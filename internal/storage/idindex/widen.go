@@ -76,6 +76,9 @@ func (x *Index) tendGates() (more bool, err error) {
 		if x.chores.flushWaits || !x.pacer.allows() {
 			return false, nil
 		}
+		if w.saving == nil {
+			urgency = 1 // every id asks the run meanwhile
+		}
 		x.pacer.spend(int(float64(w.stepBytes) / max(urgency, leastUrgency)))
 	}
 	if w.saving != nil {
