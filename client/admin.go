@@ -75,6 +75,14 @@ func (c *Client) SetRetention(ctx context.Context, bytes int64, age time.Duratio
 	})
 }
 
+// SetMaxAccounts changes how many accounts may be opened. It closes none.
+func (c *Client) SetMaxAccounts(ctx context.Context, limit int64) error {
+	return c.askAny(ctx, func(ctx context.Context, admin ledgerlogv1connect.AdminServiceClient) error {
+		_, err := admin.SetMaxAccounts(ctx, connect.NewRequest(&pb.SetMaxAccountsRequest{MaxAccounts: limit}))
+		return err
+	})
+}
+
 // SetRebuildCeiling limits the rate of rebuilding at every address, until that
 // replica restarts. Zero is no limit. The error names each one that was missed.
 func (c *Client) SetRebuildCeiling(ctx context.Context, bytesPerSecond int64) error {

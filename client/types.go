@@ -153,8 +153,9 @@ const (
 	CurrencyMismatch     = Outcome(ledger.CurrencyMismatch)
 	Overflow             = Outcome(ledger.Overflow) // a balance would not fit in 64 bits
 	SameAccount          = Outcome(ledger.SameAccount)
-	AccountExists        = Outcome(ledger.AccountExists) // opened by an operation that has since expired
-	IDConflict           = Outcome(ledger.IDConflict)    // the id was first used with another body; nothing moved
+	AccountExists        = Outcome(ledger.AccountExists)   // opened by an operation that has since expired
+	TooManyAccounts      = Outcome(ledger.TooManyAccounts) // not opened: the ledger holds as many as it may
+	IDConflict           = Outcome(ledger.IDConflict)      // the id was first used with another body; nothing moved
 )
 
 func (o Outcome) String() string { return ledger.Outcome(o).String() }

@@ -82,6 +82,12 @@ groups:
         annotations:
           summary: "The 99th percentile of commits on {{ $labels.cluster }} is above 100 ms."
 
+      - alert: LedgerlogAccountsRunningOut
+        expr: max by (cluster) (ledgerlog_accounts / ledgerlog_max_accounts) > 0.8
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }} will soon refuse new accounts. See `ledgerlog set max-accounts`."
+
       - alert: LedgerlogCertificateExpiring
         expr: ledgerlog_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

@@ -11,6 +11,7 @@ import (
 
 type setVerb struct {
 	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. A retry is recognised only while its first operation is kept."`
+	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 66 bytes of every replica's memory."`
 	RebuildCeiling ceilingVerb   `cmd:"" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 
@@ -42,6 +43,24 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 	} else {
 		fmt.Printf("History now expires when it is %s.\n", strings.Join(limits, " or "))
 	}
+	return nil
+}
+
+type accountsVerb struct {
+	Limit int64 `arg:"" help:"Such as 200000000."`
+	target
+}
+
+func (v *accountsVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SetMaxAccounts(ctx, v.Limit); err != nil {
+		return err
+	}
+	fmt.Printf("Accounts can now be opened until there are %d.\n", v.Limit)
 	return nil
 }
 

@@ -98,6 +98,7 @@ var attempts = map[pki.Role]map[string]attempt{
 	pki.RoleAdmin: {
 		"json init":      overHTTP("/ledgerlog.v1.AdminService/Init"),
 		"json retention": overHTTP("/ledgerlog.v1.AdminService/SetRetention"),
+		"json accounts":  overHTTP("/ledgerlog.v1.AdminService/SetMaxAccounts"),
 		"json ceiling":   overHTTP("/ledgerlog.v1.AdminService/SetRebuildCeiling"),
 		"client retention": overClient(func(ctx context.Context, c *client.Client) error {
 			return c.SetRetention(ctx, 0, 0)

@@ -62,13 +62,14 @@ const (
 )
 
 // Log holds what all replicas must agree on. It is read once, by `init`, which
-// writes it into the log. Retention can be changed later with `ledgerlog set retention`.
+// writes it into the log. `ledgerlog set` can change retention and MaxAccounts later.
 type Log struct {
 	SegmentSize        Size     `toml:"segment_size,omitempty"`
 	CheckpointInterval Size     `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
 	ChunkSize          Size     `toml:"chunk_size,omitempty"`          // the unit of copying and repair
 	RetainSize         Size     `toml:"retain_size,omitempty"`         // zero keeps everything
 	RetainAge          Duration `toml:"retain_age,omitempty"`          // likewise
+	MaxAccounts        int64    `toml:"max_accounts,omitempty"`
 }
 
 // Storage bounds what one replica uses.

@@ -162,7 +162,7 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 // add appends an account to the columns, but not to the table.
 func (a *Accounts) add(t terms) {
 	if uint64(a.directory.count) == math.MaxUint32 {
-		panic("ledger: more accounts than ordinals") // 200 GB of memory come first
+		panic("ledger: more accounts than ordinals") // the store's limit comes first
 	}
 	if a.directory.count%pageAccounts == 0 {
 		a.directory.pages = append(a.directory.pages, a.termsArena.next())

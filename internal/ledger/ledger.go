@@ -58,15 +58,17 @@ const (
 	// IDConflict answers an operation whose id was first used with another body.
 	// It moves nothing, takes no position, and is never recorded.
 	IDConflict
+	// TooManyAccounts refuses an opening when the ledger holds as many as it may.
+	TooManyAccounts
 )
 
 func (o Outcome) String() string {
-	if o < Applied || o > IDConflict {
+	if o < Applied || o > TooManyAccounts {
 		return fmt.Sprintf("outcome-%d", uint8(o))
 	}
 	return [...]string{
 		"applied", "insufficient-funds", "unknown-debit-account", "unknown-credit-account",
-		"currency-mismatch", "overflow", "same-account", "account-exists", "id-conflict",
+		"currency-mismatch", "overflow", "same-account", "account-exists", "id-conflict", "too-many-accounts",
 	}[o-Applied]
 }
 

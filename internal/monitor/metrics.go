@@ -77,6 +77,7 @@ func (s scrape) storage() {
 	s.gauge("position", "The last operation executed here.", float64(s.Position))
 	s.gauge("oldest_position", "The first operation retained, where the duplicate window begins.", float64(s.Oldest))
 	s.gauge("accounts", "Accounts that have been opened.", float64(s.Accounts))
+	s.gauge("max_accounts", "Accounts that may be opened.", float64(s.MaxAccounts))
 	s.gauge("retained_bytes", "The size of retained history.", float64(s.RetainedBytes))
 	s.counter("log_bytes_total", "Entries appended to the log.", s.Counters.LogBytes)
 	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))

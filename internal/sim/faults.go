@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -355,6 +356,9 @@ func (w *world) meddle(_ *task, m *machine) {
 		w.found(p)
 	case 1:
 		settings := drawSettings(w.rand)
+		if w.chance(0.3) {
+			settings = storage.Settings{MaxAccounts: int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))}
+		}
 		w.note("%v is given the settings %+v", p, settings)
 		p.input(func() { p.replica.Configure(settings, func(error) {}) })
 	case 2:

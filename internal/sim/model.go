@@ -15,6 +15,7 @@ type model struct {
 	uses     map[ledger.ID][]ledger.Position
 	accounts map[ledger.ID][]version
 	opened   []ledger.ID // in order
+	limit    int64       // on those; zero is none
 }
 
 // A version is an account from a position on.
@@ -74,6 +75,8 @@ func (m *model) decide(op ledger.Op, at ledger.Position) (ledger.Outcome, []*led
 	if op.Kind == ledger.OpenAccount {
 		if m.account(op.ID, at) != nil {
 			return ledger.AccountExists, nil
+		} else if m.limit > 0 && int64(len(m.opened)) >= m.limit {
+			return ledger.TooManyAccounts, nil
 		}
 		return ledger.Applied, []*ledger.Account{{ID: op.ID, Currency: op.Currency, Overdraft: op.Overdraft}}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -73,6 +74,11 @@ func (w *world) execute(e *vsr.Entry) {
 			op.Debit, op.Credit = opened[named.Debit-1], opened[named.Credit-1]
 		}
 		w.committed(op, t.execute(op, e.Time, t.oldest()))
+	}
+	if e.Kind == vsr.KindFounding || e.Kind == vsr.KindSettings {
+		settings, err := storage.DecodeSettings(e.Body)
+		must(err)
+		t.limit = cmp.Or(settings.MaxAccounts, t.limit)
 	}
 	for done := 0; done == 0; {
 		var err error

@@ -51,6 +51,7 @@ type Replica struct {
 
 	StateHash       string        `json:"state_hash"`
 	Accounts        int64         `json:"accounts"`
+	MaxAccounts     int64         `json:"max_accounts"`
 	RetainedBytes   int64         `json:"retained_bytes"`   // segments
 	CheckpointBytes int64         `json:"checkpoint_bytes"` // the newest checkpoint, with its segments
 	RetainBytes     int64         `json:"retain_bytes"`

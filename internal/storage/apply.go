@@ -133,7 +133,7 @@ func (s *Store) execute() (count int) {
 		m.advance(e.Entry, e.abridged)
 		settings := m.settings
 		if e.settings != nil {
-			settings = *e.settings
+			settings = settings.Amend(*e.settings)
 		}
 		checkpointed = m.checkpointDue(e.Kind)
 		if size := m.open.Span().Size; size >= m.settings.SegmentBytes || checkpointed && size > 0 {

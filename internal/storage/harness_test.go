@@ -136,6 +136,7 @@ type model struct {
 	records  []ledger.Record
 	latest   map[ledger.ID]ledger.Position
 	accounts map[ledger.ID]ledger.Account
+	limit    int64 // on those; zero is none
 }
 
 func (m *model) submit(op ledger.Op, time int64, oldest ledger.Position) ledger.Receipt {
@@ -154,6 +155,8 @@ func (m *model) submit(op ledger.Op, time int64, oldest ledger.Position) ledger.
 func (m *model) execute(op ledger.Op) ledger.Outcome {
 	if _, exists := m.accounts[op.ID]; op.Kind == ledger.OpenAccount && exists {
 		return ledger.AccountExists
+	} else if op.Kind == ledger.OpenAccount && m.limit > 0 && int64(len(m.accounts)) >= m.limit {
+		return ledger.TooManyAccounts
 	} else if op.Kind == ledger.OpenAccount {
 		m.accounts[op.ID] = ledger.Account{ID: op.ID, Currency: op.Currency, Overdraft: op.Overdraft}
 		return ledger.Applied

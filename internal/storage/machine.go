@@ -77,13 +77,20 @@ func (m *machine) view() *view {
 // execute carries out and records a first-time operation.
 func (m *machine) execute(op *ledger.Op, route ledger.Route, time int64) ledger.Receipt {
 	position := m.open.Span().End()
-	outcome := m.accounts.Execute(op, &route)
+	outcome := ledger.TooManyAccounts
+	if op.Kind != ledger.OpenAccount || m.hasRoomFor(op.ID) {
+		outcome = m.accounts.Execute(op, &route)
+	}
 	parties := route.Parties
 	m.open.Append(op, parties, outcome, time)
 	if parties.Known() {
 		m.hash.add(uint64(m.accounts.Balance(parties.Debit)) ^ bits.RotateLeft64(uint64(m.accounts.Balance(parties.Credit)), 32))
 	}
 	return ledger.Receipt{Position: position, Time: time, Outcome: outcome}
+}
+
+func (m *machine) hasRoomFor(account ledger.ID) bool {
+	return int64(m.accounts.Directory().Len()) < m.settings.AccountLimit() || m.accounts.Get(account) != nil
 }
 
 // advance ends the execution of an entry.

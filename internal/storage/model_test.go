@@ -45,7 +45,7 @@ func TestAgainstModel(t *testing.T) {
 		"store: skipped to a bookmark", "store: bookmark passed over", "store: damage on the way to a bookmark",
 		"installed", "repaired", "execution met damage",
 	}
-	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
+	for outcome := ledger.Applied; outcome <= ledger.TooManyAccounts; outcome++ {
 		wanted = append(wanted, outcome.String())
 	}
 	for _, name := range wanted {
@@ -93,6 +93,9 @@ func makeTruth(t *testing.T, rng *rand.Rand, reached map[string]int) *truth {
 			e = log.next(vsr.KindFounding, randomSettings(rng))
 		case draw == 0:
 			e = log.next(vsr.KindSettings, randomSettings(rng))
+		case draw == 4 && rng.IntN(4) == 0:
+			m.limit = 1 + rng.Int64N(int64(load.accounts))
+			e = log.next(vsr.KindSettings, Settings{MaxAccounts: m.limit}.Encode())
 		case draw < 4 || i == 99:
 			e = log.next([]vsr.Kind{vsr.KindCheckpoint, vsr.KindNoop, vsr.KindSeat}[i%3], nil)
 		default:

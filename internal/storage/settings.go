@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -25,9 +27,35 @@ type Settings struct {
 	RetainBytes int64
 	// RetainAge bounds the window likewise, by the log's clock. Either limit is enough.
 	RetainAge time.Duration
+	// MaxAccounts is how many may be opened, since all are in memory. Zero means
+	// [DefaultMaxAccounts]. See [Settings.Amend] for how it is changed.
+	MaxAccounts int64
 }
 
-const settingsVersion = 1
+// DefaultMaxAccounts take 6.6 GB.
+const DefaultMaxAccounts = 100_000_000
+
+// Settings are in the first format unless they need the second, which adds MaxAccounts.
+// So a release that knows only the first writes the same checkpoints.
+const firstSettingsVersion, settingsVersion = 1, 2
+
+// AccountLimit returns how many accounts may be opened.
+func (s Settings) AccountLimit() int64 { return cmp.Or(s.MaxAccounts, DefaultMaxAccounts) }
+
+// Amend returns the settings that follow an entry. One without MaxAccounts leaves that as
+// it is, and one with nothing else leaves the rest, so neither kind can undo the other.
+func (s Settings) Amend(entry Settings) Settings {
+	limit := cmp.Or(entry.MaxAccounts, s.MaxAccounts)
+	if !entry.onlyLimitsAccounts() {
+		s = entry
+	}
+	s.MaxAccounts = limit
+	return s
+}
+
+func (s Settings) onlyLimitsAccounts() bool {
+	return s.MaxAccounts != 0 && s == Settings{MaxAccounts: s.MaxAccounts}
+}
 
 // DefaultSettings keep everything for ever.
 func DefaultSettings() Settings {
@@ -36,6 +64,11 @@ func DefaultSettings() Settings {
 
 // Validate reports the first setting that is out of range.
 func (s Settings) Validate() error {
+	if s.MaxAccounts < 0 || s.MaxAccounts > math.MaxUint32 {
+		return fmt.Errorf("the limit of %d accounts is out of range: choose one from 1 to %d", s.MaxAccounts, uint32(math.MaxUint32))
+	} else if s.onlyLimitsAccounts() {
+		return nil
+	}
 	for _, limit := range [...]struct {
 		name               string
 		value, least, most int64
@@ -58,9 +91,13 @@ func (s Settings) Validate() error {
 
 // Encode returns the body of an entry that sets s.
 func (s Settings) Encode() []byte {
-	b := []byte{settingsVersion}
+	b := []byte{firstSettingsVersion}
 	for _, field := range [...]int64{s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, int64(s.RetainAge)} {
 		b = binary.AppendVarint(b, field)
+	}
+	if s.MaxAccounts != 0 {
+		b[0] = settingsVersion
+		b = binary.AppendVarint(b, s.MaxAccounts)
 	}
 	return b
 }
@@ -68,12 +105,16 @@ func (s Settings) Encode() []byte {
 // DecodeSettings decodes and validates what [Settings.Encode] wrote.
 func DecodeSettings(b []byte) (Settings, error) {
 	r := wire.NewReader(b)
-	if version := r.Byte(); r.Err() == nil && version != settingsVersion {
+	version := r.Byte()
+	if r.Err() == nil && version != firstSettingsVersion && version != settingsVersion {
 		return Settings{}, fmt.Errorf("settings have format version %d, and this release reads %d: upgrade it", version, settingsVersion)
 	}
 	s := Settings{
 		SegmentBytes: r.Varint(), CheckpointBytes: r.Varint(), ChunkBytes: r.Varint(),
 		RetainBytes: r.Varint(), RetainAge: time.Duration(r.Varint()),
+	}
+	if version == settingsVersion {
+		s.MaxAccounts = r.Varint()
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

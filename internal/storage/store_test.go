@@ -273,7 +273,7 @@ func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	for want, e := range map[string]*vsr.Entry{
 		"does not follow": stranger.next(vsr.KindNoop, nil),
 		"malformed":       (&chain{head: log.head}).next(vsr.KindOperations, append(new(opening(5)).Append(nil), 9)),
-		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{2}),
+		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{settingsVersion + 1}),
 	} {
 		if done, _, err := s.Apply([]*vsr.Entry{e}, true); done != 0 || err == nil || !strings.Contains(err.Error(), want) || s.State() != before {
 			t.Errorf("did %d entries, %v; want %q", done, err, want)

@@ -157,7 +157,9 @@ func (a *auditor) check(record *segment.Record) error {
 			return fmt.Errorf("position %d names an account that does not exist", record.Position)
 		}
 	}
-	if a.replayed != nil {
+	// History does not say what the limit on accounts was at the time.
+	limited := record.Outcome == ledger.TooManyAccounts && record.Op.Kind == ledger.OpenAccount
+	if a.replayed != nil && (!limited || a.replayed.Get(record.Op.ID) != nil) {
 		if outcome := a.replayed.Execute(&record.Op, new(ledger.Route)); outcome != record.Outcome {
 			return fmt.Errorf("position %d is recorded as %v, but executing it gives %v", record.Position, record.Outcome, outcome)
 		}

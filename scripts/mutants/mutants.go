@@ -113,6 +113,7 @@ var mutants = []mutant{
 	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `append(ids, r.Op.ID)`, `append(ids, ledger.ID{})`}}},
 	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointTime, b.EntryBytes`, `= b.CheckpointTime, 0`}}},
 	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.State().Checkpoint.Manifest || `, ``}}},
+	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"storage/machine.go", "\tm := machine{\n", "\tsettings.MaxAccounts = 0\n\tm := machine{\n"}}},
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 

@@ -298,7 +298,7 @@ func (r *Replica) Found(context.Context, storage.Settings) (vsr.LogID, error) {
 func (r *Replica) Configure(_ context.Context, settings storage.Settings) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.settings = settings
+	r.settings = r.settings.Amend(settings)
 	return nil
 }
 

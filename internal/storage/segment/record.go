@@ -37,6 +37,8 @@ const (
 	compact = 1 << 4
 	// hasMemoLength: the length differs from that of the block's last compact record.
 	hasMemoLength = 1 << 5
+	// tooManyAccounts is the one outcome for which the low bits have no room.
+	tooManyAccounts = 1 << 6
 
 	idBytes        = len(ledger.ID{})
 	minRecordBytes = 1 + 16 + 3
@@ -50,7 +52,9 @@ type coder struct {
 
 func (c *coder) append(b []byte, op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, time int64) []byte {
 	tagAt := len(b)
-	b = append(b, byte(outcome-1))
+	if b = append(b, byte(outcome-1)); outcome == ledger.TooManyAccounts {
+		b[tagAt] = tooManyAccounts
+	}
 	if time != c.time {
 		b[tagAt] |= hasTime
 		b, c.time = binary.AppendVarint(b, time-c.time), time
@@ -72,7 +76,7 @@ func (c *coder) append(b []byte, op *ledger.Op, parties ledger.Parties, outcome 
 
 // decode reads the record at the front of b, all but its position.
 func (c *coder) decode(b []byte, r *Record) (rest []byte, ok bool) {
-	if len(b) < minRecordBytes || b[0] >= 2*hasMemoLength {
+	if len(b) < minRecordBytes || b[0]&^hasTime > tooManyAccounts {
 		return nil, false
 	}
 	tag, b := b[0], b[1:]
@@ -83,7 +87,9 @@ func (c *coder) decode(b []byte, r *Record) (rest []byte, ok bool) {
 		}
 		b, c.time = b[n:], c.time+delta
 	}
-	r.Time, r.Outcome = c.time, ledger.Outcome(tag&outcomeMask+1)
+	if r.Time, r.Outcome = c.time, ledger.Outcome(tag&outcomeMask+1); tag&tooManyAccounts != 0 {
+		r.Outcome = ledger.TooManyAccounts
+	}
 	if tag&compact != 0 {
 		return c.decodeCompact(b, tag, r)
 	}

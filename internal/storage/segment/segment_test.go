@@ -123,7 +123,7 @@ func FuzzFile(f *testing.F) {
 		// No fuzzer gets past a checksum, so try the bytes as a bare block too.
 		records, _ := span.decodeBlock(nil, 0, data, first, span.End())
 		for _, r := range records {
-			if r.Op.ID != (ledger.ID{}) && r.Op.Validate() != nil || r.Outcome >= ledger.IDConflict {
+			if r.Op.ID != (ledger.ID{}) && r.Op.Validate() != nil || r.Outcome == ledger.IDConflict || r.Outcome > ledger.TooManyAccounts {
 				t.Fatalf("decoded %+v", r)
 			}
 		}

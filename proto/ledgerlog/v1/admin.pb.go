@@ -275,6 +275,86 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
+type SetMaxAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxAccounts   int64                  `protobuf:"varint,1,opt,name=max_accounts,json=maxAccounts,proto3" json:"max_accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxAccountsRequest) Reset() {
+	*x = SetMaxAccountsRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxAccountsRequest) ProtoMessage() {}
+
+func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
+func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
+	if x != nil {
+		return x.MaxAccounts
+	}
+	return 0
+}
+
+type SetMaxAccountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxAccountsResponse) Reset() {
+	*x = SetMaxAccountsResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxAccountsResponse) ProtoMessage() {}
+
+func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
+func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
 type SetRebuildCeilingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero is no limit.
@@ -285,7 +365,7 @@ type SetRebuildCeilingRequest struct {
 
 func (x *SetRebuildCeilingRequest) Reset() {
 	*x = SetRebuildCeilingRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +377,7 @@ func (x *SetRebuildCeilingRequest) String() string {
 func (*SetRebuildCeilingRequest) ProtoMessage() {}
 
 func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +390,7 @@ func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildCeilingRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildCeilingRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetRebuildCeilingRequest) GetBytesPerSecond() int64 {
@@ -328,7 +408,7 @@ type SetRebuildCeilingResponse struct {
 
 func (x *SetRebuildCeilingResponse) Reset() {
 	*x = SetRebuildCeilingResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +420,7 @@ func (x *SetRebuildCeilingResponse) String() string {
 func (*SetRebuildCeilingResponse) ProtoMessage() {}
 
 func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +433,7 @@ func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildCeilingResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildCeilingResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -371,14 +451,18 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\fretain_bytes\x18\x01 \x01(\x03R\vretainBytes\x128\n" +
 	"\n" +
 	"retain_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\"\x16\n" +
-	"\x14SetRetentionResponse\"D\n" +
+	"\x14SetRetentionResponse\":\n" +
+	"\x15SetMaxAccountsRequest\x12!\n" +
+	"\fmax_accounts\x18\x01 \x01(\x03R\vmaxAccounts\"\x18\n" +
+	"\x16SetMaxAccountsResponse\"D\n" +
 	"\x18SetRebuildCeilingRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildCeilingResponse2\xd8\x02\n" +
+	"\x19SetRebuildCeilingResponse2\xb5\x03\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12U\n" +
-	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12d\n" +
+	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12[\n" +
+	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12d\n" +
 	"\x11SetRebuildCeiling\x12&.ledgerlog.v1.SetRebuildCeilingRequest\x1a'.ledgerlog.v1.SetRebuildCeilingResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
@@ -393,7 +477,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -401,27 +485,31 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*InitResponse)(nil),              // 3: ledgerlog.v1.InitResponse
 	(*SetRetentionRequest)(nil),       // 4: ledgerlog.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),      // 5: ledgerlog.v1.SetRetentionResponse
-	(*SetRebuildCeilingRequest)(nil),  // 6: ledgerlog.v1.SetRebuildCeilingRequest
-	(*SetRebuildCeilingResponse)(nil), // 7: ledgerlog.v1.SetRebuildCeilingResponse
-	(*structpb.Struct)(nil),           // 8: google.protobuf.Struct
-	(*durationpb.Duration)(nil),       // 9: google.protobuf.Duration
+	(*SetMaxAccountsRequest)(nil),     // 6: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 7: ledgerlog.v1.SetMaxAccountsResponse
+	(*SetRebuildCeilingRequest)(nil),  // 8: ledgerlog.v1.SetRebuildCeilingRequest
+	(*SetRebuildCeilingResponse)(nil), // 9: ledgerlog.v1.SetRebuildCeilingResponse
+	(*structpb.Struct)(nil),           // 10: google.protobuf.Struct
+	(*durationpb.Duration)(nil),       // 11: google.protobuf.Duration
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	8, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
-	9, // 1: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	0, // 2: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2, // 3: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4, // 4: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	6, // 5: ledgerlog.v1.AdminService.SetRebuildCeiling:input_type -> ledgerlog.v1.SetRebuildCeilingRequest
-	1, // 6: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3, // 7: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5, // 8: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	7, // 9: ledgerlog.v1.AdminService.SetRebuildCeiling:output_type -> ledgerlog.v1.SetRebuildCeilingResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	11, // 1: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	0,  // 2: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 3: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 4: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	6,  // 5: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	8,  // 6: ledgerlog.v1.AdminService.SetRebuildCeiling:input_type -> ledgerlog.v1.SetRebuildCeilingRequest
+	1,  // 7: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 8: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 9: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	7,  // 10: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	9,  // 11: ledgerlog.v1.AdminService.SetRebuildCeiling:output_type -> ledgerlog.v1.SetRebuildCeilingResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -435,7 +523,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,21 +54,24 @@ const (
 	Outcome_OUTCOME_ACCOUNT_EXISTS Outcome = 8
 	// The id was first used with another body. Nothing moved and nothing was recorded.
 	Outcome_OUTCOME_ID_CONFLICT Outcome = 9
+	// The account was not opened, as the ledger holds as many as it may.
+	Outcome_OUTCOME_TOO_MANY_ACCOUNTS Outcome = 10
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0: "OUTCOME_UNSPECIFIED",
-		1: "OUTCOME_APPLIED",
-		2: "OUTCOME_INSUFFICIENT_FUNDS",
-		3: "OUTCOME_UNKNOWN_DEBIT_ACCOUNT",
-		4: "OUTCOME_UNKNOWN_CREDIT_ACCOUNT",
-		5: "OUTCOME_CURRENCY_MISMATCH",
-		6: "OUTCOME_OVERFLOW",
-		7: "OUTCOME_SAME_ACCOUNT",
-		8: "OUTCOME_ACCOUNT_EXISTS",
-		9: "OUTCOME_ID_CONFLICT",
+		0:  "OUTCOME_UNSPECIFIED",
+		1:  "OUTCOME_APPLIED",
+		2:  "OUTCOME_INSUFFICIENT_FUNDS",
+		3:  "OUTCOME_UNKNOWN_DEBIT_ACCOUNT",
+		4:  "OUTCOME_UNKNOWN_CREDIT_ACCOUNT",
+		5:  "OUTCOME_CURRENCY_MISMATCH",
+		6:  "OUTCOME_OVERFLOW",
+		7:  "OUTCOME_SAME_ACCOUNT",
+		8:  "OUTCOME_ACCOUNT_EXISTS",
+		9:  "OUTCOME_ID_CONFLICT",
+		10: "OUTCOME_TOO_MANY_ACCOUNTS",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":            0,
@@ -81,6 +84,7 @@ var (
 		"OUTCOME_SAME_ACCOUNT":           7,
 		"OUTCOME_ACCOUNT_EXISTS":         8,
 		"OUTCOME_ID_CONFLICT":            9,
+		"OUTCOME_TOO_MANY_ACCOUNTS":      10,
 	}
 )
 
@@ -1207,7 +1211,7 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\">\n" +
 	"\fTailResponse\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords*\xa2\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords*\xc1\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1e\n" +
@@ -1218,7 +1222,9 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\x10OUTCOME_OVERFLOW\x10\x06\x12\x18\n" +
 	"\x14OUTCOME_SAME_ACCOUNT\x10\a\x12\x1a\n" +
 	"\x16OUTCOME_ACCOUNT_EXISTS\x10\b\x12\x17\n" +
-	"\x13OUTCOME_ID_CONFLICT\x10\t2\xe1\x04\n" +
+	"\x13OUTCOME_ID_CONFLICT\x10\t\x12\x1d\n" +
+	"\x19OUTCOME_TOO_MANY_ACCOUNTS\x10\n" +
+	"2\xe1\x04\n" +
 	"\rLedgerService\x12R\n" +
 	"\vOpenAccount\x12 .ledgerlog.v1.OpenAccountRequest\x1a!.ledgerlog.v1.OpenAccountResponse\x12I\n" +
 	"\bTransfer\x12\x1d.ledgerlog.v1.TransferRequest\x1a\x1e.ledgerlog.v1.TransferResponse\x12C\n" +

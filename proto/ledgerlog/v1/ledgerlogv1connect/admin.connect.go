@@ -42,6 +42,9 @@ const (
 	// AdminServiceSetRetentionProcedure is the fully-qualified name of the AdminService's SetRetention
 	// RPC.
 	AdminServiceSetRetentionProcedure = "/ledgerlog.v1.AdminService/SetRetention"
+	// AdminServiceSetMaxAccountsProcedure is the fully-qualified name of the AdminService's
+	// SetMaxAccounts RPC.
+	AdminServiceSetMaxAccountsProcedure = "/ledgerlog.v1.AdminService/SetMaxAccounts"
 	// AdminServiceSetRebuildCeilingProcedure is the fully-qualified name of the AdminService's
 	// SetRebuildCeiling RPC.
 	AdminServiceSetRebuildCeilingProcedure = "/ledgerlog.v1.AdminService/SetRebuildCeiling"
@@ -56,6 +59,8 @@ type AdminServiceClient interface {
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
 	// Changes how much history the whole cluster keeps, and so its duplicate window.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
+	// Changes how many accounts the whole cluster lets be opened. It closes none.
+	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
 	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
 }
@@ -89,6 +94,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		setMaxAccounts: connect.NewClient[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse](
+			httpClient,
+			baseURL+AdminServiceSetMaxAccountsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 		setRebuildCeiling: connect.NewClient[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse](
 			httpClient,
 			baseURL+AdminServiceSetRebuildCeilingProcedure,
@@ -103,6 +114,7 @@ type adminServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	init              *connect.Client[v1.InitRequest, v1.InitResponse]
 	setRetention      *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
+	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	setRebuildCeiling *connect.Client[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse]
 }
 
@@ -121,6 +133,11 @@ func (c *adminServiceClient) SetRetention(ctx context.Context, req *connect.Requ
 	return c.setRetention.CallUnary(ctx, req)
 }
 
+// SetMaxAccounts calls ledgerlog.v1.AdminService.SetMaxAccounts.
+func (c *adminServiceClient) SetMaxAccounts(ctx context.Context, req *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
+	return c.setMaxAccounts.CallUnary(ctx, req)
+}
+
 // SetRebuildCeiling calls ledgerlog.v1.AdminService.SetRebuildCeiling.
 func (c *adminServiceClient) SetRebuildCeiling(ctx context.Context, req *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error) {
 	return c.setRebuildCeiling.CallUnary(ctx, req)
@@ -135,6 +152,8 @@ type AdminServiceHandler interface {
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
 	// Changes how much history the whole cluster keeps, and so its duplicate window.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
+	// Changes how many accounts the whole cluster lets be opened. It closes none.
+	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
 	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
 }
@@ -164,6 +183,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetMaxAccountsHandler := connect.NewUnaryHandler(
+		AdminServiceSetMaxAccountsProcedure,
+		svc.SetMaxAccounts,
+		connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetRebuildCeilingHandler := connect.NewUnaryHandler(
 		AdminServiceSetRebuildCeilingProcedure,
 		svc.SetRebuildCeiling,
@@ -178,6 +203,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInitHandler.ServeHTTP(w, r)
 		case AdminServiceSetRetentionProcedure:
 			adminServiceSetRetentionHandler.ServeHTTP(w, r)
+		case AdminServiceSetMaxAccountsProcedure:
+			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceSetRebuildCeilingProcedure:
 			adminServiceSetRebuildCeilingHandler.ServeHTTP(w, r)
 		default:
@@ -199,6 +226,10 @@ func (UnimplementedAdminServiceHandler) Init(context.Context, *connect.Request[v
 
 func (UnimplementedAdminServiceHandler) SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRetention is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxAccounts is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error) {
