@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -74,14 +75,46 @@ func checkStoredSegments(t *testing.T, s *Store) {
 	}
 }
 
+// A readWatcher notes which calls were reads.
+type readWatcher struct {
+	*memfs.FS
+	reads map[int]bool
+}
+
+type watchedFile struct {
+	vfs.File
+	fs *readWatcher
+}
+
+func (w *readWatcher) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	file, err := w.FS.Open(name, mode)
+	return watchedFile{file, w}, err
+}
+
+func (w *readWatcher) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	file, err := w.FS.Create(name, mode)
+	return watchedFile{file, w}, err
+}
+
+func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.fs.reads[f.fs.Calls()] = true
+	return f.File.ReadAt(p, offset)
+}
+
 // Among the cuts are those around the renaming of a draft and the writing of a
 // checkpoint. Each is followed by a second, while the draft is being taken up again.
 func TestNoPowerCutCostsABookmark(t *testing.T) {
+	t.Parallel()
 	entries, rng, reached := mixedLog(110), rand.New(rand.NewPCG(1, 1)), map[string]int{}
-	whole := memfs.New()
-	undisturbed := restart(t, whole, reached)
+	whole := &readWatcher{FS: memfs.New(), reads: map[int]bool{}}
+	undisturbed := open(t, whole, tiny)
+	before := whole.Calls()
 	runUntilCut(t, undisturbed, entries)
-	for calls := range whole.Calls() {
+	for calls := range whole.Calls() - before {
+		// A cut at the second of two reads leaves the same disk as one at the first.
+		if whole.reads[before+calls] && whole.reads[before+calls-1] || testing.Short() && calls%7 != 0 {
+			continue
+		}
 		fs := memfs.New()
 		s := restart(t, fs, reached)
 		for _, fuse := range []int{calls, rng.IntN(12)} {
@@ -105,6 +138,7 @@ func TestNoPowerCutCostsABookmark(t *testing.T) {
 }
 
 func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	entries, rng, reached := mixedLog(130), rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	undisturbed := restart(t, memfs.New(), reached)
 	runUntilCut(t, undisturbed, entries)
@@ -145,6 +179,7 @@ func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
 // Drafts meet kills, power cuts and rot in any order, and bookmarks that were passed
 // over come to count later.
 func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
+	t.Parallel()
 	entries, reached := mixedLog(110), map[string]int{}
 	undisturbed := restart(t, memfs.New(), reached)
 	runUntilCut(t, undisturbed, entries)
