@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -300,6 +301,9 @@ func (w *world) newOperation() *operation {
 	}
 	if w.chance(0.3) {
 		op.Memo = []byte(op.ID.String()[:1+w.rand.IntN(35)])
+	}
+	if w.plan.memoBytes > 0 {
+		op.Memo = append(op.Memo, bytes.Repeat(op.ID[15:], w.rand.IntN(w.plan.memoBytes))...)
 	}
 	return c.operation(op)
 }

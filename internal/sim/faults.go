@@ -17,10 +17,13 @@ type fault struct {
 	run  func(*world, *task, *machine)
 }
 
-var faults = []*fault{
+var crashes = []*fault{
 	{"crash", (*world).crash},
 	{"crash in a job", (*world).crashInJob},
 	{"power cut", (*world).powerCut},
+}
+
+var faults = append(crashes, []*fault{
 	{"rolling stop", (*world).gracefulStop},
 	{"pause", (*world).freeze},
 	{"partition", (*world).partition},
@@ -48,7 +51,7 @@ var faults = []*fault{
 	{"half vacancy", (*world).halfVacancy},
 	{"forgotten vote", (*world).forgottenVote},
 	{"duel", (*world).duel},
-}
+}...)
 
 // storm strikes until it is stopped.
 func (w *world) storm(t *task) {

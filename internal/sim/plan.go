@@ -36,6 +36,7 @@ type plan struct {
 	batch      int           // the most operations in a request
 	opening    float64       // the share of them that open accounts
 	timedIDs   float64
+	memoBytes  int // the most that is added to each transfer's
 
 	storm      time.Duration // how long the faults last
 	faultGap   time.Duration // the mean
@@ -87,6 +88,9 @@ func drawPlan(r *rand.Rand) plan {
 	for range pick(r, 2, 3, 5, 8, 20) {
 		p.faults = append(p.faults, pick(r, faults...))
 	}
+	if r.IntN(8) == 0 {
+		p.makeRoomForDrafts(r)
+	}
 	return p
 }
 
@@ -107,6 +111,14 @@ func (p *plan) drawSizes(r *rand.Rand) {
 	c.Rebuild.StageMemoryBytes = pick[int64](r, 1, 1<<10, 1<<20)
 	c.Rebuild.Unthrottled = r.IntN(8) == 0
 	p.settings = drawSettings(r)
+}
+
+// makeRoomForDrafts has segments outgrow a writer's buffer, so that processes die with one
+// half written, and their successors take it up.
+func (p *plan) makeRoomForDrafts(r *rand.Rand) {
+	p.settings = storage.Settings{SegmentBytes: 24 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 512, RetainBytes: pick[int64](r, 0, 32<<10)}
+	p.memoBytes, p.requestGap, p.batch, p.weather.bulkRate = 800, tick, 8, 0
+	p.faults, p.faultGap = append(p.faults[:2], crashes...), min(p.faultGap, 2*election)
 }
 
 func drawSettings(r *rand.Rand) storage.Settings {

@@ -44,6 +44,7 @@ func TestSeeds(t *testing.T) {
 		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"store: skipped to a bookmark", "store: bookmark passed over",
+		"store: a bookmark's open segment was a draft",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
 	} {

@@ -114,6 +114,8 @@ var mutants = []mutant{
 	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointTime, b.EntryBytes`, `= b.CheckpointTime, 0`}}},
 	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.State().Checkpoint.Manifest || `, ``}}},
 	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"storage/machine.go", "\tm := machine{\n", "\tsettings.MaxAccounts = 0\n\tm := machine{\n"}}},
+	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `= draft, open.Stored`, `= draft, 2*open.Stored`}}},
+	{name: "draft-is-begun-again-with-a-hole", patches: []patch{{"storage/blob/write.go", `chunkBytes, s.fs.Open)`, `chunkBytes, s.fs.Create)`}}},
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
 
