@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -285,6 +286,22 @@ func TestAProbeChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 }
 
 // What the floor then does is in TestACopyAtItsFloorGainsWhatThePrimaryGivesUp.
+func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
+	for _, c := range []struct {
+		since   int64 // percent of the interval
+		writing bool
+		want    int
+	}{{50, false, 1}, {50, true, 0}, {5, false, 0}, {98, false, 0}} {
+		w := newWorld(t, 1, usual, 50)
+		primary := w.nodes[0].agent
+		primary.local.Leading = true
+		primary.state = storage.State{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, Settings: storage.Settings{CheckpointBytes: 100 << 20}}
+		if primary.heed(welcome); w.probes["asked for a checkpoint"] != c.want {
+			t.Errorf("%+v: it asked for %d", c, w.probes["asked for a checkpoint"])
+		}
+	}
+}
+
 func TestACopyHearsThatThePrimaryRests(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	w.nodes[0].resting = true

@@ -39,9 +39,7 @@ type donor struct {
 	liveAt    time.Duration
 	liveBytes int64
 
-	checkpoint      vsr.Index     // the newest seen
-	checkpointBytes int64         // Local.LiveBytes when it was
-	deafUntil       time.Duration // to urges
+	deafUntil time.Duration // to urges
 
 	probedUntil time.Duration
 	recent      [2]vsr.Index // the newest checkpoint at the start of this period, and of the last
@@ -66,20 +64,18 @@ func (a *Agent) tickDonor() {
 		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
 		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
 	}
-	if newest := a.state.Checkpoint.Base.Index; newest != d.checkpoint {
-		d.checkpoint, d.checkpointBytes = newest, a.local.LiveBytes
-	}
 	if a.now-d.recentAt >= freshTimeouts*a.config.Timeout {
-		d.recent, d.recentAt = [2]vsr.Index{d.checkpoint, d.recent[0]}, a.now
+		d.recent, d.recentAt = [2]vsr.Index{a.state.Checkpoint.Base.Index, d.recent[0]}, a.now
 	}
 	a.releaseLease()
 }
 
 // heed calls for a checkpoint if a peer has good reason to want one. Every
-// replica then has to write it, so that is not done often.
+// replica then has to write it, so that is not done often. Nor is it done close to one that
+// comes anyway, before or after: execution stops for as long as two are unwritten.
 func (a *Agent) heed(u urge) {
-	d := &a.donor
-	worthwhile := a.local.LiveBytes-d.checkpointBytes > a.state.Settings.CheckpointBytes/8
+	d, since, interval := &a.donor, a.state.SinceCheckpoint, a.state.Settings.CheckpointBytes
+	worthwhile := !a.state.Checkpointing && since > interval/8 && since < interval-interval/16
 	if a.local.Leading && a.now >= d.deafUntil && (u == needed || u == welcome && worthwhile) {
 		a.host.Probe("rebuild: called for a checkpoint")
 		d.deafUntil = a.now + 20*a.config.Timeout

@@ -319,7 +319,7 @@ func (n *node) SendBulk(to vsr.Slot, parts ...[]byte) {
 }
 
 func (n *node) Pace(to vsr.Slot, rate int64) { n.pace[to] = rate }
-func (n *node) Checkpoint()                  {}
+func (n *node) Checkpoint()                  { n.probes["asked for a checkpoint"]++ }
 func (n *node) Fail(err error)               { n.Fatal(err) }
 func (n *node) Probe(name string)            { n.probes[name]++ }
 

@@ -23,8 +23,8 @@ import (
 
 // A place is a bookmark that is not yet written.
 type place struct {
-	view                       *view
-	checkpointTime, entryBytes int64
+	view           *view
+	checkpointTime int64
 }
 
 // Bookmark asks for one after the next entry that is executed. It never blocks.
@@ -33,7 +33,7 @@ func (s *Store) Bookmark() { s.bookmarkWanted.Store(true) }
 func (s *Store) beginBookmark() {
 	m := &s.machine
 	s.drain(m.open)
-	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointTime, m.entryBytes}})
+	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointTime}})
 }
 
 // writeBookmark comes after all earlier tasks. So the newest checkpoint is the one
@@ -42,7 +42,7 @@ func (s *Store) writeBookmark(p *place) error {
 	f, v := &s.flusher, p.view
 	b := &checkpoint.Bookmark{
 		Manifest:       checkpoint.Manifest{Base: v.applied, Hash: v.hash, Settings: v.settings.Encode(), Oldest: 1},
-		CheckpointTime: p.checkpointTime, EntryBytes: p.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count},
+		CheckpointTime: p.checkpointTime, EntryBytes: v.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count},
 	}
 	if newest, _ := s.newestAndAim(); newest != nil {
 		b.From, b.Manifest.Oldest = newest.Manifest, newest.manifest.End()

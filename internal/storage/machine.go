@@ -70,7 +70,7 @@ func (s *Store) restoreWhole(k *kept) (m machine, err error) {
 func (m *machine) view() *view {
 	return &view{
 		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(), lacking: m.lacking,
-		sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(),
+		entryBytes: m.entryBytes, sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(),
 	}
 }
 

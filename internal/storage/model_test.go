@@ -212,7 +212,7 @@ func (r *trial) step() error {
 func (r *trial) state() State {
 	got := r.store.State()
 	want := r.truth.states[got.Applied.Index]
-	want.FlushDue, want.CompactDue = got.FlushDue, got.CompactDue
+	want.FlushDue, want.CompactDue, want.Checkpointing = got.FlushDue, got.CompactDue, got.Checkpointing
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint
 	if r.mayBeDamaged() {
 		want.Damaged = got.Damaged

@@ -117,14 +117,14 @@ func Open(fs vfs.FS, options Options) (*Store, error) {
 func (s *Store) State() State {
 	// The checkpoint comes first, so that it is never ahead of the view.
 	s.mu.Lock()
-	state := State{FlushDue: len(s.backlog.tasks) > 0 || s.shelf.untidy}
+	state := State{FlushDue: len(s.backlog.tasks) > 0 || s.shelf.untidy, Checkpointing: s.backlog.checkpoints > 0}
 	if s.shelf.newest != nil {
 		state.Checkpoint = s.shelf.newest.Checkpoint
 	}
 	s.mu.Unlock()
 
 	v := s.view.Load()
-	state.Applied, state.Hash, state.Settings = v.applied, v.hash, v.settings
+	state.Applied, state.Hash, state.Settings, state.SinceCheckpoint = v.applied, v.hash, v.settings, v.entryBytes
 	state.Position, state.Oldest = v.last(), v.oldest()
 	state.Accounts, state.RetainedBytes = int64(v.accounts.Len()), v.sealedBytes+v.open.Size
 	if v.lacking != nil {

@@ -69,12 +69,14 @@ type State struct {
 	Oldest   ledger.Position // the first one retained; Position+1 if none
 	// Hash covers every operation and outcome up to Applied. Two replicas that
 	// differ in it at one entry have diverged.
-	Hash          uint64
-	Settings      Settings
-	Accounts      int64
-	RetainedBytes int64
-	Checkpoint    Checkpoint // the newest that is durable
-	FlushDue      bool       // Flush has work
-	CompactDue    bool       // Compact has work
-	Damaged       int        // blobs that await repair
+	Hash            uint64
+	Settings        Settings
+	Accounts        int64
+	RetainedBytes   int64
+	Checkpoint      Checkpoint // the newest that is durable
+	Checkpointing   bool       // a later one is being written
+	SinceCheckpoint int64      // bytes of entries executed since the latest began
+	FlushDue        bool       // Flush has work
+	CompactDue      bool       // Compact has work
+	Damaged         int        // blobs that await repair
 }

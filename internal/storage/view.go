@@ -22,6 +22,7 @@ type view struct {
 	accounts    ledger.Directory
 	lacking     *checkpoint.Manifest
 	sealed      []*sealed
+	entryBytes  int64 // since the last checkpoint
 	sealedBytes int64
 	open        segment.Image
 }
