@@ -36,3 +36,22 @@ func TestRotCostsARunOnlyIfItStrikesOneGroupTwice(t *testing.T) {
 		}
 	}
 }
+
+// What is then the last block has a good checksum, and a sparse filter reads as a trailer of zeros.
+func TestARunThatIsCutShortIsNotTakenForAnEmptyOne(t *testing.T) {
+	for _, count := range []int{1, 10, 100} {
+		ids, sound := randomIDs(newRand(), count), memfs.New()
+		x := open(t, sound, Options{Secret: 1})
+		check(t, x.AddSegment(1, ids))
+		path := x.runs[0].path()
+		image, err := vfs.ReadFile(sound, path)
+		check(t, err)
+		for size := 0; size < len(image); size += vfs.BlockSize {
+			fs := sound.Clone()
+			check(t, vfs.WriteFileAtomic(fs, path, image[:size]))
+			if err := findAll(t, open(t, fs, Options{Secret: 1}), 1, ids); !errors.Is(err, ErrDamaged) {
+				t.Errorf("a run of %d ids, cut to %d bytes, gave %v", count, size, err)
+			}
+		}
+	}
+}

@@ -145,7 +145,7 @@ func (r *run) readTrailer() error {
 	if r.decodeTrailer(trailer) != nil || r.blocks() > blocks {
 		return ErrDamaged
 	}
-	r.groups = blocks - r.blocks() // the trailer's checksum has vouched for its place
+	r.groups = blocks - r.blocks()
 	return nil
 }
 
@@ -186,6 +186,8 @@ func (r *run) decodeTrailer(b []byte) error {
 		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
 		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)) || r.suffix == gateSuffix)
 	}
+	// A file that is cut short ends in some other sound block, which may be all but zeros.
+	in.Require(uint64(r.sections[scattered].ids+r.sections[timed].ids) == r.span.size() || r.suffix == gateSuffix)
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {
 		r.times[i] = period{tick(in.Uint64()), tick(in.Uint64()), in.Uint64()}
