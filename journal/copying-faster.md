@@ -63,4 +63,4 @@ So about half a millisecond is the sending, and about one is the receiver's own 
 matters little,** which we had not expected. The follower's absence could not be measured: the steady spells before it were noisier than any of these.
 
 We guessed that the receiver's part was the disk. But its pattern of writes and reads, replayed beside four syncing logs on a quiet machine, added only 0.15 ms
-at p99, and preallocating, pacing or smaller pieces changed that by 0.15 at most. We have not found what it is, and changed nothing for it.
+at p99, and preallocating, pacing or smaller pieces changed that by 0.15 at most. We had not found what it is; [later we did](what-a-rebuild-costs.md).
