@@ -24,7 +24,6 @@ type gossip struct {
 
 	outplacedSince time.Duration // zero unless another replica would lead better
 	bystander      bool          // the primary has a quorum well before it hears from this replica
-	lag            lag
 }
 
 type peer struct {
@@ -103,7 +102,6 @@ func (r *Replica) tickGossip() {
 	primary := &g.peers[r.state.Primary]
 	g.bystander = r.state.InTouch && r.reachable(primary) && primary.samples > 0 && clearlyNearer(primary.Reach, primary.roundTrip())
 	r.compareMarks()
-	r.reviewLag()
 	r.protocol.SetElectionTimeout(r.electionTimeout())
 	r.placeLeadership(self.Reach)
 }
@@ -188,9 +186,9 @@ func (r *Replica) certainReach() time.Duration { return max(r.reach()-2*r.unrest
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
 
 // hampered reports whether clients would do much better at another replica: at any, if
-// this one lags, or at the one next door, if this one's link is slow.
+// this one's disk lags, or at the one next door, if its link is slow.
 func (r *Replica) hampered() bool {
-	if r.gossip.lag.chronic {
+	if r.lag.chronic {
 		return r.ready()
 	}
 	reach := r.certainReach()

@@ -1,64 +1,52 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
-	// A replica is late while it has not executed what a majority had, lateAfter ago.
-	lateAfter = 200 * time.Millisecond
-	// Moving every client is dear, so a hiccup must not do it. Lateness adds up, and
-	// wears off lagForgiveness times as slowly.
+	// A disk is late once an entry has waited for it this many times as long as for its
+	// commit. Both are counted in ticks, so that takes 30 ms at the least.
+	lateFactor = 3
+	// Moving every client is dear, so a hiccup must not do it. Lateness adds up to
+	// chronicLag, and wears off lagForgiveness times as slowly.
 	chronicLag     = time.Second
-	lagForgiveness = 20
+	lagForgiveness = 8
 )
 
-// lag tells whether this replica keeps falling behind the others, as on a failing disk.
+// lag tells whether this replica's disk keeps falling behind a quorum's.
 //
-// Writes don't wait for its execution, but reads do. A client can't tell that from a slow
-// cluster without asking elsewhere, so the replica says it: it is hampered. The measure is
-// a majority, so the slowest minority at most can send its clients away.
+// Its clients' writes don't wait for that disk, but their reads do. A client can't tell
+// that from a slow cluster without asking elsewhere, so the replica says that it is hampered.
+// The log is written with or without clients, so the sign outlasts their leaving. And
+// where all disks are slow, so are commits, and none is late.
 type lag struct {
-	goal    vsr.Index
-	set     time.Duration
-	debt    time.Duration
-	chronic bool
+	entry               vsr.Index // the one being timed
+	waited, uncommitted int       // ticks
+	debt                time.Duration
+	chronic             bool
 }
 
-// review takes how far this replica and a majority have executed, once in each period.
-func (l *lag) review(now, period time.Duration, own, majority vsr.Index) {
-	if now-l.set >= lateAfter && own < l.goal {
-		l.debt = min(l.debt+period, chronicLag)
+func (r *Replica) tickLag() {
+	l, was := &r.lag, r.lag.chronic
+	if l.waited++; r.state.Durable >= l.entry || !r.ready() {
+		l.entry, l.waited, l.uncommitted = r.state.Head.Index, 0, 0
+	}
+	if r.state.Commit.Index < l.entry || l.waited == 0 {
+		l.uncommitted++
+	}
+	// Where processors are short, all are late by turns.
+	if l.waited >= lateFactor*l.uncommitted && !r.courtesy.starved(r.unrest()) {
+		l.debt = min(l.debt+TickInterval, chronicLag)
 	} else {
-		l.debt = max(l.debt-period/lagForgiveness, 0)
+		l.debt = max(l.debt-TickInterval/lagForgiveness, 0)
 	}
-	if own >= l.goal || majority == 0 {
-		l.goal, l.set = majority, now
-	}
-	l.chronic = l.debt == chronicLag || l.chronic && l.debt > 0
-}
-
-func (r *Replica) reviewLag() {
-	var applied [vsr.MaxSlots]vsr.Index
-	// One that is catching up has no clients. Where processors are short, all lag by turns.
-	if r.ready() && !r.courtesy.starved(r.unrest()) {
-		for slot := range r.gossip.peers {
-			if p := &r.gossip.peers[slot]; r.reachable(p) && p.Eligible {
-				applied[slot] = p.Applied
-			}
-		}
-	}
-	slices.Sort(applied[:])
-	l := &r.gossip.lag
-	was := l.chronic
-	l.review(r.now, 2*r.tuning.Heartbeat, r.applied(), applied[len(applied)-1-len(r.config.Sites)/2])
-	switch {
+	switch l.chronic = l.debt == chronicLag || was && l.debt > 0; {
 	case l.chronic && !was:
-		r.record("sending clients to other replicas: this one keeps falling behind them, so look at its disk")
+		r.record("sending clients to other replicas: this one's disk is much slower than theirs")
 	case was && !l.chronic:
-		r.record("keeping up with the other replicas again")
+		r.record("this replica's disk is keeping up again")
 	}
 }

@@ -100,6 +100,7 @@ type Replica struct {
 	upkeep    upkeep
 	toil      toil
 	gossip    gossip
+	lag       lag
 	courtesy  courtesy
 	replies   []reply
 	counters  status.Counters
@@ -193,6 +194,7 @@ func (r *Replica) Tick() {
 	r.tickUpkeep()
 	r.tickToil()
 	r.tickGossip()
+	r.tickLag()
 	r.tickCourtesy()
 }
 

@@ -29,7 +29,7 @@ type Replica struct {
 	Incarnation string `json:"incarnation"`
 	Role        Role   `json:"role"`
 	Ready       bool   `json:"ready"`    // serves clients
-	Hampered    bool   `json:"hampered"` // but its link is much slower than a neighbour's, or it keeps falling behind
+	Hampered    bool   `json:"hampered"` // but its link or its disk is much slower than others'
 	History     bool   `json:"history"`  // its disk has been seated since it was last blank
 
 	View    uint64   `json:"view"`

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
+	const slow = 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		strike   func(c *crush, follower *machine)
+		hampered bool
+	}{
+		"slow disk":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow }, true},
+		"less slow":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow / 5 }, true},
+		"a bit slow":  {func(_ *crush, m *machine) { m.slowness[work.Log] = slow / 30 }, false},
+		"all as slow": {func(c *crush, _ *machine) { c.plan.jobTime[work.Log] = slow / 2 }, false},
+		"one hiccup":  {func(c *crush, m *machine) { c.after(2*slow, m.process.hang(work.Log)) }, false},
+		"late stream": {func(c *crush, m *machine) { c.net.links[c.primary().slot][m.slot].rate /= 20 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrush(func(*plan) {})
+			follower := c.machines[(c.primary().slot+1)%3]
+			test.strike(c, follower)
+			c.offer(crushCapacity/10, 3*time.Second)
+			for _, m := range c.machines {
+				if got := m.process.replica.Status().Hampered; got != (test.hampered && m == follower) {
+					t.Errorf("replica %d: hampered is %v", m.slot, got)
+				}
+			}
+			follower.slowness[work.Log] = 0
+			if c.offer(crushCapacity/10, 9*time.Second); follower.process.replica.Status().Hampered {
+				t.Error("it stays hampered")
+			}
+		})
+	}
+}
