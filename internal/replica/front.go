@@ -70,7 +70,7 @@ type request struct {
 // ready reports whether this replica should be given clients. A short spell
 // without a primary is waited out, since no other replica could do better.
 func (r *Replica) ready() bool {
-	return r.state.Voter && !r.state.Behind && (r.state.InTouch || r.now-r.front.lastContact < r.tuning.Election)
+	return r.state.Voter && !r.state.Behind && r.waking.ticket == 0 && (r.state.InTouch || r.now-r.front.lastContact < r.tuning.Election)
 }
 
 // A Write is a client's request to commit operations.

@@ -77,6 +77,7 @@ func (r *Replica) enoughLookups() bool {
 func (r *Replica) serveReads() {
 	s := &r.readers
 	ticket, index := r.protocol.ReadIndex()
+	r.waking.review(ticket, index, r.applied())
 	var balances, lookups []*read
 	due := 0
 	for due < len(s.waiting) && s.waiting[due].ticket <= ticket {

@@ -101,6 +101,7 @@ type Replica struct {
 	toil      toil
 	gossip    gossip
 	lag       lag
+	waking    waking
 	courtesy  courtesy
 	replies   []reply
 	counters  status.Counters
@@ -176,7 +177,10 @@ func (r *Replica) Close() error {
 
 // readClock brings the time up to date before an input is handled.
 func (r *Replica) readClock() {
-	r.now = r.env.Now()
+	last := r.now
+	if r.now = r.env.Now(); r.now-last > longPause*r.tuning.Election {
+		r.wake()
+	}
 	r.protocol.SetTime(r.now, r.env.Wall().UnixNano())
 }
 

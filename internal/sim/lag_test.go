@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -35,5 +37,23 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 				t.Error("it stays hampered")
 			}
 		})
+	}
+}
+
+func TestAReplicaThatWasLongFrozenServesOnlyOnceItHasCaughtUp(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	primary, sleeper := c.primary(), c.machines[(c.primary().slot+1)%3].process
+	sleeper.pause()
+	missed := c.write(primary, c.next())
+	c.runFor(2 * time.Second)
+	free := sleeper.hang(work.Apply)
+	sleeper.resume()
+	c.runFor(100 * time.Millisecond)
+	if stale := c.write(sleeper, c.next()); !c.runUntil(tick, func() bool { return stale.ended }) || !errors.Is(stale.err, replica.ErrNotReady) {
+		t.Errorf("before it had caught up, a write got %v", stale.err)
+	}
+	free()
+	if !c.runUntil(100*time.Millisecond, sleeper.replica.Ready) || sleeper.replica.Position() < missed.receipts[0].Position {
+		t.Errorf("ready is %v at position %d", sleeper.replica.Ready(), sleeper.replica.Position())
 	}
 }
