@@ -78,5 +78,6 @@ don't wait for it. They leave one with a slow link, but the scenario allows two 
 
 Reads do wait for the disk. With it stalled, their p99 in the west was 528 ms over five seconds, and 227 once balances had a probe too
 (`1494a27`). With it a hundred times slower, it is **1.0 to 1.4 s, and that is open**: a replica that answers reads late but steadily is never left.
+([Since mended](loose-ends.md#reads-on-a-slow-disk).)
 
 How the client moves was later [made into one mechanism](steering.md).

@@ -56,4 +56,4 @@ Without that step, the slowest of the same 8,000 took 0.97 s.
 ## Left
 
 - For a quiet client, a hung replica whose neighbour refuses now costs 0.9 s, where it cost 0.6.
-- A thawed follower says that it is ready before its connection to the primary is back, and the first calls that return to it can wait 2 s.
+- A thawed follower says that it is ready before its connection to the primary is back, and the first calls that return to it can wait 2 s. [Since mended](loose-ends.md#a-thawed-follower).
