@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,6 @@ import (
 const (
 	callsPerPacer  = 250_000 // a second; it then uses about a third of a core
 	connectTimeout = time.Minute
-	maxChanges     = 64 // that a pacer has yet to see
 )
 
 // A generator is one process's part of a load.
@@ -27,6 +27,7 @@ type generator struct {
 	script      *history.Script
 	part, parts int
 	connections []*connection
+	dealer      *dealer
 	pacers      []*pacer
 	// first is where the readers start. It is taken before any part of the load writes:
 	// by the time that a reader has connected, the head may be well beyond it.
@@ -94,6 +95,14 @@ func (p *Plan) pacers(parts int) int {
 func (g *generator) makePacers() error {
 	w := g.plan.Workload
 	count := min(g.plan.pacers(g.parts), len(g.connections))
+	g.dealer = &dealer{
+		schedule: newSchedule(w, g.script, g.plan.Preloaded),
+		pacerOf:  slices.Repeat([]int{-1}, w.Connections), hands: make([][]card, count),
+	}
+	connections := make([]*connection, w.Connections)
+	for i, c := range g.connections {
+		connections[g.part+i*g.parts], g.dealer.pacerOf[g.part+i*g.parts] = c, i%count
+	}
 	for i := range count {
 		witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
 		if err != nil {
@@ -101,18 +110,15 @@ func (g *generator) makePacers() error {
 		}
 		g.pacers = append(g.pacers, &pacer{
 			script:      g.script,
-			schedule:    newSchedule(w, g.script, g.plan.Preloaded),
-			connections: make([]*connection, w.Connections),
+			dealer:      g.dealer,
+			index:       i,
+			connections: connections,
 			deadline:    w.Deadline.Duration,
-			changes:     make(chan Step, maxChanges),
 			end:         &g.end,
 			ended:       make(chan struct{}),
 			witness:     witness,
 			stats:       newStats(),
 		})
-	}
-	for i, c := range g.connections {
-		g.pacers[i%count].connections[g.part+i*g.parts] = c
 	}
 	return nil
 }
@@ -133,14 +139,7 @@ func (g *generator) begin(ctx context.Context, at int64) {
 	}
 }
 
-func (g *generator) change(step Step) {
-	for _, p := range g.pacers {
-		select {
-		case p.changes <- step:
-		case <-p.ended:
-		}
-	}
-}
+func (g *generator) change(step Step) { g.dealer.change(step) }
 
 func (g *generator) stop(at time.Duration) {
 	for end := g.end.Load(); int64(at) < end && !g.end.CompareAndSwap(end, int64(at)); {

@@ -63,6 +63,28 @@ func TestScheduleFollowsTheSteps(t *testing.T) {
 	}
 }
 
+func TestTheDealerGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
+	w, _ := parse(t, "connections = 4")
+	d := dealer{schedule: newSchedule(w, w.Script(), 0), pacerOf: []int{0, -1, 1, 0}, hands: make([][]card, 2)}
+	var dealt [2][]card
+	for ms := range 100 {
+		pacer := min(ms%7, 1)
+		dealt[pacer] = append(dealt[pacer], d.deal(pacer, nil, time.Duration(ms)*time.Millisecond)...)
+	}
+	s := newSchedule(w, w.Script(), 0)
+	for due, connection := s.advance(); due < 90*time.Millisecond; due, connection = s.advance() {
+		if pacer := d.pacerOf[connection]; pacer >= 0 {
+			if got := dealt[pacer][0]; got.due != due || got.subject != s.call().Subject {
+				t.Fatalf("got %+v, want %+v at %v", got, s.call(), due)
+			}
+			dealt[pacer] = dealt[pacer][1:]
+		}
+	}
+	if d.deal(0, nil, time.Hour); len(d.hands[1]) > maxHand {
+		t.Errorf("a pacer that takes nothing holds %d calls", len(d.hands[1]))
+	}
+}
+
 func TestRetriesNameEarlierWritesOfEveryAge(t *testing.T) {
 	w, _ := parse(t, "retries = 0.5")
 	s := newSchedule(w, w.Script(), 0)

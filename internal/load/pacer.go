@@ -16,7 +16,11 @@ const (
 	// A pacer sleeps at least this long, and then sends all that has come due.
 	// Waking for each call would cost more than sending it.
 	shortestSleep = 30 * time.Microsecond
-	longestSleep  = 10 * time.Millisecond // between looks at its orders
+	longestSleep  = 10 * time.Millisecond // between looks at whether the load has ended
+	// While even the quickest writes are slow, it sleeps for a small part of their time, up to a
+	// limit. An overloaded cluster is then not measured on a machine that is busy waking pacers.
+	sleepsPerAnswer = 128
+	laziestSleep    = time.Millisecond
 
 	collectEvery = 2 * time.Millisecond
 
@@ -72,12 +76,12 @@ func (p *pile) take() *flight { return p.top.Swap(nil) }
 // passes on a copy and keeps the flight, at half the cost in cache misses.
 type pacer struct {
 	script      *history.Script
-	schedule    *schedule
-	connections []*connection // nil where another pacer sends
+	dealer      *dealer
+	index       int           // among the dealer's pacers
+	connections []*connection // nil where another process sends
 	deadline    time.Duration
 	began       time.Time
-	beganAt     int64 // the same, by history.Now
-	changes     chan Step
+	beganAt     int64         // the same, by history.Now
 	end         *atomic.Int64 // the time.Duration at which to stop
 
 	// The sender's.
@@ -85,7 +89,6 @@ type pacer struct {
 	scripted [maxBatch]history.Op
 	ops      [maxBatch]client.Op
 	ids      [1]client.ID
-	launches int64
 	sent     int64
 	ended    chan struct{}
 
@@ -94,6 +97,7 @@ type pacer struct {
 
 	_                   cpu.CacheLinePad
 	answered, collected pile
+	quickest            atomic.Int64 // the time.Duration that a write has lately taken, at least
 	_                   cpu.CacheLinePad
 
 	// The collector's.
@@ -108,47 +112,54 @@ type pacer struct {
 func (p *pacer) send(ctx context.Context) {
 	defer close(p.ended)
 	defer sleepPrecisely()()
-	for {
-		due, connection := p.schedule.advance()
-		if due >= time.Duration(p.end.Load()) {
-			return
-		}
-		if p.connections[connection] == nil {
-			continue
-		}
+	for hand := []card(nil); ; {
 		now := history.Now()
-		for wait := due - time.Duration(now-p.beganAt); wait > 0 || p.launches%256 == 0; wait = due - time.Duration(now-p.beganAt) {
-			select {
-			case step := <-p.changes:
-				p.schedule.change(step)
-			default:
-			}
-			// A pacer that has fallen behind stops on time too, not when it catches up.
-			if ctx.Err() != nil || max(due, time.Duration(now-p.beganAt)-p.deadline) >= time.Duration(p.end.Load()) {
+		if hand = p.dealer.deal(p.index, hand, time.Duration(now-p.beganAt)+lookahead); len(hand) == 0 {
+			if p.over(ctx, time.Duration(now-p.beganAt), now) {
 				return
 			}
-			if wait <= 0 {
-				break
-			}
-			sleep(min(max(wait, shortestSleep), longestSleep))
-			now = history.Now()
+			sleep(lookahead / 2)
 		}
-		p.launch(p.connections[connection], due, now)
+		now = history.Now()
+		for i := range hand {
+			for due := hand[i].due; ; now = history.Now() {
+				if p.over(ctx, due, now) {
+					return
+				}
+				wait := due - time.Duration(now-p.beganAt)
+				if wait <= 0 {
+					break
+				}
+				sleep(min(max(wait, p.leastSleep()), longestSleep))
+			}
+			now = p.launch(&hand[i], now)
+		}
 	}
 }
 
-func (p *pacer) launch(c *connection, due time.Duration, now int64) {
-	p.launches++
-	call := p.schedule.call()
-	if call.Kind == history.Write && p.schedule.waits() && len(c.waiting) < maxBatch-1 {
+// over reports whether the load ends before a call. A pacer that has fallen behind
+// stops on time too, not when it catches up.
+func (p *pacer) over(ctx context.Context, due time.Duration, now int64) bool {
+	return max(due, time.Duration(now-p.beganAt)-p.deadline) >= time.Duration(p.end.Load()) || ctx.Err() != nil
+}
+
+func (p *pacer) leastSleep() time.Duration {
+	return min(max(time.Duration(p.quickest.Load())/sleepsPerAnswer, shortestSleep), laziestSleep)
+}
+
+// launch makes a call, and returns the time afterwards.
+func (p *pacer) launch(next *card, now int64) int64 {
+	c, due := p.connections[next.connection], next.due
+	call := history.Call{Kind: next.kind, Subject: next.subject, Body: next.body, Retry: next.retry}
+	if call.Kind == history.Write && next.waits && len(c.waiting) < maxBatch-1 {
 		c.waiting = append(c.waiting, call)
-		return
+		return now
 	}
 	f := p.newFlight()
 	if call.Kind == history.Write && len(c.waiting) > 0 {
-		for _, next := range append(c.waiting[1:], call) {
-			next.Follows, next.Sent = true, now
-			f.rest = append(f.rest, trip{next, due, c.site})
+		for _, later := range append(c.waiting[1:], call) {
+			later.Follows, later.Sent = true, now
+			f.rest = append(f.rest, trip{later, due, c.site})
 		}
 		call, c.waiting = c.waiting[0], c.waiting[:0]
 	}
@@ -170,12 +181,14 @@ func (p *pacer) launch(c *connection, due time.Duration, now int64) {
 		p.ids[0] = p.script.ID(f.call.Subject)
 		c.client.LookupsAsync(deadline, p.ids[:], f.onRecords)
 	}
-	if f.first.Swap(true) {
-		p.refusing.Lock()
-		p.refused = append(append(p.refused, f.trip), f.rest...)
-		p.refusing.Unlock()
-		f.next, p.free = p.free, f
+	if !f.first.Swap(true) {
+		return history.Now()
 	}
+	p.refusing.Lock()
+	p.refused = append(append(p.refused, f.trip), f.rest...)
+	p.refusing.Unlock()
+	f.next, p.free = p.free, f
+	return f.call.Done
 }
 
 func (p *pacer) newFlight() *flight {
@@ -259,14 +272,18 @@ func (p *pacer) collectPile() (count int64) {
 		count++
 	}
 	if first := p.answered.take(); first != nil {
-		last := first
+		last, quickest := first, p.deadline
 		for f := first; f != nil; last, f = f, f.next {
-			note(&f.trip)
+			if note(&f.trip); f.call.Kind == history.Write && f.call.Status == history.Answered {
+				quickest = min(quickest, time.Duration(f.call.Done-f.call.Sent))
+			}
 			for i := range f.rest {
 				note(&f.rest[i])
 			}
 		}
-		p.collected.push(first, last)
+		if p.collected.push(first, last); quickest < p.deadline {
+			p.quickest.Store(int64(quickest))
+		}
 	}
 	p.refusing.Lock()
 	p.refused, p.spare = p.spare[:0], p.refused

@@ -9,10 +9,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/history"
 )
 
-// A schedule is the one sequence of calls that a workload makes. Every pacer, in
-// every process, walks all of it and sends only the calls of its own
-// connections. Skipping a call costs a few nanoseconds, and in return the draws
-// don't depend on how the work is divided.
+// A schedule is the one sequence of calls that a workload makes. Every process walks
+// all of it and sends only the calls of its own connections. Skipping a call costs a few
+// nanoseconds, and in return the draws don't depend on how the work is divided.
 //
 // Calls are numbered on from the preloaded operations, and a first-time transfer
 // is the script's operation of the same number.
