@@ -82,7 +82,7 @@ func (op *Op) Validate() error {
 func (op *Op) validateOpen() error {
 	switch {
 	case !op.Currency.valid():
-		return fmt.Errorf("currency %q is not three capital letters or digits: use a code such as USD", op.Currency[:])
+		return fmt.Errorf("currency %q is not three capital letters or digits: use a code such as USD", string(op.Currency[:]))
 	case op.Overdraft < Unlimited:
 		return fmt.Errorf("overdraft %d is negative: give how far below zero the balance may go", op.Overdraft)
 	case op.Debit != ID{} || op.Credit != ID{} || op.Amount != 0 || len(op.Memo) != 0:
