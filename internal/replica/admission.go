@@ -88,14 +88,14 @@ func (a *admission) advance(now time.Duration, logged int64, wait time.Duration)
 }
 
 // measure ends a period. While any queue stands, the credit is at most two windows'
-// work. While a long one does, all that is done pays it off.
+// work, or what a light load's bursts need. While a long one does, all that is done pays it off.
 func (a *admission) measure(length time.Duration, logged int64) {
 	own, even, part := float64(a.period.answered), float64(logged)/float64(a.replicas), a.windows(length)
 	a.own = a.own*max(1-part, 0) + own/max(part, 1)
 	a.even = a.even*max(1-part, 0) + even/max(part, 1)
 	done := max(own, even)
 	if a.late(a.period.wait) {
-		a.credit = min(a.credit, 2*max(done/part, a.own, a.even))
+		a.credit = min(a.credit, max(2*max(done/part, a.own, a.even), unqueuedBytes/2))
 	}
 	if a.period.wait > a.window/2 {
 		a.credit = max(a.credit-done, 0)
@@ -122,11 +122,15 @@ func (s *stopwatch) delay() time.Duration { return 2 * min(s.took[0], s.took[1])
 
 func (r *Replica) tickAdmission() {
 	f, a, logged := &r.front, &r.front.admission, r.replicatedBytes()
-	trips := r.reach()
+	trips, lately := r.reach(), r.reachBy((*peer).latestRoundTrip)
 	if primary := &r.gossip.peers[r.state.Primary]; !r.state.Leading {
-		trips = primary.roundTrip() + primary.Reach
+		trips, lately = primary.roundTrip()+primary.Reach, primary.latestRoundTrip()+primary.Reach
 	}
 	if trips < unreachable {
+		// A longer route is believed at once, but not under overload: it may be a queue on the link.
+		if r.now >= f.strainedUntil {
+			trips = min(lately, trips+a.window)
+		}
 		// This replica stands in for the others, but it may be the only slow one.
 		a.atBest = trips + min(a.syncs.delay()+a.executions.delay(), a.window)
 	}

@@ -45,6 +45,14 @@ func (p *peer) roundTrip() time.Duration {
 	return slices.Min(p.roundTrips[:min(p.samples, len(p.roundTrips))])
 }
 
+// latestRoundTrip is the lesser of the last two.
+func (p *peer) latestRoundTrip() time.Duration {
+	if p.samples < 2 {
+		return p.roundTrip()
+	}
+	return min(p.roundTrips[(p.samples-1)%len(p.roundTrips)], p.roundTrips[(p.samples-2)%len(p.roundTrips)])
+}
+
 // unrest is how much longer than the least the usual one is.
 func (p *peer) unrest() time.Duration {
 	trips := p.roundTrips
@@ -134,11 +142,13 @@ func (r *Replica) eligible() bool {
 }
 
 // reach returns the round trip to the nearest quorum of voters.
-func (r *Replica) reach() time.Duration {
+func (r *Replica) reach() time.Duration { return r.reachBy((*peer).roundTrip) }
+
+func (r *Replica) reachBy(roundTrip func(*peer) time.Duration) time.Duration {
 	var trips []time.Duration
 	for slot := range r.gossip.peers {
 		if p := &r.gossip.peers[slot]; r.reachable(p) && p.Role.Votes() {
-			trips = append(trips, p.roundTrip())
+			trips = append(trips, roundTrip(p))
 		}
 	}
 	if needed := len(r.config.Sites) / 2; len(trips) >= needed {
