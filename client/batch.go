@@ -27,11 +27,12 @@ type batch struct {
 	notBefore instant // of the next attempt
 	window    window  // of the latest attempt
 	strays    strays
+	divided   bool // the latest attempt let the replica refuse single calls
 	inFlight  bool
 	finished  bool // its calls now belong to whoever finished it
 }
 
-// The contents of a batch are reused once it is answered. They would otherwise be
+// The contents of a batch are reused once it is answered or refused. They would otherwise be
 // most of the garbage that the client leaves in its user's heap.
 type contents struct {
 	calls   []call
@@ -136,6 +137,10 @@ func (b *batch) deliver(a *answer, now instant) {
 		to := from + int(call.count)
 		switch {
 		case call.waiter == nil:
+		case a.failure != nil:
+			call.waiter.fail(a.failure)
+		case b.divided && a.receipts[from].refused():
+			call.waiter.fail(errShed)
 		case b.mayHaveCommitted() && b.strays.mayOverturn(a.receipts[from:to]):
 			go b.strays.settle(call.waiter, answer{receipts: a.receipts[from:to]}, call.deadline.since(now))
 		default:
@@ -189,6 +194,7 @@ type answer struct {
 	records  []*Record
 	page     []Record
 	position uint64
+	failure  error // of every call, in place of all that
 }
 
 // decode unpacks the response to a request that held count operations or ids.

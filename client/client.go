@@ -29,6 +29,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -76,6 +77,10 @@ type Client struct {
 	end     context.CancelFunc
 	alarm   chan struct{}       // tells navigate that its errand has changed
 	http    func() *http.Client // for operators' calls
+
+	// The instant until which a throttle has no room at all, unless a call ends. Under overload
+	// most calls are refused, and would otherwise fight the answers for the lock.
+	shutUntil [verbs]atomic.Int64
 
 	mu       sync.Mutex
 	logID    []byte

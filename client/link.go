@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -133,7 +134,7 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 	frame := func(tag uint64, verb pb.Verb, payload []byte, horizon uint64) {
 		r := &l.request
 		r.Tag, r.Verb, r.Payload, r.LogId, r.Horizon = tag, verb, payload, c.logID, horizon
-		frames, r.Payload = exchange.AppendFrame(frames, r), nil
+		frames, r.Payload, r.Calls = exchange.AppendFrame(frames, r), nil, nil
 	}
 	if l.pingDue {
 		l.pingDue = false
@@ -154,6 +155,9 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		c.seal(b)
 		c.sequence++
 		b.window = window{min(l.window.horizon, b.strays.limit()), l.window.next}
+		if b.divided = c.throttles[b.verb].overloaded(now) && b.divisible(); b.divided {
+			l.request.Calls = b.beginnings()
+		}
 		frame(c.sequence, b.verb, b.payload, b.window.horizon)
 		c.launch(l, c.sequence, b, now)
 		return true
@@ -194,15 +198,14 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	c.mu.Lock()
 	now := c.now()
 	l.heard, l.challenged, l.window = now, 0, windowOf(response)
-	b, failed, err := c.settle(l, response, decoded, now)
-	if b == nil || l != c.link || c.trouble != none {
+	b, err := c.settle(l, response, decoded, now)
+	if b == nil || decoded.failure != nil || l != c.link || c.trouble != none {
 		c.steer(now)
 	}
 	c.kick()
 	c.rest()
 	l.listening.Store(0)
 	c.mu.Unlock()
-	failed.tell()
 	if b != nil {
 		b.deliver(decoded, now)
 		b.recycle()
@@ -211,12 +214,11 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 	return err
 }
 
-// settle does the bookkeeping for a message, and returns the batch that it
-// answers with success, if any.
-func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer, now instant) (*batch, failures, error) {
+// settle does the bookkeeping for a message, and returns the batch that it finishes, if any.
+func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer, now instant) (*batch, error) {
 	if l.dropped {
 		l.overhear(response)
-		return nil, nil, nil
+		return nil, nil
 	}
 	if standing := response.GetStanding(); standing != nil {
 		c.note(l, standing, now)
@@ -225,18 +227,18 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	switch {
 	case response.GetTag() == probeTag:
 		l.probe.end(f == nil, now)
-		return nil, nil, nil
+		return nil, nil
 	case b == nil && f != nil:
-		return nil, nil, causeOf(l.replica.address, f)
+		return nil, causeOf(l.replica.address, f)
 	case b == nil:
 		if response.GetTag() == pingTag && l.pinged != 0 {
 			l.replica.echo.add(now.since(l.pinged))
 			l.pinged = 0
 		}
-		return nil, nil, nil
+		return nil, nil
 	case f == nil:
-		if err := decoded.decode(b.verb, b.count, response); err != nil {
-			return nil, nil, fmt.Errorf("its answer does not fit the request: %w", err)
+		if err := cmp.Or(decoded.decode(b.verb, b.count, response), b.checkRefusals(decoded.receipts)); err != nil {
+			return nil, fmt.Errorf("its answer does not fit the request: %w", err)
 		}
 		c.timeAnswer(l, b, now)
 	}
@@ -245,12 +247,15 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	l.owed[b.verb].batches--
 	l.owed[b.verb].items -= b.count
 	if f != nil {
-		return nil, c.setback(l, b, f, now), nil
+		if *decoded = (answer{failure: c.setback(l, b, f, now)}); decoded.failure == nil {
+			b = nil
+		}
+		return b, nil
 	}
 	c.finish(b)
 	c.throttles[b.verb].ease(b.count)
 	c.obstacle, c.retryBudget = nil, min(c.retryBudget+b.count, maxRetryBudget)
-	return b, nil, nil
+	return b, nil
 }
 
 // timeAnswer learns what is usual. A reader of the log waits for as long as nothing

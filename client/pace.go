@@ -16,6 +16,10 @@ func lanesFor(quickest time.Duration) int {
 // worthSending is the size of a batch that costs more to execute than to deliver.
 const worthSending = 32
 
+// plenty is a batch that gains nothing by growing. Under overload it doesn't wait for its share
+// of a long queue: a refusal would come that much later, and strike that many more calls.
+const plenty = 256
+
 // wants reports whether a batch should leave now, rather than gather more calls.
 //
 // It needs no timer. While few requests are under way, a call leaves at once.
@@ -33,5 +37,6 @@ func (c *Client) wants(l *link, b *batch, now instant) bool {
 	if !sealed && owed.batches > 0 && b.count < worthSending && l.replica.byVerb[b.verb].delay(now) > 0 {
 		return false
 	}
-	return sealed || owed.batches < l.lanes || b.count*l.lanes >= owed.items
+	return sealed || owed.batches < l.lanes || b.count*l.lanes >= owed.items ||
+		b.count >= plenty && c.throttles[b.verb].overloaded(now)
 }

@@ -29,6 +29,7 @@ var (
 	errQueueFull = failure(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
 	errThrottled = failure(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
 	errBacklog   = failure(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
+	errShed      = failure(false, fmt.Errorf("%w: this may be an old retry, and the disks have no time for it", ErrOverloaded))
 	errTooLate   = failure(false, context.DeadlineExceeded)
 )
 
@@ -59,6 +60,10 @@ func (c *Client) enqueue(verb pb.Verb, deadline instant, count, size int, w wait
 	now := c.now()
 	if deadline <= now {
 		w.fail(errTooLate)
+		return ticket{}
+	}
+	if now < instant(c.shutUntil[verb].Load()) {
+		w.fail(errThrottled)
 		return ticket{}
 	}
 	c.mu.Lock()
@@ -96,6 +101,9 @@ func (c *Client) admit(verb pb.Verb, count int, deadline, now instant) error {
 	case pending+count > c.options.MaxPending:
 		return errQueueFull
 	case pending+count > t.limit && now < t.lapses:
+		if pending >= t.limit {
+			c.shutUntil[verb].Store(int64(t.lapses))
+		}
 		return errThrottled
 	}
 	return nil
@@ -130,7 +138,7 @@ func (c *Client) explain(b *batch, cause error) error {
 func (c *Client) sweep(now instant, failed failures) failures {
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
 		failed = c.expire(b, now, failed)
-		if c.pending[b.verb] -= b.compact(); b.count > 0 {
+		if c.vacate(b.verb, b.compact()); b.count > 0 {
 			return false
 		}
 		c.finish(b)
@@ -142,8 +150,15 @@ func (c *Client) sweep(now instant, failed failures) failures {
 // finish takes a batch off the books.
 func (c *Client) finish(b *batch) {
 	b.finished = true
-	c.pending[b.verb] -= b.count
+	c.vacate(b.verb, b.count)
 	c.seal(b)
+}
+
+// vacate makes room for more calls.
+func (c *Client) vacate(verb pb.Verb, count int) {
+	if c.pending[verb] -= count; count > 0 && c.shutUntil[verb].Load() != 0 {
+		c.shutUntil[verb].Store(0)
+	}
 }
 
 // seal keeps further calls out of a batch.
@@ -168,8 +183,9 @@ func (c *Client) requeue(b *batch) {
 	c.queue = slices.Insert(c.queue, i, b)
 }
 
-// setback decides what follows when a replica answers a batch with a failure.
-func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures {
+// setback decides what follows when a replica answers a batch with a failure. It returns
+// the error with which the batch is finished, or nil if it will go again.
+func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) error {
 	cause := causeOf(l.replica.address, f)
 	c.obstacle = cause
 	retry := true
@@ -197,7 +213,7 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) failures
 	}
 	if !retry {
 		c.finish(b)
-		return b.end(never, cause, nil)
+		return failure(b.mayHaveCommitted(), cause)
 	}
 	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay) + l.replica.backlog.delay(now))
 	c.requeue(b)

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -111,6 +112,10 @@ func (s *Server) call(w http.ResponseWriter, r *http.Request, t *tab, handler ht
 		c.body, r.Body = r.Body, io.NopCloser(&c.message)
 	} else if f := awaitBody(w, r, t); f != nil {
 		return f
+	}
+	// Decoding is most of what a stock client's write costs. How many operations it has is not known.
+	if procedure.role == pki.RoleWrite && s.backend.TurnsAway(1) {
+		return writeFailure(replica.ErrOverloaded)
 	}
 	if !procedure.stream && r.URL.Path != rpc.LedgerServiceTailProcedure {
 		c.control.SetWriteDeadline(time.Now().Add(stuckLimit))

@@ -40,6 +40,8 @@ import (
 type Backend interface {
 	// Submit takes a write, which may be of nothing.
 	Submit(w replica.Write, done func([]ledger.Receipt, error))
+	// TurnsAway reports whether a write is refused as overloaded, whatever it holds.
+	TurnsAway(count int) bool
 	Read(query replica.Query, done func(replica.Answer, error))
 	// Tail waits for at least one record.
 	Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error)

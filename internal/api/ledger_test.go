@@ -76,6 +76,14 @@ func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
 	}
 }
 
+func TestAFullReplicaRefusesAWriteWithoutDecodingIt(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.replica.Set(apitest.Overloaded)
+	if status, answer := d.post(service+"Submit", "{not JSON"); status != http.StatusTooManyRequests {
+		t.Errorf("got %d %s", status, answer)
+	}
+}
+
 func TestTheOutcomesHaveTheLedgersNumbers(t *testing.T) {
 	for outcome := ledger.Applied; outcome <= ledger.IDConflict; outcome++ {
 		if want := "OUTCOME_" + strings.ToUpper(strings.ReplaceAll(outcome.String(), "-", "_")); pb.Outcome(outcome).String() != want {

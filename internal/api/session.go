@@ -83,7 +83,7 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 			return
 		}
 		session.handle(&request)
-		request.Payload = nil
+		request.Payload, request.Calls = nil, nil
 	}
 }
 
@@ -94,7 +94,7 @@ func (s *session) handle(request *pb.ExchangeRequest) {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
-			r.failure = s.submit(r.tag, payload, ledger.Position(request.GetHorizon()))
+			r.failure = s.submit(r.tag, replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Calls: request.GetCalls()})
 		case pb.Verb_VERB_PROBE:
 			s.commit(r.tag, replica.Write{})
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
@@ -114,7 +114,7 @@ func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
 	ours, theirs := s.server.standing.Load().GetLogId(), request.GetLogId()
 	writes := request.GetVerb() == pb.Verb_VERB_SUBMIT || request.GetVerb() == pb.Verb_VERB_PROBE
 	switch {
-	case len(request.GetPayload()) > exchange.MaxPayloadBytes:
+	case len(request.GetPayload())+len(request.GetCalls()) > exchange.MaxPayloadBytes:
 		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", exchange.MaxPayloadBytes)
 	case writes && !s.role.Allows(pki.RoleWrite):
 		return needs(pki.RoleWrite, s.role)
@@ -127,20 +127,21 @@ func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
 }
 
 // submit passes the client's own bytes on: they are already in the log's format.
-func (s *session) submit(tag uint64, ops []byte, horizon ledger.Position) *pb.Failure {
-	count, err := ledger.CountOps(ops)
+func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
+	count, err := ledger.CountOps(w.Ops)
 	if err != nil {
 		return failf(pb.Reason_REASON_INVALID, "%v: see exchange.proto for the format", err)
 	}
 	if count == 0 || count > exchange.MaxOps {
 		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", exchange.MaxOps, count)
 	}
-	s.commit(tag, replica.Write{Ops: ops, Count: count, Horizon: horizon})
+	w.Count = count
+	s.commit(tag, w)
 	return nil
 }
 
 func (s *session) commit(tag uint64, w replica.Write) {
-	if cost := requestCost + len(w.Ops); s.charge(cost) {
+	if cost := requestCost + len(w.Ops) + len(w.Calls); s.charge(cost) {
 		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
 			s.post(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err})
 		})

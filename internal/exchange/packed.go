@@ -20,8 +20,12 @@ type Packer struct {
 }
 
 // Receipt appends a receipt. Neighbours mostly differ by one position and no
-// time, which takes three bytes.
+// time, which takes three bytes. A zero one stands for a refusal.
 func (p *Packer) Receipt(r ledger.Receipt) {
+	if r == (ledger.Receipt{}) {
+		p.Bytes = append(p.Bytes, absent)
+		return
+	}
 	head := byte(r.Outcome)
 	if r.Duplicate {
 		head |= duplicateBit
@@ -66,8 +70,13 @@ func (u *Unpacker) More() bool { return u.in.Len() > 0 }
 // Finish fails unless the whole list was read and was sound.
 func (u *Unpacker) Finish() error { return u.in.Finish() }
 
-// Receipt reads a receipt.
-func (u *Unpacker) Receipt() ledger.Receipt { return u.receipt(u.in.Byte()) }
+// Receipt reads a receipt, which is zero for a refusal.
+func (u *Unpacker) Receipt() ledger.Receipt {
+	if head := u.in.Byte(); head != absent {
+		return u.receipt(head)
+	}
+	return ledger.Receipt{}
+}
 
 func (u *Unpacker) receipt(head byte) ledger.Receipt {
 	u.last.Outcome, u.last.Duplicate = ledger.Outcome(head&^duplicateBit), head&duplicateBit != 0

@@ -26,8 +26,21 @@ func (n *Node) admit(bytes int, request func()) error {
 	return nil
 }
 
+// TurnsAway reports whether a write of so many operations is refused as overloaded, unread.
+func (n *Node) TurnsAway(count int) bool {
+	full := n.full.Load()
+	if full {
+		n.turnedAway.Add(int64(count))
+	}
+	return full
+}
+
 // Submit is [replica.Replica.Submit]. It never waits, and done must not either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
+	if n.TurnsAway(w.Count) {
+		done(nil, replica.ErrOverloaded)
+		return
+	}
 	suspects := n.replica.Store().Suspects(w.Ops)
 	w.Ops = n.replica.Store().Abridge(w.Ops)
 	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, suspects, done) }); err != nil {

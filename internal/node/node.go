@@ -46,6 +46,9 @@ type Node struct {
 	frames  chan struct{} // one token for each frame that waits for the loop
 	backlog atomic.Int64  // bytes of client requests that wait for the loop
 
+	full       atomic.Bool  // as of the last turn, the replica takes no more writes
+	turnedAway atomic.Int64 // operations refused for that since the last tick
+
 	published atomic.Pointer[snapshot]
 	advanced  signal // the position, or the readiness, has changed
 
@@ -146,10 +149,14 @@ func (n *Node) tick() {
 // endTurn follows each run of events, and reports whether the loop goes on.
 func (n *Node) endTurn() bool {
 	if n.tickDue {
+		if count := n.turnedAway.Swap(0); count > 0 {
+			n.replica.TurnedAway(int(count))
+		}
 		n.replica.Tick()
 		n.ticks++
 	}
 	n.replica.Flush()
+	n.full.Store(n.replica.Full())
 	if n.tickDue && n.ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()
 	}

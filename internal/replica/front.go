@@ -80,32 +80,50 @@ type Write struct {
 	// It runs only while all from its Horizon on is retained. If that is zero, the
 	// replica answers for the time that the write spends with it, and for no more.
 	Horizon ledger.Position
+	// If it has Calls, some may be refused alone. Their receipts are then zero.
+	Calls Calls
 }
 
 // Submit commits a write, and calls done with a receipt for each operation. The suspects
 // are from [storage.Store.Suspects], which the caller runs so as to spare the loop.
 func (r *Replica) Submit(w Write, suspects []storage.Suspect, done func([]ledger.Receipt, error)) {
-	req := r.newRequest(w, done)
-	f := &r.front
-	var refusal error
-	switch {
+	switch req := r.newRequest(w, done); {
 	case !r.ready() || r.stopping:
-		refusal = ErrNotReady
+		r.refuse(w.Count, ErrNotReady, done)
 	case w.Horizon != 0 && r.store.Doomed(w.Horizon):
 		r.renewHorizon()
-		refusal = ErrStale
-	case f.bytes-f.late+r.screen.bytes > f.admission.limit():
-		refusal = ErrOverloaded
+		r.refuse(w.Count, ErrStale, done)
+	case r.full():
+		r.refuse(w.Count, ErrOverloaded, done)
 	case len(suspects) == 0:
 		r.enqueue(vsr.KindOperations, req)
-		return
-	case r.screen.full(f.admission.window / 3):
-		refusal = ErrOverloaded
 	default:
-		r.screen.add(&screened{req, make([]ledger.Receipt, w.Count)}, suspects)
-		return
+		r.submitSuspected(req, w.Calls, suspects)
 	}
-	r.refuse(w.Count, refusal, done)
+}
+
+func (r *Replica) full() bool {
+	return r.front.bytes-r.front.late+r.screen.bytes > r.front.admission.limit()
+}
+
+// Full reports whether any write would be refused as overloaded. The caller may then refuse
+// some by itself, before it has spent anything on them, and report those to TurnedAway.
+func (r *Replica) Full() bool { return r.Ready() && r.full() }
+
+// TurnedAway counts operations that were refused because the replica was [Replica.Full].
+func (r *Replica) TurnedAway(count int) {
+	r.refuse(count, ErrOverloaded, func([]ledger.Receipt, error) {})
+}
+
+func (r *Replica) submitSuspected(req request, calls Calls, suspects []storage.Suspect) {
+	switch rest, shed := r.shed(req, calls, suspects); {
+	case shed:
+		r.enqueue(vsr.KindOperations, rest)
+	case r.screen.full(r.front.admission.window / 3):
+		r.refuse(req.count, ErrOverloaded, req.done)
+	default:
+		r.screen.add(&screened{req, make([]ledger.Receipt, req.count)}, suspects)
+	}
 }
 
 func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, error)) {

@@ -38,6 +38,8 @@ type screen struct {
 	took    time.Duration // the last job
 	stuck   bool          // the job's suspects are gone from the queue
 	paidUp  time.Duration // when those that were let through will have had their share of ticks
+
+	nextTurn time.Duration // when a request that could be shed is next taken whole
 }
 
 type suspect struct {
@@ -107,24 +109,8 @@ func (r *Replica) release(count int) {
 
 // submitUnsettled commits the operations that have no receipt to rely on.
 func (r *Replica) submitUnsettled(q *screened) {
-	req := request{ops: make([]byte, 0, len(q.ops)), horizon: q.horizon, whole: &q.request}
-	for place, op := range ledger.Split(q.ops) {
-		if receipt := &q.receipts[place]; receipt.Position < q.horizon {
-			*receipt, req.ops, req.count = ledger.Receipt{}, append(req.ops, op...), req.count+1
-		}
-	}
-	req.done = func(receipts []ledger.Receipt, err error) {
-		if err != nil {
-			q.done(nil, err)
-			return
-		}
-		for i := range q.receipts {
-			if q.receipts[i].Position == 0 {
-				q.receipts[i], receipts = receipts[0], receipts[1:]
-			}
-		}
-		q.done(q.receipts, nil)
-	}
+	req := q.without(func(place int) bool { return q.receipts[place].Position >= max(q.horizon, 1) }, q.receipts)
+	req.whole = &q.request
 	r.enqueue(vsr.KindOperations, req)
 }
 

@@ -114,8 +114,11 @@ func (r *Replica) scrub() {
 	}
 	// Steps begin at ticks, so a high rate needs longer ones.
 	step := max(scrubStepBytes, r.config.ScrubBytesPerSecond/int64(time.Second/(4*TickInterval)))
-	u.nextScrub = r.now + time.Duration(float64(step)/float64(r.config.ScrubBytesPerSecond)*float64(time.Second))
-	if u.scrubFrom != 0 {
+	gap := time.Duration(float64(step) / float64(r.config.ScrubBytesPerSecond) * float64(time.Second))
+	if r.now < r.front.strainedUntil { // like look-ups, it leaves the disk to writes
+		gap *= 1 + lookupRest
+	}
+	if u.nextScrub = r.now + gap; u.scrubFrom != 0 {
 		r.scrubLog()
 		return
 	}

@@ -34,6 +34,7 @@ type operation struct {
 type request struct {
 	at       *process
 	horizon  ledger.Position
+	calls    replica.Calls
 	ended    bool
 	settled  bool // its receipts have been checked, so it accounts for nothing that runs later
 	err      error
@@ -113,17 +114,19 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 }
 
 // write sends a request as a stock client would, with no horizon.
-func (w *world) write(p *process, ops ...*operation) *request { return w.writeWithin(0, p, ops...) }
+func (w *world) write(p *process, ops ...*operation) *request {
+	return w.writeWithin(0, nil, p, ops...)
+}
 
-func (w *world) writeWithin(horizon ledger.Position, p *process, ops ...*operation) *request {
+func (w *world) writeWithin(horizon ledger.Position, calls replica.Calls, p *process, ops ...*operation) *request {
 	r, oldest := w.begin(p), w.oracle.truth.oldest()
-	r.horizon = horizon
+	r.horizon, r.calls = horizon, calls
 	var body []byte
 	for _, o := range ops {
 		body, o.open = o.Append(body), append(o.open, r)
 	}
 	p.input(func() {
-		write := replica.Write{Ops: p.replica.Store().Abridge(body), Count: len(ops), Horizon: horizon}
+		write := replica.Write{Ops: p.replica.Store().Abridge(body), Count: len(ops), Horizon: horizon, Calls: calls}
 		p.replica.Submit(write, p.replica.Store().Suspects(body), func(receipts []ledger.Receipt, err error) {
 			w.clients.horizon = p.replica.Horizon()
 			r.receipts = slices.Clone(receipts)
@@ -144,9 +147,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	case refusal(r.err):
 		w.probes["sim: write refused"]++
 		for _, o := range ops {
-			if o.open = slices.DeleteFunc(o.open, func(other *request) bool { return other == r }); len(o.open) == 0 && len(o.receipts) > 0 {
-				violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
-			}
+			o.refusedBy(r)
 		}
 		return
 	case errors.Is(r.err, replica.ErrUnknown):
@@ -156,7 +157,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 		violate(soundness, "%v answered %d operations with %d receipts and %v", r.at, len(ops), len(r.receipts), r.err)
 	}
 	w.probes["sim: write acknowledged"]++
-	r.settled = true
+	r.settled, ops = true, r.dropShed(ops)
 	for i, receipt := range r.receipts {
 		switch o := ops[i]; {
 		case receipt.Position < oldest:
@@ -176,6 +177,30 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 		}
 	}
 	w.checkBatchOrder(r, ops)
+}
+
+func (o *operation) refusedBy(r *request) {
+	i := slices.Index(o.open, r)
+	if o.open = slices.Delete(o.open, i, i+1); len(o.open) == 0 && len(o.receipts) > 0 {
+		violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
+	}
+}
+
+// dropShed checks the calls that were refused alone, and leaves the rest of a request.
+func (r *request) dropShed(ops []*operation) (rest []*operation) {
+	shed := func(receipt ledger.Receipt) bool { return receipt == ledger.Receipt{} }
+	for i, o := range ops {
+		if !r.calls.Begins(i) && shed(r.receipts[i]) != (len(r.calls) > 0 && shed(r.receipts[max(i-1, 0)])) {
+			violate(order, "%v refused a part of a call, at %v", r.at, o.ID)
+		}
+		if shed(r.receipts[i]) {
+			o.refusedBy(r)
+		} else {
+			rest = append(rest, o)
+		}
+	}
+	r.receipts = slices.DeleteFunc(r.receipts, shed)
+	return rest
 }
 
 // checkBatchOrder demands that whatever a request put in the log comes after all that
@@ -327,6 +352,11 @@ func (w *world) anyHorizon(draw int) ledger.Position {
 	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.truth.oldest()}[draw%4]
 }
 
+// anyCalls returns none, or calls of one operation, or of up to three.
+func anyCalls(draw, count int) replica.Calls {
+	return bytes.Repeat([][]byte{nil, {0xff}, {0b1001_1011}}[draw%3], (count+7)/8)
+}
+
 func (w *world) anyRequest(p *process) {
 	c := &w.clients
 	switch draw := w.rand.IntN(100); {
@@ -337,7 +367,7 @@ func (w *world) anyRequest(p *process) {
 		for i := range ops {
 			ops[i] = w.newOperation()
 		}
-		w.writeWithin(w.anyHorizon(draw), p, ops...)
+		w.writeWithin(w.anyHorizon(draw), anyCalls(draw, len(ops)), p, ops...)
 	case draw < 80:
 		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
 	case draw < 95:

@@ -182,7 +182,7 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		if slices.Contains(words, "guarded") {
 			horizon = s.process(words[2]).replica.Horizon()
 		}
-		r := s.writeWithin(horizon, s.process(words[2]), s.named(words[0]))
+		r := s.writeWithin(horizon, nil, s.process(words[2]), s.named(words[0]))
 		if verb == "write" {
 			s.report("write "+words[0], r, func() string { return fmt.Sprintf("saved at position %d", r.receipts[0].Position) })
 		}
@@ -191,7 +191,11 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		for name := range strings.SplitSeq(words[0], ",") {
 			ops = append(ops, s.named(name))
 		}
-		r := s.write(s.process(words[2]), ops...)
+		var calls replica.Calls
+		if slices.Contains(words, "paired") {
+			calls = replica.Calls{0b0101_0101}
+		}
+		r := s.writeWithin(0, calls, s.process(words[2]), ops...)
 		if slices.Contains(words, "async") {
 			break
 		}

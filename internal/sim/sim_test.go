@@ -43,6 +43,7 @@ func TestSeeds(t *testing.T) {
 		"checkpoint replaces the log", "rebuild: a checkpoint slipped away", "rebuild: repaired a blob",
 		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
+		"old retry is refused without the rest of its request",
 		"store: skipped to a bookmark", "store: bookmark passed over",
 		"store: a bookmark's open segment was a draft",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",

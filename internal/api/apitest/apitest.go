@@ -79,6 +79,25 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 	return receipts
 }
 
+// commitNewCalls gives zero receipts to the calls that have a known id.
+func (l *Log) commitNewCalls(w replica.Write) (receipts []ledger.Receipt) {
+	var call []byte
+	var known bool
+	for place, op := range ledger.Split(w.Ops) {
+		call, known = append(call, op...), known || l.Position(ledger.IDOf(op)) != 0
+		if place+1 < w.Count && !w.Calls.Begins(place+1) {
+			continue
+		}
+		if known {
+			receipts = append(receipts, make([]ledger.Receipt, place+1-len(receipts))...)
+		} else {
+			receipts = append(receipts, l.Commit(call)...)
+		}
+		call, known = nil, false
+	}
+	return receipts
+}
+
 // Position returns where an id committed, or 0.
 func (l *Log) Position(id ledger.ID) uint64 {
 	l.mu.Lock()
@@ -155,6 +174,7 @@ const (
 	Hung      // it holds requests until its mood changes, and then acts on them
 	Hampered  // it is sound, but says that its link is slow
 	Lagging   // it is sound for writes, and hung for reads
+	Picky     // it refuses every call that holds a retry, if it may do that alone
 )
 
 // A Replica is an api.Backend.
@@ -197,7 +217,7 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mood {
-	case Sound, Hampered, Lagging:
+	case Sound, Hampered, Lagging, Picky:
 		request(nil)
 	case Recovering, Adrift, Sulking:
 		request(replica.ErrNotReady)
@@ -209,15 +229,25 @@ func (r *Replica) act(request func(error)) {
 	}
 }
 
+// TurnsAway implements api.Backend.
+func (r *Replica) TurnsAway(int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mood == Overloaded
+}
+
 // Submit implements api.Backend.
 func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.mu.Lock()
 	r.requests, r.ops = r.requests+1, r.ops+w.Count
+	picky := r.mood == Picky && len(w.Calls) > 0
 	r.mu.Unlock()
 	r.act(func(err error) {
 		switch {
 		case err == nil && r.Log.lacks(w.Horizon):
 			done(nil, replica.ErrStale)
+		case err == nil && picky:
+			done(r.Log.commitNewCalls(w), nil)
 		case err == nil:
 			done(r.Log.Commit(w.Ops), nil)
 		case errors.Is(err, replica.ErrUnknown):

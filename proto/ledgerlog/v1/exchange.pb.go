@@ -261,7 +261,13 @@ type ExchangeRequest struct {
 	// Give the horizon of the latest answer. If you then give up on the request and
 	// send another, a receipt for that position or a later one is final; and the other
 	// should name nothing beyond what was the next position when you sent the first.
-	Horizon       uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// With VERB_SUBMIT, from a client whose writes are being refused as overloaded: a bit
+	// for each operation, lowest first, set where a call begins. The replica may then
+	// refuse a call that would need its disk, and commit the others. Each operation of
+	// such a call has 0x00 for its receipt, and this attempt has certainly not run it.
+	// These bytes count as part of the payload's 1 MiB.
+	Calls         []byte `protobuf:"bytes,6,opt,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +335,13 @@ func (x *ExchangeRequest) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *ExchangeRequest) GetCalls() []byte {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
 }
 
 type ExchangeResponse struct {
@@ -565,13 +578,14 @@ var File_ledgerlog_v1_exchange_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\n" +
-	"\x1bledgerlog/v1/exchange.proto\x12\fledgerlog.v1\"\x96\x01\n" +
+	"\x1bledgerlog/v1/exchange.proto\x12\fledgerlog.v1\"\xac\x01\n" +
 	"\x0fExchangeRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x12.ledgerlog.v1.VerbR\x04verb\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\fR\x05logId\x12\x18\n" +
-	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\"\xd9\x01\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x14\n" +
+	"\x05calls\x18\x06 \x01(\fR\x05calls\"\xd9\x01\n" +
 	"\x10ExchangeResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +

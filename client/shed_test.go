@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+)
+
+// A flock is calls of two transfers each, made at one moment. Every fourth ends with a retry.
+type flock struct {
+	calls [][]client.Op
+	errs  []error
+}
+
+func (w *world) newFlock(c *client.Client) *flock {
+	f := &flock{calls: make([][]client.Op, 200), errs: make([]error, 200)}
+	for i := range f.calls {
+		if f.calls[i] = []client.Op{payment().Op(), payment().Op()}; i%4 == 0 {
+			_, err := c.Submit(w.Context(), f.calls[i][1:])
+			w.must(err)
+		}
+	}
+	return f
+}
+
+func (f *flock) send(w *world, c *client.Client) {
+	for i, ops := range f.calls {
+		c.SubmitAsync(time.Time{}, ops, func(receipts []client.Receipt, err error) {
+			if f.errs[i] = err; err == nil && receipts[0].Position != w.position(ops[0].ID) {
+				w.Errorf("call %d has another's receipt, %+v", i, receipts[0])
+			}
+		})
+	}
+}
+
+// refused checks that those that were refused held a retry, and have committed nothing.
+func (f *flock) refused(w *world) (count int) {
+	time.Sleep(time.Second)
+	for i, err := range f.errs {
+		if (err == nil) != (w.position(f.calls[i][0].ID) != 0) || err != nil && i%4 != 0 {
+			w.Errorf("call %d ended with %v, and is at position %d", i, err, w.position(f.calls[i][0].ID))
+		}
+		if err != nil {
+			w.wantFailure(err, client.ErrRefused, client.ErrOverloaded)
+			count++
+		}
+	}
+	return count
+}
+
+// overload has a refusal reach a caller, and waits until the client tries the cluster again.
+func (w *world) overload(c *client.Client) {
+	w.machines[0].Set(apitest.Overloaded)
+	_, err := c.Transfer(w.Context(), payment())
+	w.wantFailure(err, client.ErrOverloaded)
+	time.Sleep(300 * time.Millisecond)
+}
+
+func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		calm, strained := w.newFlock(c), w.newFlock(c)
+		w.machines[0].Set(apitest.Picky)
+		if calm.send(w, c); calm.refused(w) > 0 {
+			w.Error("calls were refused with no overload")
+		}
+		w.overload(c)
+		w.machines[0].Set(apitest.Picky)
+		if strained.send(w, c); strained.refused(w) < 25 {
+			w.Errorf("only %d of the retries were refused", strained.refused(w))
+		}
+	})
+}
+
+func TestABatchInDoubtGoesWhole(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		f := w.newFlock(c)
+		w.overload(c)
+		w.machines[0].Set(apitest.Forgetful)
+		f.send(w, c)
+		time.Sleep(20 * time.Millisecond)
+		if w.machines[0].Set(apitest.Picky); f.refused(w) > 0 {
+			w.Error("calls that had committed were refused")
+		}
+	})
+}
+
+func TestAThrottleTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		m.Set(apitest.Overloaded)
+		_, err := c.Transfer(w.Context(), payment())
+		w.wantFailure(err, client.ErrOverloaded)
+		m.Set(apitest.Sound)
+		for range 3 {
+			var refused bool
+			for !refused {
+				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
+					if errors.Is(err, client.ErrOverloaded) {
+						refused = true
+					}
+				})
+			}
+			time.Sleep(10 * time.Millisecond)
+			_, err = c.Transfer(w.Context(), payment())
+			w.must(err)
+		}
+	})
+}
