@@ -103,6 +103,7 @@ type Replica struct {
 	lag       lag
 	waking    waking
 	courtesy  courtesy
+	reserve   reserve
 	replies   []reply
 	counters  status.Counters
 	events    []status.Event
@@ -200,6 +201,7 @@ func (r *Replica) Tick() {
 	r.tickGossip()
 	r.tickLag()
 	r.tickCourtesy()
+	r.tickReserve()
 }
 
 // PeerDown reports that a peer's connection was closed or refused.

@@ -108,7 +108,7 @@ func (r *Replica) sequence() {
 	}
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
-		r.protocol.Accepting() && s.pipeline.room() > 0 && r.state.UnwrittenBytes < backlogBytes {
+		r.protocol.Accepting() && !r.reserve.waiting() && s.pipeline.room() > 0 && r.state.UnwrittenBytes < backlogBytes {
 		if !r.cut() {
 			return
 		}
@@ -144,6 +144,7 @@ func (r *Replica) cut() bool {
 			continue
 		}
 		parts, size = append(parts, p.Body), size+len(p.Body)
+		r.reserve.spend(p.Count)
 		p.Body = nil
 		proposals = append(proposals, p)
 	}

@@ -142,6 +142,20 @@ func TestSlowAnswersWithNoQueueAreNoOverload(t *testing.T) {
 	}
 }
 
+// Beacons take two seconds to show it.
+func TestASuddenRiseOfTheRoundTripIsNoOverload(t *testing.T) {
+	for _, rate := range []int{crushCapacity / 10, crushCapacity / 2} {
+		c := newCrush(func(*plan) {})
+		c.offer(rate, 2*time.Second)
+		c.net.latency += 100 * time.Millisecond
+		for second := range 4 {
+			if g := c.offer(rate, time.Second); g.lost() > 0 {
+				t.Errorf("second %d at %d a second: %+v", second, rate, g)
+			}
+		}
+	}
+}
+
 // Nothing but the answers tells a replica that it is the others' disks that are slow.
 func TestHoldingBackInVainEnds(t *testing.T) {
 	c := newCrush(func(*plan) {})
@@ -207,6 +221,40 @@ func TestClientsDoNotWaitForTheirReplicaToCatchUp(t *testing.T) {
 	}
 }
 
+// outrun returns five replicas, of which the last two have links of a part of the others' capacity.
+func outrun(part int64) (c *crush, quick *process) {
+	c = newCrush(func(p *plan) {
+		five := steadyPlan(5)
+		five.auditing, five.settings, five.replica = 0, p.settings, replica.Config{Cluster: "sim", Sites: five.replica.Sites}
+		*p = five
+	})
+	primary := c.primary().slot
+	for from := range c.machines {
+		c.net.links[from][(primary+3)%5].rate /= part
+		c.net.links[from][(primary+4)%5].rate /= part
+	}
+	return c, c.machines[(primary+1)%5].process
+}
+
+// It took as long as the overload had lasted.
+func TestAFailureUnderOverloadDoesNotWaitLongForThoseWhoWereOutrun(t *testing.T) {
+	c, quick := outrun(2)
+	c.offer(2*crushCapacity, 10*time.Second)
+	quick.hang(work.Log)
+	c.offer(2*crushCapacity, time.Second)
+	if g := c.offer(2*crushCapacity, 3*time.Second); g.timely+g.late == 0 {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestNobodyWaitsForReplicasThatAreFarTooSlow(t *testing.T) {
+	c, _ := outrun(5)
+	c.offer(2*crushCapacity, 3*time.Second)
+	if g := c.offer(2*crushCapacity, 3*time.Second); g.timely < 3*crushCapacity*9/10 {
+		t.Errorf("%+v", g)
+	}
+}
+
 func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 	c := newCrush(func(p *plan) {
 		p.settings.SegmentBytes, p.jobTime[work.Screen] = 4<<10, 40*time.Millisecond
@@ -218,6 +266,35 @@ func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 	c.next = func() *operation { return pick(c.rand, c.clients.sent[:5000]...) }
 	if g := c.offer(20_000, 3*time.Second); g.timely < 20_000 || g.refused == 0 || g.slowest > crushDeadline/2 {
 		t.Errorf("%+v", g)
+	}
+}
+
+func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
+	c := newCrush(func(p *plan) {
+		p.settings.SegmentBytes, p.jobTime[work.Screen] = 4<<10, 40*time.Millisecond
+		p.replica.Store = steadyPlan(3).replica.Store
+	})
+	c.next = func() *operation { return c.transfer(0) }
+	c.offer(5000, time.Second)
+	c.offer(0, time.Second)
+	var requests []*request
+	for i := range 500 {
+		ops := []*operation{c.clients.sent[i]}
+		for len(ops) < 16 {
+			ops = append(ops, c.next())
+		}
+		requests = append(requests, c.writeWithin(0, replica.Calls{0xff, 0xff}, c.primary(), ops...))
+		c.runFor(4 * time.Millisecond)
+	}
+	c.offer(0, time.Second)
+	whole, receipts := 0, 0
+	for _, r := range requests {
+		if receipts += len(r.receipts); len(r.receipts) == 16 {
+			whole++
+		}
+	}
+	if whole < 5 || whole > len(requests)/5 || receipts < 14*len(requests) {
+		t.Errorf("%d of %d requests went whole, and they had %d receipts in all", whole, len(requests), receipts)
 	}
 }
 

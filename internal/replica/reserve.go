@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// An overloaded cluster goes as fast as its best quorum. The others, two that share a thin
+// link perhaps, then fall further behind for as long as it lasts. If one of that quorum
+// dies, nothing commits until the next best, the reserve, has caught up.
+//
+// So under overload, when callers are being refused anyway, the primary keeps the reserve within
+// a few seconds of its own work. It never waits for the slowest replica, nor for a reserve
+// that has under a third of the quorum's pace: that would cost more than the failure would.
+type reserve struct {
+	reviewed    time.Duration
+	own, theirs ledger.Position // at that review
+	fullPace    float64         // operations a second, until the primary began to hold back
+
+	pace   float64 // that it may propose; zero is any
+	credit float64 // operations
+}
+
+// reserveLag is in election timeouts.
+const reserveLag = 5
+
+// review takes how far the primary and the reserve have executed. The latter is zero if there is none.
+func (v *reserve) review(now, lag time.Duration, own, theirs ledger.Position, overloaded bool) {
+	perSecond := func(from, to ledger.Position) float64 {
+		return float64(to-min(from, to)) / (now - v.reviewed).Seconds()
+	}
+	if v.pace == 0 {
+		v.fullPace = perSecond(v.own, own)
+	}
+	theirPace, behind := perSecond(v.theirs, theirs), float64(own-min(theirs, own))
+	// This is the reserve's own pace when it is just that far behind, and more when it is nearer.
+	v.pace = max(2*theirPace-behind/lag.Seconds(), v.fullPace/3)
+	if !overloaded || v.theirs == 0 || theirPace <= v.fullPace/3 || behind < theirPace*lag.Seconds()/2 {
+		v.pace, v.credit = 0, 0
+	}
+	v.reviewed, v.own, v.theirs = now, own, theirs
+}
+
+// waiting reports whether the primary should propose nothing for now.
+func (v *reserve) waiting() bool { return v.pace > 0 && v.credit < 0 }
+
+func (v *reserve) spend(operations int) {
+	if v.pace > 0 {
+		v.credit -= float64(operations)
+	}
+}
+
+func (r *Replica) tickReserve() {
+	v := &r.reserve
+	earned := v.pace * TickInterval.Seconds()
+	if v.credit = min(v.credit+earned, earned); v.waiting() {
+		r.probe("writes wait for the reserve")
+	}
+	if r.now-v.reviewed >= 2*r.tuning.Election {
+		v.review(r.now, reserveLag*r.tuning.Election, r.Position(), r.reservePosition(), r.queueStands())
+	}
+}
+
+func (r *Replica) reservePosition() ledger.Position {
+	var followers []ledger.Position
+	for slot := range r.gossip.peers {
+		if p := &r.gossip.peers[slot]; r.reachable(p) && p.Role.Votes() {
+			followers = append(followers, p.Position)
+		}
+	}
+	needed := len(r.config.Sites) / 2
+	if slices.Sort(followers); len(followers) < needed+2 {
+		return 0
+	}
+	return followers[len(followers)-1-needed]
+}
+
+// queueStands reports whether this is the primary, and its oldest batch has been kept waiting.
+func (r *Replica) queueStands() bool {
+	s, a := &r.sequencer, &r.front.admission
+	oldest := s.queue
+	if len(s.pipeline.entries) > 0 {
+		oldest = s.pipeline.entries[0].proposals
+	}
+	return r.state.Leading && len(oldest) > 0 && a.late(r.now-oldest[0].arrived-a.atBest)
+}
