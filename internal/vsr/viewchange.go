@@ -20,6 +20,7 @@ type patience struct {
 
 	rivalUntil [MaxSlots]time.Duration // a voter that has polled counts as standing until then
 	yieldEnds  time.Duration           // set when this replica first gives way to one
+	missed     View                    // the latest election that it knew of only from reports
 }
 
 type campaign struct {
@@ -90,6 +91,12 @@ func (r *Replica) reviewPreVote() bool {
 		return t.from.voice().when(!t.InTouch && !t.Head.Beats(head))
 	}) {
 		return false
+	}
+	// Those who have just voted hear no primary yet either. Their candidate is given its time.
+	if p, view := &r.patience, heard.highestView(); view > max(r.promise.View, p.missed) && !p.anointed {
+		r.probe("candidate gives way to an election that it has missed")
+		p.missed, p.quietUntil = view, r.now+2*r.tuning.Heartbeat
+		return true
 	}
 	if r.yields() {
 		r.probe("candidate gives way to a rival")
