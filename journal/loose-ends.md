@@ -19,7 +19,8 @@ link's queue as a timer did, since a queue ends with its connection. The slowest
 clients had left eight seconds before. It had not executed their ids, so its [screen](old-retries.md) knew none, and we take those steps for every replica reading its disk.
 
 A process that finds that it has missed four election timeouts now serves nobody until it could answer a read begun at that moment. In the next run the gap
-at the thaw was 77 ms, and no call was lost. That is one run of each, both unchecked. Dropping the requests of clients that have hung up was not built: a client may close only
+at the thaw was 77 ms, and no call was lost. That is one run of each, both unchecked. A third, checked and slower throughout
+(p99 103 ms when steady), had a gap of 5 ms there and refused nothing, but five calls ended as unknown. Dropping the requests of clients that have hung up was not built: a client may close only
 its sending half, and still want its answers. This is no part of exactly-once, which rests on [the horizon](horizon.md) alone. But the lab's copies
 that sleep for longer than 1.6 s are now mostly refused before they reach that guard. Its shorter pauses, its held links and the simulator still test it.
 
@@ -70,4 +71,10 @@ Ageing that stops during an outage needs a second clock in every checkpoint, and
 
 ## Two candidates in `thin-links`
 
-[That was mended](thin-links.md#two-candidates-at-the-thaw). Ten more runs had one election each, and writes resumed within 0.6 s.
+[An earlier change](thin-links.md#two-candidates-at-the-thaw) seemed to have mended that: 22 runs had one election each, and writes resumed within about 0.6 s. But once thawed replicas
+waited to catch up, seven runs of thirty had a second election, with gaps of up to 1.1 s. We think that ranks had hidden it, and that a replica which is waking has none to defer to.
+
+In every case that we read, slot 2 stood 55 to 100 ms after slot 0 had won, and had never followed it. Its view, 12, shows that it knew of view 10, and could only have had that from
+reports to its poll. Those who have just voted hear no primary yet, so their reports pass for pre-votes. A candidate whose poll shows a later view than its own now waits two heartbeats,
+once for each such view, and polls afresh. Thirty more runs had one election each, and gaps of 0.36 to 0.61 s. Waiting a whole election timeout was tried first, and in two
+of the simulator's scripts it cost a write that would have been answered.
