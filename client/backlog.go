@@ -109,6 +109,9 @@ func (b *backlog) delay(now instant) time.Duration {
 // leeway is added to every limit on a replica whose answers have been late.
 func (b *backlog) leeway(now instant) time.Duration { return 2 * b.delay(now) }
 
+// stands reports whether answers have been late for half a second or more.
+func (b *backlog) stands(now instant) bool { return b.outlasts(now, now) }
+
 // outlasts reports whether a call would probably spend all its time in the backlog:
 // once behind its client's last request, and once in its own. A cluster that does the
 // work for such calls is as busy as ever, and of use to nobody. One burst of late

@@ -12,8 +12,8 @@ import (
 
 // Retrying after an overload must not add to it. Each operation that is answered
 // earns a tenth of a retry, which is enough to see a call through a hiccup. Once a
-// refusal has reached a caller it is no hiccup. A retry could then only take the
-// place of a newer call, so every caller hears of its refusal at once.
+// refusal has reached a caller, or a backlog has lasted, it is no hiccup. A retry could then
+// only take the place of a newer call, so every caller hears of its refusal at once.
 const (
 	retryCost        = 10
 	firstRetryBudget = 256 * retryCost
@@ -188,15 +188,19 @@ func (c *Client) requeue(b *batch) {
 func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) error {
 	cause := causeOf(l.replica.address, f)
 	c.obstacle = cause
-	retry := true
+	retry, delay := true, l.replica.backlog.delay(now)
 	switch f.GetReason() {
 	case pb.Reason_REASON_INVALID, pb.Reason_REASON_DENIED, pb.Reason_REASON_EXPIRED:
 		retry = false
 	case pb.Reason_REASON_OVERLOADED:
 		// A batch in doubt goes on, since only an answer can settle it.
-		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || c.spendRetry(b, now)
+		retry = b.mayHaveCommitted() || b.verb == pb.Verb_VERB_READ_LOG || !l.replica.byVerb[b.verb].stands(now) && c.spendRetry(b, now)
 		if !retry {
 			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
+		} else if b.mayHaveCommitted() && c.throttles[b.verb].overloaded(now) {
+			// It takes the place of new calls, so it need not spend its callers' time on waiting.
+			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
+			delay = 0
 		}
 	case pb.Reason_REASON_STALE:
 		if b.window.horizon == b.strays.limit() {
@@ -215,7 +219,7 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) error {
 		c.finish(b)
 		return failure(b.mayHaveCommitted(), cause)
 	}
-	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay) + l.replica.backlog.delay(now))
+	b.notBefore = now.add(backoff(b.attempts-1, firstRetryDelay, maxRetryDelay) + delay)
 	c.requeue(b)
 	c.wakeBy(b.notBefore)
 	return nil

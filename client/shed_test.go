@@ -111,3 +111,44 @@ func TestAThrottleTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {
 		}
 	})
 }
+
+// backlog has answers take 400 ms for a while.
+func (w *world) backlog(c *client.Client) {
+	_, err := c.Transfer(w.Context(), payment())
+	w.must(err)
+	for range 4 {
+		w.machines[0].Set(apitest.Hung)
+		time.AfterFunc(400*time.Millisecond, func() { w.machines[0].Set(apitest.Sound) })
+		_, err = c.Transfer(w.Context(), payment())
+		w.must(err)
+	}
+}
+
+func TestBehindALastingBacklogEvenTheFirstRefusalIsPrompt(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.backlog(c)
+		w.machines[0].Set(apitest.Overloaded)
+		began := time.Now()
+		_, err := c.Transfer(w.Context(), payment())
+		if w.wantFailure(err, client.ErrOverloaded); time.Since(began) > 10*time.Millisecond {
+			w.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestUnderOverloadABatchInDoubtDoesNotSitOutTheBacklog(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		w.backlog(c)
+		w.overload(c)
+		m.Set(apitest.Forgetful)
+		time.AfterFunc(10*time.Millisecond, func() { m.Set(apitest.Overloaded) })
+		time.AfterFunc(450*time.Millisecond, func() { m.Set(apitest.Sound) })
+		began := time.Now()
+		_, err := c.Transfer(w.Context(), payment())
+		if w.must(err); time.Since(began) > 650*time.Millisecond {
+			w.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
