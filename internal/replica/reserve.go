@@ -21,6 +21,8 @@ type reserve struct {
 
 	pace   float64 // that it may propose; zero is any
 	credit float64 // operations
+
+	quietUntil time.Duration // the operator has been told
 }
 
 // reserveLag is in election timeouts.
@@ -60,6 +62,10 @@ func (r *Replica) tickReserve() {
 	}
 	if r.now-v.reviewed >= 2*r.tuning.Election {
 		v.review(r.now, reserveLag*r.tuning.Election, r.Position(), r.reservePosition(), r.queueStands())
+	}
+	if v.pace > 0 && r.now >= v.quietUntil {
+		v.quietUntil = r.now + time.Minute
+		r.record("overloaded, and going no faster than one replica beyond the quorum can follow", "operations_per_second", int(v.pace))
 	}
 }
 
