@@ -1,5 +1,7 @@
 # Overload: one rule for admission, and where the rest went
 
+[Later work](shedding.md) deals with several of the misses below.
+
 `overload` committed 69% of capacity, and took 758 ms to refuse. All lab figures here are single runs, with counters added, on a
 32-core machine that had other work, and whose one disk drifted between 400 and 1,000 MB/s. Most had a shortened climb.
 
