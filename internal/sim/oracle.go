@@ -300,7 +300,8 @@ func (w *world) checkStore(p *process) {
 		if p.checkpoint = index; state.Checkpoint != truth.after[index].Checkpoint {
 			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
 		}
-		if !p.disk.everRotten && w.oracle.rand.Float64() < 3*w.plan.auditing {
+		// A segment's name comes from memory, and says nothing of the bytes that a draft inherited.
+		if !p.disk.everRotten && (p.drafting || w.oracle.rand.Float64() < 3*w.plan.auditing) {
 			w.checkCheckpoint(p, state.Checkpoint)
 		}
 	}

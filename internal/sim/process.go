@@ -43,6 +43,7 @@ type process struct {
 	dead     bool
 	stopping bool     // it has been asked to
 	cramped  bool     // its disk has been full
+	drafting bool     // it has taken up a half-written segment
 	paused   int      // how many faults have it paused
 	backlog  []func() // what arrived meanwhile
 	dirty    bool     // it has had input since its last Flush
@@ -131,6 +132,7 @@ func (p *process) probe(name string) {
 	if name == "rebuild: a checkpoint slipped away" || name == "rebuild: moved to a newer checkpoint" {
 		p.w.probes["sim: compaction overtakes a copy"]++
 	}
+	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
 	p.w.traceProbe(p, name)
 	p.w.spring(p, name)
 }
