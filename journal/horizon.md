@@ -71,3 +71,10 @@ stands. Any other answer, or none, leaves the call unknown as before. Sending su
 when we already held its receipt.
 
 A kill or a long freeze still costs those one to four calls. Nobody can say what became of that copy.
+
+## Later: less work for each batch
+
+Each answer read the clock and worked the horizon out afresh, and each proposal walked the oldest segments twice (ff3ee0f). Neither was needed for safety.
+Any horizon is safe to recommend, so an answer now carries the last tick's, but for a refusal of a horizon, which must name a better one. And
+a batch is proposed only if its horizon is sure to be retained, a test that is unchanged. Whether it is already doomed only chooses between refusing it and
+waiting, so that is asked second. `steady` showed no difference: 1.05 cores on the primary after, and 1.05 and 1.07 before.
