@@ -170,8 +170,9 @@ func (r *Replica) onExecuted(done execution, state storage.State) {
 	if done.err != nil && !x.blocked {
 		r.fail(fmt.Errorf("execute entry %d: %w", r.applied()+1, done.err))
 	}
-	if len(done.entries) > 0 {
+	for _, e := range done.entries {
 		x.progressed = r.now
+		r.sequencer.pipeline.earn(e)
 	}
 	for i, receipts := range done.receipts {
 		r.executed(done.entries[i].Point, receipts)

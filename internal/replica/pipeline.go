@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	pipelineMinBytes = entryBytes
+	pipelineMinBytes = 16 << 10
 	pipelineMaxBytes = 8 << 20
 	// pipelineToil is how many election timeouts a full pipeline takes to execute.
 	pipelineToil = 2
@@ -32,6 +32,12 @@ type proposedEntry struct {
 	proposals []proposal
 }
 
+// newPipeline has room for an entry on trust, which lapses like the rest.
+func newPipeline() pipeline { return pipeline{earned: entryBytes} }
+
+// narrow gives up all but that much.
+func (p *pipeline) narrow() { p.earned = min(p.earned, entryBytes) }
+
 // room returns how many more bytes may be proposed.
 func (p *pipeline) room() int { return min(pipelineMinBytes+p.earned, pipelineMaxBytes) - p.bytes }
 
@@ -43,7 +49,7 @@ func (p *pipeline) pop(executed vsr.Index) (e proposedEntry, ok bool) {
 		return e, false
 	}
 	e, p.entries[0], p.entries = p.entries[0], proposedEntry{}, p.entries[1:]
-	p.bytes, p.earned = p.bytes-e.bytes, min(p.earned+e.bytes, pipelineMaxBytes)
+	p.bytes -= e.bytes
 	return e, true
 }
 
@@ -54,6 +60,9 @@ func (p *pipeline) truncate(head vsr.Index) {
 		p.entries, p.bytes = p.entries[:n-1], p.bytes-p.entries[n-1].bytes
 	}
 }
+
+// earn counts an entry that was executed, whoever proposed it: a new primary knows its pace.
+func (p *pipeline) earn(e *vsr.Entry) { p.earned = min(p.earned+len(e.Body), pipelineMaxBytes) }
 
 // age lets some of what was earned lapse, for toil that has been spent.
 func (p *pipeline) age(spent, election time.Duration) {

@@ -141,7 +141,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
-	r.courtesy = newCourtesy(r.tuning.Election)
+	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
 	r.executor.stored = r.store.State()

@@ -103,7 +103,7 @@ func (r *Replica) sequence() {
 	}
 	r.refuseOverdue()
 	if s.pipeline.truncate(r.state.Head.Index); r.courtesy.resting() {
-		s.pipeline.earned = 0 // so that work and rest alternate quickly
+		s.pipeline.narrow() // so that work and rest alternate quickly
 		return
 	}
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)

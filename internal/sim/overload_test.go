@@ -403,6 +403,20 @@ func TestALightLoadDoesNotEarnSlowExecutionALongPipeline(t *testing.T) {
 	}
 }
 
+// Even one full entry can be more than execution gets through before callers give up.
+func TestThePipelineOfACrawlingClusterHoldsLessThanAnEntry(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	for _, m := range c.machines {
+		m.process.hang(work.Apply)
+	}
+	before := c.oracle.truth.position()
+	c.offer(5, 3*time.Second)
+	c.offer(crushCapacity, time.Second)
+	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 64<<10 {
+		t.Errorf("it committed %d bytes beyond execution", ahead)
+	}
+}
+
 // After a power cut, every client comes back at once, and execution may be slow.
 func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 	c := newCrush(func(*plan) {})
