@@ -20,12 +20,17 @@ func (b budget) filterBytes() int64  { return int64(b) - int64(b)/8 }
 
 // filtersFor says how many filters of a size a new section gets. They are built in
 // memory, of which other unfinished runs have taken some, so it leaves out those
-// that do not fit or would push too many others out.
-func (b budget) filtersFor(filterBytes, taken int64) int64 {
+// that do not fit or would push too many others out. A large section also leaves out
+// those that could never stay, which would push others out for all of a long merge.
+func (b budget) filtersFor(filterBytes, taken, scatteredIDs int64) int64 {
 	if filterBytes == 0 {
 		return 0
 	}
-	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, maxFilters)
+	most := int64(maxFilters)
+	if filterBytes > int64(b)/128 {
+		most = min(most, ceilDivide(b.filterBytes()*8, max(scatteredIDs, 1)*filterBitsPerID))
+	}
+	return min(max(min(int64(b)/4, b.filterBytes()-taken), 0)/filterBytes, most)
 }
 
 // gatedIDs is the most scattered ids for which gates are used. It leaves each run four

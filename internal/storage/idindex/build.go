@@ -60,13 +60,16 @@ func (x *Index) begin(b *builder, s span, ids [classes]int64, times timeline, ta
 	if r.file, err = d.fs.Create(r.path()+temporarySuffix, d.mode()); err != nil {
 		return err
 	}
+	x.mu.RLock()
+	scatteredIDs := x.scatteredIDs
+	x.mu.RUnlock()
 	blocks := int64(1)
 	for c := range r.sections {
 		section := &r.sections[c]
 		section.homes = homesFor(ids[c], d.blockBytes)
 		section.filterBlocks = filterBlocksFor(ids[c], d.blockBytes)
 		filterBytes := section.filterBlocks * int64(d.blockBytes)
-		section.filterCount = x.budget.filtersFor(filterBytes, taken)
+		section.filterCount = x.budget.filtersFor(filterBytes, taken, scatteredIDs)
 		taken += section.filterCount * filterBytes
 		for i := range int(section.filterCount) {
 			section.filters[i] = newFilter(i, section.filterBlocks, d.blockBytes)

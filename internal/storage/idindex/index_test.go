@@ -233,6 +233,19 @@ func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
 	}
 }
 
+func TestAMergeBuildsNoFiltersThatCouldNeverStay(t *testing.T) {
+	const history = 200_000
+	fs := memfs.New()
+	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, randomIDs(newRand(), history), history/40)
+	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512})
+	b, err := x.buildFromRuns(x.runs[len(x.runs)-3:])
+	check(t, err)
+	defer func() { check(t, b.abandon()) }()
+	if filters := b.run.sections[scattered].filterCount; filters != 2 {
+		t.Errorf("with memory for 1.3 filters of each run, a merge builds %d", filters)
+	}
+}
+
 func TestRetentionBoundsEverything(t *testing.T) {
 	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
 	rng, fs := newRand(), memfs.New()
