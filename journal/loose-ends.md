@@ -76,5 +76,5 @@ waited to catch up, seven runs of thirty had a second election, with gaps of up 
 
 In every case that we read, slot 2 stood 55 to 100 ms after slot 0 had won, and had never followed it. Its view, 12, shows that it knew of view 10, and could only have had that from
 reports to its poll. Those who have just voted hear no primary yet, so their reports pass for pre-votes. A candidate whose poll shows a later view than its own now waits two heartbeats,
-once for each such view, and polls afresh. Thirty more runs had one election each, and gaps of 0.36 to 0.61 s. Waiting a whole election timeout was tried first, and in two
+once for each such view, and polls afresh. All of 54 more runs had one election each, and gaps of 0.34 to 0.61 s. Waiting a whole election timeout was tried first, and in two
 of the simulator's scripts it cost a write that would have been answered.
