@@ -237,7 +237,8 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 		}
 		return nil, nil
 	case f == nil:
-		if err := cmp.Or(decoded.decode(b.verb, b.count, response), b.checkRefusals(decoded.receipts)); err != nil {
+		err := decoded.decode(b.verb, b.count, response)
+		if err = cmp.Or(err, b.checkRefusals(decoded.receipts)); err != nil {
 			return nil, fmt.Errorf("its answer does not fit the request: %w", err)
 		}
 		c.timeAnswer(l, b, now)

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 type flock struct {
 	calls [][]client.Op
 	errs  []error
+	ended sync.WaitGroup
 }
 
 func (w *world) newFlock(c *client.Client) *flock {
@@ -28,7 +30,9 @@ func (w *world) newFlock(c *client.Client) *flock {
 
 func (f *flock) send(w *world, c *client.Client) {
 	for i, ops := range f.calls {
+		f.ended.Add(1)
 		c.SubmitAsync(time.Time{}, ops, func(receipts []client.Receipt, err error) {
+			defer f.ended.Done()
 			if f.errs[i] = err; err == nil && receipts[0].Position != w.position(ops[0].ID) {
 				w.Errorf("call %d has another's receipt, %+v", i, receipts[0])
 			}
@@ -38,7 +42,8 @@ func (f *flock) send(w *world, c *client.Client) {
 
 // refused checks that those that were refused held a retry, and have committed nothing.
 func (f *flock) refused(w *world) (count int) {
-	time.Sleep(time.Second)
+	f.ended.Wait()
+	time.Sleep(time.Second) // for anything that should not commit
 	for i, err := range f.errs {
 		if (err == nil) != (w.position(f.calls[i][0].ID) != 0) || err != nil && i%4 != 0 {
 			w.Errorf("call %d ended with %v, and is at position %d", i, err, w.position(f.calls[i][0].ID))
