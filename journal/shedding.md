@@ -59,7 +59,12 @@ cost a fifth of the writes for two seconds, and now costs none. Paying off the c
 the earlier server 2.3 and 6.8. The two followers that share a link each got half of the log, and fell further behind for as long as the overload lasted. When a
 member of the quorum died, it had to wait for them. The same holds on 1 Gbit/s links above about 1,040,000 transfers a second, by arithmetic.
 
-Under overload the primary now keeps one replica beyond the quorum within two seconds' work (2e5325a). The same scenario's gaps were then 2.6, 2.5 and 2.1 s.
+Under overload the primary now keeps one replica beyond the quorum within a few seconds' work (2e5325a). The same scenario's gaps were then 2.6, 2.5 and 2.1 s.
+
+That first version could stall. An independent check paused every disk for 0.7 s at half capacity, beside two very slow followers. The primary took the pause for
+an overload and its pace for the quorum's; holding back then kept a queue standing, and a fifth of the writes got through. Now an overload must last for two reviews, the quorum's
+pace is the best of that time, and holding back is lifted now and then to see whether a queue still stands. In the simulator, a failure after 4 to 25 s of overload then costs 1.8 to 4.9 s.
+
 Courtesy could not do this: it rations the time of execution, and a cluster that its links limit hardly executes. The price is that a lasting
 overload goes at the pace of that pair. Three replicas, or four that are left of five, have no reserve, and nor does a cluster whose pair has under a third of the quorum's pace.
 Those can still stop for long, and so can one that outruns its pair without being overloaded.

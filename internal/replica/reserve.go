@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 type reserve struct {
 	reviewed    time.Duration
 	own, theirs ledger.Position // at that review
-	fullPace    float64         // operations a second, until the primary began to hold back
+	spell       int             // reviews in a row that found a queue
+	fullPace    float64         // the most operations a second in that time
+	theirPace   float64         // smoothed, since one that is behind executes in spurts
 
 	pace   float64 // that it may propose; zero is any
 	credit float64 // operations
@@ -25,21 +28,29 @@ type reserve struct {
 	quietUntil time.Duration // the operator has been told
 }
 
-// reserveLag is in election timeouts.
-const reserveLag = 5
+const (
+	reserveLag = 5 // election timeouts
+	// A pause leaves a queue too, and shows no pace. So an overload must last for leastSpell reviews.
+	// Holding back keeps a queue standing by itself, so soon, and then every so often, the cluster is given its head.
+	leastSpell = 2
+	freeEvery  = 16
+)
 
 // review takes how far the primary and the reserve have executed. The latter is zero if there is none.
 func (v *reserve) review(now, lag time.Duration, own, theirs ledger.Position, overloaded bool) {
 	perSecond := func(from, to ledger.Position) float64 {
 		return float64(to-min(from, to)) / (now - v.reviewed).Seconds()
 	}
-	if v.pace == 0 {
-		v.fullPace = perSecond(v.own, own)
+	if v.spell, v.fullPace = v.spell+1, max(v.fullPace, perSecond(v.own, own)); !overloaded {
+		v.spell, v.fullPace = 0, 0
 	}
-	theirPace, behind := perSecond(v.theirs, theirs), float64(own-min(theirs, own))
+	latest, behind := perSecond(cmp.Or(v.theirs, theirs), theirs), float64(own-min(theirs, own))
+	v.theirPace += (latest - v.theirPace) / 3
+	slower, faster := min(latest, v.theirPace), max(latest, v.theirPace)
 	// This is the reserve's own pace when it is just that far behind, and more when it is nearer.
-	v.pace = max(2*theirPace-behind/lag.Seconds(), v.fullPace/3)
-	if !overloaded || v.theirs == 0 || theirPace <= v.fullPace/3 || behind < theirPace*lag.Seconds()/2 {
+	v.pace = max(2*slower-behind/lag.Seconds(), v.theirPace/2)
+	lasting := v.spell >= leastSpell && v.spell%freeEvery != 2*leastSpell
+	if !lasting || theirs == 0 || faster <= v.fullPace/3 || behind < faster*lag.Seconds()/2 {
 		v.pace, v.credit = 0, 0
 	}
 	v.reviewed, v.own, v.theirs = now, own, theirs

@@ -438,3 +438,19 @@ func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 		t.Errorf("afterwards: %+v", g)
 	}
 }
+
+// A pause makes a queue stand and the quorum look slow, and holding back keeps the queue standing.
+func TestAPauseDoesNotMakeThePrimaryWaitForSlowReplicas(t *testing.T) {
+	const rate = crushCapacity / 2
+	for _, after := range []time.Duration{10 * time.Second, 10600 * time.Millisecond} {
+		c, _ := outrun(5)
+		c.offer(rate, after)
+		for _, m := range c.machines {
+			c.after(700*time.Millisecond, m.process.hang(work.Log))
+		}
+		c.offer(rate, 2*time.Second)
+		if g := c.offer(rate, 4*time.Second); g.timely < 4*rate*9/10 {
+			t.Errorf("after %v: %+v", after, g)
+		}
+	}
+}
