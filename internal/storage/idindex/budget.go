@@ -42,9 +42,9 @@ func (b budget) gateBytes() int64 { return int64(b) / 16 }
 // allGatesBytes leaves room for gates that are partly empty or partly expired.
 func (b budget) allGatesBytes() int64 { return 9 * b.gateBytes() }
 
-// gateBlocks sizes the filters of a new gate, for a history that may well triple.
+// gateBlocks sizes the filters of a new gate, for a history that may be just beginning.
 func (b budget) gateBlocks(scatteredIDs int64, blockBytes int) int64 {
-	return min(filterBlocksFor(min(2*scatteredIDs, maxRunSpan/2), blockBytes), b.gateBytes()/gateFilters/int64(blockBytes))
+	return min(filterBlocksFor(min(10*scatteredIDs, maxRunSpan/2), blockBytes), b.gateBytes()/gateFilters/int64(blockBytes))
 }
 
 // mergeIDs bounds a new merge, given the memory that unfinished ones have taken. Its
@@ -92,22 +92,19 @@ func (p place) firstBlock() int64 {
 
 // price is the memory that a filter takes for each read that it saves.
 func (p place) price() int64 {
-	price := p.blocks()
-	for range p.run.filtersBefore(p.class) + p.number {
-		price *= filterGain
-	}
-	if p.class == timed && p.run.demand.shares[timed]*timedDiscount < 1 {
+	price, earlier := p.blocks(), p.number
+	idle := p.class == timed && p.run.demand.shares[timed]*timedDiscount < 1
+	if idle {
 		price *= timedDiscount
 	}
-	return price
-}
-
-// filtersBefore counts those that an id passes before it comes to a section's own.
-func (r *run) filtersBefore(c class) int {
-	if c == scattered && r.gate != nil {
-		return gateFilters
+	// Runs behind a gate are many, and each is seldom asked, about either class.
+	if p.run.gate != nil && (idle || p.class == scattered) {
+		earlier += gateFilters
 	}
-	return 0
+	for range earlier {
+		price *= filterGain
+	}
+	return price
 }
 
 // places appends the places of all a run's filters, in memory or not.

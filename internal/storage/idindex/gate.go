@@ -143,7 +143,6 @@ func (x *Index) loadGate(r *run) error {
 		return ErrDamaged
 	}
 	if x.gateBytes()+gateFilters*s.filterBlocks*int64(r.blockBytes) > x.budget.allGatesBytes() {
-		x.chores.hurried = true
 		return ErrDamaged
 	}
 	g := newGate(r.span.first, s.filterBlocks, r.blockBytes)

@@ -89,6 +89,8 @@ func (x *Index) recover() error {
 	for more := true; more && err == nil; {
 		more, err = x.balanceFilters(openStepFactor * x.disk.stepBytes)
 	}
+	// Only gates let runs become so many, and now there is too little memory for those.
+	x.chores.hurried = !x.roomy() && weigh(x.runs) > 2*crowdedBurden
 	return err
 }
 

@@ -19,7 +19,7 @@ type chores struct {
 	flushWaits bool       // for credit, to which it has the first claim
 	merges     []*builder // the smallest goes first, so that a huge one holds nothing up
 	gatework   gatework
-	hurried    bool // Open had no room for the gates, so nothing waits for credit until all is in order
+	hurried    bool // memory has been cut, and nothing waits for credit until all is in order
 	load       load
 	wanted     []place // the filters still to be loaded
 	chosen     choice  // what that list was made for
