@@ -73,7 +73,11 @@ func (b budget) tableIDs() int {
 
 // timedDiscount says how much more seldom an old timed section is asked than a
 // scattered one: only by retries and by clients whose clocks are off.
-const timedDiscount = 16
+// Where runs are left unmerged, behind gates, each has a far smaller part of those.
+const (
+	timedDiscount      = 16
+	gatedTimedDiscount = 16 << 10
+)
 
 // A place names one filter of one run.
 type place struct {
@@ -94,11 +98,12 @@ func (p place) firstBlock() int64 {
 func (p place) price() int64 {
 	price, earlier := p.blocks(), p.number
 	idle := p.class == timed && p.run.demand.shares[timed]*timedDiscount < 1
-	if idle {
+	switch {
+	case idle && p.run.gate != nil:
+		price *= gatedTimedDiscount
+	case idle:
 		price *= timedDiscount
-	}
-	// Runs behind a gate are many, and each is seldom asked, about either class.
-	if p.run.gate != nil && (idle || p.class == scattered) {
+	case p.class == scattered && p.run.gate != nil:
 		earlier += gateFilters
 	}
 	for range earlier {

@@ -162,3 +162,17 @@ func TestGatesExpireWithTheirRuns(t *testing.T) {
 		t.Errorf("%d gates and %d bytes are left", len(x.gates), fs.Bytes())
 	}
 }
+
+func TestAMixedHistoryKeepsItsGatesToTheLimit(t *testing.T) {
+	const history = 2 * gatedHistory
+	rng, x := newRand(), open(t, memfs.New(), gatedOptions)
+	for at := 0; at < 2*history; at += gatedSegmentIDs {
+		feed(t, x, uint64(at+1), generate(gatedSegmentIDs, func(i int) [16]byte {
+			return [][16]byte{v4(rng), v7(rng, testEpoch+uint64(5*(at+i)))}[i%2]
+		}), gatedSegmentIDs)
+		x.Expire(uint64(max(at-history, 1)))
+	}
+	if stats := x.Stats(); stats.Gates == 0 || stats.WrittenBytes > 30*2*history {
+		t.Errorf("%d gates, and %d bytes written an id", stats.Gates, stats.WrittenBytes/(2*history))
+	}
+}

@@ -224,7 +224,8 @@ func (x *Index) nextMerge() (inputs []*run, urgency float64) {
 	for _, b := range x.chores.merges {
 		burden -= relief(b.inputs)
 	}
-	if slices.ContainsFunc(x.runs, (*run).starved) {
+	// While gates are in use, merges would only take yet more memory from the filters.
+	if !x.roomy() && slices.ContainsFunc(x.runs, (*run).starved) {
 		urgency = max(urgency, 1)
 	} else if burden <= tolerableBurden {
 		return nil, urgency
