@@ -39,12 +39,16 @@ func (b budget) gatedIDs() int64 { return b.filterBytes() * 8 / ((gateFilters + 
 
 func (b budget) gateBytes() int64 { return int64(b) / 16 }
 
-// allGatesBytes leaves room for gates that are partly empty or partly expired.
-func (b budget) allGatesBytes() int64 { return 9 * b.gateBytes() }
+func (b budget) fullGateBlocks(blockBytes int) int64 {
+	return min(b.gateBytes()/gateFilters/int64(blockBytes), filterBlocksFor(maxRunSpan/2, blockBytes))
+}
+
+// maxFullGates is the memory that gates may have. Some are partly empty or partly expired.
+const maxFullGates = 8
 
 // gateBlocks sizes the filters of a new gate, for a history that may be just beginning.
 func (b budget) gateBlocks(scatteredIDs int64, blockBytes int) int64 {
-	return min(filterBlocksFor(min(10*scatteredIDs, maxRunSpan/2), blockBytes), b.gateBytes()/gateFilters/int64(blockBytes))
+	return min(filterBlocksFor(10*scatteredIDs, blockBytes), b.fullGateBlocks(blockBytes))
 }
 
 // mergeIDs bounds a new merge, given the memory that unfinished ones have taken. Its
@@ -57,9 +61,10 @@ func (b budget) mergeIDs(taken int64) uint64 {
 }
 
 // slackBytes must be left over for a filter to be loaded, so that the comings and
-// goings of small runs, or of a gate, do not push filters in and out.
-func (b budget) slackBytes(gated bool) int64 {
-	if gated {
+// goings of small runs do not push it in and out. Nor should those of gates, if it is
+// one that a run behind a gate can well do without.
+func (b budget) slackBytes(p offer) int64 {
+	if p.spare {
 		return b.gateBytes()
 	}
 	return int64(b) / 32
@@ -181,7 +186,7 @@ func (x *Index) chooseFilters() {
 	var offers []offer
 	for _, r := range x.runs {
 		for _, p := range r.places(nil) {
-			offers = append(offers, offer{p, p.price()})
+			offers = append(offers, offer{p, p.price(), r.gate != nil && (p.class == timed || p.number >= gateFilters)})
 		}
 	}
 	x.mu.RUnlock()
@@ -194,7 +199,7 @@ func (x *Index) chooseFilters() {
 			room -= size
 		case resident:
 			unwanted = append(unwanted, o.place)
-		case size <= room-x.budget.slackBytes(len(x.gates) > 0):
+		case size <= room-x.budget.slackBytes(o):
 			room -= size
 			c.wanted = append(c.wanted, o.place)
 		}
@@ -208,6 +213,7 @@ func (x *Index) chooseFilters() {
 type offer struct {
 	place
 	price int64
+	spare bool
 }
 
 func (x *Index) evict(places []place) {

@@ -158,7 +158,7 @@ func (b *builder) fill(block []byte) (last bool, err error) {
 	for c := range classes {
 		s := &b.run.sections[c]
 		if i := b.next - b.run.firstFilterBlock(c); i < s.filterBlocks*s.filterCount {
-			copy(block, s.filters[i/s.filterBlocks].bytes[i%s.filterBlocks*int64(len(block)):])
+			s.filters[i/s.filterBlocks].copyOut(block, i%s.filterBlocks)
 			return false, nil
 		}
 	}

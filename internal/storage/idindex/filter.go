@@ -32,6 +32,7 @@ const (
 type filter struct {
 	region
 	blockBytes, blocks uint64
+	stride             uint64 // from one word to the next: one, except in a rack
 	salt               uint64 // makes it independent of its section's other filters
 }
 
@@ -48,11 +49,14 @@ func filterCapacity(blocks int64, blockBytes int) int64 {
 func ceilDivide(a, b int64) int64 { return (a + b - 1) / b }
 
 func newFilter(number int, blocks int64, blockBytes int) filter {
-	return filter{
-		region:     allocate(int(blocks)*blockBytes, minMappedFilterBytes),
-		blockBytes: uint64(blockBytes), blocks: uint64(blocks),
-		salt: uint64(number+1) * 0xa0761d6478bd642f,
-	}
+	f := emptyFilter(number, blocks, blockBytes)
+	f.region = allocate(int(blocks)*blockBytes, minMappedFilterBytes)
+	return f
+}
+
+// emptyFilter is one that has yet to be given memory.
+func emptyFilter(number int, blocks int64, blockBytes int) filter {
+	return filter{blockBytes: uint64(blockBytes), blocks: uint64(blocks), stride: 1, salt: uint64(number+1) * 0xa0761d6478bd642f}
 }
 
 func (f *filter) resident() bool  { return len(f.bytes) > 0 }
@@ -64,7 +68,23 @@ func (f *filter) locate(hash key) (index, mask uint64) {
 	block, _ := bits.Mul64(uint64(hash), f.blocks)
 	high, low := bits.Mul64(uint64(hash>>16)^f.salt, 0x9e3779b97f4a7c15)
 	word, p := bits.Mul64(high^low, f.blockBytes/8-1)
-	return block*(f.blockBytes/8) + word, 1<<(p>>58) | 1<<(p>>52&63) | 1<<(p>>46&63)
+	return (block*(f.blockBytes/8) + word) * f.stride, 1<<(p>>58) | 1<<(p>>52&63) | 1<<(p>>46&63)
+}
+
+// copyOut fills a buffer as the disk should hold the filter, from a block on.
+func (f *filter) copyOut(buffer []byte, block int64) {
+	words, out := view[uint64](f.bytes)[uint64(block)*f.blockBytes/8*f.stride:], view[uint64](buffer)
+	for i := range out {
+		out[i] = words[uint64(i)*f.stride]
+	}
+}
+
+// copyIn is the reverse.
+func (f *filter) copyIn(buffer []byte, block int64) {
+	words := view[uint64](f.bytes)[uint64(block)*f.blockBytes/8*f.stride:]
+	for i, word := range view[uint64](buffer) {
+		words[uint64(i)*f.stride] = word
+	}
 }
 
 // addPage adds a page's entries to a filter that nobody asks yet.
@@ -94,18 +114,6 @@ func (f *filter) addBesideReaders(entries []entry) {
 	}
 }
 
-// appendWords appends the words that sift will load, if the filter is in memory.
-func (f *filter) appendWords(list []*uint64, questions []question) []*uint64 {
-	if f.resident() {
-		words := view[uint64](f.bytes)
-		for i := range questions {
-			index, _ := f.locate(questions[i].hash)
-			list = append(list, &words[index])
-		}
-	}
-	return list
-}
-
 // sift appends to passed the questions that the filter cannot rule out. The two
 // slices may start at the same place.
 //
@@ -123,14 +131,46 @@ func (f *filter) sift(passed, questions []question) []question {
 		for i := range group {
 			masks[i] &^= atomic.LoadUint64(&words[indexes[i]])
 		}
-		var admitted uint64
-		for i := range group {
-			_, isZero := bits.Sub64(masks[i], 1, 0)
-			admitted |= isZero << i
-		}
-		for ; admitted != 0; admitted &= admitted - 1 {
+		for admitted := zeros(masks[:len(group)]); admitted != 0; admitted &= admitted - 1 {
 			passed = append(passed, group[bits.TrailingZeros64(admitted)])
 		}
 	}
 	return passed
+}
+
+// siftProbes is sift for probes of many runs, each of which meets the filter with this number
+// in its own section. Behind a gate there are many runs and few questions, so it is across
+// runs that the misses must overlap. It returns those that pass, in the same memory.
+func siftProbes(probes []probe, c class, number int) []probe {
+	var words [groupSize]*uint64
+	var masks [groupSize]uint64
+	passed := probes[:0]
+	for group := range slices.Chunk(probes, groupSize) {
+		for i := range group {
+			words[i], masks[i] = &noWord, 0
+			if f := &group[i].run.sections[c].filters[number]; f.resident() {
+				index, mask := f.locate(group[i].hash)
+				words[i], masks[i] = &view[uint64](f.bytes)[index], mask
+			}
+		}
+		for i := range group {
+			masks[i] &^= *words[i]
+		}
+		for admitted := zeros(masks[:len(group)]); admitted != 0; admitted &= admitted - 1 {
+			passed = append(passed, group[bits.TrailingZeros64(admitted)])
+		}
+	}
+	return passed
+}
+
+// noWord stands in for that of a filter which is not in memory.
+var noWord uint64
+
+// zeros has a bit for each of up to 64 words that is zero.
+func zeros(words []uint64) (set uint64) {
+	for i, word := range words {
+		_, isZero := bits.Sub64(word, 1, 0)
+		set |= isZero << (i & 63)
+	}
+	return set
 }

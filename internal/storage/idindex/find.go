@@ -30,6 +30,13 @@ type question struct {
 	tick  tick
 }
 
+// A probe is one question put to one run.
+type probe struct {
+	run   *run
+	hash  key
+	index int
+}
+
 // A read is a look on disk that no filter could rule out.
 type read struct {
 	run       *run
@@ -41,16 +48,17 @@ type read struct {
 
 // A search is the working memory for one piece of a batch.
 type search struct {
-	start          int // of the piece, in the batch
-	keys           []key
-	questions      [classes][]question
-	times          timeline   // of the timed questions
-	admitted       []question // by a gate
-	timely, passed []question
-	found          []candidate
-	reads          []read
-	probes         int
-	pages          [maxReaders]page
+	start     int // of the piece, in the batch
+	keys      []key
+	questions [classes][]question
+	times     timeline   // of the timed questions
+	admitted  []question // by a gate
+	timely    []question
+	pending   []probe // all of one class
+	found     []candidate
+	reads     []read
+	probes    int
+	pages     [maxReaders]page
 }
 
 var searches = sync.Pool{New: func() any { return new(search) }}
@@ -148,6 +156,7 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 func (s *search) askRuns(runs []*run) {
 	if len(s.questions[scattered]) > 0 {
 		s.askThroughGates(runs)
+		s.resolve(scattered)
 	}
 	if len(s.times) == 0 {
 		return
@@ -164,6 +173,7 @@ func (s *search) askRuns(runs []*run) {
 		}
 		s.ask(r, timed, s.timely)
 	}
+	s.resolve(timed)
 }
 
 // askThroughGates puts the scattered questions to each run that no gate rules out.
@@ -172,56 +182,43 @@ func (s *search) askThroughGates(runs []*run) {
 		questions, rest := s.questions[scattered], runs[1:]
 		if g := runs[0].gate; g != nil {
 			s.probes += len(questions)
-			questions, rest = siftAll(g.filters[:], &s.admitted, questions), reaching(runs, g.span.end)
+			for i := range g.filters {
+				s.admitted = g.filters[i].sift(s.admitted[:0], questions)
+				questions = s.admitted
+			}
+			rest = reaching(runs, g.span.end)
 		}
-		if len(questions) > 0 {
-			s.askEach(runs[:len(runs)-len(rest)], questions)
+		for i := 0; i < len(runs)-len(rest) && len(questions) > 0; i++ {
+			s.ask(runs[i], scattered, questions)
 		}
 		runs = rest
 	}
 }
 
-// askEach puts the same scattered questions to some runs. Behind a gate there are many
-// runs and few questions, so it is across runs that the cache misses must overlap.
-func (s *search) askEach(runs []*run, questions []question) {
-	var memory [2 * groupSize]*uint64
-	for group := range slices.Chunk(runs, max(2*groupSize/len(questions), 1)) {
-		if len(group) > 1 {
-			words := memory[:0]
-			for _, r := range group {
-				words = r.sections[scattered].filters[0].appendWords(words, questions)
-			}
-			for _, word := range words {
-				prefetch(word)
-			}
-		}
-		for _, r := range group {
-			s.ask(r, scattered, questions)
-		}
-	}
-}
-
-// siftAll returns the questions that pass all the filters that are in memory.
-func siftAll(filters []filter, memory *[]question, questions []question) []question {
-	for i := range filters {
-		if f := &filters[i]; len(questions) > 0 && f.resident() {
-			*memory = f.sift((*memory)[:0], questions)
-			questions = *memory
-		}
-	}
-	return questions
-}
-
-// ask puts questions to a section's filters, and lists reads for those that pass all.
+// ask puts questions to a run's section. They may wait for others, until resolve.
 func (s *search) ask(r *run, c class, questions []question) {
-	section := &r.sections[c]
-	if section.ids == 0 {
+	if r.sections[c].ids == 0 {
 		return
 	}
-	s.probes += len(questions)
-	for _, q := range siftAll(section.filters[:], &s.passed, questions) {
-		s.reads = append(s.reads, read{run: r, index: s.start + q.index, key: s.keys[q.index]})
+	for i := range questions {
+		s.pending = append(s.pending, probe{r, questions[i].hash, questions[i].index})
 	}
+	if len(s.pending) >= pieceIDs {
+		s.resolve(c)
+	}
+}
+
+// resolve lists reads for the pending probes that pass all their sections' filters.
+func (s *search) resolve(c class) {
+	passed := s.pending
+	for number := 0; number < maxFilters && len(passed) > 0; number++ {
+		passed = siftProbes(passed, c, number)
+	}
+	for _, p := range passed {
+		s.reads = append(s.reads, read{run: p.run, index: s.start + p.index, key: s.keys[p.index]})
+	}
+	s.probes += len(s.pending)
+	s.pending = s.pending[:0]
 }
 
 // searchDisk does the reads, side by side, with no lock held.

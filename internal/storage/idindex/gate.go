@@ -25,7 +25,8 @@ const gateFilters = 3
 type gate struct {
 	span    span // guarded by Index.mu, and changed only once the filters hold all of it
 	filters [gateFilters]filter
-	behind  int // runs with scattered ids; guarded by Index.mu
+	bytes   int64 // without any part of the rack
+	behind  int   // runs with scattered ids; guarded by Index.mu
 
 	// The rest is Work's own.
 	ids      int64
@@ -34,27 +35,33 @@ type gate struct {
 	path     string // of that file, if there is one
 }
 
-// newGate makes an empty gate, whose filters each have a number of blocks.
-func newGate(at uint64, blocks int64, blockBytes int) *gate {
-	g := &gate{span: span{at, at}}
+// newGate makes an empty gate, whose filters each have a number of blocks. It is
+// to be one of so many.
+func (x *Index) newGate(at uint64, blocks int64, gates int) *gate {
+	g, blockBytes := &gate{span: span{at, at}}, x.disk.blockBytes
+	racked := blocks == x.budget.fullGateBlocks(blockBytes) && gates >= minRackedGates && x.rack.lend(g, blocks, blockBytes)
 	for i := range g.filters {
-		g.filters[i] = newFilter(maxFilters+i, blocks, blockBytes)
+		if i > 0 || !racked {
+			g.filters[i] = newFilter(maxFilters+i, blocks, blockBytes)
+			g.bytes += blocks * int64(blockBytes)
+		}
 	}
 	return g
 }
 
-func (g *gate) bytes() int64    { return gateFilters * int64(len(g.filters[0].bytes)) }
-func (g *gate) capacity() int64 { return g.filters[0].capacity() }
-
-func (g *gate) free() {
+func (x *Index) freeGate(g *gate) {
+	x.rack.reclaim(g)
 	for i := range g.filters {
 		g.filters[i].free()
 	}
 }
 
-func (x *Index) gateBytes() (bytes int64) {
+func (g *gate) capacity() int64 { return g.filters[0].capacity() }
+
+func (x *Index) gateBytes() int64 {
+	bytes := x.rack.size.Load()
 	for _, g := range x.gates {
-		bytes += g.bytes()
+		bytes += g.bytes
 	}
 	return bytes
 }
@@ -74,6 +81,38 @@ func (x *Index) surveyGates() {
 	}
 }
 
+// narrowGates cuts gates back to before any positions that Add has been given again. As a
+// rule they have the same ids as before, but not once an operator has given up some of
+// the log. The new ids are in tables until this has been done.
+func (x *Index) narrowGates() (more bool, err error) {
+	x.mu.RLock()
+	none := x.redone.size() == 0
+	if x.mu.RUnlock(); none {
+		return false, nil
+	}
+	var narrowed []*gate
+	x.mu.Lock()
+	for _, g := range x.gates {
+		if g.span.overlaps(x.redone) {
+			g.span.end, narrowed = max(g.span.first, x.redone.first), append(narrowed, g)
+		}
+	}
+	x.redone = span{}
+	x.survey()
+	x.mu.Unlock()
+	for _, g := range narrowed {
+		if x.chores.gatework.gate == g {
+			err = errors.Join(err, x.chores.gatework.abandon())
+		}
+		g.saved, g.savedIDs = span{}, 0
+		err = errors.Join(err, g.replaceFile(&x.disk, ""))
+	}
+	if len(narrowed) > 0 {
+		err = errors.Join(err, x.disk.fs.SyncDir(directory))
+	}
+	return true, err
+}
+
 // dropGate deletes one gate that no longer earns its memory.
 func (x *Index) dropGate() (more bool, err error) {
 	x.mu.RLock()
@@ -90,7 +129,7 @@ func (x *Index) dropGate() (more bool, err error) {
 	x.gates = slices.Delete(x.gates, i, i+1)
 	x.survey()
 	x.mu.Unlock()
-	g.free()
+	x.freeGate(g)
 	return true, g.replaceFile(&x.disk, "")
 }
 
@@ -113,7 +152,8 @@ func (x *Index) beginSaving(g *gate) (b *builder, err error) {
 	s := &r.sections[scattered]
 	s.ids, s.filterBlocks, s.filterCount = g.ids, int64(g.filters[0].blocks), gateFilters
 	for i := range g.filters {
-		s.filters[i].bytes = g.filters[i].bytes // but not its region, which closing r would free
+		s.filters[i] = g.filters[i]
+		s.filters[i].mapped = false // or closing r would free it
 	}
 	b = &builder{class: classes}
 	b.aim(d, r, r.blocks())
@@ -127,7 +167,7 @@ func (x *Index) loadGates(files []*run) (err error) {
 	for _, r := range files {
 		x.sequence.Store(max(x.sequence.Load(), r.sequence))
 		if err == nil {
-			if err = x.loadGate(r); errors.Is(err, ErrDamaged) {
+			if err = x.loadGate(r, len(files)); errors.Is(err, ErrDamaged) {
 				err = x.disk.fs.Remove(r.path())
 			}
 		}
@@ -136,27 +176,34 @@ func (x *Index) loadGates(files []*run) (err error) {
 	return err
 }
 
-func (x *Index) loadGate(r *run) error {
+func (x *Index) loadGate(r *run, gates int) error {
 	s := &r.sections[scattered]
-	if len(x.runs) == 0 || r.seed != x.disk.seed || s.filterCount != gateFilters ||
+	if len(x.runs) == 0 || r.seed != x.disk.seed || s.filterCount != gateFilters || !x.hasRoomForGate(s.filterBlocks) ||
 		slices.ContainsFunc(x.gates, func(g *gate) bool { return g.span.includes(r.span) }) {
 		return ErrDamaged
 	}
-	if x.gateBytes()+gateFilters*s.filterBlocks*int64(r.blockBytes) > x.budget.allGatesBytes() {
-		return ErrDamaged
-	}
-	g := newGate(r.span.first, s.filterBlocks, r.blockBytes)
-	block := r.firstFilterBlock(scattered)
+	g := x.newGate(r.span.first, s.filterBlocks, gates)
+	stepBlocks := min(int64(openStepFactor*x.disk.stepBytes/r.blockBytes), s.filterBlocks)
+	memory := buffer(int(stepBlocks) * r.blockBytes)
 	for i := range g.filters {
-		for piece := range slices.Chunk(g.filters[i].bytes, openStepFactor*x.disk.stepBytes) {
-			if err := r.read(piece, block); err != nil {
-				g.free()
+		for block := int64(0); block < s.filterBlocks; block += stepBlocks {
+			piece := memory[:int(min(stepBlocks, s.filterBlocks-block))*r.blockBytes]
+			if err := r.read(piece, r.firstFilterBlock(scattered)+int64(i)*s.filterBlocks+block); err != nil {
+				x.freeGate(g)
 				return err
 			}
-			block += int64(len(piece) / r.blockBytes)
+			g.filters[i].copyIn(piece, block)
 		}
 	}
 	g.span, g.saved, g.ids, g.savedIDs, g.path = r.span, r.span, s.ids, s.ids, r.path()
 	x.gates = append(x.gates, g)
 	return nil
+}
+
+// hasRoomForGate reports whether there may be another, with filters of so many blocks.
+func (x *Index) hasRoomForGate(blocks int64) bool {
+	for _, g := range x.gates {
+		blocks += int64(g.filters[0].blocks)
+	}
+	return blocks <= maxFullGates*x.budget.fullGateBlocks(x.disk.blockBytes)
 }

@@ -58,6 +58,9 @@ func TestRandomIDsAreWrittenOnceAndAskFewFilters(t *testing.T) {
 	if written, read := x.Stats().WrittenBytes/(2*gatedHistory), fs.read.Load()/(2*gatedHistory); written > 18 || read > 3 {
 		t.Errorf("an id cost %d bytes written and %d read", written, read)
 	}
+	if i := slices.IndexFunc(x.gates, func(g *gate) bool { return g.filters[0].stride != rackLanes }); i >= 0 {
+		t.Errorf("gate %d is not in the rack", i)
+	}
 	before := x.Stats()
 	check(t, x.Find(gatedHistory, 2*gatedHistory, ids[2*gatedHistory:], func(int, uint64) { t.Error("a new id has a candidate") }))
 	if after := x.Stats(); after.Probes-before.Probes > 12*20_000 || after.Reads-before.Reads > 60 {
@@ -174,5 +177,28 @@ func TestAMixedHistoryKeepsItsGatesToTheLimit(t *testing.T) {
 	}
 	if stats := x.Stats(); stats.Gates == 0 || stats.WrittenBytes > 30*2*history {
 		t.Errorf("%d gates, and %d bytes written an id", stats.Gates, stats.WrittenBytes/(2*history))
+	}
+}
+
+// TestAGateHidesNoIDsThatReplaceOthers gives up the end of the log, as an operator may
+// after losing too many disks, and goes on from there with other ids.
+func TestAGateHidesNoIDsThatReplaceOthers(t *testing.T) {
+	const history = gatedHistory / 3
+	rng, sound := newRand(), memfs.New()
+	lost := randomIDs(rng, history)
+	feed(t, open(t, sound, gatedOptions), 1, lost, gatedSegmentIDs)
+	for _, kept := range []int{history / 10, history / 2, history - 5*gatedSegmentIDs} {
+		fs := sound.Clone()
+		ids, x := append(lost[:kept:kept], randomIDs(rng, history-kept)...), open(t, fs, gatedOptions)
+		for at := kept; at < history; at += gatedSegmentIDs {
+			feed(t, x, uint64(at+1), ids[at:at+gatedSegmentIDs], gatedSegmentIDs)
+			check(t, findAll(t, x, uint64(at+1), ids[at:at+100]))
+			if at%(10*gatedSegmentIDs) == 0 {
+				fs = fs.Crash(rng)
+				x, _ = Open(fs, testKey, gatedOptions)
+				check(t, findAll(t, x, uint64(at+1), ids[at:at+100]))
+			}
+		}
+		check(t, findAll(t, x, 1, ids))
 	}
 }

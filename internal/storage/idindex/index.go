@@ -54,6 +54,7 @@ type Index struct {
 	segmentBytes int64      // of the tables that were sealed last
 	runs         []*run     // by position; none lies wholly within another
 	gates        []*gate    // changed only by Work
+	redone       span       // takes in all that Add was given again; see narrowGates
 	surveys      uint64     // how often those have changed
 	scatteredIDs int64      // in the runs
 	recent       []*builder // of the newest runs, whose ids a gate may yet want
@@ -69,6 +70,7 @@ type Index struct {
 	counters counters
 
 	chores chores
+	rack   rack
 	scrub  scrubPlace
 }
 
@@ -120,9 +122,15 @@ func (x *Index) addBesideReaders(first uint64, ids [][16]byte) bool {
 }
 
 func (x *Index) retireOverlapping(s span) {
-	if len(overlapping(x.runs, s)) > 0 {
-		x.retire(func(r *run) bool { return r.span.overlaps(s) })
+	if len(overlapping(x.runs, s)) == 0 && !slices.ContainsFunc(x.gates, func(g *gate) bool { return g.span.overlaps(s) }) {
+		return
 	}
+	x.retire(func(r *run) bool { return r.span.overlaps(s) })
+	if x.redone.size() > 0 {
+		s = s.union(x.redone)
+	}
+	x.redone = s
+	x.changed.Store(true)
 }
 
 // Settle says that a restart will add no position before end again. Once it has

@@ -50,6 +50,7 @@ func through(first, last uint64) span { return span{first, min(last, math.MaxUin
 func (s span) size() uint64                  { return s.end - s.first }
 func (s span) contains(position uint64) bool { return s.first <= position && position < s.end }
 func (s span) includes(other span) bool      { return s.first <= other.first && other.end <= s.end }
+func (s span) union(other span) span         { return span{min(s.first, other.first), max(s.end, other.end)} }
 func (s span) overlaps(other span) bool      { return s.first < other.end && other.first < s.end }
 
 // An entry says that an id with this hash is at this position.

@@ -122,7 +122,7 @@ func (x *Index) Close() error {
 		errs = append(errs, r.close())
 	}
 	for _, g := range x.gates {
-		g.free()
+		x.freeGate(g)
 	}
 	x.tables, x.spare, x.runs, x.retired, x.gates, x.recent = nil, nil, nil, nil, nil, nil
 	return errors.Join(errs...)

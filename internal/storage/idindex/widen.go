@@ -103,7 +103,7 @@ func (x *Index) beginGatework(maySave bool) (err error) {
 		}
 		return err
 	case g == nil:
-		g = newGate(r.span.first, blocks, x.disk.blockBytes)
+		g = x.newGate(r.span.first, blocks, len(x.gates)+1)
 		x.mu.Lock()
 		x.gates = append(x.gates, g)
 		x.survey()
@@ -157,7 +157,7 @@ func (x *Index) mayGate(r *run) bool { return r.gate == nil && x.roomy() && x.ch
 func (x *Index) firstForNewGate() (first *run) {
 	blockBytes := x.disk.blockBytes
 	blocks := x.budget.gateBlocks(x.scatteredIDs, blockBytes)
-	if blocks == 0 || !x.roomy() || x.gateBytes()+gateFilters*blocks*int64(blockBytes) > x.budget.allGatesBytes() {
+	if blocks == 0 || !x.roomy() || !x.hasRoomForGate(blocks) {
 		return nil
 	}
 	var burden float64
@@ -208,7 +208,7 @@ func (x *Index) finishWidening(w *gatework) {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	w.gate.span = span{min(w.gate.span.first, w.run.span.first), max(w.gate.span.end, w.run.span.end)}
+	w.gate.span = w.gate.span.union(w.run.span)
 	x.survey()
 	*w = gatework{}
 }

@@ -62,7 +62,7 @@ func (x *Index) Work() error {
 	var err error
 	balanceFilters := func() (bool, error) { return x.balanceFilters(x.disk.stepBytes) }
 	for _, chore := range []func() (bool, error){
-		x.deleteRetired, x.dropGate, x.flushTable, x.prepareSpare, balanceFilters, x.tendGates, x.mergeRuns,
+		x.narrowGates, x.deleteRetired, x.dropGate, x.flushTable, x.prepareSpare, balanceFilters, x.tendGates, x.mergeRuns,
 	} {
 		if more, err = chore(); more || err != nil {
 			break
