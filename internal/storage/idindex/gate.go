@@ -27,6 +27,9 @@ type gate struct {
 	filters [gateFilters]filter
 	bytes   int64 // without any part of the rack
 	behind  int   // runs with scattered ids; guarded by Index.mu
+	// outgrown: history is far past what gates can serve, and merges have not kept up.
+	// Its runs then count as if it were gone. Guarded by Index.mu.
+	outgrown bool
 
 	// The rest is Work's own.
 	ids      int64
@@ -72,7 +75,7 @@ func (x *Index) surveyGates() {
 		r.gate = nil
 	}
 	for _, g := range x.gates {
-		g.behind = 0
+		g.behind, g.outgrown = 0, x.scatteredIDs > x.gatedIDs+x.gatedIDs/2
 		for _, r := range overlapping(x.runs, g.span) {
 			if r.gate == nil && g.span.includes(r.span) {
 				r.gate, g.behind = g, g.behind+int(min(r.sections[scattered].ids, 1))

@@ -202,3 +202,17 @@ func TestAGateHidesNoIDsThatReplaceOthers(t *testing.T) {
 		check(t, findAll(t, x, 1, ids))
 	}
 }
+
+// TestOutgrownGatesGoEvenWithoutCredit is a rebuild of more history than gates can serve.
+func TestOutgrownGatesGoEvenWithoutCredit(t *testing.T) {
+	ids, options := randomIDs(newRand(), gatedHistory), gatedOptions
+	options.MemoryBytes /= 2
+	x := open(t, memfs.New(), options)
+	for at := len(ids) - gatedSegmentIDs; at >= 0; at -= gatedSegmentIDs {
+		check(t, x.AddSegment(uint64(at+1), ids[at:at+gatedSegmentIDs]))
+		settle(t, x)
+	}
+	if len(x.gates) > 0 || len(x.runs) > crowdedBurdenCopying {
+		t.Errorf("%d gates and %d runs are left", len(x.gates), len(x.runs))
+	}
+}

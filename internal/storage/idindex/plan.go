@@ -56,7 +56,7 @@ func (r *run) scatteredBurden() float64 {
 	switch {
 	case r.sections[scattered].ids == 0:
 		return 0
-	case r.gate == nil:
+	case r.gate == nil || r.gate.outgrown:
 		return max(share, leastScatteredBurden)
 	case r.gate.saved.includes(r.span):
 		return 0
