@@ -1,7 +1,6 @@
 # Bookmarks: a restart that executes little
 
-*An independent check later showed that bytes are a poor measure of the time to execute a log. So a busy log also gets a bookmark every 3 s,
-and slow execution brings a checkpoint forward (99f1259).*
+*An independent check later showed that bytes are a poor measure of the time to execute a log. Bookmarks now fall by [that time itself](toil.md).*
 
 ## The problem
 

@@ -89,3 +89,4 @@ A pipeline's bytes are a poor measure of its time. The primary now starts with r
 promptly, and loses it when a committed entry has waited for two election timeouts. It refuses a batch that has been queued for
 three. With one timeout in place of two, the same case gave a gap of 6.6 s, but a simulated cluster whose execution was slow and
 yet keeping up had needless refusals. `failover` (79 ms) and `peak` (p99 17 ms) were as before, in one unchecked run each.
+[A simpler rule](toil.md) has since replaced that one.
