@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -214,5 +215,34 @@ func TestOutgrownGatesGoEvenWithoutCredit(t *testing.T) {
 	}
 	if len(x.gates) > 0 || len(x.runs) > crowdedBurdenCopying {
 		t.Errorf("%d gates and %d runs are left", len(x.gates), len(x.runs))
+	}
+}
+
+// Gates widen, are saved, and give their lanes of the rack to others, while searches go on.
+func TestGatesChangeBesideReaders(t *testing.T) {
+	const retained = gatedHistory / 2
+	ids, x := randomIDs(newRand(), gatedHistory), open(t, memfs.New(), gatedOptions)
+	var added atomic.Int64
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer added.Store(-1)
+	reader.Go(func() {
+		for rng, end := newRand(), 0; end >= 0; end = int(added.Load()) {
+			if at := end - 100 - rng.IntN(retained); at >= 0 {
+				_ = findAll(t, x, uint64(at+1), ids[at:at+100]) // they may have expired meanwhile
+			}
+		}
+	})
+	racked := map[*gate]bool{}
+	for at := 0; at < len(ids); at += gatedSegmentIDs {
+		feed(t, x, uint64(at+1), ids[at:at+gatedSegmentIDs], gatedSegmentIDs)
+		added.Store(int64(at + gatedSegmentIDs))
+		x.Expire(uint64(max(at-retained, 1)))
+		for _, g := range x.rack.lanes {
+			racked[g] = true
+		}
+	}
+	if delete(racked, nil); len(racked) <= len(x.gates) {
+		t.Errorf("%d gates were in the rack, and %d are left", len(racked), len(x.gates))
 	}
 }
