@@ -86,6 +86,7 @@ reads rare. Time-ordered ids from sound clocks need no filters for old runs. The
 quarter of the size of the segments, which keep only 58 bytes an operation: more than we had hoped.
 
 Merges have since become lazier, which changes these figures a little: see [fewer bytes](fewer-bytes.md).
+Where memory is plentiful, [gates](gates.md) have since replaced most of them.
 
 ## What we got wrong
 

@@ -121,7 +121,7 @@ func (x *Index) dropGate() (more bool, err error) {
 	x.mu.RLock()
 	needed := 1
 	if len(x.gates) > 0 && !x.roomy() {
-		needed = gateBurden // merges are taking over
+		needed = tolerableBurden // merges are taking over, and the large ones need its memory
 	}
 	i := slices.IndexFunc(x.gates, func(g *gate) bool { return g.behind < needed && g != x.chores.gatework.gate })
 	if x.mu.RUnlock(); i < 0 {

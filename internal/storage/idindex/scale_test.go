@@ -58,3 +58,19 @@ func scaleModel(b *testing.B, fullHistory int, fullMemory int64) {
 	b.ReportMetric(float64(disk)/samples/history, "disk-B/id")
 	b.ReportMetric(float64(peakDisk)/history, "peak-disk-B/id")
 }
+
+// TestGatesMakeWayForLargeMerges has a quarter more random ids than gates can serve. If they
+// lingered beside the first large merges, no memory would be left for the runs' own filters.
+func TestGatesMakeWayForLargeMerges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it indexes eight million ids")
+	}
+	result := testing.Benchmark(func(b *testing.B) {
+		for b.Loop() {
+			scaleModel(b, 1e9, 1536<<20)
+		}
+	})
+	if reads, ok := result.Extra["reads/id"]; !ok || reads > 0.1 {
+		t.Errorf("%.3f reads an id", reads)
+	}
+}
