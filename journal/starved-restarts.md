@@ -34,7 +34,7 @@ The longest gap, in seconds, with the time in the dark. Each figure is one run, 
 | 1 GB | 26.6, P5 broken | *3.1*, but a replica had no vote after two minutes | *2.3*, 3.3, 3.0, 3.4, 3.8; and 3.3 with bookmarks rotted |
 | The check's own schedule and seed, bookmarks rotted | 14.9, and a replica had no vote after two minutes | | 4.3, 4.3 |
 
-The 8.9 s came just after a 4 GB run on that machine, and was not traced. The last column spans several commits, between which the index gained gates.
+With parity and the credit but the old pipeline, two unchecked runs gave 6.2 s at 200 MB and 2.8 s at 1 GB. The 8.9 s came just after a 4 GB run on that machine, and was not traced. The last column spans several commits, between which the index gained gates.
 
 ## With 4 GB it failed again, for another reason
 
@@ -44,8 +44,11 @@ pushed 16 MB of the others out of memory, which made that 10 to 16. At about 700
 Letting the pipeline shrink below one entry (b635465) brought the gap to 25 s. Building only those filters that could stay in memory (88518d6) brought it to 7.4 and 7.2 s, and 9.7 s
 with bookmarks rotted. Those three kept P5. To repeat them, set `preload.size` and `replica.log.retain_size` to 4GB, and `replica.storage.index_memory` to 40MiB. The preload takes a quarter of an hour.
 
+At 8f7ec05, where the index also hurries the merges behind its gates, one run of each gave 5.4 s with 200 MB and rotted bookmarks, 3.8 s with 1 GB, and 4.7 s with 4 GB.
+All kept P5. The longest gap came each time after the 200 flips.
+
 ## What is left
 
-- **At 4 GB the margin is thin, and most answers are late.** Merges get about 10 MB/s from a disk that look-ups saturate, and start again after each power cut. One batch from a client can be seconds of work.
+- **At 4 GB the cluster is slow, and only one run shows a fair margin.** Before 8f7ec05, merges got about 10 MB/s from a disk that look-ups saturate, and they start again after each power cut. One batch from a client can be seconds of work.
 - **A replica that does lose a large run is slow to vote** while the overload lasts: 97 s once at 1 GB, though writes went on. Its index also passes its memory limit while segments are indexed again, by 2.5 times.
 - Mended blocks are not counted or logged.
