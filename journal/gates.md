@@ -73,3 +73,8 @@ Interleaving the filters of all runs bit by bit would cost about eleven misses a
 - **Outgrown gates stayed.** Their runs looked cheap, so merges that were behind never came to them. `hostile/starved-restarts`, scaled to 4 GB, opened with 96 runs and six gates, and made no progress for over a minute.
   Past one and a half times the limit they now count in full (46ef596).
 - **Gates lingered beside the first large merges,** and between them left the runs no filters at all: 0.38 reads an id at a billion ids. Past the limit, a gate now goes once fewer than twelve runs are behind it.
+
+## Still missed
+
+Restarts with a starved and rotten index keep every promise, but their longest gap often passes its limit of 5 s. On eight cores, `hostile/starved-restarts-1g` gave 2.8 s with the rack newly added,
+then **5.6 s** at 46ef596 and **5.1 s** at e915411. Scaled to 4 GB it gave **6.5 s** at 46ef596. The machine had become about half as fast by the later runs, and the pipeline and the merges' filters had changed too; the cause was not traced.
