@@ -243,6 +243,8 @@ and settings that amend one another.
 | Five tests of merging in `idindex` | They now run without gates. Three of them, tried with gates, fail their bounds on the number of runs, as is intended. Gates have tests of their own for memory, pace and crashes, but no bound on disk space under retention. |
 | `TestNoPowerCutCostsABookmark` | It skips the second of two reads, which loses nothing, and six cuts in seven under `-short`. |
 | The simulator's seeds | An eighth now have large segments, and only two kinds of fault besides crashes. |
-| `TestAnyDamagedBlockIsCaught`, `TestLessMemoryCostsReadsByDegrees`, the simulator's checks of refusals and checkpoints, the test of slow bookmarks that moved to the simulator | As strict, or stricter. |
+| `TestASlowLogIsBookmarkedByTheClock` | Gone with its rule. Its successor in the simulator is tighter where execution is slow, 0.5 s for 3. Nothing now tests a log that was quick to execute, and is slow only after the restart. |
+| `TestMergesTakeOverWhenHistoryOutgrowsGates` | New. It allows 40 probes an id, a quarter more than the crowded limit, so it bounds the change-over only loosely. |
+| `TestAnyDamagedBlockIsCaught`, `TestLessMemoryCostsReadsByDegrees`, the simulator's checks of refusals and checkpoints | As strict, or stricter. |
 
-Seen and left: under a true overload, a reserve that is already far behind holds the primary to half its own pace until it has caught up.
+Seen and left: under a true overload, a reserve that is already far behind holds the primary to half the reserve's pace until it has caught up.
