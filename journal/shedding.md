@@ -68,3 +68,23 @@ pace is the best of that time, and holding back is lifted now and then to see wh
 Courtesy could not do this: it rations the time of execution, and a cluster that its links limit hardly executes. The price is that a lasting
 overload goes at the pace of that pair. Three replicas, or four that are left of five, have no reserve, and nor does a cluster whose pair has under a third of the quorum's pace.
 Those can still stop for long, and so can one that outruns its pair without being overloaded.
+Under a true overload, a reserve that is already far behind holds the primary to half of its own pace until it has caught up.
+
+## Where it stands
+
+The whole scenario, in alternating pairs, *unchecked*. Before is 5d985cc.
+
+| | Capacity | Commits | First calls | Refusals, p99 | Unknown | Normal after | The generator's cores |
+|---|---|---|---|---|---|---|---|
+| Before | 1,291,000 | 639,000, 49% | 44% | 218 ms | 110,000 | 0.8 s | 14.0 |
+| After | 1,477,000 | 1,065,000, **72%** | 65% | 24 ms | 12,000 | 1.8 s | 9.6 |
+| Before | 1,447,000 | 695,000, 48% | 42% | 162 ms | 240,000 | 3.6 s | 14.4 |
+| After | 1,480,000 | 973,000, **65%** | 59% | 24 ms | 30,000 | 1.2 s | 9.3 |
+| Before | 1,450,000 | 937,000, 64% | 57% | 794 ms | 433,000 | 1.0 s | 13.4 |
+| After | 1,457,000 | 685,000, **47%** | 42% | 15 ms | 18,000 | **3.3 s** | 8.8 |
+
+Refusals are now prompt. **The 90% is still missed**, and the gain in commits is not shown: the third pair went the other way. In that run
+execution often waited for upkeep, which suggests a slow spell of the disk, but the reserve also held back at times in all three, and we did not separate the two.
+
+Capacity is the best three seconds of a climb. A plain load held at that rate for 20 s got 83% of it before, 65% midway on a busy host, and 88% after.
+About 8% of what the storm gets in are duplicates, which don't count. So 90% is out of reach until the lasting rate comes much nearer to the best, and that needs the log to cross to a site of two only once.
