@@ -16,6 +16,9 @@ const (
 	// minParallelBytes keeps reads of tiny segments, the simulator's, in a fixed order.
 	minParallelBytes = 1 << 20
 
+	// sampleStride is how far apart the ids are that are sought first; see search.
+	sampleStride = 64
+
 	// These say when, and how far, one group's search is shared; see settleRetries.
 	minSharedHistory = 1 << 20
 	minShareIDs      = 1024
@@ -26,6 +29,14 @@ const (
 type search struct {
 	candidates []candidate
 	slow       []*candidate // those that are on disk
+	sample     [][16]byte
+	leads      []lead
+}
+
+// A lead is where history has an id of the sample.
+type lead struct {
+	id       int
+	position ledger.Position
 }
 
 // A candidate is a position at which the index thinks that an id may be.
@@ -40,7 +51,66 @@ type candidate struct {
 // search passes found the record of each id that a view has at or after a retained
 // position. Returning nil proves that it has none of the others there.
 // Exactly-once rests on that.
+//
+// A batch that is sent again has its ids in the order that history has them, and each
+// would cost two reads. So a sample is sought first, and whatever follows each hit in
+// history is tried on the ids that follow it. A wrong guess only leaves those to the index.
 func (s *Store) search(memory *search, v *view, from ledger.Position, ids [][16]byte, found func(i int, record *segment.Record)) error {
+	if from >= v.open.First || len(ids) < 2*sampleStride {
+		return s.searchIndex(memory, v, from, ids, found)
+	}
+	guessed, err := s.guess(memory, v, from, ids, found)
+	if err != nil {
+		return err
+	} else if guessed == nil {
+		return s.searchIndex(memory, v, from, ids, found)
+	}
+	var rest [][16]byte
+	var places []int
+	for i := range ids {
+		if !guessed[i] {
+			rest, places = append(rest, ids[i]), append(places, i)
+		}
+	}
+	return s.searchIndex(memory, v, from, rest, func(i int, record *segment.Record) { found(places[i], record) })
+}
+
+// guess returns which ids it has found, or nil if no guess came off.
+func (s *Store) guess(memory *search, v *view, from ledger.Position, ids [][16]byte, found func(i int, record *segment.Record)) (guessed []bool, err error) {
+	memory.sample, memory.leads = memory.sample[:0], memory.leads[:0]
+	for i := 0; i < len(ids); i += sampleStride {
+		memory.sample = append(memory.sample, ids[i])
+	}
+	err = s.searchIndex(memory, v, from, memory.sample, func(i int, record *segment.Record) {
+		memory.leads = append(memory.leads, lead{i * sampleStride, record.Position})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range memory.leads {
+		// Damage matters only if the index, too, leads there.
+		records, err := s.read(v, nil, l.position, min(sampleStride, len(ids)-l.id), sampleStride*ledger.MaxOpBytes)
+		if isFatal(err) {
+			return nil, err
+		}
+		if len(records) < 2 || records[1].Op.ID != ids[l.id+1] {
+			continue // a lone retry
+		}
+		for k := range records {
+			if i, record := l.id+k, &records[k]; record.Op.ID == ids[i] && record.Complete(v.accounts) == nil {
+				if guessed == nil {
+					guessed = make([]bool, len(ids))
+				}
+				guessed[i] = true
+				found(i, record)
+			}
+		}
+	}
+	return guessed, nil
+}
+
+// searchIndex is search without guesses.
+func (s *Store) searchIndex(memory *search, v *view, from ledger.Position, ids [][16]byte, found func(i int, record *segment.Record)) error {
 	if from > v.last() {
 		return nil
 	}

@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// onDisk returns a restarted store in which id n is at position n+1, for every n below count.
+func onDisk(t *testing.T, count int) (*Store, *chain) {
+	fs, log := memfs.New(), &chain{}
+	s := open(t, fs, Options{})
+	applyAll(t, s, payments(log, Settings{SegmentBytes: 32 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 4096}, count/10)...)
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	return open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), Options{}), log
+}
+
+func TestABatchThatIsSentAgainCostsFewReadsOfTheIndex(t *testing.T) {
+	const first, count = 1000, 3000
+	s, log := onDisk(t, 5000)
+	var ops []ledger.Op
+	for n := range uint64(count) {
+		ops = append(ops, transfer(first+n, 0, 1))
+	}
+	before := s.index.get().Stats().Reads
+	for i, receipt := range applyAll(t, s, log.operations(ops...)) {
+		if !receipt.Duplicate || receipt.Position != ledger.Position(first+i+1) {
+			t.Fatalf("retry %d got %+v", i, receipt)
+		}
+	}
+	if reads := s.index.get().Stats().Reads - before; reads == 0 || reads > count/10 {
+		t.Errorf("%d retries took %d reads", count, reads)
+	}
+}
+
+func TestWrongGuessesChangeNoAnswer(t *testing.T) {
+	const held = 5000
+	s, _ := onDisk(t, held)
+	rng := rand.New(rand.NewPCG(2, 2))
+	for range 200 {
+		// Stretches of history, some of them past its end, with jumps and strangers in them.
+		numbers, n := make([]uint64, 1+rng.IntN(600)), rng.Uint64N(held+300)
+		ids := make([]ledger.ID, len(numbers))
+		for i := range numbers {
+			if n++; rng.IntN(100) == 0 {
+				n = rng.Uint64N(held + 300)
+			}
+			if numbers[i] = n; rng.IntN(30) == 0 {
+				numbers[i] = rng.Uint64N(2 * held)
+			}
+			ids[i] = numbered(numbers[i])
+		}
+		found, last, err := s.Lookup(ids)
+		check(t, err)
+		for i, record := range found {
+			want := ledger.Position(numbers[i] + 1)
+			if (record != nil) != (want <= last) || record != nil && (record.Position != want || record.Op.ID != ids[i]) {
+				t.Fatalf("id %d of %d gave %+v", numbers[i], last, record)
+			}
+		}
+	}
+}
