@@ -138,3 +138,56 @@ everything but P5's demand for that log. The third generator had read it whole, 
 **`peak` is limited by the primary's processors.** Its machine was three quarters busy: the replica used 2.0 cores and
 the tunnel 0.7, sending 290 MB/s. The lane that executes was inside `Store.Apply` in 29 of 40 samples. The other 9% was
 refused. The slower followers can't execute that fast: in a like run, one ended 23 million operations behind.
+
+## Eight cores each, at b248f60
+
+[what-a-rebuild-costs.md](what-a-rebuild-costs.md) says what changed. The sites and links are as before, but every machine has eight cores, so these
+figures can't be set against those above. The hosts took anything from nothing to three cores from a machine, changing by the minute. History was preloaded,
+and each site's generator then opened its share of 10 million accounts. Generators were changed only to start together and to save their histograms.
+
+`rebuild`, in the order run; d52168c is the code before those changes. The ideal is 36.9 s, and the limit 48. The primary supplied nothing. Each site has its p99
+(and worst second) for 30 s before the kill, the same until the vote, and then p99 for 30 s with that follower killed again and nothing copied. The last column
+is the cores that hosts took from the primary and the rebuilder's neighbour together, in those three phases. **Bold is a miss.**
+
+| Commit | Votes after | MB from the primary's neighbour, the rebuilder's, and the far site | Primary's site | Rebuilder's site | Far site | Stolen |
+|---|---|---|---|---|---|---|
+| 2e5325a | 37.5 s | 586, 548, 3234 | 10.9 (90), 10.9 (**30**), 11.1 | 12.4 (91), 11.8 (13), 12.5 | 28.0 (100), 25.7 (33), 24.1 | 0.0, 0.0, 0.0 |
+| d52168c | 37.2 s | 1243, 1617, 1506 | 17.9 (26), 19.8 (32), 18.7 | 12.4 (18), 13.6 (**40**), 13.2 | 26.6 (32), 27.0 (51), 24.6 | 0.2, 0.2, 0.1 |
+| 2e5325a | 37.5 s | 1179, 1071, 2120 | 18.6 (44), 19.3 (31), 19.2 | 11.5 (15), 12.0 (**30**), 11.3 | 26.4 (35), 26.8 (43), 25.9 | 0.1, 0.0, 0.0 |
+| d52168c | 37.4 s | 1666, 1620, 1084 | 13.4 (90), 12.1 (25), 11.3 | 12.2 (89), 12.4 (19), 13.4 | 30.5 (103), **34.8** (52), 32.4 | 0.0, 0.1, 0.1 |
+| 2e5325a | 37.5 s | 1010, 947, 2413 | 11.9 (91), 12.0 (21), 17.4 | 13.6 (93), 14.6 (**37**), 26.0 | 35.8 (111), 33.0 (49), 36.1 | 0.3, 0.3, 2.1 |
+| d52168c | 39.2 s | 1500, 1330, 1551 | 17.3 (21), 17.8 (20), 18.6 | 20.5 (24), **24.8** (36), 25.9 | 30.6 (40), 33.0 (**62**), 34.0 | 1.9, 2.2, 2.0 |
+| b248f60, checked | **50.6 s** | 908, 816, 2800 | 20.2 (108), 22.0 (**79**), – | 37.4 (139), 35.1 (52), – | 36.1 (123), 35.3 (55), – | 3.2, 2.6, – |
+| b248f60 | 37.8 s | 600, 406, 3364 | 16.9 (100), **25.6** (**48**), 25.1 | 20.5 (104), **34.0** (**49**), 28.9 | 30.0 (112), **39.9** (**63**), 39.9 | 1.4, 3.7, 2.3 |
+| d52168c | 43.7 s | 1786, 1467, 1138 | 14.6 (20), 15.6 (**40**), 16.9 | 19.3 (30), 21.9 (38), 23.9 | 32.8 (44), 32.8 (38), 32.4 | 1.9, 1.0, 1.6 |
+| b248f60 | 41.5 s | 770, 570, 3002 | 14.0 (98), **16.5** (19), 15.3 | 16.1 (99), **23.4** (**45**), 22.7 | 31.2 (117), 30.8 (52), 30.1 | 0.6, 1.5, 1.6 |
+
+**The link limits the time, and in the three quiet runs of the new code p99 rose by 1 ms at most.** But the old code's two quiet runs rose by under 2 ms in the near sites too,
+so with five disks these runs do not show that the changes help p99. Every run of either missed some target, most often the worst second. The two large rises came
+with more stolen time, and mostly stayed when nothing was being copied. In the run of 50.6 s the rebuilder's own machine lost 2.5 cores, and the copy ran at 70 to 100 MB/s for
+most of the way; it was not traced. What did change: the far site supplies 49 to 77%, not 25 to 35%, and the rebuilder reads 8 to 14 MB/s from its disk, not 109 to 130.
+
+The checked run had three histories and 22.1 million acknowledged writes, and none was lost. They kept every promise that they tested, with all five final logs.
+They were not told of the wipe, so the rules on when a wiped replica may vote were not among those. No other run here was checked.
+
+| `steady`, 60 s: p50, p99 | Primary's site | Second site | Far site | p99.9 of all |
+|---|---|---|---|---|
+| 1 | **7.9, 13.2** | 11.5, 23.8 | 29.1, 48.9 | **78** |
+| 2 | **9.8, 17.5** | 13.2, 35.3 | 21.5, 30.0 | **49** |
+| 3 | **9.0, 15.3** | 13.9, 39.4 | 23.0, 34.8 | **62** |
+
+**`steady` misses its latency targets, mostly for the network and the hosts.** In runs 2 and 3 a bare UDP echo to the primary took 2.6 to 3.0 ms from its site's clients and 3.4 to 3.6 from
+the quicker follower in the second site, and 6 to 7 each at p99. The other one there lost 1.6 to 2.1 cores to its host. The busiest replica used 1.6 cores, and no view changed.
+
+**One stall is not explained by the hosts.** In 7 of these 13 runs every site had a second with a p99 of 89 ms or more, always the fourth, which is when the first checkpoint after the
+opening of the accounts begins. It came in one of four runs of d52168c and in six of nine of the newer code. No later checkpoint did the like. It was not traced.
+It lies in the phase before the kill, and so makes those rows' limits a little kinder.
+
+| `peak`: no delay or cap, 1,000,000 offered for 60 s | Transfers a second | p50 | p99 | p99.9 | p99, by generator |
+|---|---|---|---|---|---|
+| 1 | 1,000,000 | 10.2 | 39.2 | 125 | 22 to 57 |
+| 2 | 1,000,000 | 9.5 | 24.7 | 124 | 19 to 33 |
+
+**`peak` meets both targets, and was limited by what was offered.** The primary's machine was half idle: the replica used 2.7 cores and the tunnel 0.7, sending 300 MB/s, and the lane that
+executes was inside `Store.Apply` in 16 of 80 samples. No follower fell behind, and nothing was refused. In the first run one write ended unknown after 62 ms, with no fault. The client
+does that to [a retry at the edge of the duplicate window](../docs/guarantees.md#the-duplicate-window), which is 18 s long here, but the error was not recorded.
