@@ -1,114 +1,102 @@
 # The last check of the promises
 
-Much changed after [the third check](third-promise-check.md), so someone who wrote none of the code listed the promises
-afresh, recorded clients under load and faults, and held the record against each. The whole check ran on 99f1259, found two
-breaches of P5, and ran again on **385bb1e**, after both had been worked on.
+Much changed after [the fourth check](fourth-promise-check.md), so someone who wrote none of the code listed the promises
+afresh, recorded clients under load and faults, and held the record against each. The whole check ran on 339c7ae, and found one
+breach of P5. It is being repeated on f5ec5e3, which addresses that.
 
-**No run lost an acknowledged write or gave a wrong answer. At 385bb1e no promise was broken.** But the scenario that found one
-of those breaches stopped there at a faulty step of its own, so that fix was checked by a replacement, and its margin is thin.
+**No run lost an acknowledged write or gave a wrong answer. P5 was broken on replicas with one processor each, and that is mended
+only in part:** writes no longer stop, but a restarted replica can still take half a minute to vote.
 
 ## What was run
 
 | Commit | | Runs | Passed | Acknowledged | Lost |
 |---|---|---|---|---|---|
-| 385bb1e | The lab: 32 runs with three replicas, 49 with five, 36 with seven | 117 | 115 | 372,134,549 | 0 |
-| | Batches | 24 | 24 | 60,451,333 | 0 |
-| | Five separate machines | 3 | 3 | 77,474,731 | 0 |
-| 99f1259 | The lab | 122 | 116 | 376,728,748 | 0 |
-| | Batches | 21 | 20 | 47,481,811 | 0 |
-| | Five separate machines | 3 | 3 | 77,716,424 | 0 |
+| 339c7ae | The lab: 38 runs with three replicas, 55 with five, 42 with seven | 135 | 134 | 436,755,771 | 0 |
+| | Batches | 37 | 35 | 66,650,175 | 0 |
+| | Five separate machines | 4 | 4 | 81,585,540 | 0 |
 
-A rehearsal, from b3b375b to 4b7241b, added 34 lab runs, seven of batches and two on separate machines. None lost a write.
+A rehearsal, from 2e5325a to 7e00362, added 158 lab runs, 50 of batches and four on separate machines. It found no breach.
 
-**The lab** ran on eight-core machines: all of `scenarios/hostile/`, with old seeds and new, and at three sizes but for `crowd` and
-`far-quorum`; `amnesia`, `chaos`, `power-cut`, `worst-restart`, `stale-images`, `zombie`, `overload`, `thin-links`, `moving-target`,
-`second-failure`, `lose-site`, `failover`, `failover-stall` and the `rolling` ones at full load; `site-fire` and `rebuild-uncapped` with
-2 GB; and three of the third check's own. These were new, at all three sizes:
+Every run of the fourth check was repeated with its seed. These were new, each with three, five and seven replicas.
 
-- 27 power cuts at random moments, also during restarts. Others with rot in bookmarks, segments, logs and indexes, and with old
-  images. Each ran with an ample index, and with one so short of memory that the disk held execution to a few thousand a second.
-- Thirty seconds of darkness with ten million accounts.
-- Copies, with long memos and with none, cut short by power cuts and a frozen follower. The rebuilt then served as donors.
-- Each site frozen for 0.15 to 5 s, while history lasted 8 s.
-- 900,000 transfers a second with faults, and again over a long round trip. From ten seconds after each, nothing may be refused.
+**In the lab,** on eight-core machines, beside `hostile/storm` and, with seven only, `starved-restarts` at 200 MB, 1 GB and 4 GB:
 
-**The separate machines** had four cores each, in three sites, at 120,000 transfers a second. They ran the second check's two
-schedules, as nearly as their times are known, and a third: two sites frozen in turn, and then 30 s of darkness with ten million
-accounts. A second client ran beside them, with stock gRPC, JSON and gRPC-Web, wrong credentials and garbage.
+- Random ids in small segments, so that [gates](gates.md) form, with old retries, power cuts, rot in every index, old images and broken-off
+  rebuilds. Then each replica rebuilt in turn, while a follower froze or died. A run failed if it saved fewer gates than it had replicas.
+- Freezes on either side of 1.6 s, of one replica or all. Disks slow enough to send clients away, also while sound replicas froze.
+- Ninety seconds of overload on links of 100 Mbit/s, with replicas away for 13 s at a time. A minority far too slow, while all disks paused.
 
-**Batches** have a client and a checker that share no code with the lab. Nine runs were the third check's, unchanged. The rest were new,
-and had replicas frozen, killed and wiped throughout:
+**With batches,** whose client and checker share no code with the lab, while replicas were frozen and killed:
 
-- Hundreds of accounts a second named before, during and after their opening; retries changed in one account alone; and the log's abridged form sent by a client.
-- 400 squatters for each replica's 300 connections, while a client's certificate and replicas' were revoked.
-- Bursts of 240 callers with 1,500 transfers a call, against replicas on one processor each.
+- `max_accounts` raised and lowered every second, between changes of retention, while accounts were being opened.
+- Index files and gates flipped, zeroed and shuffled ten times a second; and at restarts cut short, deleted, or put back from earlier.
+- An overload of small calls that share requests, a twelfth of them with an old retry.
+- Every connection, of peers and of clients, held, swallowed or delivered late every few seconds, while history lasted 12 s.
 
-**The checkers can fail.** On falsified records, 11 to 14 kinds of rule fired in every run of batches. Servers were also built to ignore the
-horizon, to compare retries without the credited account, to keep revoked connections open, and to forget ids at a bookmark. Each
-was caught. The new scenarios and the second checker are not in the repository.
+**The separate machines** had four cores each, in three sites. They ran the fourth check's three schedules at 120,000 transfers a second, as nearly as
+their times are known: partitions, lost packets, power cuts, freezes, old images, wipes and a destroyed machine. A fourth
+offered 400,000 a second over 100 Mbit/s, with a power cut and a freeze. A second client, with stock gRPC, JSON, wrong credentials and garbage, ran beside them.
+
+**The checkers can fail.** On falsified records, 11 or more kinds of rule fired in every run of batches. Servers were also built to leave one id in fifty out of a gate,
+to mend an index block wrongly, to commit the calls that they refuse alone, to forget `max_accounts` at a change of retention, and to ignore the horizon.
+Each was caught. The last was caught only by `late-copies`, and not by three runs of batches. The new scenarios and the second checker are not in the repository.
 
 ## The promises
 
 They come from the README, [guarantees](../docs/guarantees.md), [api](../docs/api.md), [runbooks](../docs/runbooks.md),
-[storage](../docs/storage.md) and [sizing](../docs/sizing.md). Counts are of 385bb1e alone.
+[storage](../docs/storage.md) and [sizing](../docs/sizing.md). Counts are of 339c7ae alone.
 
 | Promise | Covered | Result |
 |---|---|---|
-| P1. A receipt keeps its position, outcome and time, while at most f disks have forgotten. | 510 million receipts | Kept |
-| P2. One order. A balance or look-up reflects every earlier acknowledgement. | 3.0 billion records; 42 million reads | Kept |
-| No retained id runs twice. Another body is a conflict, whichever form the log holds. | Every operation; 483,016 retries and 65,448 conflicts across forms | Kept |
-| A Go call takes effect at most once, and only where its receipt says, however late a copy comes. | 353 million operations; 1.7 million ids that expired and ran again | Kept |
-| A batch keeps its order. Outcomes follow the documented order. | 23 million pairs; 303,083 transfers with an account opened during the call | Kept |
-| "Refused" means that nothing committed. Refusals end when overload does. | 162 million refusals; nine runs with a calm afterwards | Kept |
-| A tail has no gaps, and shows only what is committed. | 11 million pages | Kept |
-| Only retention removes history, and an eighth later than the limit. | 570 expiries; the youngest id to run again was 13.5 s of 12 | Kept |
-| P3. A blank or old disk neither votes nor acknowledges until it has caught up. | 183 wipes; 22 million calls that would have needed it | Kept |
-| P4. With no quorum, writes are refused or delayed. | 13 million calls | Kept |
-| A bookmark is only a hint. Rot is not served. `ledgerlog verify` finds a stopped replica sound. | 7,123 rotten bookmarks; 250 directories, none from a run with rot | Kept |
-| A role allows only its calls. An invalid request commits nothing. | 232,061 and 74,845 calls | Kept |
-| A revoked certificate is cut off within seconds. A revoked replica counts as failed, and returns when renewed. | Three clients, last served within 0.8 s; six replicas | Kept |
-| A certificate can't keep others from connecting. | 334 new connections beside the squatters, with no fault under way | Kept |
-| Hoarders are cut off, and cost about 512 MiB. | 51,828 connections | About: the peak was 733 MiB, against 161 to 304 without |
-| P5. Writes resume within ten seconds of health, and every replica regains its vote. | 698 healthy periods | Kept; **broken at 99f1259** |
+| P1. A receipt keeps its position, outcome and time, while at most f disks have forgotten. | 585 million receipts | Kept |
+| P2. One order. A balance or look-up reflects every earlier acknowledgement. | 4.5 billion records; 49 million reads | Kept |
+| No retained id runs twice, also behind a gate or a rotten index. Another body is a conflict. | Every operation; 124 saved gates; 5.2 million old retries in batches | Kept |
+| A Go call takes effect at most once, and only where its receipt says, whoever sends it again. | 493 million operations; 6,408 broken connections | Kept |
+| A batch keeps its order. Outcomes follow the documented order. | 67 million pairs; every operation replayed | Kept |
+| "Refused" means that nothing committed, also for one call of a request. Refusals end when overload does. | 293 million refusals | Kept |
+| Openings are refused at `max_accounts` and not before, and a retry gets the same answer. | 395 changes; 142,275 openings under a limit that was certain | Kept |
+| A tail has no gaps, and shows only what is committed. Only retention removes history. | 6.4 million pages; 701 expiries; the youngest id to run again was 13.5 s of 12 | Kept |
+| P3. A blank or old disk neither votes nor acknowledges until it has caught up. | 217 wipes; 28 million calls that would have needed it | Kept |
+| P4. With no quorum, writes are refused or delayed. | 22 million calls | Kept |
+| A bookmark is only a hint. Rot is not served. `ledgerlog verify` finds a stopped replica sound. | 7,257 rotten bookmarks; over 250 directories, none from a run with rot | Kept |
+| A role allows only its calls. An invalid request commits nothing. A revoked certificate is cut off within seconds, and none can keep others from connecting. | As in the fourth check; revoked clients were last served within 1 s | Kept |
+| Hoarders are cut off, and cost about 512 MiB. | 51,307 connections | About: the peak was 779 MiB, against 192 to 292 without |
+| P5. Writes resume within ten seconds of health, and every replica regains its vote. | 758 healthy periods | **Broken on one processor** |
 
-After 30 s of darkness with ten million accounts, all five separate machines voted within 2.9 s of starting. Seven replicas on one machine had a primary in 3.4 s.
-
-## The third check's failures
-
-All were repeated unchanged, and passed on both commits. In the nine runs of batches no answered retry ran again. `stale-images` with seed 1 had
-a gap of 1.7 s, where it had been 10.7. Three replicas with 10,000 clients and seed 412 had 0.8 s. `hostile/chaos` with seven and seed 431 was conclusive.
+One promise is narrower than at the fourth check: a batch may now also lose its order, for an id that has expired meanwhile, when a replica sends it again on a new connection.
 
 ## Failures
 
-**With a starved index, a restart was late.** Seven replicas shared one disk, with 0.6 bytes of index memory for each id where sizing asks for 2.
-They always resumed by themselves. With an ample index the same faults passed.
+**After a burst, a restarted replica with one processor was slow to vote. Mended in part.** The fourth check's bursts, of 240 callers with 1,500
+transfers a call, failed in two of four runs with five replicas at 339c7ae: a replica had no vote after 20 s. Stack dumps showed it reading the id index, some 10,000 times a second.
+The likely cause is batches that were sent again, whose ids the survivors had in memory. A sharper schedule kills the primary in each burst, and then all replicas:
 
-- At 4b7241b, writes waited 13 and 17 s after power cuts, while the log since the last bookmark or checkpoint was executed. 99f1259 bounds that by time.
-- At 99f1259 the same run failed again, with waits of 16 and 12 s, both after every index had rotted. The fix's author repeated it on busy cores, and saw
-  a gap of 61 s and a replica that had no vote after two minutes. [The log had outrun execution](overload.md#later-the-log-must-not-outrun-execution), which 385bb1e addresses.
-- At 385bb1e it was run twice, and both stopped at the faulty step that is described below. With that step replaced, and the same seed and order,
-  three runs passed. Their longest gaps, which include the time without power, were 6.4, 7.0 and 10.8 s.
-  The replacement can see the fault: on 99f1259, the two of four runs that finished broke P5, and the two that were cut short had shown silences of 14 and 22 s.
+| One processor, three or five replicas | Runs | A replica without a vote for over 20 s | Writes stopped for over 10 s |
+|---|---|---|---|
+| 385bb1e, five only | 7 | 4, one for over a minute | not measured |
+| 339c7ae | 14 | 6, two for over a minute | 4: for 17, 27, 46 and 51 s |
+| f5ec5e3, which finds such a batch by following history | 14 | **1, for 34 s** | 0; the longest gap was 1.4 s |
 
-**On one processor, a burst stopped writes for 16 s. Fixed.** At 99f1259, five replicas lost touch with each other after a two-second burst. The
-checker passed that run, for it had no rule on gaps; it was given one. Two of five repeats, made to find the cause, then failed, with 10.9 and 13.1 s. Stack dumps showed
-the index's readers keeping the processor from the network. They now yield. At 385bb1e four runs of that seed had gaps of 3.7 s at most.
+So the fault is older than the fourth check, which missed it. What remains at f5ec5e3 was in execution, with steps of 6 and 7 s, and was not traced. With eight processors, all replicas
+voted within 4.7 s in seven runs at 339c7ae, and within 5.9 s in seven at f5ec5e3.
 
-**The check's own mistakes.** Someone else reviewed each kind of replacement, and found it as strict.
+**The check's own mistakes.** The fourth check's faulty step, which rots a bookmark that may not exist, was repeated unchanged, and stopped one of two
+runs at 339c7ae and one in the rehearsal. Its replacement passed every time. In the rehearsal, four runs of batches never started, for an interrupted run had left a frozen replica on their port;
+and the new checker crashed on some falsified records, which was mended.
 
-- A step that rots bookmarks found none to rot, since each checkpoint drops them. That failed five runs of the rehearsal, five at 99f1259 after it had been
-  moved, and the two at 385bb1e. In its place a separate process now flips a bit in every bookmark, or in two of five, as it is written.
-- The first two runs of the new batches failed. An invalid batch held an opening that sound calls also sent, and a read that outlasted
-  a deadline of 10 ms or less was taken for a refusal.
+## Thin margins
 
-Of the targets for speed, which are not promises, `overload`, `hostile/crowd`, `site-fire` and `rebuild-uncapped` missed some on these small
-machines. In `rolling-restart` one call of 4.3 million ended unknown, against a target of none; at 99f1259 none did.
+- Overloaded on thin links, the separate machines committed nothing for 8.0 s after one lost power.
+- While an overload fills the links, a restarted replica may not regain its vote, as [the guarantees](../docs/guarantees.md#what-enough-replicas-means) say. With three
+  replicas, a second that froze meanwhile stopped writes for all of its 13 s.
+- After 30 s of darkness with ten million accounts, seven replicas on one machine had a primary in 7.2 s, where the fourth check saw 3.4.
+- Of the targets for speed, which are not promises, `overload`, `hostile/crowd`, `site-fire`, `rebuild-uncapped`, `worst-restart`, `rolling-restart` and the starved 4 GB missed some on these small machines.
 
 ## Not checked
 
-- More than f forgetful disks; the runbook for three lost disks; exit codes; interrupted founding; the wrong log or slot; memos that
-  imitate the log's frames; a horizon named by another client than Go's. They rest on the repository's own tests.
-- Clocks that jump, and a change of retention under load.
-- The times in which a client leaves a replica, the bounds on a primary's rest, and latency under overload. Only their effect on answers and on P5 was judged.
-- Rot in every index with more than 200 MB of history. The wait grows with history, as the guarantees now say.
+- More than f forgetful disks; the runbook for three lost disks; exit codes; interrupted founding; the wrong log or slot; a horizon or a division into calls
+  named by another client than Go's. They rest on the repository's own tests.
+- Saved gates on separate machines, where only the rehearsal had any; gates at hundreds of millions of ids; and lowering `index_memory` under them.
+- Which donors are chosen, how soon clients leave a slow or thawed replica, how near the primary keeps a fourth replica, and latency under overload. Only their effect on answers and on P5 was judged.
+- Clocks that jump, and a shortening of retention under load.
 - More than 4 GB of history, runs of over six minutes, upgrades, and disks that lie about a sync. No history was small enough for Porcupine.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last check](final-promise-check.md#failures) left a thin margin. Seven replicas share eight cores and one disk, their indexes have 0.6 bytes of
+[The fourth check](fourth-promise-check.md#failures) left a thin margin. Seven replicas share eight cores and one disk, their indexes have 0.6 bytes of
 memory an id where sizing asks for 2, the power fails, and every index rots. `hostile/starved-restarts` now does that three times. On d52168c its longest
 gap was 8.3 s, and 11.3 s with every bookmark rotted as well, which broke P5. With 1 GB of history in place of 200 MB it was 27 s.
 

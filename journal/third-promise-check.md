@@ -1,6 +1,6 @@
 # The third check of the promises
 
-*Its two open failures were later fixed, by [the horizon](horizon.md) and by [bookmarks](bookmarks.md). [The last check](final-promise-check.md) repeated both.*
+*Its two open failures were later fixed, by [the horizon](horizon.md) and by [bookmarks](bookmarks.md). [The fourth check](fourth-promise-check.md) repeated both.*
 
 Much changed after [the second check](second-promise-check.md), so someone who wrote none of the code listed the promises
 afresh, recorded clients under load and faults, and held the record against each. The whole check ran on d83143f and, after
