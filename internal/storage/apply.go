@@ -94,9 +94,17 @@ func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 		if len(g.previews) == 0 {
 			g.accounts.Resolve(g.ops[start:end], g.named[start:end], g.routes[start:end])
 		}
-		return s.search(&g.searches[share], v, from, g.ids[start:end], func(i int, first *segment.Record) {
+		// An id that a preview has found is nowhere later. If one run held both
+		// stretches of history, to ask again would cost a read.
+		ids, place := g.ids[start:end], func(i int) int { return start + i }
+		if len(g.previews) > 0 && from < v.open.First {
+			var places []int
+			ids, places = without(ids, func(i int) bool { return g.receipts[start+i].Position != 0 })
+			place = func(i int) int { return start + places[i] }
+		}
+		return s.search(&g.searches[share], v, from, ids, func(i int, first *segment.Record) {
 			receipt := ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome}
-			g.receipts[start+i] = retry(g.spelled(start+i), &first.Op, receipt)
+			g.receipts[place(i)] = retry(g.spelled(place(i)), &first.Op, receipt)
 		})
 	}
 	if shares == 1 {

@@ -108,6 +108,11 @@ func (p *previews) begin() []*preview {
 
 func (s *Store) preview(pass []*preview) error {
 	g, v := &s.previews.group, s.view.Load()
+	// Such a run has the very ids that are to be replayed, and each would cost a read.
+	// It goes as soon as the first of them has been executed.
+	if index := s.index.get(); index != nil && index.Ahead(uint64(v.last())) {
+		return nil
+	}
 	g.accounts = v.accounts
 	defer g.release()
 	for _, each := range pass {

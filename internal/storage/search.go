@@ -65,14 +65,18 @@ func (s *Store) search(memory *search, v *view, from ledger.Position, ids [][16]
 	} else if guessed == nil {
 		return s.searchIndex(memory, v, from, ids, found)
 	}
-	var rest [][16]byte
-	var places []int
+	rest, places := without(ids, func(i int) bool { return guessed[i] })
+	return s.searchIndex(memory, v, from, rest, func(i int, record *segment.Record) { found(places[i], record) })
+}
+
+// without returns the ids that are not to be omitted, and where each was.
+func without(ids [][16]byte, omitted func(i int) bool) (rest [][16]byte, places []int) {
 	for i := range ids {
-		if !guessed[i] {
+		if !omitted(i) {
 			rest, places = append(rest, ids[i]), append(places, i)
 		}
 	}
-	return s.searchIndex(memory, v, from, rest, func(i int, record *segment.Record) { found(places[i], record) })
+	return rest, places
 }
 
 // guess returns which ids it has found, or nil if no guess came off.

@@ -63,3 +63,24 @@ func TestWrongGuessesChangeNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayIsNotPreviewedAgainstARunThatIsAheadOfIt(t *testing.T) {
+	s, log := onDisk(t, 1000)
+	var ops []ledger.Op
+	ids, first := [][16]byte{numbered(1001)}, uint64(s.Last())
+	for n := first; n < first+500; n++ {
+		ops, ids = append(ops, transfer(n, 0, 1)), append(ids, numbered(n))
+	}
+	check(t, s.index.get().AddSegment(first, ids))
+	entry, before := log.operations(ops...), s.index.get().Stats().Reads
+	s.Expect([]*vsr.Entry{entry})
+	check(t, s.Preview())
+	if reads := s.index.get().Stats().Reads - before; reads > 0 {
+		t.Errorf("the preview took %d reads", reads)
+	}
+	for i, receipt := range applyAll(t, s, entry) {
+		if receipt.Duplicate || receipt.Position != ledger.Position(first)+ledger.Position(i+1) {
+			t.Fatalf("operation %d got %+v", i, receipt)
+		}
+	}
+}

@@ -291,6 +291,14 @@ func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][
 	return err
 }
 
+// Ahead reports whether a run holds a position and also the next, as after a restart.
+func (x *Index) Ahead(position uint64) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	both := through(position, position+1)
+	return slices.ContainsFunc(overlapping(x.runs, both), func(r *run) bool { return r.span.includes(both) })
+}
+
 // Covers reports whether every position from first to last is indexed.
 func (x *Index) Covers(first, last uint64) bool {
 	x.mu.RLock()
