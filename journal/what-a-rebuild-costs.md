@@ -43,17 +43,20 @@ The primary now declines while one is being written, or is about to be (c6d9b54)
 
 ## What made no difference
 
-Each of these was switched on and off every 370 ms within one run, so that the machine's moods fell on all alike. None moved p50 by more than 0.1 ms,
+Each of these was switched on and off every 370 ms within one run, so that the machine's moods fell on all alike. None improved p50 by more than 0.1 ms,
 or p99 by more than it varied by itself.
 
 - Bulk reads and writes in pieces of 64 KiB, not 256; or at idle priority; or both.
 - Fewer, larger log writes on the replicas that have time to spare.
 - Time slices of 0.1 ms for the replicas' threads, or idle priority for the rebuilder's.
 - No slack on the threads' timers, which Go's scheduler uses when it steals work.
+- Entries at steps of 100 or 60 µs, not 150. The least step made the rebuild's p99 worse.
 
 We also guessed that the first touch of a huge page kept the kernel's flush worker from its core. In a whole rebuild that worker waited over 4 ms once.
 
 ## What is left
 
+On five separate machines, with a disk each, [these changes showed no gain](separate-machines.md#eight-cores-each-at-b248f60) in p99, and no loss.
+
 Now and then the disk itself stands still for 15 to 30 ms, with every replica's request on it, in steady phases too. One such stall makes a second's p99 miss its
-limit, and no replica can answer without its sync. Five disks would not stall together. [Performance](../docs/performance.md) has the figures.
+limit, and no replica can answer without its sync. One spell lasted half a second; we did not find what sets them off. Five disks would not stall together. [Performance](../docs/performance.md) has the figures.
