@@ -56,6 +56,11 @@ We also guessed that the first touch of a huge page kept the kernel's flush work
 
 ## What is left
 
+The published runs were made with the machine otherwise nearly idle. While it had other work, most of the *unchecked* runs made along the way still missed the worst second, and
+some of the latest missed p99 too, once with 6.3 → 13.2 ms.
+
+`boundReplay` still asks for a checkpoint by the last finished one, as the rebuild did, so by reading it can cause the same stop. That has not been seen in a trace, or changed.
+
 On five separate machines, with a disk each, [these changes showed no gain](separate-machines.md#eight-cores-each-at-b248f60) in p99, and no loss.
 
 Now and then the disk itself stands still for 15 to 30 ms, with every replica's request on it, in steady phases too. One such stall makes a second's p99 miss its

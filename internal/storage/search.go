@@ -19,7 +19,7 @@ const (
 	// sampleStride is how far apart the ids are that are sought first; see search.
 	sampleStride = 64
 
-	// These say when, and how far, one group's search is shared; see settleRetries.
+	// These say when, and how far, one group's search is shared; see examine.
 	minSharedHistory = 1 << 20
 	minShareIDs      = 1024
 	maxShares        = 4 // leaves processors for execution and the loop
