@@ -3,6 +3,7 @@ package vsr
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,14 +26,31 @@ const (
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
-func (k Kind) SetsRoster() bool { return k >= KindSeat }
+func (k Kind) SetsRoster() bool { return k == KindSeat || k == KindRollCall || k == KindFounding }
 
 // seatsAfresh reports whether an entry of this kind replaces the whole roster, and
 // so is committed by those whom it seats.
-func (k Kind) seatsAfresh() bool { return k >= KindRollCall }
+func (k Kind) seatsAfresh() bool { return k == KindRollCall || k == KindFounding }
+
+// kindNames lists every kind that this build knows. A new kind must be added here.
+var kindNames = [...]string{
+	KindOperations: "operations",
+	KindSettings:   "settings",
+	KindCheckpoint: "checkpoint",
+	KindNoop:       "noop",
+	KindSeat:       "seat",
+	KindRollCall:   "roll-call",
+	KindFounding:   "founding",
+}
+
+// known reports whether this build knows what an entry of this kind means.
+func (k Kind) known() bool { return int(k) < len(kindNames) && kindNames[k] != "" }
 
 func (k Kind) String() string {
-	return [...]string{"invalid", "operations", "settings", "checkpoint", "noop", "seat", "roll-call", "founding"}[k]
+	if !k.known() {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kindNames[k]
 }
 
 // MaxEntryBytes bounds an encoded entry.
@@ -114,7 +132,7 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	e.Point = Point{Index: Index(r.Uint64()), View: View(r.Uint64()), Hash: Hash(b)}
 	e.Commit, e.Time = Index(r.Uint64()), int64(r.Uint64())
 	r.Fill(e.Parent[:])
-	r.Require(e.Kind >= KindOperations && e.Kind <= KindFounding && e.Commit < e.Index)
+	r.Require(e.Kind.known() && e.Commit < e.Index)
 	if e.Kind.SetsRoster() {
 		e.Roster = new(readRoster(r))
 	}
