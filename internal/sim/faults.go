@@ -51,6 +51,8 @@ var faults = append(crashes, []*fault{
 	{"half vacancy", (*world).halfVacancy},
 	{"forgotten vote", (*world).forgottenVote},
 	{"duel", (*world).duel},
+	{"replayed messages", (*world).replayMessages},
+	{"unseated unawares", (*world).unseatUnawares},
 }...)
 
 // storm strikes until it is stopped.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -68,12 +69,12 @@ func (w *world) overhear(packet *packet) {
 	case vsr.Prepare:
 		for _, e := range m.Entries {
 			o.entries[e.Hash] = e
-			if !from.Voter && e.View == m.View && e.Kind < vsr.KindRollCall {
+			if !from.Voter && e.View == m.View && !seatsNonVoters(e) {
 				violate(noEarlyVote, "%v has no vote, and appended the %v entry %v", p, e.Kind, e.Point)
 			}
 		}
 	case vsr.PrepareOK:
-		if e := o.entries[m.Durable.Hash]; !from.Voter && (e == nil || e.Kind < vsr.KindRollCall || !e.Roster.Has(p.slot, from.Incarnation)) {
+		if e := o.entries[m.Durable.Hash]; !from.Voter && (e == nil || !seatsNonVoters(e) || !e.Roster.Has(p.slot, from.Incarnation)) {
 			violate(noEarlyVote, "%v has no vote, and acknowledged %v", p, m.Durable)
 		}
 		key := ballot{from.Incarnation, m.View}
@@ -105,6 +106,11 @@ func (w *world) overhear(packet *packet) {
 			w.checkDurable(p, "a roll-call answer", m.View, vsr.Point{}, m.History)
 		}
 	}
+}
+
+// seatsNonVoters reports whether an entry is one that non-voters may append and acknowledge.
+func seatsNonVoters(e *vsr.Entry) bool {
+	return e.Kind == vsr.KindRollCall || e.Kind == vsr.KindFounding
 }
 
 // checkDurable cuts the power to a copy of the disk, and looks for what a
@@ -175,15 +181,39 @@ func (w *world) checkElection(p *process, before vsr.State) {
 		w.checkRoll(p, before.Head)
 		return
 	}
-	votes := 0
-	for _, seat := range state.Roster.Seats {
-		if seat == state.Incarnation || o.votes[ballot{seat, state.View}] {
+	if votes := o.votesFor(p, &state.Roster); votes <= w.plan.slots/2 {
+		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
+	}
+	// A later roll call may hear only the committed roster, and must learn of this view from it.
+	last := o.lastCommittedRoster(p)
+	if votes := o.votesFor(p, last.Roster); votes <= w.plan.slots/2 {
+		violate(noQuorum, "%v leads view %d with only %d votes from the committed roster %v", p, state.View, votes, seatsOf(last.Roster))
+	}
+}
+
+// votesFor counts the incarnations in a roster that have voted in a new primary's view.
+func (o *oracle) votesFor(p *process, roster *vsr.Roster) (votes int) {
+	for _, seat := range roster.Seats {
+		if seat == p.state.Incarnation || o.votes[ballot{seat, p.state.View}] {
 			votes++
 		}
 	}
-	if votes <= w.plan.slots/2 {
-		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
+	return votes
+}
+
+// lastCommittedRoster returns the last entry in a voter's log that sets a roster and
+// has committed, whether or not the voter knows that it has.
+func (o *oracle) lastCommittedRoster(p *process) *vsr.Entry {
+	end := min(p.state.Commit.Index, o.committed.Index)
+	for _, e := range p.replica.Protocol().Upcoming(end, end, math.MaxInt64) {
+		if e.Index <= o.committed.Index && o.log[e.Index-1].Point == e.Point {
+			end = e.Index
+		}
 	}
+	for !o.log[end-1].Kind.SetsRoster() {
+		end--
+	}
+	return o.log[end-1]
 }
 
 // checkRoll checks that a roll call has heard every slot of the last roster in its

@@ -94,7 +94,7 @@ func (w *world) live() {
 		w.demandRecovery()
 	}
 	if w.chance(0.1) {
-		w.encore(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).halfVacancy, (*world).forgottenVote))
+		w.encore(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).halfVacancy, (*world).forgottenVote, (*world).unseatUnawares))
 		w.heal()
 		w.demandRecovery()
 	}

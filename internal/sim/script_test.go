@@ -143,6 +143,8 @@ func (s *script) command(verb string, words []string) {
 		if !s.runUntil(patience, s.condition(words)) {
 			s.astray("it never came about")
 		}
+	case "allow":
+		s.runUntil(5*election, s.condition(words))
 	case "expect":
 		s.demand(strings.Join(words, " "), s.condition(words))
 	case "never":
@@ -307,7 +309,7 @@ func (s *script) aiming(slot vsr.Slot) bool {
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {
-	if slices.Contains([]string{"wipe", "restore", "rot", "twin"}, verb) && !s.mayForget(m.slot) {
+	if slices.Contains([]string{"wipe", "restore", "rot", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
 		s.astray("more disks would have forgotten than the promises allow")
 	}
 	// What the script itself does needs no telling.

@@ -26,6 +26,7 @@ var mutants = []mutant{
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation = seat }
 			return r`},
 	}},
+	{name: "reseats-an-unaware-voter", patches: []patch{{"vsr/seats.go", ` && r.knowsRoster(f):`, `:`}}},
 
 	// What must be on disk first.
 	{name: "ack-before-fsync", patches: []patch{
@@ -78,6 +79,7 @@ var mutants = []mutant{
 		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
 	}},
 	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if t.History && t.Head.Beats(r.log.head()) {`, `if t.History && false {`}}},
+	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `if r.lacks(t.Commit) {`, `if false {`}}},
 	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
 	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
 	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
