@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -164,9 +163,4 @@ func (r *Replica) scrubLog() {
 			}
 		})
 	})
-}
-
-// askForCheckpoint doesn't wait for the outcome: whoever needs one asks again.
-func (r *Replica) askForCheckpoint() {
-	r.enqueue(vsr.KindCheckpoint, r.newRequest(Write{}, func([]ledger.Receipt, error) {}))
 }
