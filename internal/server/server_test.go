@@ -28,7 +28,9 @@ type cluster struct {
 	client *client.Client
 }
 
-func found(t *testing.T) *cluster {
+func found(t *testing.T) *cluster { return foundWith(t, func(*config.Cluster) {}) }
+
+func foundWith(t *testing.T, change func(*config.Cluster)) *cluster {
 	certs, _ := apitest.Certificates(t, "test")
 	c := &cluster{T: t, config: &config.Cluster{Name: "test", Certs: certs}}
 	free := func() string {
@@ -40,6 +42,7 @@ func found(t *testing.T) *cluster {
 		c.dirs[slot] = t.TempDir()
 		c.config.Replicas = append(c.config.Replicas, config.Replica{Peer: free(), Client: free()})
 	}
+	change(c.config)
 	for slot := range c.dirs {
 		c.start(slot)
 	}
