@@ -2,8 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"runtime/pprof"
+	"syscall"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/server"
@@ -21,6 +26,13 @@ type startVerb struct {
 }
 
 func (v *startVerb) Run(ctx context.Context) error {
+	// Both signals are handled before anything is read, because reading can take long.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go exitIfStopHangs(ctx, os.Stderr, os.Exit)
+
 	cluster, err := config.Load(v.Config)
 	if err != nil {
 		return err
@@ -28,8 +40,6 @@ func (v *startVerb) Run(ctx context.Context) error {
 	if v.AllowPlaintext {
 		cluster.Clients.Plaintext = config.PlaintextAnywhere
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	if v.StopWithStdin {
 		go func() {
 			defer stop()
@@ -37,6 +47,24 @@ func (v *startVerb) Run(ctx context.Context) error {
 		}()
 	}
 	return server.Run(ctx, server.Options{
-		Config: cluster, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient,
+		Config: cluster, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
 	})
+}
+
+// stopLimit is longer than all the steps of an orderly stop with the default settings,
+// and shorter than the 30 seconds that systemd and Kubernetes are told to wait.
+const stopLimit = 24 * time.Second
+
+// exitIfStopHangs ends the process if it is still running long after ctx has ended. That is
+// always safe, because an orderly stop saves nothing that a crash would lose.
+func exitIfStopHangs(ctx context.Context, stderr io.Writer, exit func(code int)) {
+	<-ctx.Done()
+	time.Sleep(stopLimit)
+	// The cause may be that nobody reads standard error, so the exit can't wait for the report.
+	go func() {
+		fmt.Fprintf(stderr, "ledgerlog: exiting, because the replica has not stopped within %v; its goroutines are:\n", stopLimit)
+		_ = pprof.Lookup("goroutine").WriteTo(stderr, 1)
+	}()
+	time.Sleep(time.Second / 2)
+	exit(1)
 }

@@ -37,7 +37,7 @@ type scrape struct {
 func (s scrape) cluster() {
 	overview := assess(s.Replica)
 	s.gauge("ready", "Whether this replica serves clients.", truth(s.Ready))
-	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Recovering, status.RollCall, status.Blank} {
+	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Recovering, status.RollCall, status.Blank, status.Stuck} {
 		s.gauge("role", "Whether this replica is in the role.", truth(s.Role == role), "role", string(role))
 	}
 	s.gauge("voters", "Voters that this replica knows to be working.", float64(overview.Voters))

@@ -24,9 +24,10 @@ import (
 // no certificate, since few probes can present one, and so they say only yes or no.
 func Mount(door *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
 	handle := func(pattern string, role pki.Role, handler http.Handler) { door.Handle(pattern, role, brief(handler)) }
-	handle("GET /livez", api.Anyone, probe(func() bool { return true }))
+	alive := func() bool { return describe().Role != status.Stuck }
+	handle("GET /livez", api.Anyone, probe(alive))
 	handle("GET /readyz", api.Anyone, probe(door.Ready))
-	prefix, handler := grpchealth.NewHandler(health(door.Ready), connect.WithReadMaxBytes(1<<10))
+	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: door.Ready}, connect.WithReadMaxBytes(1<<10))
 	handle(prefix, api.Anyone, handler)
 
 	handle("GET /metrics", pki.RoleRead, metrics(describe, certificateExpiry))
@@ -60,14 +61,17 @@ func (p probe) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 }
 
 // health answers gRPC's health checks with readiness, but for the service "liveness".
-type health func() bool
+type health struct{ alive, ready func() bool }
 
-func (ready health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	answer := &grpchealth.CheckResponse{Status: grpchealth.StatusServing}
 	switch r.Service {
 	case "liveness", rpc.AdminServiceName:
+		if !h.alive() {
+			answer.Status = grpchealth.StatusNotServing
+		}
 	case "", rpc.LedgerServiceName:
-		if !ready() {
+		if !h.ready() {
 			answer.Status = grpchealth.StatusNotServing
 		}
 	default:

@@ -37,6 +37,7 @@ func (n *Node) TurnsAway(count int) bool {
 
 // Submit is [replica.Replica.Submit]. It never waits, and done must not either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
+	defer crashOnPanic()
 	if n.TurnsAway(w.Count) {
 		done(nil, replica.ErrOverloaded)
 		return
@@ -59,6 +60,7 @@ func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 // Tail returns committed records from a position on, waiting for at least one.
 // It reads on the caller's goroutine, so a slow reader holds up nobody else.
 func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	defer crashOnPanic()
 	for {
 		advanced := n.advanced.next()
 		if !n.published.Load().status.Ready {
@@ -80,6 +82,7 @@ func (n *Node) Status() status.Replica { return n.published.Load().status }
 
 // Window returns [replica.Replica.Horizon], and the last position executed.
 func (n *Node) Window() (horizon, last ledger.Position) {
+	defer crashOnPanic()
 	return n.replica.Horizon(), n.replica.Store().Last()
 }
 
@@ -124,4 +127,7 @@ func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 }
 
 // Settings returns the cluster's settings, as far as this replica has executed.
-func (n *Node) Settings() storage.Settings { return n.replica.Store().State().Settings }
+func (n *Node) Settings() storage.Settings {
+	defer crashOnPanic()
+	return n.replica.Store().State().Settings
+}

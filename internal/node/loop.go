@@ -62,6 +62,7 @@ func (l *loop) run() {
 
 // turn reports whether the caller still holds the loop, and must see to another.
 func (l *loop) turn() (more bool) {
+	defer crashOnPanic() // the turn may be running on the goroutine of an HTTP handler
 	l.mu.Lock()
 	events := l.events
 	l.events = l.spare

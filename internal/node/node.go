@@ -77,7 +77,7 @@ func Start(config Config) (*Node, error) {
 	}
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
-	n.patience = 5 * config.Replica.Protocol.WithDefaults().Stall
+	n.patience = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
 	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {
 		n.lanes[lane] = newQueue[work.Job]()
@@ -101,6 +101,7 @@ func Start(config Config) (*Node, error) {
 		n.workers.Go(func() { n.work(lane, &watch{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
 	}
 	go n.tick()
+	go n.watchLoop(config.Replica.Logger)
 	go n.loop.run()
 	return n, nil
 }
@@ -222,9 +223,10 @@ func (n *Node) Err() error {
 }
 
 // Shutdown hands over if this is the primary, answers what is pending, and stops.
-// Once ctx ends it stops without waiting for either.
+// Once ctx ends it stops without waiting for either. If the loop is stuck, Shutdown
+// returns [ErrStuck], and the process must exit.
 func (n *Node) Shutdown(ctx context.Context) error {
-	n.loop.put(n.replica.Stop)
+	n.loop.delegate(n.replica.Stop) // this goroutine must not be the one that gets stuck
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	// One more tick after the last answer lets it leave the machine.
@@ -234,7 +236,10 @@ func (n *Node) Shutdown(ctx context.Context) error {
 		case <-n.done:
 			return n.err
 		case <-ticker.C:
-			n.loop.put(func() {
+			if n.Status().Role == status.Stuck {
+				return ErrStuck
+			}
+			n.loop.delegate(func() {
 				n.quit = stopped || ctx.Err() != nil
 				stopped = n.replica.Stopped()
 			})
