@@ -29,6 +29,7 @@ import (
 var (
 	seeds = flag.Int("seeds", 50000, "how many seeds a mutant may survive")
 	both  = flag.Bool("both", false, "try the seeds even if a script catches the mutant")
+	write = flag.String("write", "", "only write one mutant to this directory, for go build -overlay DIR/overlay.json")
 )
 
 // A mutant is one bug.
@@ -59,6 +60,10 @@ func run(ctx context.Context, names []string) error {
 	chosen := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool { return len(names) > 0 && !slices.Contains(names, m.name) })
 	if len(chosen) < len(names) {
 		return fmt.Errorf("not all of %q name mutants: see scripts/mutants/mutants.go", names)
+	}
+	if *write != "" {
+		_, err := chosen[0].writeOverlay(root, *write)
+		return err
 	}
 	// What fails without a mutant would seem to catch them all.
 	if out, err := exec.CommandContext(ctx, "go", "test", "./internal/sim").CombinedOutput(); err != nil {
@@ -105,8 +110,8 @@ func (m mutant) apply(root string) (map[string]string, error) {
 	return files, nil
 }
 
-// build compiles the simulator's tests with the mutated copies laid over the source.
-func (m mutant) build(ctx context.Context, root, dir string) (binary string, err error) {
+// writeOverlay writes the mutated copies to a directory, with the file that lays them over the source.
+func (m mutant) writeOverlay(root, dir string) (overlay string, err error) {
 	files, err := m.apply(root)
 	if err != nil {
 		return "", err
@@ -116,11 +121,18 @@ func (m mutant) build(ctx context.Context, root, dir string) (binary string, err
 		copies[path] = filepath.Join(dir, strconv.Itoa(len(copies))+".go")
 		err = errors.Join(err, os.WriteFile(copies[path], []byte(text), 0o600))
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
+	overlay = filepath.Join(dir, "overlay.json")
 	encoded, encodeErr := json.Marshal(map[string]any{"Replace": copies})
-	if err := errors.Join(err, encodeErr, os.WriteFile(overlay, encoded, 0o600)); err != nil {
+	return overlay, errors.Join(err, encodeErr, os.WriteFile(overlay, encoded, 0o600))
+}
+
+// build compiles the simulator's tests with the mutated copies laid over the source.
+func (m mutant) build(ctx context.Context, root, dir string) (binary string, err error) {
+	overlay, err := m.writeOverlay(root, dir)
+	if err != nil {
 		return "", err
 	}
+	binary = filepath.Join(dir, "sim.test")
 	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "./internal/sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it no longer compiles:\n%s", out)
 	}

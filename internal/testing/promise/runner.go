@@ -1,0 +1,197 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
+)
+
+// runTimeout ends a run that hangs. The longest takes about five minutes.
+const runTimeout = 20 * time.Minute
+
+// A runner takes runs side by side, as many as its cores allow.
+type runner struct {
+	cores   int
+	outDir  string // kept
+	workDir string // deleted at the end
+}
+
+// takeAll takes the runs in order. An interruption leaves the rest inconclusive.
+func (t *runner) takeAll(ctx context.Context, plan *plan, runs []*run) error {
+	built := map[string]bool{}
+	for _, r := range runs { // before any run, so that the compiler does not compete with one
+		if !built[r.Mutant] {
+			if err := t.build(ctx, r.Mutant); err != nil {
+				return err
+			}
+			built[r.Mutant] = true
+		}
+	}
+	free := semaphore.NewWeighted(int64(t.cores))
+	var running sync.WaitGroup
+	var ended atomic.Int64
+	for _, r := range runs {
+		r.evidence = filepath.Join(t.outDir, r.name)
+		cores := int64(min(cmp.Or(r.Cores, defaultCores), t.cores))
+		if err := free.Acquire(ctx, cores); err != nil {
+			r.outcome = plan.judge(r, nil, errors.New("the check was interrupted"))
+			continue
+		}
+		running.Go(func() {
+			defer free.Release(cores)
+			began := time.Now()
+			report, err := t.take(ctx, r)
+			r.outcome = plan.judge(r, report, err)
+			if r.caught() { // the record of a planted bug is large, and of no further use
+				_ = os.RemoveAll(filepath.Join(r.evidence, "history"))
+				_ = os.RemoveAll(filepath.Join(r.evidence, recordFile))
+			}
+			fmt.Fprintf(os.Stderr, "[%d/%d] %s: %s, in %v\n", ended.Add(1), len(runs), r.name, r.summary(), time.Since(began).Round(time.Second))
+		})
+	}
+	running.Wait()
+	return nil
+}
+
+// buildDir holds the binaries with one planted bug, or with none, and the data of their runs.
+func (t *runner) buildDir(mutant string) string {
+	return filepath.Join(t.workDir, cmp.Or(mutant, "unchanged"))
+}
+
+func (t *runner) build(ctx context.Context, mutant string) error {
+	dir, err := filepath.Abs(t.buildDir(mutant))
+	if err := errors.Join(err, os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	goTool := func(arguments ...string) error {
+		if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("go %q: %w\n%s", arguments, err, output)
+		}
+		return nil
+	}
+	overlay := ""
+	if mutant != "" {
+		overlay = filepath.Join(dir, "overlay.json")
+		if err := goTool("run", "./scripts/mutants", "-write", dir, mutant); err != nil {
+			return err
+		}
+	}
+	return goTool("build", "-overlay="+overlay, "-o", dir, "./cmd/ledgerlog", "./cmd/ledgerlab")
+}
+
+// take runs a process, and returns the report that it left, if any, and how it failed, if it did.
+func (t *runner) take(ctx context.Context, r *run) (*report, error) {
+	// A report from an earlier check in the same directory must not stand for this run.
+	if err := errors.Join(os.RemoveAll(r.evidence), os.MkdirAll(r.evidence, 0o755)); err != nil {
+		return nil, err
+	}
+	arguments, err := t.command(r)
+	if err != nil {
+		return nil, err
+	}
+	output, err := os.Create(filepath.Join(r.evidence, "output.txt"))
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	process := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	process.Stdout, process.Stderr, process.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	process.Cancel, process.WaitDelay = func() error { return process.Process.Signal(os.Interrupt) }, time.Minute
+	failure := errors.Join(process.Run(), ctx.Err())
+
+	var left report
+	if err := readJSON(filepath.Join(r.evidence, "report.json"), &left); err != nil {
+		return nil, fmt.Errorf("it left no report; see output.txt (%w)", cmp.Or(failure, err))
+	}
+	return &left, failure
+}
+
+// command returns the command line of a run's process.
+func (t *runner) command(r *run) ([]string, error) {
+	dir := t.buildDir(r.Mutant)
+	ledgerlog := filepath.Join(dir, "ledgerlog")
+	if r.BlackBox != nil {
+		job := blackBoxJob{*r.BlackBox, blackbox.Options{Binary: ledgerlog, WorkDir: filepath.Join(dir, r.name), OutDir: r.evidence}}
+		job.Settings.Replicas, job.Settings.Seed = r.replicas, r.seed
+		path := filepath.Join(r.evidence, "job.json")
+		self, err := os.Executable()
+		return []string{self, "--black-box", path}, errors.Join(err, writeJSON(path, job))
+	}
+	arguments := []string{
+		filepath.Join(dir, "ledgerlab"), "run", filepath.Join("scenarios", r.Scenario+".toml"),
+		"--binary", ledgerlog, "--out", r.evidence, "--work-dir", filepath.Join(dir, "lab"),
+	}
+	for _, override := range r.overrides() {
+		arguments = append(arguments, "--set", override)
+	}
+	if r.Small {
+		arguments = append(arguments, "--small")
+	}
+	return arguments, nil
+}
+
+type blackBoxJob struct {
+	Settings blackbox.Settings
+	Options  blackbox.Options
+}
+
+// recordFile holds the record of a black-box run that did not pass.
+const recordFile = "record.json.gz"
+
+// runBlackBox is the whole life of a black-box run's process.
+func runBlackBox(ctx context.Context, jobFile string) error {
+	var job blackBoxJob
+	if err := readJSON(jobFile, &job); err != nil {
+		return err
+	}
+	record, mishap := blackbox.Run(ctx, job.Settings, job.Options)
+	err := os.RemoveAll(job.Options.WorkDir)
+	verdict := blackbox.Check(record)
+	if mishap != nil {
+		verdict.Passed, verdict.Failures = false, append([]string{mishap.Error()}, verdict.Failures...)
+	}
+	if !verdict.Passed {
+		err = errors.Join(err, saveRecord(filepath.Join(job.Options.OutDir, recordFile), record))
+	}
+	return errors.Join(err, writeJSON(filepath.Join(job.Options.OutDir, "report.json"), verdict))
+}
+
+func saveRecord(path string, record *blackbox.Record) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressed := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressed).Encode(record), compressed.Close(), file.Close())
+}
+
+func readJSON(path string, value any) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, value)
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	return errors.Join(err, os.WriteFile(path, append(encoded, '\n'), 0o644))
+}

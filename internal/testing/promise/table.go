@@ -1,0 +1,230 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// A report is what the lab's report.json and the black-box checker's have in common.
+type report struct {
+	Passed       bool
+	Acknowledged int64
+	Violations   []violation
+	Failures     []string
+	Coverage     []coverage
+}
+
+type violation struct{ Promise, Rule, Detail string }
+
+type coverage struct {
+	Promise, Rule string
+	Checked       int64
+}
+
+// An outcome is what one run says about the promises. Its maps are by promise id.
+type outcome struct {
+	checked map[string]int64  // items; for a promise with several rules, those of the rule that covered the most
+	broken  map[string]string // the first violation
+	doubts  []string          // why the run is inconclusive
+}
+
+// judge turns a run's report, which is nil if it left none, into an outcome.
+// A run is conclusive only if its report and its exit status both say so.
+func (p *plan) judge(r *run, left *report, failure error) outcome {
+	o := outcome{checked: map[string]int64{}, broken: map[string]string{}}
+	for _, id := range r.Shows {
+		o.checked[id] = 0
+	}
+	if left == nil {
+		for _, promise := range p.Promises {
+			if len(promise.Rules) > 0 {
+				o.checked[promise.ID] = 0
+			}
+		}
+		o.doubts = []string{fmt.Sprint(failure)}
+		return o
+	}
+	for _, id := range r.Shows {
+		o.checked[id] = left.Acknowledged
+	}
+	for _, c := range left.Coverage {
+		if id := p.promiseOf(c.Rule, c.Promise); id != "" && c.Checked > 0 {
+			o.checked[id] = max(o.checked[id], c.Checked)
+		}
+	}
+	o.doubts = slices.Clone(left.Failures)
+	for _, v := range left.Violations {
+		text, id := v.Rule+": "+v.Detail, p.promiseOf(v.Rule, v.Promise)
+		if id == "" { // such as the lab's rule that its record covers every position
+			o.doubts = append(o.doubts, text)
+			continue
+		}
+		for _, id := range append([]string{id}, r.Shows...) {
+			o.broken[id] = cmp.Or(o.broken[id], text)
+		}
+	}
+	explained := len(o.doubts) > 0 || len(o.broken) > 0
+	if !explained && (!left.Passed || failure != nil || left.Acknowledged == 0) {
+		o.doubts = []string{fmt.Sprintf("it failed or acknowledged nothing, and gave no reason; see output.txt (%v)", failure)}
+	}
+	return o
+}
+
+// caught reports whether a run has a planted fault, and found it under the right promise.
+func (r *run) caught() bool { return r.Breaks != "" && r.outcome.broken[r.Breaks] != "" }
+
+func (r *run) summary() string {
+	broken := strings.Join(slices.Sorted(maps.Keys(r.outcome.broken)), ", ")
+	switch {
+	case r.caught():
+		return "caught, as it broke " + broken
+	case r.Breaks != "":
+		return "MISSED, as it did not break " + r.Breaks
+	case broken != "":
+		return "BROKE " + broken
+	case len(r.outcome.doubts) > 0:
+		return "INCONCLUSIVE"
+	}
+	return "passed"
+}
+
+// A table is the result of the whole check.
+type table struct {
+	rows     []*row
+	runs     []*run   // of the unchanged code
+	controls []*run   // with a planted fault
+	skipped  []string // the cases with an open failure that were not run
+	partial  bool     // the user chose the runs, so promises may be left unchecked
+}
+
+// A row is what all runs say about one promise.
+type row struct {
+	promise
+	runs     int   // conclusive runs that tested it
+	checked  int64 // items in those runs
+	broken   []*run
+	open     []*run // known to break it, though they did not this time
+	doubtful []*run
+}
+
+func tabulate(p *plan, runs []*run, partial bool) *table {
+	t := &table{partial: partial}
+	for _, r := range runs {
+		if r.Breaks != "" {
+			t.controls = append(t.controls, r)
+		} else {
+			t.runs = append(t.runs, r)
+		}
+	}
+	for _, promise := range p.Promises {
+		row := &row{promise: promise}
+		for _, r := range t.runs {
+			row.add(r)
+		}
+		t.rows = append(t.rows, row)
+	}
+	for i, c := range p.Cases {
+		if c.Open != "" && !slices.ContainsFunc(runs, func(r *run) bool { return r.testCase == &p.Cases[i] }) {
+			t.skipped = append(t.skipped, fmt.Sprintf("%s is known to break %s, and was not run.", c.name(), c.Open))
+		}
+	}
+	return t
+}
+
+func (row *row) add(r *run) {
+	checked, tested := r.outcome.checked[row.ID]
+	switch {
+	case r.outcome.broken[row.ID] != "":
+		row.broken = append(row.broken, r)
+	case r.Open == row.ID:
+		row.open = append(row.open, r)
+	case !tested:
+		return
+	case len(r.outcome.doubts) > 0:
+		row.doubtful = append(row.doubtful, r)
+		return
+	}
+	row.runs++
+	row.checked += checked
+}
+
+// verdict returns a row's verdict, and where to look for the reason.
+func (row *row) verdict() (verdict, evidence string) {
+	switch {
+	case len(row.broken) > 0:
+		return fmt.Sprintf("BROKEN in %d", len(row.broken)), row.broken[0].evidence
+	case len(row.open) > 0:
+		return "BROKEN, open", "not reproduced this time by " + row.open[0].name
+	case len(row.doubtful) > 0:
+		return fmt.Sprintf("INCONCLUSIVE in %d", len(row.doubtful)), row.doubtful[0].evidence
+	case row.checked > 0:
+		return "kept", ""
+	case row.Elsewhere != "":
+		return "not checked here", row.Elsewhere
+	}
+	return "NOT CHECKED", ""
+}
+
+func (t *table) exitStatus() int {
+	isBroken := func(r *row) bool { return len(r.broken)+len(r.open) > 0 }
+	isUnchecked := func(r *row) bool { return r.checked == 0 && r.Elsewhere == "" && !t.partial }
+	isDoubtful := func(r *run) bool { return len(r.outcome.doubts) > 0 }
+	isMissed := func(r *run) bool { return !r.caught() }
+	switch {
+	case slices.ContainsFunc(t.rows, isBroken):
+		return exitBroken
+	case slices.ContainsFunc(t.rows, isUnchecked), slices.ContainsFunc(t.runs, isDoubtful), slices.ContainsFunc(t.controls, isMissed):
+		return exitInconclusive
+	}
+	return exitKept
+}
+
+func (t *table) String() string {
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "Promise\t\tRuns\tChecked\tVerdict\tEvidence")
+	for _, row := range t.rows {
+		verdict, evidence := row.verdict()
+		fmt.Fprintf(columns, "%s\t%s\t%d\t%s\t%s\t%s\n", row.ID, row.Text, row.runs, withCommas(row.checked), verdict, evidence)
+	}
+	_ = columns.Flush() // a strings.Builder cannot fail
+
+	for _, r := range t.runs {
+		if len(r.outcome.broken)+len(r.outcome.doubts) > 0 {
+			fmt.Fprintf(&text, "\n%s: %s\n", r.evidence, r.summary())
+		}
+		for _, reason := range slices.Concat(slices.Compact(slices.Sorted(maps.Values(r.outcome.broken))), r.outcome.doubts) {
+			fmt.Fprintf(&text, "  %.300s\n", strings.Join(strings.Fields(reason), " "))
+		}
+	}
+	if len(t.controls) > 0 {
+		fmt.Fprintln(&text, "\nPlanted faults, which show that the check can fail:")
+	}
+	for _, r := range t.controls {
+		fmt.Fprintf(&text, "  %s: %s\n", r.name, r.summary())
+	}
+	fmt.Fprintln(&text)
+	for _, note := range t.skipped {
+		fmt.Fprintln(&text, note)
+	}
+	fmt.Fprintln(&text, map[int]string{
+		exitKept:         "No run broke a promise.",
+		exitBroken:       "A PROMISE IS BROKEN.",
+		exitInconclusive: "THE CHECK IS INCONCLUSIVE.",
+	}[t.exitStatus()])
+	return text.String()
+}
+
+func withCommas(n int64) string {
+	if n < 1000 {
+		return strconv.FormatInt(n, 10)
+	}
+	return fmt.Sprintf("%s,%03d", withCommas(n/1000), n%1000)
+}

@@ -1,0 +1,106 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/lab"
+	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
+)
+
+const root = "../../.."
+
+func mustReadPlan(t *testing.T) *plan {
+	p, err := readPlan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+// A mistake in a case would otherwise be found only during a long check.
+func TestEveryCaseCanBeRun(t *testing.T) {
+	mutants, _ := filepath.Glob(filepath.Join(root, "scripts/mutants/*.go"))
+	for _, r := range mustReadPlan(t).runs() {
+		if r.Scenario != "" {
+			if _, err := lab.ReadScenario(filepath.Join(root, "scenarios", r.Scenario+".toml"), r.overrides()...); err != nil {
+				t.Errorf("%s: %v", r.name, err)
+			}
+		}
+		definesMutant := func(path string) bool {
+			source, _ := os.ReadFile(path)
+			return strings.Contains(string(source), `name: "`+r.Mutant+`"`)
+		}
+		if r.Mutant != "" && !slices.ContainsFunc(mutants, definesMutant) {
+			t.Errorf("%s: there is no such mutant", r.name)
+		}
+	}
+}
+
+func TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest(t *testing.T) {
+	p := mustReadPlan(t)
+	for _, rule := range blackbox.Rules {
+		if p.promiseOf(string(rule), "") == "" {
+			t.Errorf("promises.toml does not list the rule %q", rule)
+		}
+	}
+	for _, promise := range p.Promises {
+		shown := slices.ContainsFunc(p.runs(), func(r *run) bool { return r.quick && slices.Contains(r.Shows, promise.ID) })
+		if len(promise.Rules) == 0 && promise.Elsewhere == "" && !shown {
+			t.Errorf("no quick case shows the promise %s", promise.ID)
+		}
+	}
+}
+
+func TestOnlyAConclusiveRunIsAPass(t *testing.T) {
+	p := &plan{Promises: []promise{{ID: "P1", Rules: []string{"saved"}}}}
+	covered := []coverage{{Rule: "saved", Checked: 7}}
+	passed := &report{Passed: true, Acknowledged: 7, Coverage: covered}
+	failed := func(failures []string, violations ...violation) *report {
+		return &report{Acknowledged: 7, Coverage: covered, Failures: failures, Violations: violations}
+	}
+	crash := errors.New("exit status 2")
+	for name, test := range map[string]struct {
+		testCase
+		left    *report
+		failure error
+		verdict string
+		status  int
+	}{
+		"a pass":                    {left: passed, verdict: "kept", status: exitKept},
+		"a violation":               {left: failed(nil, violation{Rule: "saved"}), failure: crash, verdict: "BROKEN in 1", status: exitBroken},
+		"a new rule of the lab":     {left: failed(nil, violation{Promise: "P1", Rule: "new"}), verdict: "BROKEN in 1", status: exitBroken},
+		"an incomplete record":      {left: failed(nil, violation{Promise: "--", Rule: "complete"}), verdict: "INCONCLUSIVE in 1", status: exitInconclusive},
+		"a step that never fired":   {left: failed([]string{"step 2"}), verdict: "INCONCLUSIVE in 1", status: exitInconclusive},
+		"a failure with no reason":  {left: failed(nil), verdict: "INCONCLUSIVE in 1", status: exitInconclusive},
+		"a crash":                   {failure: crash, verdict: "INCONCLUSIVE in 1", status: exitInconclusive},
+		"a crash after the report":  {left: passed, failure: crash, verdict: "INCONCLUSIVE in 1", status: exitInconclusive},
+		"a rule that saw nothing":   {left: &report{Passed: true, Acknowledged: 7}, verdict: "NOT CHECKED", status: exitInconclusive},
+		"an open failure, by luck":  {testCase: testCase{Open: "P1"}, left: passed, verdict: "BROKEN, open", status: exitBroken},
+		"a planted fault is no run": {testCase: testCase{Breaks: "P1"}, left: passed, verdict: "NOT CHECKED", status: exitInconclusive},
+	} {
+		r := &run{testCase: &test.testCase}
+		r.outcome = p.judge(r, test.left, test.failure)
+		table := tabulate(p, []*run{r}, false)
+		if verdict, _ := table.rows[0].verdict(); verdict != test.verdict || table.exitStatus() != test.status {
+			t.Errorf("%s: got %q and exit status %d", name, verdict, table.exitStatus())
+		}
+	}
+}
+
+func TestAPlantedFaultMustBreakItsOwnPromise(t *testing.T) {
+	p := &plan{Promises: []promise{{ID: "P1"}, {ID: "P2"}}}
+	for label, status := range map[string]int{"P1": exitKept, "P2": exitInconclusive} {
+		r := &run{testCase: &testCase{Breaks: "P1"}}
+		r.outcome = p.judge(r, &report{Violations: []violation{{Promise: label}}}, nil)
+		if got := tabulate(p, []*run{r}, true).exitStatus(); got != status {
+			t.Errorf("with a violation of %s, the exit status is %d", label, got)
+		}
+	}
+}
