@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|replica|rebuild|ledger|storage)/
+        path-except: ^internal/(vsr|clock|replica|rebuild|ledger|storage)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -86,7 +86,7 @@ linters:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
         simulated:
           files:
-            - "**/internal/{vsr,replica,rebuild,ledger,storage}/**"
+            - "**/internal/{vsr,clock,replica,rebuild,ledger,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

@@ -268,7 +268,8 @@ var preloadTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func (f *filler) apply(e vsr.Entry, body []byte) error {
 	e.Index, e.View, e.Parent, e.Commit = f.last.Index+1, 0, f.last.Hash, f.last.Index
-	e.Time = preloadTime.Add(time.Duration(e.Index) * time.Millisecond).UnixNano()
+	e.Age = time.Duration(e.Index) * time.Millisecond
+	e.Time = preloadTime.Add(e.Age).UnixNano()
 	entries := []*vsr.Entry{e.Seal(body)}
 	for f.last = entries[0].Point; f.ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		if done, _, err := f.store.Apply(entries, false); err != nil || done == 1 {

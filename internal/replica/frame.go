@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -13,6 +14,8 @@ import (
 )
 
 // A frame between replicas is a channel, its sender, and that channel's message.
+// The protocol's messages and beacons come after a reading of the sender's clocks, so a
+// primary has always read the clocks of the quorum that elected it.
 // The transport's handshake carries the version of all this.
 type channel byte
 
@@ -86,6 +89,11 @@ type Rebuild []byte
 
 func header(c channel, from vsr.Sender) []byte {
 	return from.Append(append(make([]byte, 0, 128), byte(c)))
+}
+
+// timedHeader begins a frame on a channel that carries a reading of the clocks.
+func (r *Replica) timedHeader(c channel, from vsr.Sender) []byte {
+	return r.clock.Reading().Append(header(c, from))
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
@@ -200,12 +208,20 @@ func readProgress(r *wire.Reader) *status.Rebuild {
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
 // [Forward], [Result], [Beacon] or [Rebuild], and aliases the frame.
 func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err error) {
+	from, _, message, err = decodeFrame(slot, frame)
+	return from, message, err
+}
+
+func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Reading, message any, err error) {
 	r := wire.NewReader(frame)
 	c, from := channel(r.Byte()), vsr.ReadSender(r, slot)
+	if c == protocolChannel || c == beaconChannel {
+		reading = clock.Decode(r)
+	}
 	switch c {
 	case protocolChannel:
 		if message, err = vsr.Decode(r.Take(r.Len())); err != nil {
-			return from, nil, err
+			return from, reading, nil, err
 		}
 	case forwardChannel:
 		message = readForward(r)
@@ -219,9 +235,9 @@ func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err
 		r.Fail()
 	}
 	if err := r.Finish(); err != nil {
-		return from, nil, fmt.Errorf("frame on channel %d: %w", c, err)
+		return from, reading, nil, fmt.Errorf("frame on channel %d: %w", c, err)
 	}
-	return from, message, nil
+	return from, reading, message, nil
 }
 
 // A reply is the way back to whoever sent a poll. That may be a second process
@@ -239,11 +255,12 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		return
 	}
 	r.readClock()
-	from, message, err := DecodeFrame(slot, frame)
+	from, reading, message, err := decodeFrame(slot, frame)
 	if m, ok := message.(vsr.Message); ok {
 		if poll, ok := m.(vsr.Poll); ok && back != nil && !from.Voter {
 			r.replies = append(r.replies, reply{slot, poll.Nonce, back})
 		}
+		r.clock.Observe(int(slot), uint64(from.Incarnation), reading)
 		r.protocol.Receive(from, m)
 		return
 	}
@@ -251,6 +268,7 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	sameLog := from.Log == r.protocol.Self().Log && from.Log != vsr.LogID{}
 	switch m := message.(type) {
 	case Beacon:
+		r.observeBeaconClock(from, reading, m.Echo)
 		r.onBeacon(slot, m, sameLog)
 	case Forward:
 		if sameLog {
@@ -270,7 +288,7 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 }
 
 func (r *Replica) dispatch(send vsr.Send) {
-	parts := vsr.Encode(header(protocolChannel, send.From), send.Message)
+	parts := vsr.Encode(r.timedHeader(protocolChannel, send.From), send.Message)
 	if report, ok := send.Message.(vsr.Report); ok {
 		for _, reply := range r.replies {
 			if reply.to == send.To && reply.nonce == report.Nonce {

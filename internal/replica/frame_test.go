@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -19,11 +20,11 @@ func encodeFrame(from vsr.Sender, message any) []byte {
 	case Result:
 		return m.append(header(resultChannel, from))
 	case Beacon:
-		return m.append(header(beaconChannel, from))
+		return m.append(clock.Reading{}.Append(header(beaconChannel, from)))
 	case Rebuild:
 		return append(header(rebuildChannel, from), m...)
 	default:
-		return bytes.Join(vsr.Encode(header(protocolChannel, from), m.(vsr.Message)), nil)
+		return bytes.Join(vsr.Encode(clock.Reading{}.Append(header(protocolChannel, from)), m.(vsr.Message)), nil)
 	}
 }
 

@@ -105,7 +105,7 @@ func (r *Replica) tickGossip() {
 		if p := &g.peers[slot]; r.reachable(p) {
 			m.Echo = p.Sent + r.now - p.heard
 		}
-		r.env.SendUrgent(slot, m.append(header(beaconChannel, r.state.Sender)))
+		r.env.SendUrgent(slot, m.append(r.timedHeader(beaconChannel, r.state.Sender)))
 	}
 	primary := &g.peers[r.state.Primary]
 	g.bystander = r.state.InTouch && r.reachable(primary) && primary.samples > 0 && clearlyNearer(primary.Reach, primary.roundTrip())

@@ -3,8 +3,10 @@ package replica
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A horizon keeps a late copy of a request from moving money twice.
@@ -22,6 +24,10 @@ type horizon struct {
 	own         ledger.Position // by this replica's history, as of the last tick or later
 	heard       ledger.Position // from the primary, which may have executed much more
 	recommended atomic.Uint64
+
+	// The log ages between entries too, while it has a primary.
+	applied   vsr.Index     // the last entry executed, as of the last tick or later
+	idleSince time.Duration // the running time when that changed, or when a primary was last missing
 }
 
 // Horizon returns the position that requests should name now. It may be called from
@@ -32,7 +38,11 @@ func (r *Replica) Horizon() ledger.Position { return ledger.Position(r.horizon.r
 // can name a better one.
 func (r *Replica) renewHorizon() {
 	h := &r.horizon
-	h.own = r.store.Horizon(r.env.Wall().UnixNano())
+	applied, running := &r.executor.stored.Applied, r.clock.Running()
+	if applied.Index != h.applied || applied.Index < r.state.Commit.Index || !r.state.InTouch {
+		h.applied, h.idleSince = applied.Index, running
+	}
+	h.own = r.store.Horizon(applied.Age + running - h.idleSince)
 	h.recommended.Store(uint64(max(h.own, h.heard)))
 }
 
@@ -74,5 +84,5 @@ func (r *Replica) willRetain(p ledger.Position) bool {
 	if applied.View != r.state.View || s.settings.View == applied.View && s.settings.Index > applied.Index {
 		return false
 	}
-	return r.store.Retains(p, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), r.protocol.HeadTime())
+	return r.store.Retains(p, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), r.protocol.HeadAge())
 }

@@ -25,6 +25,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -87,6 +88,7 @@ type Replica struct {
 	store    *storage.Store
 	protocol *vsr.Replica
 	agent    *rebuild.Agent
+	clock    *clock.Clock
 
 	now   time.Duration
 	state vsr.State // as of the last Flush
@@ -141,6 +143,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
+	r.clock = clock.New(len(config.Sites), 2*r.tuning.Election)
 	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
@@ -182,7 +185,8 @@ func (r *Replica) readClock() {
 	if r.now = r.env.Now(); r.now-last > longPause*r.tuning.Election {
 		r.wake()
 	}
-	r.protocol.SetTime(r.now, r.env.Wall().UnixNano())
+	r.clock.Advance(r.now, r.env.Wall().UnixNano())
+	r.protocol.SetTime(r.now, r.clock.Time(), r.clock.Running())
 }
 
 // Tick runs the timers.

@@ -42,6 +42,8 @@ var faults = append(crashes, []*fault{
 	{"hung disk", (*world).hungDisk},
 	{"full disk", (*world).fullDisk},
 	{"clock jump", (*world).clockJump},
+	{"wrong clocks", (*world).wrongClocks},
+	{"all clocks jump", (*world).allClocksJump},
 	{"operator", (*world).meddle},
 	{"ambush", (*world).ambushPhase},
 	{"ambush", (*world).ambushPhase},
@@ -339,15 +341,6 @@ func (w *world) fullDisk(t *task, m *machine) {
 	}
 	t.sleep(w.aWhile())
 	m.disk.fs.SetCapacity(0)
-}
-
-// clockJump moves a wall clock either way, or a monotonic one forward.
-func (w *world) clockJump(_ *task, m *machine) {
-	w.note("the clocks of %d jump", m.slot)
-	jump := w.span(pick(w.rand, election, 20*election, time.Hour))
-	if m.skew = pick(w.rand, jump, -jump, 0); m.process != nil && w.chance(0.5) {
-		m.process.offset += jump
-	}
 }
 
 // meddle does what an operator may do to a running cluster, wisely or not.

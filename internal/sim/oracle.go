@@ -26,6 +26,7 @@ type oracle struct {
 	calls     map[vsr.Incarnation]roll // by caller
 
 	truth *truth
+	times timeOracle
 	// Checks draw from a source of their own, so that adding one changes no run.
 	rand *rand.Rand
 }
@@ -52,6 +53,7 @@ func newOracle(p plan) oracle {
 	return oracle{
 		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{}, calls: map[vsr.Incarnation]roll{},
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
+		times: timeOracle{births: map[entryID]birth{}},
 		truth: newTruth(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.storm))),
 	}
 }
@@ -147,8 +149,10 @@ func (w *world) checkStart(p *process) {
 
 // observe checks whatever has changed in a process.
 func (w *world) observe(p *process) {
+	w.countService(p)
 	if before, now := p.state, p.replica.Protocol().State(); now != before {
 		p.state = now
+		w.noteBirths(p, before)
 		w.traceChange(p, before, now)
 		if now.Incarnation != before.Incarnation {
 			w.incarnations++
@@ -265,6 +269,7 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 		}
 		w.traceCommit(e)
 		w.execute(e)
+		w.checkTimes(e)
 	}
 	w.checkQuorum(p, fresh[0], before.Roster)
 }

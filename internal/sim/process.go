@@ -24,8 +24,8 @@ type machine struct {
 	images  []*disk  // as a careless operator might have saved them
 	process *process // nil while it is down
 
-	lying    bool          // it corrupts bulk data that it sends
-	skew     time.Duration // of its wall clock
+	lying    bool // it corrupts bulk data that it sends
+	wall     wallClock
 	slowness [work.Lanes]time.Duration
 	cramped  bool // its disk has a capacity
 }
@@ -50,6 +50,7 @@ type process struct {
 
 	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
 	offset, stoppedAt time.Duration
+	resumedAt         time.Duration // when its last pause ended
 
 	lanes    [work.Lanes]lane
 	bulk     [vsr.MaxSlots]bulkLine
@@ -186,7 +187,7 @@ func (p *process) Now() time.Duration {
 }
 
 // Wall implements [replica.Env].
-func (p *process) Wall() time.Time { return epoch.Add(p.w.now + p.machine.skew) }
+func (p *process) Wall() time.Time { return epoch.Add(p.machine.wall.read(p.w.now)) }
 
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -233,6 +234,7 @@ func (p *process) resume() {
 	if p.paused = 0; !p.dead {
 		p.w.note("%v resumes", p)
 	}
+	p.resumedAt = p.w.now
 	backlog := p.backlog
 	p.backlog = nil
 	// Its timer, its connections and its lanes all wake at once, in no set order.
@@ -250,6 +252,7 @@ func (p *process) stopClock() {
 	if p.stoppedAt == 0 {
 		p.w.note("%v's clock stops", p)
 		p.stoppedAt = p.w.now
+		p.w.oracle.times.slowTimers |= only(p.slot)
 	}
 }
 

@@ -11,6 +11,7 @@
 //	network.go               and talks over
 //	plan.go                  what a seed settles in advance
 //	faults.go, *traps.go     what goes wrong
+//	clocks.go                wrong clocks, and what true time says of the log
 //	amnesia.go               the limit within which the promises hold
 //	clients.go, model.go     the promises as a client sees them
 //	oracle.go, truth.go      and as only the simulator can

@@ -356,7 +356,9 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 		case "start-clock":
 			p.startClock()
 		case "skew":
-			m.skew += time.Duration(s.number(words[0])) * election
+			s.setWall(m, wallClock{offset: m.wall.offset + time.Duration(s.number(words[0]))*election})
+		case "race-clock":
+			s.spawn(func(t *task) { s.raceTimer(t, m, time.Duration(s.number(words[0]))*election) })
 		case "hang":
 			p.hang(work.Log)
 		case "hang-reads":

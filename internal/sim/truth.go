@@ -92,10 +92,7 @@ func (w *world) execute(e *vsr.Entry) {
 		violate(exactlyOnce, "entry %v takes the store to position %d, and the model to %d", e.Point, state.Position, t.position())
 	}
 	if state.Oldest > before.Oldest {
-		s, newest := state.Settings, t.records[state.Oldest-2]
-		if (s.RetainBytes == 0 || state.RetainedBytes < s.RetainBytes) && (s.RetainAge == 0 || e.Time-newest.Time < int64(s.RetainAge)) {
-			violate(durability, "position %d expired at entry %v, though %+v retains it", newest.Position, e.Point, s)
-		}
+		w.checkExpiry(e, state)
 	}
 }
 

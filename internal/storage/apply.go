@@ -136,7 +136,7 @@ func (s *Store) execute() (count int) {
 	for checkpointed := false; count < len(g.entries) && !checkpointed; count++ {
 		e := &g.entries[count]
 		for i := e.from; i < e.to; i++ {
-			s.executeOp(i, e.Time)
+			s.executeOp(i, e.Entry)
 		}
 		m.advance(e.Entry, e.abridged)
 		settings := m.settings
@@ -161,7 +161,7 @@ func (s *Store) execute() (count int) {
 	return count
 }
 
-func (s *Store) executeOp(i int, time int64) {
+func (s *Store) executeOp(i int, e *vsr.Entry) {
 	g := &s.group
 	if i%ledger.Stride == 0 {
 		s.machine.accounts.Warm(g.ops[i:min(i+ledger.Stride, len(g.ops))], g.routes[i:])
@@ -175,7 +175,7 @@ func (s *Store) executeOp(i int, time int64) {
 		if !g.routes[i].Known() {
 			g.spelled(i)
 		}
-		*receipt = s.machine.execute(&g.ops[i], g.routes[i], time)
+		*receipt = s.machine.execute(&g.ops[i], g.routes[i], e)
 		g.fresh = append(g.fresh, g.ids[i])
 	}
 	s.machine.hash.addReceipt(receipt)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -23,8 +24,8 @@ import (
 
 // A place is a bookmark that is not yet written.
 type place struct {
-	view           *view
-	checkpointTime int64
+	view          *view
+	checkpointAge time.Duration
 }
 
 // Bookmark asks for one after the next entry that is executed. It never blocks.
@@ -33,7 +34,7 @@ func (s *Store) Bookmark() { s.bookmarkWanted.Store(true) }
 func (s *Store) beginBookmark() {
 	m := &s.machine
 	s.drain(m.open)
-	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointTime}})
+	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointAge}})
 }
 
 // writeBookmark comes after all earlier tasks. So the newest checkpoint is the one
@@ -41,8 +42,8 @@ func (s *Store) beginBookmark() {
 func (s *Store) writeBookmark(p *place) error {
 	f, v := &s.flusher, p.view
 	b := &checkpoint.Bookmark{
-		Manifest:       checkpoint.Manifest{Base: v.applied, Hash: v.hash, Settings: v.settings.Encode(), Oldest: 1},
-		CheckpointTime: p.checkpointTime, EntryBytes: v.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count},
+		Manifest:      checkpoint.Manifest{Base: v.applied, Hash: v.hash, Settings: v.settings.Encode(), Oldest: 1},
+		CheckpointAge: p.checkpointAge, EntryBytes: v.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count, LastAge: v.open.LastAge},
 	}
 	if newest, _ := s.newestAndAim(); newest != nil {
 		b.From, b.Manifest.Oldest = newest.Manifest, newest.manifest.End()
@@ -145,7 +146,7 @@ func (s *Store) skipTo(b *checkpoint.Bookmark) error {
 		return err
 	}
 	m.applied, m.hash = b.Manifest.Base, digest(b.Manifest.Hash)
-	m.checkpointTime, m.entryBytes = b.CheckpointTime, b.EntryBytes
+	m.checkpointAge, m.entryBytes = b.CheckpointAge, b.EntryBytes
 
 	for i, listed := range b.Manifest.Segments {
 		s.flusher.unlisted = append(s.flusher.unlisted, m.list(listed))
@@ -184,7 +185,7 @@ func (s *Store) reopenSegment(b *checkpoint.Bookmark) ([][16]byte, error) {
 	m.open = segment.NewBuilder(span.First, s.slabs)
 	ids := make([][16]byte, 0, span.Count)
 	err := m.redo(io.MultiReader(io.LimitReader(stored, open.Stored), bytes.NewReader(open.Rest)), span, func(r *segment.Record) {
-		m.open.Append(&r.Op, r.Parties, r.Outcome, r.Time)
+		m.open.Append(&r.Op, r.Parties, r.Outcome, r.Time, open.LastAge)
 		ids = append(ids, r.Op.ID)
 	})
 	return ids, err

@@ -33,7 +33,7 @@ func check(t testing.TB, err error) {
 type chain struct{ head vsr.Base }
 
 func (c *chain) next(kind vsr.Kind, body []byte) *vsr.Entry {
-	e := vsr.Entry{Point: vsr.Point{Index: c.head.Index + 1}, Parent: c.head.Hash, Kind: kind, Time: c.head.Time + 1000}
+	e := vsr.Entry{Point: vsr.Point{Index: c.head.Index + 1}, Parent: c.head.Hash, Kind: kind, Time: c.head.Time + 1000, Age: c.head.Age + 1000}
 	if kind.SetsRoster() {
 		e.Roster = &vsr.Roster{Log: vsr.LogID{1}, Seats: [vsr.MaxSlots]vsr.Incarnation{vsr.Incarnation(e.Index)}}
 	}

@@ -17,7 +17,7 @@ func TestTheHorizonCoversTheWindowAndOutlastsADelay(t *testing.T) {
 	for i, e := range entries {
 		firsts = append(firsts, s.Last()+1)
 		applyAll(t, s, e)
-		horizons = append(horizons, s.Horizon(e.Time))
+		horizons = append(horizons, s.Horizon(e.Age))
 		if oldest := firsts[max(i-window+1, 0)]; horizons[i] > oldest {
 			t.Fatalf("after entry %d the horizon is %d, though the window begins at %d", e.Index, horizons[i], oldest)
 		}

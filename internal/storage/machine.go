@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -26,8 +27,8 @@ type machine struct {
 	open        *segment.Builder
 
 	// These start afresh at a checkpoint, which therefore need not store them.
-	checkpointTime int64
-	entryBytes     int64
+	checkpointAge time.Duration
+	entryBytes    int64
 }
 
 func newMachine(supply segment.Supply) machine {
@@ -42,7 +43,7 @@ func (s *Store) restore(k *kept) (machine, error) {
 	}
 	m := machine{
 		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(), lacking: k.manifest,
-		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointTime: k.Base.Time,
+		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointAge: k.Base.Age,
 	}
 	for _, listed := range k.manifest.Segments {
 		m.list(listed)
@@ -75,18 +76,18 @@ func (m *machine) view() *view {
 }
 
 // execute carries out and records a first-time operation.
-func (m *machine) execute(op *ledger.Op, route ledger.Route, time int64) ledger.Receipt {
+func (m *machine) execute(op *ledger.Op, route ledger.Route, e *vsr.Entry) ledger.Receipt {
 	position := m.open.Span().End()
 	outcome := ledger.TooManyAccounts
 	if op.Kind != ledger.OpenAccount || m.hasRoomFor(op.ID) {
 		outcome = m.accounts.Execute(op, &route)
 	}
 	parties := route.Parties
-	m.open.Append(op, parties, outcome, time)
+	m.open.Append(op, parties, outcome, e.Time, e.Age)
 	if parties.Known() {
 		m.hash.add(uint64(m.accounts.Balance(parties.Debit)) ^ bits.RotateLeft64(uint64(m.accounts.Balance(parties.Credit)), 32))
 	}
-	return ledger.Receipt{Position: position, Time: time, Outcome: outcome}
+	return ledger.Receipt{Position: position, Time: e.Time, Outcome: outcome}
 }
 
 func (m *machine) hasRoomFor(account ledger.ID) bool {
@@ -100,9 +101,6 @@ func (m *machine) advance(e *vsr.Entry, abridged int) {
 	// A small entry still takes a whole block of the log that a checkpoint frees, and
 	// an abridged transfer is as much for a restart to do again as any other.
 	m.entryBytes += max(int64(len(e.Encoded())+abridged*ledger.AbridgedBytes), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
-	if e.Index == 1 {
-		m.checkpointTime = e.Time
-	}
 }
 
 // checkpointDue reports whether a checkpoint falls on the entry just executed.
@@ -110,7 +108,7 @@ func (m *machine) advance(e *vsr.Entry, abridged int) {
 func (m *machine) checkpointDue(kind vsr.Kind) bool {
 	return kind == vsr.KindCheckpoint || kind == vsr.KindSettings ||
 		m.entryBytes >= m.settings.CheckpointBytes ||
-		m.settings.RetainAge > 0 && m.applied.Time-m.checkpointTime >= int64(m.settings.RetainAge)
+		m.settings.RetainAge > 0 && m.applied.Age-m.checkpointAge >= m.settings.RetainAge
 }
 
 // seal ends the open segment, and returns it with the builder that holds its
@@ -128,7 +126,7 @@ func (m *machine) seal() (*sealed, *segment.Builder) {
 // expire applies retention, and returns the number of segments that it removed.
 func (m *machine) expire() (count int) {
 	for _, oldest := range m.sealed {
-		if m.settings.kept().holds(m.sealedBytes-oldest.Size, m.applied.Time-oldest.LastTime) {
+		if m.settings.kept().holds(m.sealedBytes-oldest.Size, m.applied.Age-oldest.LastAge) {
 			break
 		}
 		m.sealedBytes, count = m.sealedBytes-oldest.Size, count+1
@@ -141,7 +139,7 @@ func (m *machine) expire() (count int) {
 
 // freeze begins a checkpoint. The open segment must be empty.
 func (m *machine) freeze() *frozen {
-	m.checkpointTime, m.entryBytes = m.applied.Time, 0
+	m.checkpointAge, m.entryBytes = m.applied.Age, 0
 	return &frozen{sealed: m.sealed, Writer: checkpoint.Writer{
 		Manifest: checkpoint.Manifest{Base: m.applied, Hash: uint64(m.hash), Settings: m.settings.Encode(), Oldest: m.view().oldest()},
 		Accounts: m.accounts.Snapshot(), ChunkBytes: int(m.settings.ChunkBytes),

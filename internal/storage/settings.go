@@ -25,7 +25,8 @@ type Settings struct {
 	// RetainBytes of the newest history are the duplicate window. What precedes them
 	// expires a little later, by whole segments, at a checkpoint. Zero sets no limit.
 	RetainBytes int64
-	// RetainAge bounds the window likewise, by the log's clock. Either limit is enough.
+	// RetainAge bounds the window likewise, by the log's age, which outages and the
+	// time of day do not affect. Either limit is enough.
 	RetainAge time.Duration
 	// MaxAccounts is how many may be opened, since all are in memory. Zero means
 	// [DefaultMaxAccounts]. See [Settings.Amend] for how it is changed.

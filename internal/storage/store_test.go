@@ -47,7 +47,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "a6d1fd9969b6d00265e432ae494718b918b744cb390024812edf650aef76dc39"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "43ee75c44640d5388cd6858439729311400a972d4ce98321d8b340c00c71a761"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }
@@ -79,12 +79,13 @@ func TestAQuietLogForgetsByAge(t *testing.T) {
 	settings.RetainAge = time.Hour
 	s, log := open(t, memfs.New(), tiny), &chain{}
 	applyAll(t, s, payments(log, settings, 1)...)
-	log.head.Time += int64(59 * time.Minute)
+	log.head.Time += int64(24 * time.Hour) // the time of day expires nothing
+	log.head.Age += 59 * time.Minute
 	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
 	if state := s.State(); state.Oldest != 1 {
 		t.Fatalf("history expired early: %+v", state)
 	}
-	log.head.Time += int64(time.Hour)
+	log.head.Age += time.Hour
 	applyAll(t, s, log.next(vsr.KindNoop, nil))
 	if state := s.State(); state.Oldest != 13 || state.RetainedBytes != 0 || state.Accounts != 2 {
 		t.Fatalf("history did not expire: %+v", state)
@@ -499,9 +500,9 @@ func TestWhatIsSureToBeRetainedIs(t *testing.T) {
 		if oldest := s.State().Oldest; sure[i] != 0 && sure[i] < oldest {
 			t.Fatalf("position %d was sure to outlast entry %d, which left %d the oldest", sure[i], e.Index, oldest)
 		}
-		bytes, by := 0, e.Time
+		bytes, by := 0, e.Age
 		for _, next := range entries[i+1 : min(i+1+ahead, len(entries))] {
-			bytes, by = bytes+len(next.Body)+16, next.Time
+			bytes, by = bytes+len(next.Body)+16, next.Age
 		}
 		for p := s.State().Position; p > 0 && s.Retains(p, int64(bytes), by); p-- {
 			sure[i+ahead] = p

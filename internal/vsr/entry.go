@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -57,11 +58,12 @@ func (k Kind) String() string {
 const MaxEntryBytes = 4 << 20
 
 // An encoded entry is its hash, then what the hash covers: its length, kind,
-// index, view, commit number, time and parent, a roster for some kinds, and the
-// body. It is the same on the wire and on disk, and is encoded only once.
+// index, view, distance from the commit number, time, age and parent, a roster for some
+// kinds, and the body. It is the same on the wire and on disk, and is encoded only once.
 const (
-	hashBytes   = len(Hash{})
-	headerBytes = hashBytes + 4 + 1 + 4*8 + hashBytes
+	hashBytes    = len(Hash{})
+	counterBytes = 6 // an index or a view; enough for 100,000 entries a second for 89 years
+	headerBytes  = hashBytes + 4 + 1 + 2*counterBytes + 4 + 2*8 + hashBytes
 )
 
 // ErrBadEntry reports bytes that are not a whole, intact entry.
@@ -73,9 +75,10 @@ type Entry struct {
 	Point
 	Parent Hash
 	Kind   Kind
-	Commit Index   // what the primary knew to be committed when it appended this
-	Time   int64   // the primary's clock in Unix nanoseconds; rises with every entry
-	Roster *Roster // only if the kind sets one
+	Commit Index         // what the primary knew to be committed when it appended this
+	Time   int64         // the cluster time in Unix nanoseconds; rises with every entry
+	Age    time.Duration // how long the log had been in service, outages not counted; never falls
+	Roster *Roster       // only if the kind sets one
 	Body   []byte
 
 	encoded []byte
@@ -95,9 +98,10 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 
 	b := make([]byte, hashBytes, size)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(size)), byte(e.Kind))
-	for _, field := range [...]uint64{uint64(e.Index), uint64(e.View), uint64(e.Commit), uint64(e.Time)} {
-		b = binary.LittleEndian.AppendUint64(b, field)
-	}
+	b = appendCounter(appendCounter(b, uint64(e.Index)), uint64(e.View))
+	b = binary.LittleEndian.AppendUint32(b, uint32(e.Index-e.Commit)) // that many entries are in memory
+	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time))
+	b = binary.LittleEndian.AppendUint64(b, uint64(e.Age))
 	b = append(b, e.Parent[:]...)
 	if e.Kind.SetsRoster() {
 		b = e.Roster.append(b)
@@ -109,6 +113,17 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 	copy(b, e.Hash[:])
 	e.Body, e.encoded = b[bodyAt:], b
 	return &e
+}
+
+func appendCounter(b []byte, n uint64) []byte {
+	assert(n < 1<<(8*counterBytes), "an index or a view fits its field")
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(b, uint32(n)), uint16(n>>32))
+}
+
+func readCounter(r *wire.Reader) uint64 {
+	var b [8]byte
+	r.Fill(b[:counterBytes])
+	return binary.LittleEndian.Uint64(b[:])
 }
 
 // Encoded returns the entry's bytes, which must not be changed.
@@ -129,8 +144,8 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	}
 	r := wire.NewReader(b[hashBytes+4 : size])
 	e = &Entry{Kind: Kind(r.Byte()), encoded: b[:size:size]}
-	e.Point = Point{Index: Index(r.Uint64()), View: View(r.Uint64()), Hash: Hash(b)}
-	e.Commit, e.Time = Index(r.Uint64()), int64(r.Uint64())
+	e.Point = Point{Index: Index(readCounter(r)), View: View(readCounter(r)), Hash: Hash(b)}
+	e.Commit, e.Time, e.Age = e.Index-Index(r.Uint32()), int64(r.Uint64()), time.Duration(r.Uint64())
 	r.Fill(e.Parent[:])
 	r.Require(e.Kind.known() && e.Commit < e.Index)
 	if e.Kind.SetsRoster() {

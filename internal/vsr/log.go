@@ -1,6 +1,9 @@
 package vsr
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A window is the end of the log, in memory: every entry that is not yet both
 // committed and durable, and as many before those as are worth keeping for
@@ -35,6 +38,13 @@ func (w *window) headTime() int64 {
 		return w.committed.Time
 	}
 	return w.entries[len(w.entries)-1].Time
+}
+
+func (w *window) headAge() time.Duration {
+	if len(w.entries) == 0 {
+		return w.committed.Age
+	}
+	return w.entries[len(w.entries)-1].Age
 }
 
 func (w *window) at(i Index) *Entry { return w.entries[i-w.start.Index-1] }

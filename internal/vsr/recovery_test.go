@@ -14,7 +14,7 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 	r := New(Config{Slot: 1, Slots: 3, Tuning: Tuning{Election: election}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
 	now := time.Duration(0)
 	for ; r.Err() == nil && now < 100*election; now += 50 * time.Millisecond {
-		r.SetTime(now, 0)
+		r.SetTime(now, 0, 0)
 		r.Tick()
 		r.Receive(Sender{Slot: 0, Incarnation: 1, Voter: true}, Report{Nonce: r.poll.nonce, Taken: true})
 		r.Drain()

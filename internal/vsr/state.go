@@ -1,5 +1,7 @@
 package vsr
 
+import "time"
+
 // A State is a replica as its host sees it.
 type State struct {
 	Sender
@@ -58,6 +60,9 @@ func (r *Replica) State() State {
 
 // HeadTime returns the stamp of the last entry, which is the latest of all.
 func (r *Replica) HeadTime() int64 { return r.log.headTime() }
+
+// HeadAge returns the log's age at its last entry.
+func (r *Replica) HeadAge() time.Duration { return r.log.headAge() }
 
 // Listed reports whether a roll call on this log would have to hear from a slot.
 func (r *Replica) Listed(slot Slot) bool { return r.log.listed(slot) }

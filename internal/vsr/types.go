@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -86,14 +87,15 @@ func (r Roster) Seated() int {
 // protocol needs to know of those entries. Every checkpoint holds one.
 type Base struct {
 	Point
-	Time     int64  // of the last entry
-	Roster   Roster // the latest in the prefix
-	RosterAt Point  // the entry that set it
+	Time     int64         // of the last entry
+	Age      time.Duration // of the log at the last entry
+	Roster   Roster        // the latest in the prefix
+	RosterAt Point         // the entry that set it
 }
 
 // Advance extends the prefix by its next entry.
 func (b *Base) Advance(e *Entry) {
-	b.Point, b.Time = e.Point, e.Time
+	b.Point, b.Time, b.Age = e.Point, e.Time, e.Age
 	if e.Kind.SetsRoster() {
 		b.Roster, b.RosterAt = *e.Roster, e.Point
 	}
@@ -102,13 +104,13 @@ func (b *Base) Advance(e *Entry) {
 // Append encodes b.
 func (b Base) Append(out []byte) []byte {
 	out = b.Point.append(out)
-	out = binary.AppendVarint(out, b.Time)
+	out = binary.AppendVarint(binary.AppendVarint(out, b.Time), int64(b.Age))
 	return b.RosterAt.append(b.Roster.append(out))
 }
 
 // ReadBase decodes what [Base.Append] wrote.
 func ReadBase(r *wire.Reader) Base {
-	return Base{Point: readPoint(r), Time: r.Varint(), Roster: readRoster(r), RosterAt: readPoint(r)}
+	return Base{Point: readPoint(r), Time: r.Varint(), Age: time.Duration(r.Varint()), Roster: readRoster(r), RosterAt: readPoint(r)}
 }
 
 func (p Point) append(out []byte) []byte {

@@ -7,6 +7,7 @@ import (
 	iofs "io/fs"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,20 +25,21 @@ import (
 type Bookmark struct {
 	From blob.Ref // the checkpoint's manifest; zero before the first
 	// Manifest lists only the segments since that checkpoint, and no parts.
-	Manifest       Manifest
-	CheckpointTime int64
-	EntryBytes     int64
-	Open           OpenSegment
+	Manifest      Manifest
+	CheckpointAge time.Duration
+	EntryBytes    int64
+	Open          OpenSegment
 
 	Slot int // which of the two files it is in
 }
 
 // An OpenSegment is the beginning of the segment that follows a bookmark's last.
 type OpenSegment struct {
-	Count  int      // of its records
-	Stored int64    // how many of its bytes are in its draft, or in Ended
-	Ended  blob.Ref // what the draft was about to become, if anything
-	Rest   []byte   // the other bytes, with a checksum for the last block
+	Count   int           // of its records
+	LastAge time.Duration // the log's age at the last of them
+	Stored  int64         // how many of its bytes are in its draft, or in Ended
+	Ended   blob.Ref      // what the draft was about to become, if anything
+	Rest    []byte        // the other bytes, with a checksum for the last block
 }
 
 // Bookmarks are written to two files in turn. So a torn one leaves the one before,
@@ -49,7 +51,7 @@ func (b *Bookmark) End() ledger.Position { return b.Manifest.End() + ledger.Posi
 
 func (b *Bookmark) encode() []byte {
 	out := wire.AppendBytes(b.From.Append(make([]byte, 8, 512+len(b.Open.Rest))), b.Manifest.Encode())
-	for _, field := range [...]int64{b.CheckpointTime, b.EntryBytes, int64(b.Open.Count), b.Open.Stored} {
+	for _, field := range [...]int64{int64(b.CheckpointAge), b.EntryBytes, int64(b.Open.Count), int64(b.Open.LastAge), b.Open.Stored} {
 		out = binary.AppendVarint(out, field)
 	}
 	out = wire.AppendBytes(b.Open.Ended.Append(out), b.Open.Rest)
@@ -67,8 +69,8 @@ func decodeBookmark(data []byte) (b *Bookmark, ok bool) {
 	if err != nil {
 		return nil, false
 	}
-	b.Manifest, b.CheckpointTime, b.EntryBytes = *manifest, r.Varint(), r.Varint()
-	b.Open = OpenSegment{Count: int(r.Varint()), Stored: r.Varint(), Ended: blob.ReadRef(r), Rest: r.Bytes()}
+	b.Manifest, b.CheckpointAge, b.EntryBytes = *manifest, time.Duration(r.Varint()), r.Varint()
+	b.Open = OpenSegment{Count: int(r.Varint()), LastAge: time.Duration(r.Varint()), Stored: r.Varint(), Ended: blob.ReadRef(r), Rest: r.Bytes()}
 	r.Require(b.Open.Count >= 0 && b.Open.Count <= math.MaxInt32 && b.Open.Stored >= 0)
 	return b, r.Finish() == nil
 }

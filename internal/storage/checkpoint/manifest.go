@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -92,7 +93,7 @@ func (m *Manifest) Encode() []byte {
 	b = binary.AppendUvarint(wire.AppendBytes(b, m.Settings), uint64(m.Oldest))
 	b = binary.AppendUvarint(b, uint64(len(m.Segments)))
 	for _, s := range m.Segments {
-		b = binary.AppendVarint(binary.AppendUvarint(s.Ref.Append(b), uint64(s.Count)), s.LastTime)
+		b = binary.AppendVarint(binary.AppendUvarint(s.Ref.Append(b), uint64(s.Count)), int64(s.LastAge))
 	}
 	b = binary.AppendUvarint(b, uint64(len(m.Parts)))
 	for _, part := range m.Parts {
@@ -111,7 +112,7 @@ func Decode(b []byte) (*Manifest, error) {
 	r.Require(m.Oldest > 0 && m.Oldest < math.MaxInt64)
 	for range r.Count(len(blob.Hash{})) {
 		ref := blob.ReadRef(r)
-		span := segment.Span{First: m.End(), Count: int(r.Uvarint()), Size: ref.Size, LastTime: r.Varint()}
+		span := segment.Span{First: m.End(), Count: int(r.Uvarint()), Size: ref.Size, LastAge: time.Duration(r.Varint())}
 		r.Require(span.Plausible())
 		m.Segments = append(m.Segments, Segment{Span: span, Ref: ref})
 	}

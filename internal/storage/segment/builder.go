@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
@@ -128,7 +129,7 @@ func (b *Builder) Image() Image { return b.image }
 
 // Append adds the record at the next position. The parties are those that
 // executing the operation left.
-func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, time int64) {
+func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, stamp int64, age time.Duration) {
 	m := &b.image
 	if m.Count%blockRecords == 0 {
 		m.offsets, b.coder = append(m.offsets, m.tail.end()), coder{}
@@ -137,11 +138,11 @@ func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.O
 		b.nextSlab()
 	}
 	// The record fits, so only the length changes.
-	m.tail.bytes = m.tail.bytes[:len(b.coder.append(m.tail.bytes, op, parties, outcome, time))]
+	m.tail.bytes = m.tail.bytes[:len(b.coder.append(m.tail.bytes, op, parties, outcome, stamp))]
 	if m.Count++; m.Count%blockRecords == 0 {
 		b.endBlock()
 	}
-	m.Size, m.LastTime = int64(m.tail.end()), time
+	m.Size, m.LastAge = int64(m.tail.end()), age
 }
 
 // nextSlab moves the unfinished block to a new slab.

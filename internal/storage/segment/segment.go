@@ -23,6 +23,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
@@ -41,10 +42,10 @@ var ErrDamaged = errors.New("segment is damaged")
 
 // A Span says what a segment holds.
 type Span struct {
-	First    ledger.Position
-	Count    int
-	Size     int64 // in bytes
-	LastTime int64 // of its last record
+	First   ledger.Position
+	Count   int
+	Size    int64         // in bytes
+	LastAge time.Duration // the log's age at its last record, which is not among its bytes
 }
 
 // End returns the position after the segment's last.

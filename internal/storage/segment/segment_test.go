@@ -43,7 +43,7 @@ func build(records []Record, after func(*Builder)) (*Builder, []byte) {
 	}
 	b := NewBuilder(first, supply)
 	for i := range records {
-		b.Append(&records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time)
+		b.Append(&records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time, 0)
 		after(b)
 	}
 	b.Seal()

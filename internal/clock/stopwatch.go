@@ -1,0 +1,51 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+// A stopwatch counts the time that this replica and f of its peers have all seen pass on
+// their monotonic clocks. One of those f+1 clocks is correct, so the stopwatch does not
+// run fast. It may run slow, which only keeps history for longer.
+//
+// It has a token bucket for each peer. The peer's clock fills the bucket, and the
+// stopwatch drains all buckets as it runs. It runs only while f buckets hold credit. A
+// bucket can go into debt, so that two peers cannot each pay for the same second.
+type stopwatch struct {
+	witnesses int             // f: how many peers must confirm that time has passed
+	limit     time.Duration   // any longer step of a clock is a gap, and is not counted
+	credits   []time.Duration // by slot
+	elapsed   time.Duration
+}
+
+// capacity bounds a bucket's credit and its debt. Beyond the true length of an interval, the
+// stopwatch can spend a full bucket and one late refill, which together are at most the limit.
+func (s *stopwatch) capacity() time.Duration { return s.limit / 2 }
+
+// witness notes that a peer's monotonic clock has moved on by a step.
+func (s *stopwatch) witness(slot int, step time.Duration) {
+	if step > s.limit {
+		s.restart(slot)
+		return
+	}
+	s.credits[slot] = min(s.credits[slot]+step, s.capacity())
+}
+
+// restart forgets a peer's credit or debt.
+func (s *stopwatch) restart(slot int) { s.credits[slot] = 0 }
+
+// run counts as much of a step of this replica's monotonic clock as the peers confirm.
+func (s *stopwatch) run(step time.Duration) {
+	if step > s.limit {
+		return // the process was frozen, or its clock has jumped
+	}
+	var space [8]time.Duration // keeps the copy off the heap
+	credits := append(space[:0], s.credits...)
+	slices.Sort(credits)
+	step = max(min(step, credits[len(credits)-s.witnesses]), 0)
+	s.elapsed += step
+	for slot := range s.credits {
+		s.credits[slot] = max(s.credits[slot]-step, -s.capacity())
+	}
+}

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"sort"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A wallClock is a machine's time of day. The zero wallClock is correct.
+type wallClock struct {
+	offset time.Duration // its error at since
+	since  time.Duration // a true time
+	drift  int           // seconds gained each second; -1 if it has stopped
+}
+
+func (c wallClock) read(now time.Duration) time.Duration {
+	return now + c.offset + time.Duration(c.drift)*(now-c.since)
+}
+
+// setWall replaces a machine's wall clock, and tells the oracle.
+func (w *world) setWall(m *machine, c wallClock) {
+	m.wall, m.wall.since = c, w.now
+	if c.offset > 0 || c.drift > 0 {
+		w.oracle.times.earlyWalls |= only(m.slot)
+	}
+	if c.offset < 0 || c.drift < 0 {
+		w.oracle.times.lateWalls |= only(m.slot)
+	}
+}
+
+// jumpTimer moves a process's monotonic clock forward, and tells the oracle.
+func (w *world) jumpTimer(m *machine, jump time.Duration) {
+	if m.process != nil {
+		m.process.offset += jump
+		w.oracle.times.fastTimers |= only(m.slot)
+	}
+}
+
+// raceTimer runs both of a machine's clocks at twice the true rate, as a bad oscillator would.
+func (w *world) raceTimer(t *task, m *machine, length time.Duration) {
+	for end := w.now + length; w.now < end; t.sleep(tick) {
+		w.jumpTimer(m, tick)
+		w.setWall(m, wallClock{offset: m.wall.read(w.now) - w.now + tick})
+	}
+}
+
+func (w *world) drawJump() time.Duration {
+	return w.span(pick(w.rand, election, 20*election, time.Hour, 365*24*time.Hour))
+}
+
+// clockJump moves a wall clock either way, or a monotonic one forward. It keeps to no
+// fault budget: the promises that rest on no clock must hold whatever the clocks do.
+func (w *world) clockJump(_ *task, m *machine) {
+	w.note("the clocks of %d jump", m.slot)
+	jump := w.drawJump()
+	w.setWall(m, wallClock{offset: pick(w.rand, jump, -jump, 0)})
+	if w.chance(0.5) {
+		w.jumpTimer(m, jump)
+	}
+}
+
+// wrongClocks gives up to f machines the same wrong time, and may put it right again.
+// They are the same machines throughout a run, so the log's time must stay correct.
+func (w *world) wrongClocks(t *task, m *machine) {
+	victims := w.oracle.times.wrong()
+	if victims.size() < w.plan.slots/2 {
+		victims |= only(m.slot)
+		victims |= w.some(w.plan.slots/2-victims.size(), w.everyone()&^victims)
+	}
+	jump, length, racing := w.drawJump(), 2*w.aWhile(), w.chance(0.25)
+	wrong := pick(w.rand, wallClock{offset: jump}, wallClock{offset: jump}, wallClock{offset: -jump}, wallClock{drift: -1}, wallClock{drift: 100})
+	w.note("the clocks of %v go wrong: %+v, racing %t", victims, wrong, racing)
+	for slot := range victims.each {
+		w.setWall(w.machines[slot], wrong)
+		if racing {
+			w.spawn(func(t *task) { w.raceTimer(t, w.machines[slot], 4*length) })
+		}
+	}
+	t.sleep(length)
+	if w.chance(0.5) {
+		w.setWalls(victims, wallClock{})
+	}
+}
+
+// allClocksJump is a time server that is wrong for a while.
+func (w *world) allClocksJump(t *task, _ *machine) {
+	jump := w.drawJump()
+	w.setWalls(w.everyone(), wallClock{offset: pick(w.rand, jump, jump, -jump)})
+	t.sleep(w.aWhile())
+	w.setWalls(w.everyone(), wallClock{})
+}
+
+func (w *world) setWalls(slots slotSet, c wallClock) {
+	w.note("the wall clocks of %v are off by %v", slots, c.offset)
+	for slot := range slots.each {
+		w.setWall(w.machines[slot], c)
+	}
+}
+
+// timeSlack is how long a replica uses a reading of a peer's clocks. That bounds the
+// error that a wrong monotonic clock can cause, and how much of an outage can go unnoticed.
+const timeSlack = 2 * election
+
+// A timeOracle holds the log's times and its retention against true time, which no
+// replica knows. It takes nothing from the stamps that it judges.
+type timeOracle struct {
+	births map[entryID]birth
+
+	service   time.Duration // the true time for which some primary has been running
+	servedAt  time.Duration // when a primary last ran
+	coldStart bool          // the last roll call may have heard only some of the clocks
+
+	// The slots whose clocks have ever been wrong. A timer is a monotonic clock.
+	earlyWalls, lateWalls, fastTimers, slowTimers slotSet
+}
+
+type entryID struct {
+	view  vsr.View
+	index vsr.Index
+}
+
+// A birth is when an entry was appended.
+type birth struct {
+	at      time.Duration // in true time
+	service time.Duration
+	waking  bool // its primary had just been paused, and may have been reading old messages
+}
+
+// wrong returns the slots that count against the fault budget for clocks.
+func (o *timeOracle) wrong() slotSet { return o.earlyWalls | o.lateWalls | o.fastTimers }
+
+// countService runs at each step of a process. A long gap between primaries is an outage.
+func (w *world) countService(p *process) {
+	if o := &w.oracle.times; p.state.Leading {
+		if gap := w.now - o.servedAt; gap <= timeSlack {
+			o.service += gap
+		}
+		o.servedAt = w.now
+	}
+}
+
+// noteBirths dates the entries that a process is the first to hold.
+func (w *world) noteBirths(p *process, before vsr.State) {
+	o, head := &w.oracle.times, p.state.Head
+	for id := (entryID{head.View, head.Index}); id.index > before.Commit.Index; id.index-- {
+		if _, known := o.births[id]; known {
+			return
+		}
+		o.births[id] = birth{at: w.now, service: o.service, waking: p.resumedAt != 0 && w.now-p.resumedAt < timeSlack}
+	}
+}
+
+func (w *world) birthOf(e *vsr.Entry) birth { return w.oracle.times.births[entryID{e.View, e.Index}] }
+
+// checkTimes checks that a committed entry's operations are dated correctly, as long as no
+// more than f replicas have had wrong clocks.
+func (w *world) checkTimes(e *vsr.Entry) {
+	o, f := &w.oracle.times, w.plan.slots/2
+	if e.Kind == vsr.KindRollCall {
+		o.coldStart = e.Roster.Seated() < w.plan.slots
+	}
+	if e.Kind != vsr.KindOperations {
+		return
+	}
+	born := w.birthOf(e)
+	lead, allowed := time.Unix(0, e.Time).Sub(epoch)-born.at, clock.MaxLead+time.Millisecond
+	if o.fastTimers != 0 {
+		allowed += timeSlack
+	}
+	if (o.earlyWalls|o.fastTimers).size() <= f && lead > allowed {
+		violate(timeliness, "entry %v is dated %v ahead of the true time", e.Point, lead)
+	}
+	// In a bare quorum, one clock that is behind can't be told from f that are ahead, unless
+	// the monotonic clocks have been running since more replicas were there.
+	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
+	if o.wrong().size() <= f && !ambiguous && !born.waking && -lead > 2*timeSlack {
+		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
+	}
+	if o.wrong() != 0 && o.wrong().size() <= f {
+		w.probes["sim: entry is dated despite wrong clocks"]++
+	}
+}
+
+// checkExpiry checks that what has just expired was outside the duplicate window and its
+// grace: by size, or by the true time for which the cluster has been in service since.
+func (w *world) checkExpiry(e *vsr.Entry, state storage.State) {
+	o, t, s := &w.oracle.times, w.oracle.truth, state.Settings
+	if s.RetainBytes != 0 && state.RetainedBytes >= s.RetainBytes {
+		return
+	}
+	newest := state.Oldest - 1
+	index := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position >= newest })
+	age := w.birthOf(e).service - w.birthOf(w.oracle.log[index-1]).service
+	owed := s.RetainAge + s.RetainAge/8 - tick
+	if o.fastTimers != 0 {
+		owed -= timeSlack
+	}
+	if s.RetainAge == 0 || age < owed && o.fastTimers.size() <= w.plan.slots/2 {
+		violate(exactlyOnce, "position %d expired at entry %v, after %v of service, though %+v retains it", newest, e.Point, age, s)
+	}
+	if o.wrong() != 0 {
+		w.probes["sim: history expires by age despite wrong clocks"]++
+	}
+}
