@@ -113,5 +113,5 @@ func Identify(cert *x509.Certificate) (Identity, error) {
 			return id, nil
 		}
 	}
-	return Identity{}, fmt.Errorf("the certificate of %q does not hold exactly one ledgerlog identity; make one with `ledgerlog certs`", cert.Subject.CommonName)
+	return Identity{}, fmt.Errorf("the certificate of %.64q does not hold exactly one ledgerlog identity; make one with `ledgerlog certs`", cert.Subject.CommonName)
 }

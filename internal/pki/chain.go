@@ -1,0 +1,34 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+)
+
+// maxChainLength allows a holder's certificate, two intermediate authorities and the root.
+const maxChainLength = 4
+
+// cheapKeyExchanges leaves out P-384 and P-521. They cost a server about 10 and 30 times
+// as much as P-256, and the caller, who has not authenticated yet, would be the one to choose.
+var cheapKeyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+
+// verifyChain verifies a chain in which each certificate is followed by its issuer.
+//
+// The standard library searches from the leaf upward, and checks up to 100 signatures with
+// keys that the caller chose. This function goes from the root downward, so that it only ever
+// checks a signature with the key of an authority that it already trusts.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) error {
+	if len(chain) > maxChainLength {
+		return fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
+	}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, issuer := range slices.Backward(chain[1:]) {
+		if _, err := issuer.Verify(options); err == nil {
+			options.Intermediates.AddCert(issuer)
+		}
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
