@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -104,17 +105,20 @@ func (c *Client) writeRequests(l *link) {
 	}
 }
 
+// frameBuffers are one pool for all sizes, because a writer does not know how much is due until it has encoded that.
+var frameBuffers = sync.Pool{New: func() any { return new(exchange.Buffer) }}
+
 // writeOnce sends what is due, if anything, and says whether the writer is to stay.
 func (c *Client) writeOnce(l *link) (wrote, stay bool) {
-	frames := exchange.NewBuffer()
-	defer frames.Release()
+	frames := frameBuffers.Get().(*exchange.Buffer)
+	defer frameBuffers.Put(frames)
 	c.mu.Lock()
 	now := c.now()
 	if l.called != 0 {
 		l.called, l.waited = 0, now.since(l.called)
 	}
 	failed := c.sweep(now, nil)
-	frames.Bytes = c.take(l, now, frames.Bytes)
+	frames.Bytes = c.take(l, now, frames.Bytes[:0])
 	wrote, stay = len(frames.Bytes) > 0, len(l.flights) > 2 && (c.traffic.busy || l.leeway(now) == 0)
 	l.writing, l.parked = wrote, stay
 	c.mu.Unlock()

@@ -64,6 +64,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}()
 }
 
+// envelopeBytes is room for all of a usual response but its payload.
+const envelopeBytes = 64
+
 // A bareCarrier frames messages on a connection of its own.
 type bareCarrier struct {
 	conn   net.Conn
@@ -90,8 +93,9 @@ func mistakeIn(err error) *pb.Failure {
 
 func (c *bareCarrier) send(response *pb.ExchangeResponse, last bool) error {
 	if c.unsent == nil {
-		c.unsent = exchange.NewBuffer()
+		c.unsent = exchange.NewBuffer(0)
 	}
+	c.unsent.Grow(len(response.GetPayload()) + envelopeBytes)
 	c.unsent.Bytes = exchange.AppendFrame(c.unsent.Bytes, response)
 	if !last && len(c.unsent.Bytes) < 256<<10 {
 		return nil
@@ -123,7 +127,6 @@ type streamCarrier struct {
 }
 
 func (c *streamCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
-	request.Reset()
 	err := c.reader.Next(func(frame []byte) error {
 		c.message.Reset(frame)
 		defer c.message.Reset(nil)

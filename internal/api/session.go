@@ -83,7 +83,7 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 			return
 		}
 		session.handle(&request)
-		request.Payload, request.Calls = nil, nil
+		request.Reset() // an idle session must keep no field of it, known or unknown
 	}
 }
 
@@ -264,26 +264,24 @@ func (s *session) write() {
 	s.settled.Broadcast()
 }
 
-// An encoder is the writer's scratch space.
-type encoder struct {
-	response pb.ExchangeResponse
-	payload  []byte
-}
-
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+var responses = sync.Pool{New: func() any { return new(pb.ExchangeResponse) }}
 
 func (s *session) send(replies []reply) (cost int, err error) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
+	response, scratch := responses.Get().(*pb.ExchangeResponse), exchange.NewBuffer(0)
 	taken := 0
-	defer func() { s.tab.Give(taken) }()
+	defer func() {
+		s.tab.Give(taken)
+		response.Payload = nil
+		responses.Put(response)
+		scratch.Release()
+	}()
 	for i, borrowed := 0, 0; i < len(replies); i++ {
-		// Scratch space is as large as whoever had it last made it.
-		if s.encode(e, &replies[i]); cap(e.payload) > borrowed {
-			s.tab.Take(cap(e.payload) - borrowed)
-			taken, borrowed = taken+cap(e.payload)-borrowed, cap(e.payload)
+		s.encode(response, scratch, &replies[i])
+		if more := cap(scratch.Bytes) - borrowed; more > 0 {
+			s.tab.Take(more)
+			taken, borrowed = taken+more, borrowed+more
 		}
-		if err := s.carrier.send(&e.response, i == len(replies)-1); err != nil {
+		if err := s.carrier.send(response, i == len(replies)-1); err != nil {
 			return 0, err
 		}
 		cost, taken = cost+replies[i].cost, taken+replies[i].cost-replies[i].unused
@@ -291,12 +289,27 @@ func (s *session) send(replies []reply) (cost int, err error) {
 	return cost, nil
 }
 
-func (s *session) encode(e *encoder, r *reply) {
-	out := &e.response
+// payloadBytes estimates the size of the reply when packed. If it is too low, the buffer grows.
+func (r *reply) payloadBytes() int {
+	const receiptBytes, accountBytes, recordBytes = 8, 40, 72
+	bytes := len(r.receipts) * receiptBytes
+	for i := range r.records {
+		bytes += recordBytes + len(r.records[i].Op.Memo)
+	}
+	if r.answer != nil {
+		bytes += len(r.answer.Accounts)*accountBytes + len(r.answer.Operations)*recordBytes
+	}
+	return bytes
+}
+
+// encode fills in out, whose payload then lies in scratch.
+func (s *session) encode(out *pb.ExchangeResponse, scratch *exchange.Buffer, r *reply) {
+	scratch.Bytes = scratch.Bytes[:0]
+	scratch.Grow(r.payloadBytes())
 	horizon, last := s.server.backend.Window()
 	out.Tag, out.Failure, out.Standing = r.tag, r.failure, nil
 	out.Horizon, out.Position = uint64(horizon), uint64(last)
-	list := exchange.Packer{Bytes: e.payload[:0]}
+	list := exchange.Packer{Bytes: scratch.Bytes}
 	switch {
 	case r.failure != nil:
 	case r.verb == pb.Verb_VERB_PING:
@@ -326,7 +339,7 @@ func (s *session) encode(e *encoder, r *reply) {
 	if reason := out.GetFailure().GetReason(); reason == pb.Reason_REASON_NOT_READY || reason == pb.Reason_REASON_WRONG_LOG {
 		out.Standing = s.server.refresh() // so that the client knows whether to wait or to move
 	}
-	out.Payload, e.payload = list.Bytes, list.Bytes
+	out.Payload, scratch.Bytes = list.Bytes, list.Bytes
 }
 
 // finish answers what has been asked, for a client that has only stopped sending.

@@ -8,8 +8,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -114,14 +112,14 @@ func (r *Reader) Next(use func(frame []byte) error) error {
 // readLarge grows its buffer only as bytes arrive, so that a length that is
 // merely claimed costs nothing.
 func (r *Reader) readLarge(total int, use func([]byte) error) error {
-	buffer := NewBuffer()
+	buffer := NewBuffer(0)
 	defer buffer.Release()
 	taken := 0
 	defer func() { r.Meter.Give(taken) }()
 	for len(buffer.Bytes) < total {
 		have := len(buffer.Bytes)
-		room := slices.Grow(buffer.Bytes, min(total-have, max(have, r.in.Size())))
-		buffer.Bytes = room // so that the outgrown one is not held while this waits
+		buffer.Grow(min(total-have, max(have, r.in.Size())))
+		room := buffer.Bytes
 		more := cap(room) - taken
 		if taken += more; !r.Meter.Take(more) {
 			return &FrameError{"there is no memory for this message"}
@@ -139,19 +137,4 @@ func decode(frame []byte, message proto.Message) error {
 		return &FrameError{"a frame does not hold a message of the exchange: " + err.Error()}
 	}
 	return nil
-}
-
-// A Buffer is scratch space that connections borrow while they need it.
-type Buffer struct{ Bytes []byte }
-
-var buffers = sync.Pool{New: func() any { return new(Buffer) }}
-
-// NewBuffer returns an empty buffer.
-func NewBuffer() *Buffer { return buffers.Get().(*Buffer) }
-
-// Release ends the use of b.
-func (b *Buffer) Release() {
-	if b.Bytes = b.Bytes[:0]; cap(b.Bytes) <= 4*MaxPayloadBytes {
-		buffers.Put(b)
-	}
 }
