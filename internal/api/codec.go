@@ -1,6 +1,9 @@
 package api
 
 import (
+	"fmt"
+	"strings"
+
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -48,5 +51,9 @@ func (c *codec) Unmarshal(b []byte, message any) error {
 		c.turns <- struct{}{}
 		defer func() { <-c.turns }()
 	}
-	return c.unmarshal(b, message.(proto.Message))
+	if err := c.unmarshal(b, message.(proto.Message)); err != nil {
+		// The decoder's error quotes the bad field whole, and the answer would hold several copies.
+		return fmt.Errorf("%.256s", strings.ToValidUTF8(err.Error(), "?"))
+	}
+	return nil
 }

@@ -6,14 +6,20 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
+
+// maxUnauthenticated is the port's [preauth.Limits.Connections]. Our client opens at most
+// 64 connections at a time to one replica, so this allows sixteen processes to do so at once.
+const maxUnauthenticated = 1024
 
 // A door is a listener that bounds the number of connections (hall.go), and takes TLS and
 // plain text on one port. Plain text is always understood, if only so that its
@@ -23,17 +29,27 @@ type door struct {
 	options     Options
 	tls         *tls.Config
 	hall        *hall
+	preauth     *preauth.Limiter
+	budget      *budget
 	warned      atomic.Int64  // in seconds of Unix time
-	turns       chan struct{} // one token for each handshake that is computing
-	kernelTurns chan struct{} // and for each small read or write; see turns.go
-	arrivals    chan net.Conn
-	shut        chan struct{} // closed after err is set
-	err         error
+	complained  atomic.Int64  // of a failed handshake; likewise
+	kernelTurns chan struct{} // one token for each small read or write; see turns.go
+	// Connections that are ready for HTTP, with and without credentials.
+	authenticated, anonymous chan net.Conn
+	shut                     chan struct{} // closed after err is set
+	err                      error
 }
 
-func newDoor(listener net.Listener, options Options) *door {
-	d := &door{Listener: listener, options: options, arrivals: make(chan net.Conn), shut: make(chan struct{})}
-	d.turns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+func newDoor(listener net.Listener, options Options, budget *budget) *door {
+	d := &door{
+		Listener: listener, options: options, budget: budget,
+		authenticated: make(chan net.Conn), anonymous: make(chan net.Conn), shut: make(chan struct{}),
+	}
+	// When a replica dies, thousands of its clients arrive at once. Their handshakes
+	// get only half of the processors, so that this replica keeps up with its log.
+	d.preauth = preauth.New(preauth.Limits{
+		Connections: maxUnauthenticated, Processors: max(runtime.GOMAXPROCS(0)/2, 1), Lifetime: greetingTimeout,
+	}, options.Logger)
 	d.hall, d.kernelTurns = newHall(options.MaxConnections), newKernelTurns()
 	d.tls = options.Credentials.ServerConfig()
 	d.tls.NextProtos = []string{"h2", "http/1.1"}
@@ -42,12 +58,21 @@ func newDoor(listener net.Listener, options Options) *door {
 	return d
 }
 
-func (d *door) Accept() (net.Conn, error) {
+// arrivals is a listener for one kind of the door's connections.
+type arrivals struct {
+	*door
+	connections <-chan net.Conn
+	close       func() error // only one of the listeners closes the port
+}
+
+func (a arrivals) Close() error { return a.close() }
+
+func (a arrivals) Accept() (net.Conn, error) {
 	select {
-	case conn := <-d.arrivals:
+	case conn := <-a.connections:
 		return conn, nil
-	case <-d.shut:
-		return nil, d.err
+	case <-a.shut:
+		return nil, a.err
 	}
 }
 
@@ -71,8 +96,13 @@ func (d *door) admit() {
 }
 
 func (d *door) warn(message string, args ...any) {
-	if last, now := d.warned.Load(), time.Now().Unix(); now-last >= 10 && d.warned.CompareAndSwap(last, now) {
-		d.options.Logger.Warn(message, args...)
+	d.log(slog.LevelWarn, &d.warned, message, args...)
+}
+
+// log drops a line that comes within ten seconds of the last one, whose time is in logged.
+func (d *door) log(level slog.Level, logged *atomic.Int64, message string, args ...any) {
+	if last, now := logged.Load(), time.Now().Unix(); now-last >= 10 && logged.CompareAndSwap(last, now) {
+		d.options.Logger.Log(context.Background(), level, message, args...)
 	}
 }
 
@@ -108,38 +138,58 @@ func (g *guest) recognise(cert *x509.Certificate) {
 	context.AfterFunc(g.open, release)
 }
 
-// greet tells TLS from plain text by the first byte.
+// greet passes a connection to the HTTP server that its credentials entitle it to.
 func (d *door) greet(g *guest) {
-	const handshakeRecord = 0x16
-	g.SetDeadline(time.Now().Add(greetingTimeout))
-	if n, _ := g.Conn.Read(g.first[:]); n == 0 {
-		g.Close()
+	conn, authenticated := d.identify(g)
+	if conn == nil {
 		return
 	}
-	var conn net.Conn = g
-	if g.first[0] == handshakeRecord {
-		secured := tls.Server(g, d.tls)
-		if err := g.handshake(secured); err != nil {
-			d.options.Logger.Debug("a client's handshake failed", "from", g.RemoteAddr(), "error", err)
-			g.linger()
-			return
-		}
-		if chain := secured.ConnectionState().PeerCertificates; len(chain) > 0 {
-			g.recognise(chain[0])
-		}
-		conn = secured
+	var served net.Conn = conn
+	queue := d.authenticated
+	if authenticated {
+		g.Authenticated()
+		tab := d.budget.open(g.holder, g)
+		context.AfterFunc(g.open, tab.close)
+		conn.streams = &streamMeter{meter: tab}
+	} else {
+		served, queue = newAnonymousConn(conn), d.anonymous
 	}
-	g.SetDeadline(time.Time{})
 	select {
-	case d.arrivals <- conn:
+	case queue <- served:
 	case <-d.shut:
 		g.Close()
 	}
 }
 
+// identify tells TLS from plain text by the first byte, and completes any handshake.
+// If that fails, it closes the connection and returns nil.
+func (d *door) identify(g *guest) (conn *plainConn, authenticated bool) {
+	const handshakeRecord = 0x16
+	if n, _ := g.raw.Read(g.first[:]); n == 0 {
+		g.Close()
+		return nil, false
+	}
+	if g.first[0] != handshakeRecord {
+		return &plainConn{Conn: g, socket: g}, d.options.Plaintext
+	}
+	secured := tls.Server(g, d.tls)
+	if err := secured.Handshake(); err != nil {
+		d.log(slog.LevelDebug, &d.complained, "a client's handshake failed", "from", g.RemoteAddr(), "error", err)
+		g.linger()
+		return nil, false
+	}
+	g.bytesSinceData = 0
+	state := secured.ConnectionState()
+	if len(state.PeerCertificates) > 0 {
+		g.recognise(state.PeerCertificates[0])
+	}
+	return &plainConn{Conn: secured, socket: g, tls: &state}, len(state.PeerCertificates) > 0
+}
+
 // A guest is a connection that is counted, and whose first byte has been looked at.
 type guest struct {
-	net.Conn
+	*preauth.Conn
+	raw      net.Conn // the socket beneath Conn
 	door     *door
 	first    [1]byte
 	replayed bool
@@ -150,35 +200,18 @@ type guest struct {
 	open   context.Context
 	left   context.CancelFunc
 
-	shaking, hasTurn bool
-
 	queuer   atomic.Pointer[queuer] // nil until it has called on the ledger
 	lastRead int                    // bytes
+	// bytesSinceData have been read from the socket since the last plain text came of it.
+	// Even after the handshake, crypto/tls would gather up to 256 KiB of a handshake message.
+	bytesSinceData int
 }
 
-func newGuest(conn net.Conn, d *door) *guest {
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-	g := &guest{Conn: conn, door: d, holder: "no certificate, at " + host}
+func newGuest(raw net.Conn, d *door) *guest {
+	host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
+	g := &guest{Conn: d.preauth.Admit(raw), raw: raw, door: d, holder: "no certificate, at " + host}
 	g.open, g.left = context.WithCancel(context.Background())
 	return g
-}
-
-// handshake takes turns with the others. When a replica dies, thousands of its
-// clients arrive at once, and their arithmetic must not keep this one from its log.
-// A turn is given up at each wait for the client, so a slow one holds none.
-func (g *guest) handshake(secured *tls.Conn) error {
-	g.shaking = true
-	err := secured.Handshake()
-	g.shaking = false
-	g.endTurn()
-	return err
-}
-
-func (g *guest) endTurn() {
-	if g.hasTurn {
-		g.hasTurn = false
-		<-g.door.turns
-	}
 }
 
 func (g *guest) Read(p []byte) (n int, err error) {
@@ -186,27 +219,19 @@ func (g *guest) Read(p []byte) (n int, err error) {
 		g.replayed = true
 		return copy(p, g.first[:]), nil
 	}
-	if q := g.queuer.Load(); q != nil {
-		if g.lastRead < bulkBytes {
-			g.lastRead, err = q.in.move(p)
-		} else {
-			g.lastRead, err = g.Conn.Read(p)
-		}
-		return g.lastRead, err
+	if g.bytesSinceData > maxRecordBytes {
+		return 0, errNoData
 	}
-	g.endTurn()
-	n, err = g.Conn.Read(p)
-	if g.shaking && err == nil {
-		g.door.turns <- struct{}{}
-		g.hasTurn = true
+	if q := g.queuer.Load(); q != nil && g.lastRead < bulkBytes {
+		g.lastRead, err = q.in.move(p)
+	} else {
+		g.lastRead, err = g.Conn.Read(p)
 	}
-	return n, err
+	g.bytesSinceData += g.lastRead
+	return g.lastRead, err
 }
 
 func (g *guest) Write(p []byte) (int, error) {
-	if g.shaking {
-		g.endTurn()
-	}
 	q := g.queuer.Load()
 	if q == nil || len(p) >= bulkBytes {
 		return g.Conn.Write(p)
@@ -225,7 +250,7 @@ func (g *guest) linger() {
 	defer g.Close()
 	g.SetDeadline(time.Now().Add(time.Second))
 	if g.CloseWrite() == nil {
-		_, _ = io.CopyN(io.Discard, g.Conn, 64<<10)
+		_, _ = io.Copy(io.Discard, g.Conn) // which ends at preauth.MaxBytes
 	}
 }
 
@@ -237,7 +262,7 @@ func (g *guest) Close() error {
 
 // CloseWrite lets the HTTP server deliver an error to a client that is still sending.
 func (g *guest) CloseWrite() error {
-	if tcp, ok := g.Conn.(*net.TCPConn); ok {
+	if tcp, ok := g.raw.(*net.TCPConn); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

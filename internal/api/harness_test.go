@@ -34,7 +34,7 @@ type door struct {
 	own     *pki.Credentials
 }
 
-func open(t testing.TB, options api.Options) *door {
+func open(t testing.TB, options api.Options, prepare ...func(*api.Server)) *door {
 	d := &door{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
 	d.certs, options.Credentials = apitest.Certificates(t, "test")
 	d.own = options.Credentials
@@ -44,6 +44,9 @@ func open(t testing.TB, options api.Options) *door {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	d.must(err)
 	d.server, d.address = api.New(options), listener.Addr().String()
+	for _, step := range prepare {
+		step(d.server)
+	}
 	go func() { _ = d.server.Serve(listener) }()
 	t.Cleanup(func() {
 		over, cancel := context.WithCancel(context.Background())

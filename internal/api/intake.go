@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// callCost is about what an open call takes: its stack, headers and buffers. A
+	// callCost is about what a running handler takes beyond its [streamCost]. A
 	// connection's first is free, since the number of connections has its own bound.
-	callCost = 48 << 10
+	callCost = 16 << 10
 	// operationCost is what an operation takes as a message, and then its receipt.
 	operationCost = 512
 	// smallBodyBytes is a request that is let in whatever its certificate holds.
@@ -30,17 +30,15 @@ var errCutOff = errors.New("cut off, for holding too much of the replica's memor
 
 // A line is what a request knows of its connection.
 type line struct {
-	socket *guest // beneath TLS, whose Close may block
+	socket *guest               // beneath TLS, whose Close may block
+	tls    *tls.ConnectionState // nil without TLS
 	calls  atomic.Int32
 }
 
 type lineKey struct{}
 
 func withLine(ctx context.Context, conn net.Conn) context.Context {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
-	return context.WithValue(ctx, lineKey{}, &line{socket: conn.(*guest)})
+	return context.WithValue(ctx, lineKey{}, conn.(interface{ newLine() *line }).newLine())
 }
 
 func lineOf(r *http.Request) *line { return r.Context().Value(lineKey{}).(*line) }

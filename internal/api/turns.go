@@ -94,6 +94,6 @@ func (w *way) move(p []byte) (int, error) {
 // the ledger, so that a client that is moving here, or an operator, waits for nobody.
 func (g *guest) queueUp() {
 	if g.queuer.Load() == nil {
-		g.queuer.CompareAndSwap(nil, newQueuer(g.Conn, g.door.kernelTurns))
+		g.queuer.CompareAndSwap(nil, newQueuer(g.raw, g.door.kernelTurns))
 	}
 }

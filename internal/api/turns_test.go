@@ -5,6 +5,9 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 )
 
 // guestAndClient returns the two ends of a connection to a door.
@@ -23,7 +26,9 @@ func guestAndClient(t *testing.T) (*guest, net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close(); conn.Close() })
-	g := newGuest(conn, &door{hall: newHall(1), kernelTurns: make(chan struct{})})
+	limiter := preauth.New(preauth.Limits{Connections: 1, Lifetime: time.Hour}, nil)
+	g := newGuest(conn, &door{hall: newHall(1), preauth: limiter, kernelTurns: make(chan struct{})})
+	g.Authenticated()
 	g.replayed = true
 	return g, client
 }

@@ -27,7 +27,8 @@ func Mount(door *api.Server, describe func() status.Replica, certificateExpiry f
 	alive := func() bool { return describe().Role != status.Stuck }
 	handle("GET /livez", api.Anyone, probe(alive))
 	handle("GET /readyz", api.Anyone, probe(door.Ready))
-	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: door.Ready}, connect.WithReadMaxBytes(1<<10))
+	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: door.Ready}, connect.WithReadMaxBytes(1<<10),
+		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
 
 	handle("GET /metrics", pki.RoleRead, metrics(describe, certificateExpiry))

@@ -66,7 +66,7 @@ func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]
 		if !n.published.Load().status.Ready {
 			return nil, replica.ErrNotReady
 		}
-		if records, err := n.replica.Store().Records(from, maxBytes); err != nil || len(records) > 0 {
+		if records, err := n.readPage(from, maxBytes); err != nil || len(records) > 0 {
 			return records, err
 		}
 		select {
@@ -75,6 +75,16 @@ func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// maxPageReads bounds the pages of the log that are being read at once. A page takes up to a
+// few megabytes, and its reader is charged for them only once the page has been read.
+const maxPageReads = 8
+
+func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	n.pageReads <- struct{}{}
+	defer func() { <-n.pageReads }()
+	return n.replica.Store().Records(from, maxBytes)
 }
 
 // Status returns a description that is at most a few ticks old.

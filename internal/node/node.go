@@ -46,6 +46,8 @@ type Node struct {
 	frames  chan struct{} // one token for each frame that waits for the loop
 	backlog atomic.Int64  // bytes of client requests that wait for the loop
 
+	pageReads chan struct{} // one token for each page of the log that is being read
+
 	full       atomic.Bool  // as of the last turn, the replica takes no more writes
 	turnedAway atomic.Int64 // operations refused for that since the last tick
 
@@ -77,6 +79,7 @@ func Start(config Config) (*Node, error) {
 	}
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	n.pageReads = make(chan struct{}, maxPageReads)
 	n.patience = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
 	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 )
 
 const (
+	// maxStrangers is the port's [preauth.Limits.Connections].
 	maxStrangers = 256
 	// A peer needs three, a twin three more, and the rest are dead but not yet noticed.
 	maxAcceptedPerPeer = 12
@@ -20,9 +23,8 @@ func (t *Transport) listen() {
 	for {
 		raw, err := t.config.Listener.Accept()
 		if err == nil {
-			socket := newSocket(raw)
-			t.strangers.join(socket)
-			t.running.Go(func() { t.accept(socket) })
+			stranger := t.strangers.Admit(raw)
+			t.running.Go(func() { t.accept(raw, stranger) })
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) || !t.sleep(acceptBackOff, nil) {
@@ -32,9 +34,11 @@ func (t *Transport) listen() {
 	}
 }
 
-func (t *Transport) accept(socket *socket) {
+func (t *Transport) accept(raw net.Conn, stranger *preauth.Conn) {
+	defer stranger.Close()
+	socket := newSocket(raw)
+	socket.reader = stranger
 	c, err := t.welcome(socket)
-	t.strangers.leave(socket)
 	if err != nil {
 		socket.close(err)
 		if m, ok := errors.AsType[mistake](err); ok {
@@ -42,6 +46,7 @@ func (t *Transport) accept(socket *socket) {
 		}
 		return
 	}
+	stranger.Authenticated()
 	p := t.peers[c.peer]
 	p.accepted.join(socket)
 	defer p.accepted.leave(socket)

@@ -89,6 +89,7 @@ func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection
 		socket.close(err)
 		return nil, err
 	}
+	t.strangers.Remember(raw.RemoteAddr()) // the peer will most likely dial us from there
 	if lane == bulkLane {
 		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}

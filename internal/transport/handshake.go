@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -66,7 +67,7 @@ const (
 func diagnose(socket *socket, err error) error {
 	op, _ := errors.AsType[*net.OpError](err)
 	switch {
-	case errors.Is(err, pki.ErrUntrusted):
+	case errors.Is(err, pki.ErrUntrusted), errors.Is(err, preauth.ErrTooLarge):
 		return mistake{err, aCertificate}
 	case op != nil && op.Op == "remote error":
 		return mistake{fmt.Errorf("the other end refused us (%w); check that it is of this cluster, has the same ca.crt, and has not revoked our certificate", err), aCertificate}

@@ -114,11 +114,7 @@ func TestHostileStrangersCannotKeepAPeerOut(t *testing.T) {
 				}
 			}()
 		}
-		waiting := func() int {
-			a.strangers.mu.Lock()
-			defer a.strangers.mu.Unlock()
-			return len(a.strangers.sockets)
-		}
+		waiting := a.strangers.Open
 		pass(time.Millisecond)
 		expect(t, "a bounded crowd", waiting() > 0 && waiting() <= maxStrangers, true)
 		b := n.start(1)

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -74,7 +75,7 @@ type Transport struct {
 	server, client *tls.Config
 	peers          []*peer // by slot; nil for this one
 	log            throttledLog
-	strangers      crowd // accepted, but yet to prove who they are
+	strangers      *preauth.Limiter // accepted, but yet to prove who they are
 
 	ctx     context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -114,7 +115,7 @@ func New(config Config) (*Transport, error) {
 		client:    tune(config.Credentials.ClientConfig()),
 		peers:     make([]*peer, len(config.Addresses)),
 		log:       throttledLog{logger: config.Logger},
-		strangers: crowd{limit: maxStrangers},
+		strangers: preauth.New(preauth.Limits{Connections: maxStrangers, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	for slot := range vsr.Slot(len(t.peers)) {

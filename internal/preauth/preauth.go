@@ -1,0 +1,203 @@
+// Package preauth is admission control for connections that have not authenticated.
+// It bounds their number, the bytes that each may send, how long each may live, and the
+// processors that they use together. Every port of a replica has one [Limiter].
+//
+// Until a connection has authenticated, only its source address tells a friend from an
+// attacker. So the limits are shared fairly among addresses. Addresses that have
+// authenticated before get a second, separate set of the same limits, which no number
+// of other addresses can use up.
+package preauth
+
+import (
+	"container/list"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxBytes is how much a connection may send before it has authenticated. A TLS
+	// handshake takes about 2.5 KiB with our own certificates, and under 10 KiB with a
+	// post-quantum key share and a chain of four 4096-bit RSA certificates.
+	MaxBytes = 16 << 10
+
+	// rememberedSources is how many of the latest addresses that authenticated are
+	// sure to be remembered. At most twice as many are.
+	rememberedSources = 8192
+
+	warningInterval = 10 * time.Second
+)
+
+// Limits configure a [Limiter].
+type Limits struct {
+	// Connections is how many may be open from known addresses, and also how many from others.
+	Connections int
+	// Processors is how many connections from known addresses may compute at once.
+	// All other connections share one processor.
+	Processors int
+	// Lifetime is how long a connection may stay open without authenticating.
+	Lifetime time.Duration
+}
+
+// A Limiter applies [Limits] to the connections of one port. It never refuses a new
+// connection, because idle ones could then lock everybody out. Instead it closes the
+// oldest connection of the address that has the most.
+type Limiter struct {
+	limits Limits
+	logger *slog.Logger
+
+	mu             sync.Mutex
+	known, unknown pool
+	// The known addresses, in two generations. When the newer is full, the older is dropped.
+	newer, older map[netip.Prefix]bool
+	admitted     uint64    // connections so far
+	warnedAt     time.Time // when the last warning was logged
+}
+
+// A pool is the connections that share one set of limits.
+type pool struct {
+	sources     map[netip.Prefix]*source
+	connections int
+	turns       chan struct{} // holds a token for each connection that is computing
+}
+
+// A source is the connections of one address in one pool.
+type source struct {
+	address     netip.Prefix
+	connections list.List // of *Conn, oldest first
+	// A connection needs one of these turns to queue for one of the pool's turns.
+	// Both queues are first in, first out, so addresses are served round-robin.
+	turns chan struct{}
+}
+
+// New returns a limiter that knows no address yet.
+func New(limits Limits, logger *slog.Logger) *Limiter {
+	return &Limiter{
+		limits: limits, logger: logger, newer: map[netip.Prefix]bool{},
+		known:   pool{sources: map[netip.Prefix]*source{}, turns: make(chan struct{}, max(limits.Processors, 1))},
+		unknown: pool{sources: map[netip.Prefix]*source{}, turns: make(chan struct{}, 1)},
+	}
+}
+
+// Admit puts a newly accepted connection under the limits. It never blocks.
+func (l *Limiter) Admit(raw net.Conn) *Conn {
+	c := &Conn{Conn: raw, limiter: l, released: make(chan struct{})}
+	evicted, warn := l.add(c)
+	if warn {
+		l.logger.Warn("too many connections have not authenticated: closing the oldest of the address that has the most",
+			"port", raw.LocalAddr(), "from", evicted.RemoteAddr())
+	}
+	if evicted != nil {
+		evicted.Close()
+	}
+	return c
+}
+
+// add returns the connection that must be closed to make room, if any, and whether to log that.
+func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	address := sourceOf(c.RemoteAddr())
+	c.pool = &l.unknown
+	if l.newer[address] || l.older[address] {
+		c.pool = &l.known
+	}
+	c.source = c.pool.sources[address]
+	if c.source == nil {
+		c.source = &source{address: address, turns: make(chan struct{}, cap(c.pool.turns))}
+		c.pool.sources[address] = c.source
+	}
+	l.admitted++
+	c.number, c.element = l.admitted, c.source.connections.PushBack(c)
+	c.expiry = time.AfterFunc(l.limits.Lifetime, func() { c.Close() })
+	c.pool.connections++
+	if c.pool.connections <= l.limits.Connections {
+		return nil, false
+	}
+	evicted = c.pool.victim()
+	l.removeLocked(evicted)
+	warn = time.Since(l.warnedAt) >= warningInterval
+	if warn {
+		l.warnedAt = time.Now()
+	}
+	return evicted, warn
+}
+
+// victim returns the oldest connection of the addresses that have the most.
+func (p *pool) victim() (victim *Conn) {
+	most := 0
+	for _, s := range p.sources {
+		count, oldest := s.connections.Len(), s.connections.Front().Value.(*Conn)
+		if count > most || count == most && oldest.number < victim.number {
+			most, victim = count, oldest
+		}
+	}
+	return victim
+}
+
+func (l *Limiter) remove(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.removeLocked(c)
+}
+
+func (l *Limiter) removeLocked(c *Conn) {
+	if c.element == nil {
+		return
+	}
+	c.source.connections.Remove(c.element)
+	if c.source.connections.Len() == 0 {
+		delete(c.pool.sources, c.source.address)
+	}
+	c.pool.connections--
+	c.element = nil
+	c.expiry.Stop()
+	close(c.released)
+}
+
+// Remember records that the holder of a good certificate is at this address.
+func (l *Limiter) Remember(address net.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.newer) >= rememberedSources {
+		l.older, l.newer = l.newer, map[netip.Prefix]bool{}
+	}
+	l.newer[sourceOf(address)] = true
+}
+
+// Open returns the number of connections that are under the limits now.
+func (l *Limiter) Open() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.known.connections + l.unknown.connections
+}
+
+// sourceOf returns an IPv4 address, or an IPv6 /64, which one host commonly has to itself.
+// Everything that is not TCP counts as one address.
+func sourceOf(address net.Addr) netip.Prefix {
+	tcp, ok := address.(*net.TCPAddr)
+	if !ok {
+		return netip.Prefix{}
+	}
+	ip := tcp.AddrPort().Addr().Unmap()
+	prefix, _ := ip.Prefix(min(ip.BitLen(), 64)) // the length is valid
+	return prefix
+}
+
+// Listener admits every connection of a port on which nobody authenticates.
+func (l *Limiter) Listener(raw net.Listener) net.Listener { return listener{raw, l} }
+
+type listener struct {
+	net.Listener
+	limiter *Limiter
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.limiter.Admit(raw), nil
+}
