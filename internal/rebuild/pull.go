@@ -1,9 +1,12 @@
 package rebuild
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // maxLearnBytes bounds what the host is handed on one word that it has room.
@@ -132,6 +135,10 @@ func (a *Agent) onEntries(p *peer, m logReply) {
 	p.flow.answered(a.now, m.ticket, len(m.Entries), a.config.Timeout)
 	a.progress.received(a.now, p.slot, len(m.Entries))
 	entries, err := vsr.DecodeEntries(m.Entries)
+	if errors.Is(err, wire.ErrUnknownFormat) {
+		a.host.Fail(fmt.Errorf("the log copied from replica %d: %w", p.slot, err))
+		return
+	}
 	if len(entries) > 0 && entries[0].Index == m.First {
 		a.pull.spans.fill(entries)
 		return

@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"errors"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -157,10 +159,10 @@ func (s *spool) read(offset int64, bytes int) ([]*vsr.Entry, error) {
 		return nil, err
 	}
 	entries, err := vsr.DecodeEntries(b[:bytes])
-	if err != nil {
+	if errors.Is(err, vsr.ErrBadEntry) {
 		return nil, blob.ErrDamaged
 	}
-	return entries, nil
+	return entries, err
 }
 
 func (s *spool) close() {

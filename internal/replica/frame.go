@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -256,6 +257,10 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	}
 	r.readClock()
 	from, reading, message, err := decodeFrame(slot, frame)
+	if errors.Is(err, wire.ErrUnknownFormat) && !r.belongsElsewhere(from) {
+		r.fail(fmt.Errorf("a message from replica %d: %w", slot, err))
+		return
+	}
 	if m, ok := message.(vsr.Message); ok {
 		if poll, ok := m.(vsr.Poll); ok && back != nil && !from.Voter {
 			r.replies = append(r.replies, reply{slot, poll.Nonce, back})
@@ -285,6 +290,12 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		peer.nextComplaint = r.now + 10*time.Second
 		r.logger.Warn("dropped a malformed frame", "peer", slot, "error", err)
 	}
+}
+
+// belongsElsewhere reports whether a sender is known to keep a different log.
+func (r *Replica) belongsElsewhere(from vsr.Sender) bool {
+	own := r.protocol.Self().Log
+	return own != vsr.LogID{} && from.Log != vsr.LogID{} && from.Log != own
 }
 
 func (r *Replica) dispatch(send vsr.Send) {

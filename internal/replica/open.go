@@ -36,7 +36,10 @@ func (r *Replica) openStore() (finding *wal.Finding, err error) {
 	var guess vsr.Base
 	options := r.config.Store
 	options.Probe = r.probe
-	options.Meanwhile = func(base vsr.Base) { guess, finding = base, wal.Survey(r.config.FS, base) }
+	options.Meanwhile = func(base vsr.Base) error {
+		guess, finding = base, wal.Survey(r.config.FS, base)
+		return finding.Err()
+	}
 	r.store, err = storage.Open(r.config.FS, options)
 	if finding != nil && (err != nil || r.store.State().Applied != guess) {
 		finding.Discard()

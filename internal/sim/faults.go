@@ -55,6 +55,7 @@ var faults = append(crashes, []*fault{
 	{"duel", (*world).duel},
 	{"replayed messages", (*world).replayMessages},
 	{"unseated unawares", (*world).unseatUnawares},
+	{"downgrade", (*world).downgrade},
 }...)
 
 // storm strikes until it is stopped.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -227,5 +228,8 @@ func (s *Store) releaseStaged() {
 // unreadable is the error for a committed entry that this release can't execute.
 // To skip it would be to diverge from a release that can.
 func unreadable(e *vsr.Entry, err error) error {
-	return fmt.Errorf("entry %v can't be executed (was it written by a newer release?): %w", e.Point, err)
+	if !errors.Is(err, wire.ErrUnknownFormat) {
+		err = fmt.Errorf("%w: %w", err, wire.ErrUnknownFormat)
+	}
+	return fmt.Errorf("entry %v can't be executed: %w", e.Point, err)
 }

@@ -108,7 +108,7 @@ func DecodeSettings(b []byte) (Settings, error) {
 	r := wire.NewReader(b)
 	version := r.Byte()
 	if r.Err() == nil && version != firstSettingsVersion && version != settingsVersion {
-		return Settings{}, fmt.Errorf("settings have format version %d, and this release reads %d: upgrade it", version, settingsVersion)
+		return Settings{}, fmt.Errorf("settings have format version %d, not %d: %w", version, settingsVersion, wire.ErrUnknownFormat)
 	}
 	s := Settings{
 		SegmentBytes: r.Varint(), CheckpointBytes: r.Varint(), ChunkBytes: r.Varint(),

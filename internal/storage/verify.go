@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A Report describes a stopped replica's newest checkpoint. What came after it
@@ -118,7 +120,9 @@ func (r *Report) verify(m *checkpoint.Manifest, blobs *blob.Store) error {
 		}
 		if data == nil {
 			a.replayed = nil
-		} else if err := segment.Each(segment.FileOf(listed.Span, data), listed.Span, a.check); err != nil {
+		} else if err := segment.Each(segment.FileOf(listed.Span, data), listed.Span, a.check); errors.Is(err, wire.ErrUnknownFormat) {
+			return err
+		} else if err != nil {
 			r.problem("the segment at position %d: %v", listed.First, err)
 			a.replayed = nil
 		}

@@ -133,7 +133,8 @@ func (e *Entry) Encoded() []byte { return e.encoded }
 func (e *Entry) Follows(p Point) bool { return e.Index == p.Index+1 && e.Parent == p.Hash }
 
 // DecodeEntry verifies and decodes the entry at the front of b, which it
-// aliases, and returns what follows it.
+// aliases, and returns what follows it. An entry that fails its checksum gives
+// [ErrBadEntry]. One that passes and cannot be decoded gives [wire.ErrUnknownFormat].
 func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	if len(b) < headerBytes {
 		return nil, nil, ErrBadEntry
@@ -147,12 +148,15 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	e.Point = Point{Index: Index(readCounter(r)), View: View(readCounter(r)), Hash: Hash(b)}
 	e.Commit, e.Time, e.Age = e.Index-Index(r.Uint32()), int64(r.Uint64()), time.Duration(r.Uint64())
 	r.Fill(e.Parent[:])
-	r.Require(e.Kind.known() && e.Commit < e.Index)
+	if !e.Kind.known() {
+		return nil, nil, fmt.Errorf("log entry %v is of unknown kind %d: %w", e.Point, uint8(e.Kind), wire.ErrUnknownFormat)
+	}
+	r.Require(e.Commit < e.Index)
 	if e.Kind.SetsRoster() {
 		e.Roster = new(readRoster(r))
 	}
 	if e.Body = r.Take(r.Len()); r.Err() != nil {
-		return nil, nil, ErrBadEntry
+		return nil, nil, fmt.Errorf("log entry %v has an unknown layout: %w", e.Point, wire.ErrUnknownFormat)
 	}
 	return e, b[size:], nil
 }
@@ -162,7 +166,10 @@ func DecodeEntries(b []byte) ([]*Entry, error) {
 	var entries []*Entry
 	for len(b) > 0 {
 		e, rest, err := DecodeEntry(b)
-		if err != nil || len(entries) > 0 && !e.Follows(entries[len(entries)-1].Point) {
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) > 0 && !e.Follows(entries[len(entries)-1].Point) {
 			return nil, ErrBadEntry
 		}
 		entries, b = append(entries, e), rest

@@ -116,6 +116,8 @@ var mutants = []mutant{
 	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.
+	{name: "unknown-kind-is-taken-for-damage", patches: []patch{{"storage/wal/frame.go", `if errors.Is(err, vsr.ErrBadEntry) {`, `if errors.Is(err, vsr.ErrBadEntry) || err != nil {`}}},
+	{name: "index-opens-before-the-log-is-read", patches: []patch{{"replica/open.go", `return finding.Err()`, `return nil`}}},
 	{name: "gap-in-index-means-new-id", patches: []patch{{"storage/search.go", `return s.whyUnindexed(v)`, `return nil`}}},
 	{name: "rot-is-served", patches: []patch{
 		{"storage/segment/file.go", `!= binary.LittleEndian.Uint32(data[size:]) {`, `!= binary.LittleEndian.Uint32(data[size:]) && false {`},

@@ -106,7 +106,7 @@ func (m *Manifest) Encode() []byte {
 func Decode(b []byte) (*Manifest, error) {
 	r := wire.NewReader(b)
 	if found := r.Byte(); r.Err() == nil && found != version {
-		return nil, fmt.Errorf("a checkpoint has format version %d, and this release reads %d: upgrade it", found, version)
+		return nil, fmt.Errorf("a checkpoint has format version %d, not %d: %w", found, version, wire.ErrUnknownFormat)
 	}
 	m := &Manifest{Base: vsr.ReadBase(r), Hash: r.Uint64(), Settings: r.Bytes(), Oldest: ledger.Position(r.Uvarint())}
 	r.Require(m.Oldest > 0 && m.Oldest < math.MaxInt64)

@@ -2,8 +2,10 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A File is a sealed segment whose bytes are not to be trusted.
@@ -43,7 +45,8 @@ func (f File) Read(records []Record, from ledger.Position, limit, maxBytes int) 
 			return nil, ErrDamaged
 		}
 		if records, err = f.decodeBlock(records, first+i, data[:size], from, to); err != nil {
-			return nil, err
+			// The block has passed its checksum, so a copy from a peer would be no different.
+			return nil, fmt.Errorf("the records from position %d on: %w", f.firstIn(first+i), wire.ErrUnknownFormat)
 		}
 		data = data[size+checksumBytes:]
 	}

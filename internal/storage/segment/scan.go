@@ -12,6 +12,9 @@ import (
 // Scan visits the blocks of a segment that is read once, from its start. It checks
 // each first, and needs neither the table nor memory for the whole. The records
 // have no positions, and last only as long as the visit.
+//
+// Scan finds a block's checksum by decoding the block. So it reports a record in an
+// unknown format as [ErrDamaged] too. A [File] can tell the two apart.
 func Scan(r io.Reader, span Span, visit func(block []Record) error) error {
 	window := int(min(span.Size, int64(maxBlockBytes)))
 	in, records := bufio.NewReaderSize(r, 8*window), make([]Record, min(blockRecords, span.Count))

@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"iter"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -53,22 +54,34 @@ func putFrame(b []byte, number uint64, offset int64, e *vsr.Entry) int {
 	return len(b)
 }
 
-// frames yields the offset and entry of each intact frame in a file's contents,
-// which the entries alias.
-func frames(data []byte, number uint64) iter.Seq2[int64, *vsr.Entry] {
-	return func(yield func(int64, *vsr.Entry) bool) {
+// A frame is an entry, and where in its file the frame begins.
+type frame struct {
+	offset int64
+	entry  *vsr.Entry
+}
+
+// frames yields each intact frame in a file's contents, which the entries alias. It
+// skips damage. It ends with an error at an intact frame that this release can't read.
+func frames(data []byte, number uint64) iter.Seq2[frame, error] {
+	return func(yield func(frame, error) bool) {
 		pattern := binary.LittleEndian.AppendUint64(nil, tag(number))
 		for at := 0; at < len(data); {
 			skip := bytes.Index(data[at:], pattern)
-			if at += skip; skip < 0 || len(data)-at < frameHeaderBytes {
+			if at += skip; skip < 0 || len(data)-at < frameHeaderBytes+len(vsr.Hash{}) {
 				return
 			}
-			e, _, err := vsr.DecodeEntry(data[at+frameHeaderBytes:])
-			if err != nil || binary.LittleEndian.Uint64(data[at+8:]) != seal(number, int64(at), e.Hash) {
+			// The seal comes first: without it, the bytes may be part of a client's memo.
+			encoded := data[at+frameHeaderBytes:]
+			if binary.LittleEndian.Uint64(data[at+8:]) != seal(number, int64(at), vsr.Hash(encoded)) {
 				at++
 				continue
 			}
-			if !yield(int64(at), e) {
+			e, _, err := vsr.DecodeEntry(encoded)
+			if errors.Is(err, vsr.ErrBadEntry) {
+				at++
+				continue
+			}
+			if !yield(frame{int64(at), e}, err) || err != nil {
 				return
 			}
 			at += frameBytes(len(e.Encoded()))

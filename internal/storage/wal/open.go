@@ -15,7 +15,8 @@ import (
 
 // Open returns the log that continues base, which is the newest checkpoint or
 // zero. A log that doesn't reach base, or doesn't match it, is reset to it, and
-// one that is torn or damaged after base ends at the damage.
+// one that is torn or damaged after base ends at the damage. An intact entry or promise
+// in an unknown format is not damage: Open fails, and changes nothing.
 //
 // What Open returns is durable, and what it leaves out is gone for good. If no
 // copy of the promise is intact, the disk has no history, and its view is that
@@ -37,6 +38,9 @@ func Survey(disk vfs.FS, base vsr.Base) *Finding {
 	l, found, err := load(disk, base)
 	return &Finding{l, found, err}
 }
+
+// Err returns why the log cannot be opened, if the survey has shown that it cannot.
+func (f *Finding) Err() error { return f.err }
 
 // Discard closes the files, unchanged.
 func (f *Finding) Discard() {
@@ -195,8 +199,8 @@ func (r *replay) firstNeeded(files []*logFile) (int, error) {
 			return 0, err
 		}
 		// Any later frame may be in the body of a first entry that the peek has cut short.
-		for offset, e := range frames(data, file.number) {
-			if offset == 0 && e.Index <= r.base.Index {
+		for f, err := range frames(data, file.number) {
+			if err == nil && f.offset == 0 && f.entry.Index <= r.base.Index {
 				return i, nil
 			}
 			break
@@ -223,8 +227,11 @@ func (r *replay) scan(file *logFile) error {
 	if err != nil {
 		return err
 	}
-	for offset, e := range frames(data, file.number) {
-		r.add(e, place{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash})
+	for f, err := range frames(data, file.number) {
+		if err != nil {
+			return fmt.Errorf("%s: %w", file.name, err)
+		}
+		r.add(f.entry, place{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash})
 	}
 	// The uncommitted tail outlives the buffer.
 	tail := r.disk.Tail
