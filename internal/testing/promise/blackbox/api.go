@@ -15,10 +15,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// An api is one way to call the ledger.
-type api interface {
+// A submitter is one way to write to the ledger.
+type submitter interface {
 	fmt.Stringer
 	submit(ctx context.Context, ops []Op) ([]Receipt, error)
+}
+
+// An api is one way to write to the ledger and to read it.
+type api interface {
+	submitter
 	balance(ctx context.Context, id string) (_ Account, position uint64, _ error)
 	lookup(ctx context.Context, id string) (_ Entry, position uint64, _ error)
 }

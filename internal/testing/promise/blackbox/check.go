@@ -59,6 +59,9 @@ func Check(record *Record) *Report {
 	if c.report.Acknowledged == 0 {
 		c.inconclusive("no write was acknowledged")
 	}
+	if len(c.FinalLogs) == 0 {
+		c.inconclusive("no final log was read, so the latest responses could not be checked")
+	}
 	c.report.Passed = len(c.report.Violations) == 0 && len(c.report.Failures) == 0
 	return c.report
 }
@@ -180,6 +183,8 @@ func (c *checker) explain(entry Entry, spent map[attempt]bool) time.Duration {
 		case a.call.Ops[a.index] != entry.Op:
 		case a.call.Forbidden != "":
 			blame = a.call.Forbidden
+		case a.call.Ending == Refused && a.call.Via == viaCommandLine:
+			blame = ExitStatusHolds
 		case a.call.Ending == Refused:
 			blame = RefusalsHold
 		case a.call.Ending == Unknown && !spent[a]:

@@ -3,6 +3,9 @@ package blackbox
 import "slices"
 
 func (c *checker) checkCall(call *Call) {
+	if call.Via == viaCommandLine {
+		c.count(ExitStatusHolds)
+	}
 	switch {
 	case call.Forbidden != "":
 		c.count(call.Forbidden) // explain looks for its operations in the log
@@ -27,8 +30,10 @@ func (c *checker) checkCall(call *Call) {
 
 func (c *checker) checkReceipt(call *Call, op Op, receipt Receipt) {
 	if receipt.Position > c.end() {
-		c.count(ReceiptsHold)
-		c.violate(ReceiptsHold, "%s acknowledged %+v with %+v at %v, but the log ends at %d", call.Via, op, receipt, call.Done, c.end())
+		if len(c.FinalLogs) > 0 { // otherwise the readers may only have been behind
+			c.count(ReceiptsHold)
+			c.violate(ReceiptsHold, "%s acknowledged %+v with %+v at %v, but the log ends at %d", call.Via, op, receipt, call.Done, c.end())
+		}
 		return
 	}
 	entry := c.log[receipt.Position]
@@ -45,7 +50,9 @@ func (c *checker) checkReceipt(call *Call, op Op, receipt Receipt) {
 		holds = entry == Entry{receipt.Position, receipt.UnixNanos, receipt.Outcome, op}
 	}
 	c.count(ReceiptsHold)
-	if !holds {
+	if !holds && call.Via == viaCommandLine {
+		c.violate(ExitStatusHolds, "the command printed %+v for %+v, but the log has %+v", receipt, op, entry)
+	} else if !holds {
 		c.violate(ReceiptsHold, "%s acknowledged %+v with %+v at %v, but the log has %+v", call.Via, op, receipt, call.Done, entry)
 	}
 }
@@ -74,7 +81,7 @@ func (c *checker) checkRead(call *Call) {
 	if seen := c.lastSeenBefore(call.Sent); call.ReadAt < seen {
 		c.violate(ReadsAreFresh, "position %d had been seen before this read was sent: %+v", seen, *call)
 	}
-	if call.ReadAt > c.end() {
+	if call.ReadAt > c.end() && len(c.FinalLogs) > 0 {
 		c.violate(ReadsMatch, "the log ends at %d, before this read: %+v", c.end(), *call)
 	}
 	if call.ReadAt > c.replayed {

@@ -80,6 +80,10 @@ var falsifications = map[Rule]func(*Record){
 	VotesReturn:     func(r *Record) { r.Faults[0].Unrecovered = "recovering" },
 	RolesHold:       func(r *Record) { forbid(r, RolesHold) },
 	InvalidIsVoid:   func(r *Record) { forbid(r, InvalidIsVoid) },
+	RevocationHolds: func(r *Record) { forbid(r, RevocationHolds) },
+	ExitStatusHolds: func(r *Record) {
+		lastCall(r, func(c *Call) bool { return c.Via == viaCommandLine }).Ending = Refused
+	},
 	DirectoryIsGood: func(r *Record) { r.Verifications[0].Complaint = "damaged" },
 }
 

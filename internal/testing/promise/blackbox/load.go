@@ -84,7 +84,7 @@ func (l *load) note(change func(*Record)) {
 }
 
 // call times a request, and records it. Only its deadline can end it early.
-func (l *load) call(via api, call Call, deadline time.Duration, request func(context.Context, *Call) error) Call {
+func (l *load) call(via fmt.Stringer, call Call, deadline time.Duration, request func(context.Context, *Call) error) Call {
 	ctx, cancel := context.WithTimeout(context.Background(), deadline)
 	defer cancel()
 	call.Via, call.Sent = via.String(), l.now()
@@ -97,11 +97,11 @@ func (l *load) call(via api, call Call, deadline time.Duration, request func(con
 	return call
 }
 
-func (l *load) write(via api, ops []Op, deadline time.Duration) Call {
+func (l *load) write(via submitter, ops []Op, deadline time.Duration) Call {
 	return l.submit(via, Call{Ops: ops}, deadline)
 }
 
-func (l *load) submit(via api, call Call, deadline time.Duration) Call {
+func (l *load) submit(via submitter, call Call, deadline time.Duration) Call {
 	return l.call(via, call, deadline, func(ctx context.Context, call *Call) (err error) {
 		call.Receipts, err = via.submit(ctx, call.Ops)
 		return err

@@ -28,6 +28,8 @@ const (
 	VotesReturn     Rule = "every replica votes again after each fault"
 	RolesHold       Rule = "a call without the role fails and commits nothing"
 	InvalidIsVoid   Rule = "an invalid batch fails and commits nothing"
+	RevocationHolds Rule = "a call with a revoked certificate fails and commits nothing"
+	ExitStatusHolds Rule = "the exit status of ledgerlog transfer matches the log"
 	DirectoryIsGood Rule = "a stopped replica passes ledgerlog verify"
 )
 
@@ -35,7 +37,7 @@ const (
 var Rules = []Rule{
 	ReceiptsHold, FinalLogsReach, ExpiryIsDue, ReadersAgree, PagesAreWhole, WritesInOrder, ReadsAreFresh, ReadsMatch,
 	Linearizable, IDsRunOnce, CallsRunOnce, RefusalsHold, BatchesInOrder, OutcomesMatch, LimitHolds,
-	BlankIsSilent, MinorityIsMute, WritesResume, VotesReturn, RolesHold, InvalidIsVoid, DirectoryIsGood,
+	BlankIsSilent, MinorityIsMute, WritesResume, VotesReturn, RolesHold, InvalidIsVoid, RevocationHolds, ExitStatusHolds, DirectoryIsGood,
 }
 
 // A Report is the verdict on a run. Its JSON form is a subset of the lab's report.

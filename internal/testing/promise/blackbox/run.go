@@ -110,11 +110,14 @@ func (e *experiment) run(ctx context.Context) error {
 	readers.Go(func() { e.load.tailWithGo(reading, e.load.goAPIs[0]) })
 	readers.Go(func() { e.load.tailWithStock(reading, reader) })
 
-	stopLoad := e.startLoad(ctx)
+	leaked, err := e.revokeOne(ctx)
+	if err != nil {
+		return err
+	}
+	stopLoad := e.startLoad(ctx, leaked)
 	recovered := e.injectFaults(ctx)
 	stopLoad()
 	if !recovered {
-		sleep(ctx, time.Second) // for the readers to catch up
 		return errors.New("the cluster did not recover, so the final logs were not read")
 	}
 	return e.inspect(ctx)
@@ -133,7 +136,21 @@ func (e *experiment) found(ctx context.Context) error {
 	return err
 }
 
-func (e *experiment) startLoad(ctx context.Context) (stop func()) {
+// revokeOne makes a certificate, uses it and revokes it. It returns the clients that hold it.
+func (e *experiment) revokeOne(ctx context.Context) ([]stockAPI, error) {
+	const name = "leaked"
+	config := e.cluster.path("cluster.toml")
+	if err := e.cluster.command(ctx, "certs", "client", name, "--role", "write", "--config", config); err != nil {
+		return nil, err
+	}
+	leaked, err := e.load.leakedClients(e.cluster.addresses, e.cluster.path("certs"), name)
+	if err != nil {
+		return nil, err
+	}
+	return leaked, e.cluster.command(ctx, "certs", "revoke", name, "--config", config)
+}
+
+func (e *experiment) startLoad(ctx context.Context, leaked []stockAPI) (stop func()) {
 	var callers sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	start := func(work func(context.Context, *caller)) {
@@ -143,6 +160,10 @@ func (e *experiment) startLoad(ctx context.Context) (stop func()) {
 	start(func(ctx context.Context, c *caller) { e.load.callAtRate(ctx, c, cmp.Or(e.CallsPerSecond, 500)) })
 	start(e.load.useRegisters)
 	start(e.load.useRegisters)
+	start(func(ctx context.Context, c *caller) { e.load.useRevoked(ctx, c, leaked) })
+	start(func(ctx context.Context, c *caller) {
+		e.load.useCommandLine(ctx, c, e.cluster.Binary, e.cluster.path("cluster.toml"))
+	})
 	if e.MoveLimit {
 		e.load.note(func(r *Record) { r.Limits = []LimitChange{{Accounts: initialLimit, Ending: Answered}} })
 		start(e.load.moveLimit)
