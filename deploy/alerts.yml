@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had files repaired. Check its disk."
 
+      - alert: LedgerlogUnreadableSectors
+        # Not increase(), which would miss the blocks that a replica meets while it starts.
+        expr: ledgerlog_unreadable_blocks_total > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of replica {{ $labels.slot }} of {{ $labels.cluster }} has unreadable sectors. Plan to replace it."
+
       - alert: LedgerlogPrimaryFlapping
         expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
         labels: { severity: ticket }

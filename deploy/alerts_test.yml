@@ -68,6 +68,7 @@ tests:
       - *up
       - { series: 'ledgerlog_damaged_files{cluster="c",slot="0"}', values: 1x20 }
       - { series: 'ledgerlog_repaired_files_total{cluster="c",slot="0"}', values: 0x10 1x10 }
+      - { series: 'ledgerlog_unreadable_blocks_total{cluster="c",slot="0"}', values: 1x20 }
       - { series: 'ledgerlog_certificate_expiry_timestamp_seconds{cluster="c"}', values: 86400x20 }
       - { series: 'ledgerlog_accounts{cluster="c",slot="0"}', values: 90x20 }
       - { series: 'ledgerlog_max_accounts{cluster="c",slot="0"}', values: 100x20 }
@@ -76,5 +77,6 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogDamageUnrepaired"}', value: 1 }
           - { labels: '{alertname="LedgerlogDiskRotting"}', value: 1 }
+          - { labels: '{alertname="LedgerlogUnreadableSectors"}', value: 1 }
           - { labels: '{alertname="LedgerlogAccountsRunningOut"}', value: 1 }
           - { labels: '{alertname="LedgerlogCertificateExpiring"}', value: 1 }

@@ -53,6 +53,7 @@ func init() { // chaos takes steps, so the table refers to itself
 		"save-image":    {each: (*deed).saveImage},
 		"restore-image": {needs: fullDump, each: (*deed).restoreImage},
 		"flip-bits":     {needs: fullDump, each: (*deed).flipBits},
+		"bad-sectors":   {needs: faultyDisk | fullDump, each: (*deed).breakSectors},
 		"instrument":    {needs: chosenDisks, each: (*deed).instrument},
 		"power-loss":    {needs: emulator | faultyDisk | volatileDisk, first: (*deed).darken, each: (*deed).losePower},
 		"slow-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor}) }},

@@ -102,6 +102,7 @@ func (p chaosPlan) forgetting() []Step {
 		// Rot can cost a disk its checkpoints, which a restart finds out within the episode.
 		{{Do: "flip-bits", Files: "blobs/*", Count: 1 + p.IntN(3)}, {Do: "kill", After: p.upTo(2 * time.Second)}, {Do: "start"}},
 		{{Do: "kill"}, {Do: "flip-bits", Files: "wal/*", Count: 1 + p.IntN(8)}, {Do: "start"}},
+		{{Do: "bad-sectors", Files: "*/*", Count: 1 + p.IntN(8)}, {Do: "kill", After: p.upTo(2 * time.Second)}, {Do: "start"}},
 	}
 	return faults[p.IntN(len(faults))]
 }

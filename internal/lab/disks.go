@@ -72,16 +72,42 @@ func (d *deed) restoreImage(m *member) error {
 
 // flipBits damages finished files, behind a running replica's back or not.
 func (d *deed) flipBits(m *member) error {
+	return d.damageFiles(m, func(file *os.File, offset, _ int64, random *rand.Rand) error {
+		one := make([]byte, 1)
+		if _, err := file.ReadAt(one, offset); err != nil {
+			return err
+		}
+		one[0] ^= 1 << random.IntN(8)
+		_, err := file.WriteAt(one, offset)
+		return err
+	})
+}
+
+// breakSectors makes sectors of finished files unreadable, until they are written again.
+func (d *deed) breakSectors(m *member) error {
+	if !m.faultyDisk {
+		return errors.New("its disk cannot fail; instrument it first")
+	}
+	return d.damageFiles(m, func(file *os.File, offset, size int64, _ *rand.Rand) error {
+		return faultfs.MakeUnreadable(file, offset, size)
+	})
+}
+
+// A damage changes a file of this size at an offset.
+type damage func(file *os.File, offset, size int64, random *rand.Rand) error
+
+// damageFiles does damage at as many random places as the step says.
+func (d *deed) damageFiles(m *member, do damage) error {
 	pattern := cmp.Or(d.Files, "blobs/*")
 	random := d.randomFor(m)
-	for flipped, tries := 0, 0; flipped < max(d.Count, 1); tries++ {
+	for damaged, tries := 0, 0; damaged < max(d.Count, 1); tries++ {
 		paths, _ := filepath.Glob(filepath.Join(m.dir, pattern))
 		paths = slices.DeleteFunc(paths, unfinished)
 		if len(paths) == 0 || tries > 100+d.Count {
 			return fmt.Errorf("it has no file with data that matches %q", pattern)
 		}
-		if err := flipBit(paths[random.IntN(len(paths))], random); err == nil {
-			flipped++
+		if err := damageFile(paths[random.IntN(len(paths))], random, do); err == nil {
+			damaged++
 		} else if !errors.Is(err, os.ErrNotExist) { // the replica may delete it first
 			return err
 		}
@@ -94,7 +120,7 @@ func (d *deed) randomFor(m *member) *rand.Rand {
 	return rand.New(rand.NewPCG(d.scenario.Seed, uint64(len(d.taken)<<8|m.slot)))
 }
 
-func flipBit(path string, random *rand.Rand) error {
+func damageFile(path string, random *rand.Rand, do damage) error {
 	info, err := os.Stat(path)
 	if err != nil || info.IsDir() || info.Size() == 0 {
 		return cmp.Or(err, os.ErrNotExist)
@@ -110,12 +136,7 @@ func flipBit(path string, random *rand.Rand) error {
 		return err
 	}
 	defer file.Close()
-	one, offset := make([]byte, 1), random.Int64N(info.Size())
-	if _, err := file.ReadAt(one, offset); err != nil {
-		return err
-	}
-	one[0] ^= 1 << random.IntN(8)
-	if _, err := file.WriteAt(one, offset); err != nil {
+	if err := do(file, random.Int64N(info.Size()), info.Size(), random); err != nil {
 		return err
 	}
 	return file.Sync()

@@ -38,8 +38,8 @@ type Step struct {
 	Clients       bool            `toml:"clients"`        // partition: also from the clients in From's sites
 	Tear          bool            `toml:"tear"`           // power-loss
 	Factor        float64         `toml:"factor"`         // slow-disk
-	Files         string          `toml:"files"`          // flip-bits: a pattern, such as "wal/*"
-	Count         int             `toml:"count"`          // flip-bits
+	Files         string          `toml:"files"`          // flip-bits, bad-sectors: a pattern, such as "wal/*"
+	Count         int             `toml:"count"`          // flip-bits, bad-sectors
 	Load          load.Step       `toml:"load"`           // load
 	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
 	For           config.Duration `toml:"for"`            // chaos
@@ -58,6 +58,8 @@ type facts struct {
 	Rebuilding int     `expr:"rebuilding"` // running replicas that began blank, and don't vote yet
 	Copied     float64 `expr:"copied"`     // the share of its copy that the furthest of them has done
 	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
+	Unreadable int64   `expr:"unreadable"` // blocks that their disks have failed to read
+	Damaged    int     `expr:"damaged"`    // files of theirs that await repair
 }
 
 // facts trusts only what replicas have said since a given time.
@@ -76,6 +78,8 @@ func (c *cluster) facts(since time.Time) (f facts) {
 		}
 		if s := &m.life.status; m.life.asked.After(since) {
 			f.Repaired += s.Rebuild.Repaired
+			f.Unreadable += s.Counters.UnreadableBlocks
+			f.Damaged += s.Damaged
 			if s.Role == status.Primary && s.Ready {
 				f.Leader = true
 				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {

@@ -82,6 +82,8 @@ func (s scrape) storage() {
 	s.counter("log_bytes_total", "Entries appended to the log.", s.Counters.LogBytes)
 	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))
 	s.counter("repaired_files_total", "Files mended from a peer.", s.Rebuild.Repaired)
+	s.counter("repairs_total", "Repairs of damage to any file, from a peer or locally.", s.Counters.Repairs)
+	s.counter("unreadable_blocks_total", "Blocks that the disk has failed to read.", s.Counters.UnreadableBlocks)
 }
 
 func (s scrape) rebuild() {

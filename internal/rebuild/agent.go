@@ -27,6 +27,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -115,6 +116,9 @@ type Config struct {
 	// StageMemoryBytes is how much pulled log may wait in memory, and StageBytes
 	// how much on disk, for a checkpoint to be installed.
 	StageMemoryBytes, StageBytes int64
+
+	// Repairs, if set, is told of each file that is repaired from a peer.
+	Repairs *repair.Recorder
 }
 
 func (c Config) withDefaults() Config {

@@ -23,8 +23,21 @@ func (a *Agent) listRepairs() {
 		return
 	}
 	if damaged := a.store.Damaged(); !slices.Equal(damaged, a.repairs) {
+		a.reportNewDamage(damaged)
 		a.repairs = damaged
 		a.listWishes()
+	}
+}
+
+func (a *Agent) reportNewDamage(damaged []blob.Ref) {
+	known := make(map[blob.Ref]bool, len(a.repairs))
+	for _, ref := range a.repairs {
+		known[ref] = true
+	}
+	for _, ref := range damaged {
+		if !known[ref] {
+			a.config.Repairs.Awaiting(ref.Path())
+		}
 	}
 }
 
@@ -140,6 +153,7 @@ func (a *Agent) onStored(p *peer, w *wish, number int, missing []int, whole bool
 		if i := slices.Index(a.repairs, w.ref); i >= 0 {
 			a.host.Probe("rebuild: repaired a blob")
 			a.progress.repaired++
+			a.config.Repairs.Record(w.ref.Path(), "fetched its bad chunks from peers")
 			a.repairs = slices.Delete(a.repairs, i, i+1)
 		}
 	case number == tablePiece:

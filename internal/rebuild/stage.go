@@ -104,6 +104,7 @@ func (a *Agent) load(spool *spool, b *batch) {
 			case err != nil && !isDamage(err):
 				a.host.Fail(err)
 			case err != nil:
+				a.config.Repairs.Record("spool", "dropped the log that was staged for a rebuild, which is fetched again")
 				a.clearStage()
 			default:
 				b.entries = entries

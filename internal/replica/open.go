@@ -10,7 +10,7 @@ import (
 )
 
 func (r *Replica) openDisk() (disk vsr.Disk, err error) {
-	if r.claim, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot); err != nil {
+	if r.claim, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.repairs); err != nil {
 		return disk, err
 	}
 	finding, err := r.openStore()
@@ -21,7 +21,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 		return disk, fmt.Errorf("open the log: %w", err)
 	}
 	if lost := r.log.Stranded(); lost > 0 {
-		r.logger.Warn("the log is torn or damaged; what follows the damage will be fetched from peers", "entries", lost)
+		r.repairs.Record("wal", fmt.Sprintf("the log is torn or damaged; the %d entries after the damage will be fetched from peers", lost))
 	}
 	// Execution can run ahead of this disk's log, but a restart must not.
 	if err := r.store.Skip(func(p vsr.Point) bool { return p.Index <= disk.Base.Index && r.log.Has(p) }); err != nil {

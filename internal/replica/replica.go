@@ -29,6 +29,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -83,6 +84,7 @@ type Replica struct {
 	logger *slog.Logger
 	probe  func(string)
 
+	repairs  *repair.Recorder
 	claim    io.Closer
 	log      *wal.Log
 	store    *storage.Store
@@ -129,6 +131,9 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	if r.probe == nil {
 		r.probe = func(string) {}
 	}
+	r.repairs = repair.NewRecorder(r.logger)
+	r.config.FS = repair.UnreadableAsCorrupt(config.FS, r.repairs)
+	r.config.Log.Repairs, r.config.Store.Repairs, config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
 	began := env.Now()
 	disk, err := r.openDisk()
 	if err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -155,7 +156,7 @@ func (r *Replica) scrubLog() {
 			u.scrubbing, u.scrubFrom = false, from+vsr.Index(len(entries))
 			if rotten {
 				r.probe("rotten log entry prompts a checkpoint")
-				r.logger.Warn("a log entry has rotted; asking for a checkpoint to supersede it", "entry", from)
+				r.repairs.Record("wal", fmt.Sprintf("entry %d is corrupt; the next checkpoint will supersede it", from))
 				r.askForCheckpoint()
 			}
 			if len(entries) == 0 || u.scrubFrom > through {

@@ -67,7 +67,7 @@ func (d *disk) rotten() bool {
 	if len(d.rots) == 0 {
 		return false
 	}
-	fs := d.fs.Clone()
+	fs := d.contents()
 	for _, r := range d.rots {
 		if content, _ := vfs.ReadFile(fs, r.name); r.inLog() || bytes.Equal(content, r.content) {
 			return true
@@ -123,7 +123,7 @@ func (w *world) rot(m *machine, dir string) bool {
 	}
 	w.note("disk %d rots in %s", m.slot, name)
 	w.probes["sim: rot"]++
-	content, err := vfs.ReadFile(m.disk.fs.Clone(), name)
+	content, err := vfs.ReadFile(m.disk.contents(), name)
 	must(err)
 	m.disk.rots, m.disk.everRotten = append(slices.Clip(m.disk.rots), rot{name, content}), true
 	return true

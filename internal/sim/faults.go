@@ -35,6 +35,8 @@ var faults = append(crashes, []*fault{
 	{"old image", (*world).oldImage},
 	{"rot", (*world).rotDisk},
 	{"rot", (*world).rotDisk},
+	{"unreadable sectors", (*world).unreadableSectors},
+	{"unreadable sectors", (*world).unreadableSectors},
 	{"lying donor", (*world).lie},
 	{"moving target", (*world).movingTarget},
 	{"twin", (*world).twinSlot},

@@ -234,7 +234,7 @@ func (w *world) demandRecovery() {
 	for _, m := range w.machines {
 		// A check of the disk, behind the replica's back, leaves rot to the scrubber.
 		w.demand("all rot is repaired", func() bool {
-			report, err := storage.Verify(m.disk.fs.Clone())
+			report, err := storage.Verify(m.disk.contents())
 			return err == nil && len(report.Problems) == 0
 		})
 		w.demand("every replica serves its whole history", func() bool { return m.process != nil && w.servesHistory(m.process) })

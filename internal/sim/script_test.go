@@ -304,12 +304,12 @@ func (s *script) networkCommand(verb string, words []string) bool {
 
 // aiming reports whether a slot holds the manifest of a checkpoint that it is copying.
 func (s *script) aiming(slot vsr.Slot) bool {
-	report, err := storage.Inspect(s.machines[slot].disk.fs.Clone())
+	report, err := storage.Inspect(s.machines[slot].disk.contents())
 	return err == nil && report.Copying != 0
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {
-	if slices.Contains([]string{"wipe", "restore", "rot", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
+	if slices.Contains([]string{"wipe", "restore", "rot", "unreadable", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
 		s.astray("more disks would have forgotten than the promises allow")
 	}
 	// What the script itself does needs no telling.
@@ -332,6 +332,10 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 		case "rot":
 			for range s.number(words[1]) {
 				s.rot(m, words[0])
+			}
+		case "unreadable":
+			for range s.number(words[1]) {
+				s.makeUnreadable(m, words[0])
 			}
 		case "twin":
 			d := &disk{fs: memfs.New()}

@@ -48,6 +48,7 @@ func TestSeeds(t *testing.T) {
 		"store: a bookmark's open segment was a draft",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
+		"sim: unreadable sector",
 		"sim: entry is dated despite wrong clocks", "sim: history expires by age despite wrong clocks",
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",
 	} {

@@ -82,7 +82,7 @@ func (s *Store) redirectBookmark(ended *sealed) error {
 // Skip moves a store that has just been opened to its last bookmark that the log
 // vouches for, if there is one and all that it needs is sound.
 func (s *Store) Skip(committed func(vsr.Point) bool) error {
-	found, err := checkpoint.Bookmarks(s.fs)
+	found, err := checkpoint.Bookmarks(s.fs, s.options.Repairs)
 	if err != nil || s.machine.lacking != nil {
 		return err
 	}
@@ -93,6 +93,7 @@ func (s *Store) Skip(committed func(vsr.Point) bool) error {
 		}
 		if err = s.skipTo(b); isDamage(err) {
 			s.options.Probe("store: damage on the way to a bookmark")
+			s.options.Repairs.Record(checkpoint.Dir, "a segment that the bookmark needs is damaged; executing the log from the checkpoint")
 			err = s.startOver()
 		}
 		s.view.Store(s.machine.view())

@@ -134,6 +134,7 @@ var mutants = []mutant{
 
 	// Stalls. The last seven were real.
 	{name: "bookmark-outruns-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
+	{name: "second-unwritten-checkpoint", stalls: true, patches: []patch{{"replica/checkpoint.go", `if r.checkpointUnderWay() {`, `if false {`}}},
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},

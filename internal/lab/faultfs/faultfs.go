@@ -132,6 +132,9 @@ func (f *file) opened(err error) (vfs.File, error) {
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.fs.timed(func() error { n, err = f.File.ReadAt(p, offset); return err })
+	if holdsBadSector(p[:n], offset) {
+		return 0, fmt.Errorf("read %s: %w", f.name, unix.EIO)
+	}
 	return n, err
 }
 

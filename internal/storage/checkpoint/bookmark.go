@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -94,7 +95,7 @@ func (b *Bookmark) WriteAfter(last *Bookmark, fs vfs.FS) error {
 }
 
 // Bookmarks returns those on a disk that are intact, newest first.
-func Bookmarks(fs vfs.FS) (found []*Bookmark, err error) {
+func Bookmarks(fs vfs.FS, repairs *repair.Recorder) (found []*Bookmark, err error) {
 	for slot, name := range bookmarkFiles {
 		data, err := vfs.ReadFile(fs, name)
 		if err != nil && !errors.Is(err, iofs.ErrNotExist) {
@@ -102,6 +103,8 @@ func Bookmarks(fs vfs.FS) (found []*Bookmark, err error) {
 		}
 		if b, ok := decodeBookmark(data); ok {
 			b.Slot, found = slot, append(found, b)
+		} else if len(data) > 0 {
+			repairs.Record(name, "ignored a torn or damaged bookmark, which the log makes again")
 		}
 	}
 	slices.SortFunc(found, func(a, b *Bookmark) int {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -31,6 +32,9 @@ type Label struct {
 // ErrNoLabel reports a directory with no intact label.
 var ErrNoLabel = errors.New("no intact ledgerlog label: the directory is blank, damaged or not a replica's")
 
+// errDamagedLabel is the kind of [ErrNoLabel] in which the file exists.
+var errDamagedLabel = fmt.Errorf("%w", ErrNoLabel)
+
 var labelNames = [...]string{"LABEL", "LABEL.copy"}
 
 // Every format keeps the heading and the checksum, so that any release can tell
@@ -44,24 +48,26 @@ const (
 
 // Claim locks a directory for this replica until the result is closed. It labels
 // a blank one, and changes nothing in one that it refuses.
-func Claim(disk vfs.FS, cluster string, slot vsr.Slot) (io.Closer, error) {
+func Claim(disk vfs.FS, cluster string, slot vsr.Slot, repairs *repair.Recorder) (io.Closer, error) {
 	lock, err := disk.Lock()
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("the data directory is in use (%w); stop that process, or give this one a directory of its own", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("locking the data directory: %w", err)
 	}
-	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot}); err != nil {
+	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot}, repairs); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
 
-func label(disk vfs.FS, want Label) error {
-	var absent []string
+func label(disk vfs.FS, want Label, repairs *repair.Recorder) error {
+	var absent, damaged []string
 	for _, name := range labelNames {
 		found, err := readLabel(disk, name)
-		if errors.Is(err, ErrNoLabel) {
+		if errors.Is(err, errDamagedLabel) {
+			damaged = append(damaged, name)
+		} else if errors.Is(err, ErrNoLabel) {
 			absent = append(absent, name)
 		} else if err != nil {
 			return err
@@ -69,10 +75,13 @@ func label(disk vfs.FS, want Label) error {
 			return err
 		}
 	}
-	for _, name := range absent {
+	for _, name := range append(absent, damaged...) {
 		if err := vfs.WriteFileAtomic(disk, name, want.encode()); err != nil {
 			return fmt.Errorf("labelling the data directory: %w", err)
 		}
+	}
+	for _, name := range damaged {
+		repairs.Record(name, "wrote the label again")
 	}
 	// A process that was killed may have left the names unsynced.
 	return disk.SyncDir(".")
@@ -122,14 +131,14 @@ func appendChecksum(text []byte) []byte {
 func decodeLabel(text []byte) (l Label, err error) {
 	body := text[:max(0, len(text)-checksumBytes)]
 	if !bytes.Equal(text, appendChecksum(bytes.Clone(body))) {
-		return Label{}, ErrNoLabel
+		return Label{}, errDamagedLabel
 	}
 	r := bytes.NewReader(body)
 	if _, err = fmt.Fscanf(r, headingLayout, &l.Format); err == nil && l.Format == Format {
 		_, err = fmt.Fscanf(r, ownerLayout, &l.Cluster, &l.Slot)
 	}
 	if err != nil {
-		return Label{}, ErrNoLabel
+		return Label{}, errDamagedLabel
 	}
 	return l, nil
 }

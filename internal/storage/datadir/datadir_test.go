@@ -17,7 +17,7 @@ const cluster = `harbor "line"`
 // claim expects an error that contains want, or none if want is empty.
 func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string) {
 	t.Helper()
-	lock, err := Claim(disk, cluster, slot)
+	lock, err := Claim(disk, cluster, slot, nil)
 	if err == nil {
 		_ = lock.Close()
 	}
@@ -28,7 +28,7 @@ func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string
 
 func TestRefusals(t *testing.T) {
 	disk := memfs.New()
-	lock, err := Claim(disk, cluster, 2)
+	lock, err := Claim(disk, cluster, 2, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +67,7 @@ func TestCrashWhileLabelling(t *testing.T) {
 	for calls := range 20 {
 		disk := memfs.New()
 		disk.FailAfter(calls, syscall.EIO)
-		_, _ = Claim(disk, cluster, 2)
+		_, _ = Claim(disk, cluster, 2, nil)
 		for range 20 {
 			claim(t, disk.Crash(rng), cluster, 2, "")
 		}

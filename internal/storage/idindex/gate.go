@@ -193,6 +193,9 @@ func (x *Index) loadGate(r *run, gates int) error {
 			piece := memory[:int(min(stepBlocks, s.filterBlocks-block))*r.blockBytes]
 			if err := r.read(piece, r.firstFilterBlock(scattered)+int64(i)*s.filterBlocks+block); err != nil {
 				x.freeGate(g)
+				if errors.Is(err, ErrDamaged) {
+					x.disk.repairs.Record(r.path(), dropRemedy)
+				}
 				return err
 			}
 			g.filters[i].copyIn(piece, block)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"path"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
@@ -25,6 +27,8 @@ type Options struct {
 	// Secret should be random. It keys the hashing, so that a client cannot slow the
 	// index down with ids chosen to collide. An index that has runs keeps theirs.
 	Secret uint64
+	// Repairs, if set, is told of each block that is mended and each run that is dropped.
+	Repairs *repair.Recorder
 }
 
 func (o Options) withDefaults() (Options, error) {
@@ -49,7 +53,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{
-		disk:     disk{fs: fs, owner: xxh3.Hash(key[:]), seed: options.Secret, blockBytes: options.BlockBytes, stepBytes: options.StepBytes},
+		disk:     disk{fs: fs, owner: xxh3.Hash(key[:]), seed: options.Secret, blockBytes: options.BlockBytes, stepBytes: options.StepBytes, repairs: options.Repairs},
 		budget:   budget(options.MemoryBytes),
 		gatedIDs: budget(options.MemoryBytes).gatedIDs(),
 		capacity: minTableIDs,
@@ -81,6 +85,9 @@ func (x *Index) recover() error {
 			err = x.adopt(r)
 		}
 		if errors.Is(err, ErrDamaged) {
+			if suffix := path.Ext(names[i]); suffix == runSuffix || suffix == gateSuffix { // not a temporary file
+				x.disk.repairs.Record(directory+"/"+names[i], dropRemedy)
+			}
 			err = x.disk.fs.Remove(directory + "/" + names[i])
 		}
 	}

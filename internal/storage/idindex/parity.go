@@ -1,6 +1,9 @@
 package idindex
 
-import "crypto/subtle"
+import (
+	"crypto/subtle"
+	"fmt"
+)
 
 // A run that is lost takes as long to make again as its segments take to read, and
 // nothing is executed meanwhile. That may be a third of history, for one bad sector.
@@ -50,6 +53,9 @@ func (r *run) mend(block []byte, number int64) error {
 		subtle.XORBytes(block, block, other)
 	}
 	r.stamp(block, number)
-	_, err := r.file.WriteAt(block, number*int64(r.blockBytes))
-	return err
+	if _, err := r.file.WriteAt(block, number*int64(r.blockBytes)); err != nil {
+		return err
+	}
+	r.repairs.Record(r.path(), fmt.Sprintf("made block %d again from parity", number))
+	return nil
 }

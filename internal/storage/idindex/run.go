@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -32,6 +33,7 @@ type disk struct {
 	owner                 uint64 // stands for the log
 	seed                  uint64 // of the ids' hashes
 	blockBytes, stepBytes int
+	repairs               *repair.Recorder
 }
 
 func (d *disk) mode() vfs.Mode {
@@ -64,6 +66,7 @@ type run struct {
 	groups     int64 // of blocks, each with one of parity
 	salt       uint32
 	file       vfs.File
+	repairs    *repair.Recorder
 	readers    sync.WaitGroup // joined under Index.mu, while the run is in use
 
 	neighbourhood        // guarded by Index.mu
@@ -81,7 +84,7 @@ type section struct {
 }
 
 func (d *disk) newRun(s span, sequence uint64, suffix string) *run {
-	r := &run{span: s, sequence: sequence, suffix: suffix, seed: d.seed, blockBytes: d.blockBytes}
+	r := &run{span: s, sequence: sequence, suffix: suffix, seed: d.seed, blockBytes: d.blockBytes, repairs: d.repairs}
 	// Filters are in the machine's byte order, so the other order counts as another version.
 	version := binary.NativeEndian.Uint16([]byte{formatVersion, 0})
 	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.owner+uint64(version)))

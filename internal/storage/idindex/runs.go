@@ -100,6 +100,8 @@ func (x *Index) retire(unwanted func(*run) bool) {
 	x.survey()
 }
 
+const dropRemedy = "dropped this file of the id index, which is made again from the segments"
+
 // dropIfDamaged takes r out of use if err says that it has rotted.
 func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 	if !errors.Is(err, ErrDamaged) {
@@ -110,6 +112,7 @@ func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 	if slices.Contains(x.runs, r) {
 		x.retire(func(each *run) bool { return each == r })
 		x.counters.damaged.Add(1)
+		x.disk.repairs.Record(r.path(), dropRemedy)
 	}
 	return true
 }

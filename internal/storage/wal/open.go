@@ -60,6 +60,9 @@ func (f *Finding) Open(options Options) (*Log, vsr.Disk, error) {
 	if err := l.settle(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
+	if l.control.damaged {
+		options.Repairs.Record(controlName, "wrote every copy of the promise again")
+	}
 	return l, found.disk, nil
 }
 

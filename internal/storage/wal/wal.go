@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -40,6 +41,8 @@ type Options struct {
 	// Secret should be random. It keeps clients from guessing the files' numbers, and so
 	// from writing memos that would pass for frames in a torn entry or a reused file.
 	Secret uint64
+	// Repairs, if set, is told when damage to the control file is repaired.
+	Repairs *repair.Recorder
 }
 
 const (

@@ -20,7 +20,7 @@ func (m *FS) Clone() *FS {
 	twin := func(n *inode) *inode {
 		if twins[n] == nil {
 			n.shared = true
-			twins[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced)}
+			twins[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
 		}
 		return twins[n]
 	}
@@ -70,6 +70,7 @@ func (m *FS) Crash(rng *rand.Rand) *FS {
 	crashed := m.emptyCopy()
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		n := names[name].crash(rng)
+		n.bad = names[name].bad
 		crashed.names[name], crashed.durable[name] = n, n
 		crashed.used += int64(len(n.data))
 	}
@@ -140,20 +141,12 @@ func scramble(rng *rand.Rand, b []byte) {
 func (m *FS) Rot(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool {
-		return len(m.names[name].data) == 0 || match != nil && !match(name)
-	})
-	if len(candidates) == 0 {
+	name, at, ok := m.chooseByte(rng, match)
+	if !ok {
 		return "", false
 	}
-	name = candidates[rng.IntN(len(candidates))]
 	n := m.names[name]
 	n.own()
-	// Padding and prewritten space are zeros, and rot there would test nothing.
-	at := rng.IntN(len(n.data))
-	for try := 0; try < 16 && n.data[at] == 0; try++ {
-		at = rng.IntN(len(n.data))
-	}
 	from := at &^ (SectorSize - 1)
 	sector := n.data[from:min(len(n.data), from+SectorSize)]
 	before := bytes.Clone(sector)
@@ -167,4 +160,22 @@ func (m *FS) Rot(rng *rand.Rand, match func(name string) bool) (name string, ok 
 		n.data[at] ^= 1 << rng.IntN(8)
 	}
 	return name, true
+}
+
+// chooseByte draws a file whose name matches, and an offset in that file.
+func (m *FS) chooseByte(rng *rand.Rand, match func(name string) bool) (name string, at int, ok bool) {
+	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool {
+		return len(m.names[name].data) == 0 || match != nil && !match(name)
+	})
+	if len(candidates) == 0 {
+		return "", 0, false
+	}
+	name = candidates[rng.IntN(len(candidates))]
+	n := m.names[name]
+	// Padding and prewritten space are zeros, and rot there would test nothing.
+	at = rng.IntN(len(n.data))
+	for try := 0; try < 16 && n.data[at] == 0; try++ {
+		at = rng.IntN(len(n.data))
+	}
+	return name, at, true
 }

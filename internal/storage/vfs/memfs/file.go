@@ -17,6 +17,7 @@ type inode struct {
 	shared   bool // with another FS: copy before writing
 	removed  bool
 	unsynced []dataChange
+	bad      badSectors
 }
 
 // A dataChange is a write to [from, to), or a truncation that cut those bytes.
@@ -42,6 +43,7 @@ func (n *inode) change(c dataChange, size int) {
 	}
 	n.unsynced = append(n.unsynced, c)
 	n.data = resized(n.data, size)
+	n.bad = n.bad.without(c.from, c.to)
 }
 
 // resized cuts b, or extends it with zeros.
@@ -91,6 +93,9 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	data := f.node.data
+	if f.node.bad.overlap(int(offset), min(int(offset)+len(p), len(data))) {
+		return 0, f.fail("read", syscall.EIO)
+	}
 	n := copy(p, data[min(offset, int64(len(data))):])
 	if n < len(p) {
 		return n, io.EOF

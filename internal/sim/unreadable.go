@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// contents returns a copy of the disk that reads as a replica would read it.
+func (d *disk) contents() vfs.FS { return repair.UnreadableAsCorrupt(d.fs.Clone(), nil) }
+
+// makeUnreadable gives a latent sector error to a file in a directory, or in any if that
+// is empty. The error uses the fault budget exactly as rot does.
+func (w *world) makeUnreadable(m *machine, dir string) {
+	name, ok := m.disk.fs.MakeAnyUnreadable(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
+	if !ok {
+		return
+	}
+	w.note("disk %d cannot read a sector of %s", m.slot, name)
+	w.probes["sim: unreadable sector"]++
+	content, err := vfs.ReadFile(m.disk.contents(), name)
+	must(err)
+	m.disk.rots, m.disk.everRotten = append(slices.Clip(m.disk.rots), rot{name, content}), true
+}
+
+// unreadableSectors strikes a few sectors, which a running process or the next one meets.
+// Sometimes the sectors become readable again, after a process has done without them.
+func (w *world) unreadableSectors(t *task, m *machine) {
+	if !w.mayForget(m.slot) {
+		return
+	}
+	for range pick(w.rand, 1, 1, 2, 6) {
+		w.makeUnreadable(m, pick(w.rand, "", "wal/", "wal/promise", "blobs/", "blobs/", "index/", "checkpoints/", "LABEL"))
+	}
+	t.sleep(w.aWhile())
+	if w.chance(0.5) {
+		w.crash(t, m)
+	}
+	if w.chance(0.3) {
+		t.sleep(w.aWhile())
+		w.note("disk %d can read all its sectors again", m.slot)
+		m.disk.fs.MakeAllReadable()
+		w.crash(t, m)
+	}
+}

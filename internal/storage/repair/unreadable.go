@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// poison stands in for each byte that the disk cannot read. It is not zero, because zeros
+// are common in sound files, and mean "never written" in some.
+const poison = 0xEB
+
+// UnreadableAsCorrupt wraps a file system so that a latent sector error looks like silent
+// corruption: the read succeeds, and each block that the disk cannot read holds garbage.
+//
+// Every byte that a replica stores is under a checksum. So every reader already detects
+// such a block, gives up no more than it must, and has it repaired. No reader has a second
+// path for read errors, which could come to a different conclusion than the first.
+//
+// Only reads of a file's contents are affected. Any other failure is still an error. In
+// particular a failed write or sync is, since nobody then knows what the disk holds.
+func UnreadableAsCorrupt(disk vfs.FS, recorder *Recorder) vfs.FS { return poisoningFS{disk, recorder} }
+
+type poisoningFS struct {
+	vfs.FS
+	recorder *Recorder
+}
+
+func (fs poisoningFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	return fs.wrap(fs.FS.Create, name, mode)
+}
+
+func (fs poisoningFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	return fs.wrap(fs.FS.Open, name, mode)
+}
+
+func (fs poisoningFS) wrap(open func(string, vfs.Mode) (vfs.File, error), name string, mode vfs.Mode) (vfs.File, error) {
+	file, err := open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return &poisoningFile{file, name, fs.recorder}, nil
+}
+
+type poisoningFile struct {
+	vfs.File
+	name     string // when it was opened
+	recorder *Recorder
+}
+
+func (f *poisoningFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if !isMediaError(err) {
+		return n, err
+	}
+	return f.readEachBlock(p, offset)
+}
+
+// readEachBlock reads a range again, one block at a time. That confines the loss to the
+// bad blocks, and loses nothing if the error was transient.
+func (f *poisoningFile) readEachBlock(p []byte, offset int64) (n int, err error) {
+	size, err := f.Size()
+	if err != nil {
+		return 0, err
+	}
+	for n < len(p) {
+		at := offset + int64(n)
+		blockStart := at - at%vfs.BlockSize
+		part := p[n:min(len(p), int(blockStart+vfs.BlockSize-offset))]
+		got, err := f.File.ReadAt(part, at)
+		if isMediaError(err) {
+			f.recorder.unreadable(block{f.name, blockStart}, err)
+			got, err = fillWithPoison(part, size-at)
+		}
+		n += got
+		if err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+// fillWithPoison imitates a read of a file that has so many bytes left.
+func fillWithPoison(p []byte, bytesLeft int64) (n int, err error) {
+	n = int(min(int64(len(p)), max(bytesLeft, 0)))
+	for i := range n {
+		p[i] = poison
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// isMediaError reports whether a read failed because of what is stored at that place.
+// Linux gives EIO through the page cache. A direct read can give the block layer's own
+// codes: ENODATA for a medium error, and EILSEQ for a failed integrity check. A file
+// system that keeps checksums may give EBADMSG.
+func isMediaError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG
+}
