@@ -17,8 +17,8 @@ A variant stalls the cluster for ever. The scripts `reseated-unawares-then-lost`
 
 ## Why our tests missed it
 
-- **The faults.** The simulator's duplicates arrived within one election timeout of their originals. Its held frames were mostly released after their
-  sender had been wiped. No fault replayed a live process's request, kept that process from hearing of its vacancy, and then forced an election.
+- **The faults.** Nearly all of the simulator's duplicates arrived within one election timeout of their originals, and a frame that it held back
+  was not delivered on time as well. No fault replayed a live process's request, kept that process from hearing of its vacancy, and then forced an election.
 - **The oracle.** It counted an election's votes by the winner's latest roster, as the code does, so it shared the code's assumption. Only the loss itself
   would have shown, and that takes two more rounds of old images.
 - **The argument.** `docs/protocol.md` said that a witness's log is better than the caller's, and did not say why. The missing step is the one that failed:
