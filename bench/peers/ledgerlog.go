@@ -12,11 +12,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 )
 
-// ledgerlog runs with every default, through its command line and public client.
+// ledgerlog runs with every default but plain text for clients, through its command line and public client.
 type ledgerlog struct{}
 
 func (ledgerlog) launch(c *cluster) error {
-	config := []byte("cluster = \"peers\"\ncerts = \"certs\"\n")
+	config := []byte("cluster = \"peers\"\ncerts = \"certs\"\nclients.plaintext = \"loopback\"\n")
 	for replica := range replicas {
 		config = fmt.Appendf(config, "[[replica]]\npeer = %q\nclient = %q\n", c.peer[replica], c.client[replica])
 	}

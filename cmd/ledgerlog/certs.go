@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/dev"
@@ -14,10 +13,12 @@ import (
 type certsVerb struct {
 	Config string `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description, which names the directory to write. By default ./cluster.toml."`
 
-	Create  certsCreateVerb  `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
-	Client  certsClientVerb  `cmd:"" help:"Make or renew one client's certificate."`
-	Replica certsReplicaVerb `cmd:"" help:"Renew one replica's certificate. It needs no restart."`
-	Revoke  certsRevokeVerb  `cmd:"" help:"Revoke every certificate that has so far been made for a client or a replica."`
+	Create   certsCreateVerb   `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
+	Client   certsClientVerb   `cmd:"" help:"Make or renew one client's certificate."`
+	Replica  certsReplicaVerb  `cmd:"" help:"Renew one replica's certificate. It needs no restart."`
+	Revoke   certsRevokeVerb   `cmd:"" help:"Have the cluster refuse every certificate that has so far been made for a client or a replica."`
+	Revoked  certsRevokedVerb  `cmd:"" help:"List the cluster's revocations."`
+	Unrevoke certsUnrevokeVerb `cmd:"" help:"Take a name off that list. Its old certificates are good again."`
 }
 
 type certsCreateVerb struct{}
@@ -72,24 +73,5 @@ func (v *certsReplicaVerb) Run(parent *certsVerb) error {
 		return err
 	}
 	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(v.Slot), cluster.Certs)
-	return nil
-}
-
-type certsRevokeVerb struct {
-	Name string `arg:"" help:"A client's name, or replica-N."`
-}
-
-func (v *certsRevokeVerb) Run(parent *certsVerb) error {
-	cluster, err := findCluster(parent.Config)
-	if err != nil {
-		return err
-	}
-	if err := pki.Revoke(cluster.Certs, v.Name); err != nil {
-		return err
-	}
-	fmt.Printf(`Added %s to %s.
-Copy that file beside every replica's ca.crt. Within seconds each closes that holder's connections,
-and refuses new ones. A certificate that you make for the same name from now on is good.
-`, v.Name, filepath.Join(cluster.Certs, pki.RevokedFile))
 	return nil
 }

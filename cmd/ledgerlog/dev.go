@@ -22,7 +22,7 @@ type devVerb struct {
 }
 
 func (v *devVerb) connect() (*client.Client, error) {
-	t := target{Config: filepath.Join(v.Dir, dev.ConfigName), Timeout: time.Minute}
+	t := target{Config: filepath.Join(v.Dir, dev.ConfigName), access: access{Timeout: time.Minute}}
 	return t.connect(pki.RoleAdmin)
 }
 

@@ -1,10 +1,16 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 
+	"golang.org/x/term"
+
+	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
@@ -17,8 +23,9 @@ type setVerb struct {
 
 // Both limits are required, so that changing one never silently lifts the other.
 type retentionVerb struct {
-	Size config.Size     `required:"" placeholder:"SIZE" help:"Such as 2TB; 0 for no limit."`
-	Age  config.Duration `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`
+	Size config.SizeWithUnit `required:"" placeholder:"SIZE" help:"With its unit, such as 2TB; 0 for no limit."`
+	Age  config.Duration     `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`
+	Yes  bool                `help:"Go on without asking, even if this deletes history or shortens the duplicate window."`
 	target
 }
 
@@ -28,12 +35,15 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	if err := c.SetRetention(ctx, int64(v.Size), v.Age.Duration); err != nil {
+	err = c.ShortenRetention(ctx, int64(v.Size), v.Age.Duration, func(impact string) bool { return v.confirm(ctx, impact) })
+	if errors.Is(err, client.ErrUnconfirmed) && !errors.Is(err, client.ErrUnknown) {
+		return errors.New("nothing was changed: to confirm, run the command again with --yes")
+	} else if err != nil {
 		return err
 	}
 	var limits []string
 	if v.Size != 0 {
-		limits = append(limits, "beyond the newest "+v.Size.String())
+		limits = append(limits, "beyond the newest "+config.Size(v.Size).String())
 	}
 	if v.Age.Duration != 0 {
 		limits = append(limits, "older than "+v.Age.String())
@@ -44,6 +54,26 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 		fmt.Printf("History now expires when it is %s.\n", strings.Join(limits, " or "))
 	}
 	return nil
+}
+
+// confirm shows what a change would delete, and asks the operator if there is a terminal.
+func (v *retentionVerb) confirm(ctx context.Context, impact string) bool {
+	fmt.Fprintf(os.Stderr, "%s.\n", impact)
+	if v.Yes || !term.IsTerminal(int(os.Stdin.Fd())) {
+		return v.Yes
+	}
+	fmt.Fprint(os.Stderr, `Type "yes" to go on: `)
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answer <- line
+	}()
+	select {
+	case line := <-answer:
+		return strings.TrimSpace(line) == "yes"
+	case <-ctx.Done():
+		return false
+	}
 }
 
 type accountsVerb struct {

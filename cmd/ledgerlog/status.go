@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/monitor"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -99,7 +100,14 @@ func (v *statusVerb) serve(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	page := monitor.Page(func(ctx context.Context) status.Overview { return survey(ctx, c, watchPeriod) })
-	server := &http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second}
+	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := api.CheckPlaintext(r, true); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		page.ServeHTTP(w, r)
+	})
+	server := &http.Server{Handler: guarded, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	fmt.Printf("The status page is at http://%v/ until you press Ctrl-C.\n", listener.Addr())
 	if err := server.Serve(listener); ctx.Err() == nil {

@@ -17,7 +17,12 @@ const devDir = ".ledgerlog-dev"
 
 // A target is the flags by which a verb finds its cluster.
 type target struct {
-	Config         string        `group:"Which cluster:" short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml, or else that of the dev cluster in ./${dev_dir}."`
+	Config string `group:"Which cluster:" short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml, or else that of the dev cluster in ./${dev_dir}."`
+	access
+}
+
+// access is the flags of a target but for its description, which some verbs have already.
+type access struct {
 	Address        []string      `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
 	Certs          string        `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
 	As             string        `group:"Which cluster:" env:"LEDGERLOG_AS" placeholder:"NAME" help:"The certificate to use. By default the least of read, write and admin that is there and will do."`

@@ -99,6 +99,9 @@ var attempts = map[pki.Role]map[string]attempt{
 		"json init":      overHTTP("/ledgerlog.v1.AdminService/Init"),
 		"json retention": overHTTP("/ledgerlog.v1.AdminService/SetRetention"),
 		"json accounts":  overHTTP("/ledgerlog.v1.AdminService/SetMaxAccounts"),
+		"json settings":  overHTTP("/ledgerlog.v1.AdminService/GetSettings"),
+		"json revoke":    overHTTP("/ledgerlog.v1.AdminService/Revoke"),
+		"json unrevoke":  overHTTP("/ledgerlog.v1.AdminService/Unrevoke"),
 		"json ceiling":   overHTTP("/ledgerlog.v1.AdminService/SetRebuildCeiling"),
 		"client retention": overClient(func(ctx context.Context, c *client.Client) error {
 			return c.SetRetention(ctx, 0, 0)

@@ -57,6 +57,9 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_ID_CONFLICT:     connect.CodeAlreadyExists,
 	pb.Reason_REASON_ALREADY_FOUNDED: connect.CodeAlreadyExists,
 	pb.Reason_REASON_WRONG_FOUNDER:   connect.CodeFailedPrecondition,
+
+	pb.Reason_REASON_SETTINGS_CONFLICT: connect.CodeAborted,
+	pb.Reason_REASON_UNCONFIRMED:       connect.CodeFailedPrecondition,
 }
 
 // rpcError carries a failure as the error of a remote call.

@@ -120,8 +120,9 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 
 	// A renewal hides the leaked certificate from whoever revokes it.
 	d.must(pki.IssueClient(d.certs, "write", pki.RoleWrite))
-	d.must(pki.Revoke(d.certs, "write"))
-	d.must(d.own.Reload())
+	latest, err := pki.ReadCertificate(d.certs, "write")
+	d.must(err)
+	d.own.Enforce(pki.Revocations{"write": pki.CutoffAfter(latest)})
 	if d.replica.Log.Commit(transfers(1, 0)); countAlive(theirs) > 0 || tail.Receive() || !alive(bystander) {
 		t.Error("the wrong connections are open")
 	}

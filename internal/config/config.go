@@ -56,20 +56,20 @@ type Plaintext string
 
 // The choices.
 const (
-	PlaintextLoopback Plaintext = "loopback" // if the port is bound to a loopback address; the default
-	PlaintextNever    Plaintext = "never"
+	PlaintextLoopback Plaintext = "loopback" // if the client address is a loopback one, as listed and as bound
+	PlaintextNever    Plaintext = "never"    // the default
 	PlaintextAnywhere Plaintext = "anywhere"
 )
 
 // Log holds what all replicas must agree on. It is read once, by `init`, which
 // writes it into the log. `ledgerlog set` can change retention and MaxAccounts later.
 type Log struct {
-	SegmentSize        Size     `toml:"segment_size,omitempty"`
-	CheckpointInterval Size     `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
-	ChunkSize          Size     `toml:"chunk_size,omitempty"`          // the unit of copying and repair
-	RetainSize         Size     `toml:"retain_size,omitempty"`         // zero keeps everything
-	RetainAge          Duration `toml:"retain_age,omitempty"`          // likewise
-	MaxAccounts        int64    `toml:"max_accounts,omitempty"`
+	SegmentSize        Size         `toml:"segment_size,omitempty"`
+	CheckpointInterval Size         `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
+	ChunkSize          Size         `toml:"chunk_size,omitempty"`          // the unit of copying and repair
+	RetainSize         SizeWithUnit `toml:"retain_size,omitempty"`         // zero keeps everything
+	RetainAge          Duration     `toml:"retain_age,omitempty"`          // likewise
+	MaxAccounts        int64        `toml:"max_accounts,omitempty"`
 }
 
 // Storage bounds what one replica uses.

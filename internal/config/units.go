@@ -59,6 +59,21 @@ func (s Size) String() string {
 	return strconv.FormatInt(int64(s)/best.bytes, 10) + best.suffix
 }
 
+// A SizeWithUnit is a [Size] that may not be a bare number, except 0. It is for limits
+// that delete data, where "2" for "2TB" would be a disaster.
+type SizeWithUnit Size
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (s *SizeWithUnit) UnmarshalText(text []byte) error {
+	if number, err := strconv.ParseFloat(string(text), 64); err == nil && number != 0 {
+		return fmt.Errorf(`%q has no unit; write a size such as "64MiB" or "2TB", or 0 for no limit`, text)
+	}
+	return (*Size)(s).UnmarshalText(text)
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (s SizeWithUnit) MarshalText() ([]byte, error) { return Size(s).MarshalText() }
+
 // A Duration is written as "250ms" or "36h". It is a struct so that a bare
 // number, whose unit would be a guess, is refused.
 type Duration struct{ time.Duration }

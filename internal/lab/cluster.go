@@ -179,6 +179,9 @@ func (c *cluster) writeConfig(m *member) error {
 		Name: clusterName, Certs: c.workspace.path("certs"), Clients: settings.Clients,
 		Protocol: settings.Protocol, Log: settings.Log, Storage: settings.Storage, Rebuild: settings.Rebuild, Debug: settings.Debug,
 	}
+	if !c.scenario.ClientTLS && file.Clients.Plaintext == "" {
+		file.Clients.Plaintext = config.PlaintextLoopback
+	}
 	if len(c.options.Profile) > 0 {
 		file.Debug.Pprof = m.pprof
 	}

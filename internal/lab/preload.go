@@ -189,7 +189,9 @@ func (r recipe) fill(f *filler) error {
 			break
 		}
 	}
-	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, r.Settings.Encode()); err != nil {
+	wanted := f.store.State().Settings.Successor(0)
+	wanted.CheckpointBytes = r.Settings.CheckpointBytes
+	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, wanted.Encode()); err != nil {
 		return err
 	}
 	return f.apply(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)

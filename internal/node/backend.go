@@ -110,7 +110,7 @@ func (n *Node) Found(ctx context.Context, settings storage.Settings) (vsr.LogID,
 	return n.LogID(), err
 }
 
-// Configure commits new settings for the whole cluster.
+// Configure is [replica.Replica.Configure].
 func (n *Node) Configure(ctx context.Context, settings storage.Settings) error {
 	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })
 }
@@ -136,8 +136,23 @@ func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 	}
 }
 
-// Settings returns the cluster's settings, as far as this replica has executed.
-func (n *Node) Settings() storage.Settings {
+// Settings is [replica.Replica.ReadSettings].
+func (n *Node) Settings(ctx context.Context) (storage.Settings, error) {
+	read := make(chan storage.Settings, 1)
+	err := n.await(ctx, func(done func(error)) {
+		n.replica.ReadSettings(func(settings storage.Settings, err error) {
+			read <- settings
+			done(err)
+		})
+	})
+	if err != nil {
+		return storage.Settings{}, err
+	}
+	return <-read, nil
+}
+
+// RetentionImpact is [replica.Replica.RetentionImpact].
+func (n *Node) RetentionImpact(next storage.Settings) storage.RetentionImpact {
 	defer crashOnPanic()
-	return n.replica.Store().State().Settings
+	return n.replica.RetentionImpact(next)
 }

@@ -58,6 +58,7 @@ type Node struct {
 	tickDue, quit bool
 	ticks         int
 	position      ledger.Position
+	revoker       revoker
 
 	done chan struct{}
 	err  error // set before done is closed
@@ -89,6 +90,8 @@ func Start(config Config) (*Node, error) {
 	if n.replica, err = replica.Open(config.Replica, env{n}); err != nil {
 		return nil, err
 	}
+	n.revoker = revoker{credentials: config.Credentials, logger: config.Replica.Logger}
+	n.revoker.follow(n.replica.Store())
 	n.transport, err = transport.New(transport.Config{
 		Self: config.Replica.Slot, Addresses: config.PeerAddresses, Listener: config.PeerListener,
 		Credentials: config.Credentials, Logger: config.Replica.Logger,
@@ -160,6 +163,7 @@ func (n *Node) endTurn() bool {
 		n.ticks++
 	}
 	n.replica.Flush()
+	n.revoker.follow(n.replica.Store())
 	n.full.Store(n.replica.Full())
 	if n.tickDue && n.ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()

@@ -155,11 +155,10 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 	}
 	template.Subject = pkix.Name{Organization: []string{id.Cluster}, CommonName: id.Name}
 	template.URIs, template.KeyUsage = []*url.URL{uri}, x509.KeyUsageDigitalSignature
-	revoked, err := readRevocations(a.dir)
-	if err != nil {
-		return err
+	// A renewal is dated after what it replaces, so that a revocation can tell the two apart.
+	if replaced, err := ReadCertificate(a.dir, id.Name); err == nil {
+		template.NotBefore = replaced.NotBefore.Add(time.Second)
 	}
-	template.NotBefore = revoked[id.Name]
 	pair, err := sign(a.root, holderYears, template)
 	if err != nil {
 		return fmt.Errorf("signing the certificate of %v: %w", id, err)

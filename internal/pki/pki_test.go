@@ -192,19 +192,13 @@ func TestRevocation(t *testing.T) {
 	guard("closed", leaked)()
 	guard("bystander", bystander)
 
-	// The list takes effect although the replica's own files are broken, and stays in effect when it is.
-	check(t, Revoke(dir, "a shop"))
-	check(t, os.WriteFile(filepath.Join(dir, "replica-0.key"), nil, 0o600))
-	if err := server.Reload(); err == nil {
-		t.Error("a broken key went unremarked")
+	revoke := func(at *Credentials, name string) {
+		latest, err := ReadCertificate(dir, name)
+		check(t, err)
+		at.Enforce(Revocations{name: CutoffAfter(latest)})
 	}
+	revoke(server, "a shop")
 	guard("late", leaked)
-	list, err := os.ReadFile(filepath.Join(dir, RevokedFile))
-	check(t, err)
-	check(t, os.WriteFile(filepath.Join(dir, RevokedFile), []byte("\nshop\n"), 0o600))
-	if err := server.Reload(); err == nil || !strings.Contains(err.Error(), "line 2") {
-		t.Errorf("got %v for a broken list", err)
-	}
 	if err := handshake(t, leaked.ClientConfig(), server.ServerConfig()); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("got %v for a revoked certificate", err)
 	}
@@ -212,23 +206,34 @@ func TestRevocation(t *testing.T) {
 		t.Errorf("these were cut off: %v", cuts)
 	}
 
-	// A second revocation, within the same second, catches the replacement.
-	check(t, os.WriteFile(filepath.Join(dir, RevokedFile), list, 0o600))
+	// A replacement that is made at once is good, and a second revocation catches it.
 	check(t, IssueClient(dir, "a shop", RoleWrite))
 	replacement := load(t, dir, "a shop")
 	check(t, handshake(t, replacement.ClientConfig(), server.ServerConfig()))
-	check(t, Revoke(dir, "a shop"))
-	_ = server.Reload()
+	revoke(server, "a shop")
 	if handshake(t, replacement.ClientConfig(), server.ServerConfig()) == nil {
 		t.Error("the replacement outlived its revocation")
 	}
 
-	// A client that has the list refuses a revoked replica.
-	check(t, Revoke(dir, ReplicaName(0)))
-	if err := handshake(t, load(t, dir, "read").ClientConfig(), server.ServerConfig()); !errors.Is(err, ErrUntrusted) {
+	// Whoever dials with the list refuses a revoked replica.
+	revoke(bystander, ReplicaName(0))
+	if err := handshake(t, bystander.ClientConfig(), server.ServerConfig()); !errors.Is(err, ErrUntrusted) {
 		t.Errorf("got %v from a revoked replica", err)
 	}
-	if Revoke(dir, "a typo") == nil {
-		t.Error("a name that was never issued was revoked")
+	if _, err := ReadCertificate(dir, "a typo"); err == nil {
+		t.Error("a name that was never issued has a certificate")
+	}
+}
+
+func TestACutoffCanSpareARenewalMadeInTheSameSecond(t *testing.T) {
+	dir := generate(t, "test")
+	old, err := ReadCertificate(dir, "write")
+	check(t, err)
+	check(t, IssueClient(dir, "write", RoleWrite))
+	renewed, err := ReadCertificate(dir, "write")
+	check(t, err)
+	list := Revocations{"write": renewed.NotBefore}
+	if list.Check(old) == nil || list.Check(renewed) != nil {
+		t.Errorf("got %v for the old certificate, and %v for its renewal", list.Check(old), list.Check(renewed))
 	}
 }

@@ -28,6 +28,7 @@ type horizon struct {
 	// The log ages between entries too, while it has a primary.
 	applied   vsr.Index     // the last entry executed, as of the last tick or later
 	idleSince time.Duration // the running time when that changed, or when a primary was last missing
+	logAge    atomic.Int64  // in nanoseconds, as of the last tick or later
 }
 
 // Horizon returns the position that requests should name now. It may be called from
@@ -42,7 +43,9 @@ func (r *Replica) renewHorizon() {
 	if applied.Index != h.applied || applied.Index < r.state.Commit.Index || !r.state.InTouch {
 		h.applied, h.idleSince = applied.Index, running
 	}
-	h.own = r.store.Horizon(applied.Age + running - h.idleSince)
+	age := applied.Age + running - h.idleSince
+	h.logAge.Store(int64(age))
+	h.own = r.store.Horizon(age)
 	h.recommended.Store(uint64(max(h.own, h.heard)))
 }
 

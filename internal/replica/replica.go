@@ -111,7 +111,8 @@ type Replica struct {
 	replies   []reply
 	counters  status.Counters
 	events    []status.Event
-	lastView  vsr.View // the last in which a primary was heard
+	lastView  vsr.View  // the last in which a primary was heard
+	seatedAt  vsr.Index // what was committed when this incarnation began to vote
 
 	stopping bool
 	err      error

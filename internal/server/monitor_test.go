@@ -102,7 +102,7 @@ func TestMetricsAndThePageNeedTheReadRole(t *testing.T) {
 
 func TestMetricsCountCommitsAndBackEveryAlert(t *testing.T) {
 	c := found(t)
-	pinned, err := client.New(client.Options{Addresses: c.config.ClientAddresses()[:1], Timeout: 2 * time.Minute})
+	pinned, err := client.New(client.Options{Addresses: c.config.ClientAddresses()[:1], TLS: c.holding(c.config.Certs, "write"), Timeout: 2 * time.Minute})
 	c.must(err)
 	defer pinned.Close()
 	_, err = pinned.OpenAccount(t.Context(), client.NewID(), "EUR", 0)

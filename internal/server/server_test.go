@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -171,22 +170,5 @@ func TestTheCertificateMustMatchTheConfiguration(t *testing.T) {
 	cluster := &config.Cluster{Name: "test", Certs: certs, Replicas: make([]config.Replica, 3)}
 	if err := Run(t.Context(), Options{Config: cluster, Dir: t.TempDir()}); err == nil || !strings.Contains(err.Error(), `cluster "other"`) {
 		t.Errorf("got %v", err)
-	}
-}
-
-type boundTo struct {
-	net.Listener
-	ip net.IP
-}
-
-func (b boundTo) Addr() net.Addr { return &net.TCPAddr{IP: b.ip, Port: 7400} }
-
-func TestPlainTextNeedsLoopbackOrSayingSo(t *testing.T) {
-	for ip, local := range map[string]bool{"127.0.0.1": true, "::1": true, "0.0.0.0": false, "::": false, "192.0.2.1": false} {
-		port := boundTo{ip: net.ParseIP(ip)}
-		if allowsPlaintext("", port) != local || allowsPlaintext(config.PlaintextLoopback, port) != local ||
-			allowsPlaintext(config.PlaintextNever, port) || !allowsPlaintext(config.PlaintextAnywhere, port) {
-			t.Errorf("wrong on %s", ip)
-		}
 	}
 }

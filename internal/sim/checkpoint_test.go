@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -24,8 +25,7 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 		}, 1},
 		"slow execution after a change of settings": {func(c *crush) {
 			slowExecution(c)
-			p := c.primary()
-			p.input(func() { p.replica.Configure(c.plan.settings, func(error) {}) })
+			c.sendSettingsChange(c.primary(), c.newSettingsChange(func(*storage.Settings) {}))
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -47,6 +46,7 @@ var faults = append(crashes, []*fault{
 	{"wrong clocks", (*world).wrongClocks},
 	{"all clocks jump", (*world).allClocksJump},
 	{"operator", (*world).meddle},
+	{"resent settings", (*world).resendSettings},
 	{"ambush", (*world).ambushPhase},
 	{"ambush", (*world).ambushPhase},
 	{"amnesia", (*world).amnesiaTrap},
@@ -356,12 +356,7 @@ func (w *world) meddle(_ *task, m *machine) {
 	case 0:
 		w.found(p)
 	case 1:
-		settings := drawSettings(w.rand)
-		if w.chance(0.3) {
-			settings = storage.Settings{MaxAccounts: int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))}
-		}
-		w.note("%v is given the settings %+v", p, settings)
-		p.input(func() { p.replica.Configure(settings, func(error) {}) })
+		w.sendSettingsChange(p, w.newSettingsChange(w.editSettings))
 	case 2:
 		ceiling := pick[int64](w.rand, 0, 16<<10, 64<<10)
 		p.input(func() { p.replica.SetRebuildCeiling(ceiling) })

@@ -173,6 +173,7 @@ func (w *world) observe(p *process) {
 			p.voted = true
 		}
 	}
+	w.checkRevocations(p)
 	w.checkAnswers()
 }
 

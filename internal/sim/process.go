@@ -39,6 +39,8 @@ type process struct {
 	fs      *memfs.FS
 	replica *replica.Replica
 
+	settingsAtStart uint64 // the version that was committed when it started
+
 	rivalled bool // its slot has had a second live process
 	dead     bool
 	stopping bool     // it has been asked to
@@ -93,6 +95,7 @@ func (w *world) start(m *machine, fuse int) {
 		w: w, machine: m, slot: m.slot, disk: m.disk, fs: m.disk.fs,
 		cramped: m.cramped, offset: pick(w.rand, -w.now, 0, w.span(time.Hour)),
 	}
+	p.settingsAtStart = w.committedSettings().Version
 	m.process = p
 	for other := range w.running {
 		if other.slot == p.slot && other != p {

@@ -44,6 +44,8 @@ func TestSeeds(t *testing.T) {
 		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"old retry is refused without the rest of its request",
+		"sim: late or repeated change of settings commits", "sim: change of settings is told of a conflict",
+		"sim: replaced change of settings is told that it was made",
 		"store: skipped to a bookmark", "store: bookmark passed over",
 		"store: a bookmark's open segment was a draft",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",

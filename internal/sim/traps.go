@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -106,9 +107,8 @@ func (w *world) compact(t *task, checkpoints int) {
 			t.sleep(election)
 			continue
 		}
-		settings := w.oracle.truth.witness.State().Settings
 		r := w.write(p, w.newOperation(), w.newOperation(), w.newOperation())
-		p.input(func() { p.replica.Configure(settings, func(error) {}) })
+		w.sendSettingsChange(p, w.newSettingsChange(func(*storage.Settings) {}))
 		t.await(election, func() bool { return r.ended })
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -75,11 +74,6 @@ func (w *world) execute(e *vsr.Entry) {
 		}
 		w.committed(op, t.execute(op, e.Time, t.oldest()))
 	}
-	if e.Kind == vsr.KindFounding || e.Kind == vsr.KindSettings {
-		settings, err := storage.DecodeSettings(e.Body)
-		must(err)
-		t.limit = cmp.Or(settings.MaxAccounts, t.limit)
-	}
 	for done := 0; done == 0; {
 		var err error
 		done, _, err = t.witness.Apply([]*vsr.Entry{e}, false)
@@ -88,6 +82,10 @@ func (w *world) execute(e *vsr.Entry) {
 	}
 	before, state := t.after[len(t.after)-1], t.witness.State()
 	t.after = append(t.after, state)
+	if e.Kind == vsr.KindSettings {
+		w.executeSettings(e, before.Settings, state.Settings)
+	}
+	t.limit = state.Settings.MaxAccounts
 	if state.Position != t.position() {
 		violate(exactlyOnce, "entry %v takes the store to position %d, and the model to %d", e.Point, state.Position, t.position())
 	}

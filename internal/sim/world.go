@@ -38,6 +38,8 @@ type world struct {
 	oracle  oracle
 	clients clients
 
+	settingsChanges settingsChanges
+
 	probes map[string]int
 	digest *xxh3.Hasher // of every frame, so of nearly all that happens
 	trace  tracer

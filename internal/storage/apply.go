@@ -142,7 +142,7 @@ func (s *Store) execute() (count int) {
 		m.advance(e.Entry, e.abridged)
 		settings := m.settings
 		if e.settings != nil {
-			settings = settings.Amend(*e.settings)
+			settings = settings.after(e.Kind, *e.settings)
 		}
 		checkpointed = m.checkpointDue(e.Kind)
 		if size := m.open.Span().Size; size >= m.settings.SegmentBytes || checkpointed && size > 0 {

@@ -69,8 +69,10 @@ type truth struct {
 	blobs   map[blob.Ref][]byte // all that it ever wrote
 }
 
-func randomSettings(rng *rand.Rand) []byte {
-	s := Settings{SegmentBytes: 64 << rng.IntN(8), CheckpointBytes: 2048 << rng.IntN(4), ChunkBytes: 64 << rng.IntN(4)}
+// randomSettings returns s with new sizes and a new retention, encoded.
+func randomSettings(rng *rand.Rand, s Settings) []byte {
+	s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes = 64<<rng.IntN(8), 2048<<rng.IntN(4), 64<<rng.IntN(4)
+	s.RetainBytes, s.RetainAge = 0, 0
 	if rng.IntN(2) == 0 {
 		s.RetainBytes = 256 << rng.IntN(6)
 	}
@@ -90,12 +92,14 @@ func makeTruth(t *testing.T, rng *rand.Rand, reached map[string]int) *truth {
 		var ops []ledger.Op
 		switch draw := rng.IntN(40); {
 		case i == 0:
-			e = log.next(vsr.KindFounding, randomSettings(rng))
+			e = log.next(vsr.KindFounding, randomSettings(rng, Settings{}))
 		case draw == 0:
-			e = log.next(vsr.KindSettings, randomSettings(rng))
+			e = log.next(vsr.KindSettings, randomSettings(rng, s.State().Settings.Successor(ChangeID(i))))
 		case draw == 4 && rng.IntN(4) == 0:
 			m.limit = 1 + rng.Int64N(int64(load.accounts))
-			e = log.next(vsr.KindSettings, Settings{MaxAccounts: m.limit}.Encode())
+			next := s.State().Settings.Successor(ChangeID(i))
+			next.MaxAccounts = m.limit
+			e = log.next(vsr.KindSettings, next.Encode())
 		case draw < 4 || i == 99:
 			e = log.next([]vsr.Kind{vsr.KindCheckpoint, vsr.KindNoop, vsr.KindSeat}[i%3], nil)
 		default:

@@ -11,9 +11,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// Settings decide where segments and checkpoints fall and what is retained. All
-// replicas must agree on them, so they travel through the log, as the body of
-// the founding entry and of settings entries.
+// Settings decide where segments and checkpoints fall, what is retained and which
+// certificates are refused. All replicas must agree on them, so they travel through
+// the log, as the body of the founding entry and of settings entries, and every
+// checkpoint holds them.
+//
+// A change is a compare-and-set on Version. See [Settings.Successor].
 type Settings struct {
 	// SegmentBytes ends a segment with the entry that brings it to this size.
 	SegmentBytes int64
@@ -29,34 +32,25 @@ type Settings struct {
 	// time of day do not affect. Either limit is enough.
 	RetainAge time.Duration
 	// MaxAccounts is how many may be opened, since all are in memory. Zero means
-	// [DefaultMaxAccounts]. See [Settings.Amend] for how it is changed.
+	// [DefaultMaxAccounts].
 	MaxAccounts int64
+	// Revoked lists the certificates that replicas refuse.
+	Revoked Revocations
+
+	// Version is 1 when the cluster is founded, and each change adds 1.
+	Version uint64
+	// changes names the changes that made the latest versions, newest first.
+	changes [rememberedChanges]ChangeID
 }
 
 // DefaultMaxAccounts take 6.6 GB.
 const DefaultMaxAccounts = 100_000_000
 
-// Settings are in the first format unless they need the second, which adds MaxAccounts.
-// So a release that knows only the first writes the same checkpoints.
-const firstSettingsVersion, settingsVersion = 1, 2
+// settingsFormat is the first byte of encoded settings.
+const settingsFormat = 3
 
 // AccountLimit returns how many accounts may be opened.
 func (s Settings) AccountLimit() int64 { return cmp.Or(s.MaxAccounts, DefaultMaxAccounts) }
-
-// Amend returns the settings that follow an entry. One without MaxAccounts leaves that as
-// it is, and one with nothing else leaves the rest, so neither kind can undo the other.
-func (s Settings) Amend(entry Settings) Settings {
-	limit := cmp.Or(entry.MaxAccounts, s.MaxAccounts)
-	if !entry.onlyLimitsAccounts() {
-		s = entry
-	}
-	s.MaxAccounts = limit
-	return s
-}
-
-func (s Settings) onlyLimitsAccounts() bool {
-	return s.MaxAccounts != 0 && s == Settings{MaxAccounts: s.MaxAccounts}
-}
 
 // DefaultSettings keep everything for ever.
 func DefaultSettings() Settings {
@@ -67,8 +61,6 @@ func DefaultSettings() Settings {
 func (s Settings) Validate() error {
 	if s.MaxAccounts < 0 || s.MaxAccounts > math.MaxUint32 {
 		return fmt.Errorf("the limit of %d accounts is out of range: choose one from 1 to %d", s.MaxAccounts, uint32(math.MaxUint32))
-	} else if s.onlyLimitsAccounts() {
-		return nil
 	}
 	for _, limit := range [...]struct {
 		name               string
@@ -92,13 +84,14 @@ func (s Settings) Validate() error {
 
 // Encode returns the body of an entry that sets s.
 func (s Settings) Encode() []byte {
-	b := []byte{firstSettingsVersion}
-	for _, field := range [...]int64{s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, int64(s.RetainAge)} {
+	b := []byte{settingsFormat}
+	for _, field := range [...]int64{s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, int64(s.RetainAge), s.MaxAccounts} {
 		b = binary.AppendVarint(b, field)
 	}
-	if s.MaxAccounts != 0 {
-		b[0] = settingsVersion
-		b = binary.AppendVarint(b, s.MaxAccounts)
+	b = wire.AppendBytes(b, []byte(s.Revoked.encoded))
+	b = binary.AppendUvarint(b, s.Version)
+	for _, id := range s.changes[:s.changeCount()] {
+		b = binary.AppendUvarint(b, uint64(id))
 	}
 	return b
 }
@@ -106,16 +99,16 @@ func (s Settings) Encode() []byte {
 // DecodeSettings decodes and validates what [Settings.Encode] wrote.
 func DecodeSettings(b []byte) (Settings, error) {
 	r := wire.NewReader(b)
-	version := r.Byte()
-	if r.Err() == nil && version != firstSettingsVersion && version != settingsVersion {
-		return Settings{}, fmt.Errorf("settings have format version %d, not %d: %w", version, settingsVersion, wire.ErrUnknownFormat)
+	if format := r.Byte(); r.Err() == nil && format != settingsFormat {
+		return Settings{}, fmt.Errorf("settings have format version %d, not %d: %w", format, settingsFormat, wire.ErrUnknownFormat)
 	}
 	s := Settings{
 		SegmentBytes: r.Varint(), CheckpointBytes: r.Varint(), ChunkBytes: r.Varint(),
-		RetainBytes: r.Varint(), RetainAge: time.Duration(r.Varint()),
+		RetainBytes: r.Varint(), RetainAge: time.Duration(r.Varint()), MaxAccounts: r.Varint(),
+		Revoked: readRevocations(r), Version: r.Uvarint(),
 	}
-	if version == settingsVersion {
-		s.MaxAccounts = r.Varint()
+	for i := range s.changeCount() {
+		s.changes[i] = ChangeID(r.Uvarint())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

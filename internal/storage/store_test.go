@@ -47,7 +47,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "43ee75c44640d5388cd6858439729311400a972d4ce98321d8b340c00c71a761"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "785526e70cc11fb8116c0600129387e3dc55a5b6c69740cbf45315e3d88d7045"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }
@@ -274,7 +274,7 @@ func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	for want, e := range map[string]*vsr.Entry{
 		"does not follow": stranger.next(vsr.KindNoop, nil),
 		"malformed":       (&chain{head: log.head}).next(vsr.KindOperations, append(new(opening(5)).Append(nil), 9)),
-		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{settingsVersion + 1}),
+		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{settingsFormat + 1}),
 	} {
 		if done, _, err := s.Apply([]*vsr.Entry{e}, true); done != 0 || err == nil || !strings.Contains(err.Error(), want) || s.State() != before {
 			t.Errorf("did %d entries, %v; want %q", done, err, want)

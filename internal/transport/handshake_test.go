@@ -205,8 +205,9 @@ func TestRealSockets(t *testing.T) {
 func TestARevokedPeerIsCutOffBothWays(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		a, b := n.pair()
-		check(t, pki.Revoke(n.certs, pki.ReplicaName(1)))
-		check(t, a.config.Credentials.Reload())
+		latest, err := pki.ReadCertificate(n.certs, pki.ReplicaName(1))
+		check(t, err)
+		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): pki.CutoffAfter(latest)})
 		pass(5 * time.Second)
 		a.Send(1, []byte("secret"))
 		b.Send(0, []byte("forgery"))

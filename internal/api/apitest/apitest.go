@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -34,6 +35,8 @@ func Certificates(t testing.TB, cluster string) (string, *pki.Credentials) {
 
 // A Log commits each id once. It applies every transfer, whatever the balances.
 type Log struct {
+	settings atomic.Pointer[storage.Settings] // nil until they are changed
+
 	id vsr.LogID
 
 	mu       sync.Mutex
@@ -186,7 +189,6 @@ type Replica struct {
 	held     []func()
 	requests int
 	ops      int
-	settings storage.Settings
 	ceiling  int64
 }
 
@@ -292,7 +294,8 @@ func (r *Replica) Tail(ctx context.Context, from ledger.Position, _ int) ([]ledg
 func (r *Replica) Status() status.Replica {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: r.settings.RetainBytes, RetainAge: r.settings.RetainAge}
+	settings := r.Log.currentSettings()
+	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
 	report.Rebuild.Ceiling = r.ceiling
 	switch r.mood {
 	case Recovering:
@@ -316,20 +319,9 @@ func (r *Replica) Window() (horizon, last ledger.Position) {
 // LogID implements api.Backend.
 func (r *Replica) LogID() vsr.LogID { return r.Log.id }
 
-// Settings implements api.Backend.
-func (r *Replica) Settings() storage.Settings { return storage.DefaultSettings() }
-
 // Found implements api.Backend.
 func (r *Replica) Found(context.Context, storage.Settings) (vsr.LogID, error) {
 	return vsr.LogID{}, replica.ErrFounded
-}
-
-// Configure implements api.Backend.
-func (r *Replica) Configure(_ context.Context, settings storage.Settings) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.settings = r.settings.Amend(settings)
-	return nil
 }
 
 // SetRebuildCeiling implements api.Backend.

@@ -13,6 +13,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	structpb "google.golang.org/protobuf/types/known/structpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -186,18 +187,191 @@ func (x *InitResponse) GetLogId() string {
 	return ""
 }
 
-// History expires when it passes either limit. Zero is no limit.
-type SetRetentionRequest struct {
+type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RetainBytes   int64                  `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
-	RetainAge     *durationpb.Duration   `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+type GetSettingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 when the cluster is founded. Each change adds 1.
+	SettingsVersion uint64               `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	RetainBytes     int64                `protobuf:"varint,2,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
+	RetainAge       *durationpb.Duration `protobuf:"bytes,3,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
+	MaxAccounts     int64                `protobuf:"varint,4,opt,name=max_accounts,json=maxAccounts,proto3" json:"max_accounts,omitempty"`
+	// In order of name.
+	Revocations   []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse) Reset() {
+	*x = GetSettingsResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse) ProtoMessage() {}
+
+func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetSettingsResponse) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetRetainBytes() int64 {
+	if x != nil {
+		return x.RetainBytes
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetRetainAge() *durationpb.Duration {
+	if x != nil {
+		return x.RetainAge
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetMaxAccounts() int64 {
+	if x != nil {
+		return x.MaxAccounts
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// A holder's certificates are refused if their validity began before the cutoff.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A client's name, or replica-N.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In whole seconds. `ledgerlog certs` dates a certificate one day before it is made.
+	Cutoff        *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetCutoff() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Cutoff
+	}
+	return nil
+}
+
+// History expires when it passes either limit. Zero is no limit.
+type SetRetentionRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RetainBytes     int64                  `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
+	RetainAge       *durationpb.Duration   `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// Without this, a change that would shorten the duplicate window fails with
+	// REASON_UNCONFIRMED, and the message says how much history would be deleted.
+	ConfirmShortening bool `protobuf:"varint,4,opt,name=confirm_shortening,json=confirmShortening,proto3" json:"confirm_shortening,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +383,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +396,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetRetentionRequest) GetRetainBytes() int64 {
@@ -239,6 +413,20 @@ func (x *SetRetentionRequest) GetRetainAge() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetRetentionRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *SetRetentionRequest) GetConfirmShortening() bool {
+	if x != nil {
+		return x.ConfirmShortening
+	}
+	return false
+}
+
 type SetRetentionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -247,7 +435,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +447,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,19 +460,20 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type SetMaxAccountsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxAccounts   int64                  `protobuf:"varint,1,opt,name=max_accounts,json=maxAccounts,proto3" json:"max_accounts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MaxAccounts     int64                  `protobuf:"varint,1,opt,name=max_accounts,json=maxAccounts,proto3" json:"max_accounts,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetMaxAccountsRequest) Reset() {
 	*x = SetMaxAccountsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +485,7 @@ func (x *SetMaxAccountsRequest) String() string {
 func (*SetMaxAccountsRequest) ProtoMessage() {}
 
 func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,12 +498,19 @@ func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
 	if x != nil {
 		return x.MaxAccounts
+	}
+	return 0
+}
+
+func (x *SetMaxAccountsRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
 	}
 	return 0
 }
@@ -327,7 +523,7 @@ type SetMaxAccountsResponse struct {
 
 func (x *SetMaxAccountsResponse) Reset() {
 	*x = SetMaxAccountsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +535,7 @@ func (x *SetMaxAccountsResponse) String() string {
 func (*SetMaxAccountsResponse) ProtoMessage() {}
 
 func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +548,184 @@ func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the name is on the list already, the later cutoff stands.
+	Revocation      *Revocation `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	SettingsVersion uint64      `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RevokeRequest) GetRevocation() *Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
+func (x *RevokeRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type UnrevokeRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UnrevokeRequest) Reset() {
+	*x = UnrevokeRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrevokeRequest) ProtoMessage() {}
+
+func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
+func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UnrevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnrevokeRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type UnrevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnrevokeResponse) Reset() {
+	*x = UnrevokeResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrevokeResponse) ProtoMessage() {}
+
+func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
+func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type SetRebuildCeilingRequest struct {
@@ -365,7 +738,7 @@ type SetRebuildCeilingRequest struct {
 
 func (x *SetRebuildCeilingRequest) Reset() {
 	*x = SetRebuildCeilingRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +750,7 @@ func (x *SetRebuildCeilingRequest) String() string {
 func (*SetRebuildCeilingRequest) ProtoMessage() {}
 
 func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +763,7 @@ func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildCeilingRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildCeilingRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetRebuildCeilingRequest) GetBytesPerSecond() int64 {
@@ -408,7 +781,7 @@ type SetRebuildCeilingResponse struct {
 
 func (x *SetRebuildCeilingResponse) Reset() {
 	*x = SetRebuildCeilingResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +793,7 @@ func (x *SetRebuildCeilingResponse) String() string {
 func (*SetRebuildCeilingResponse) ProtoMessage() {}
 
 func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,36 +806,64 @@ func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildCeilingResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildCeilingResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x18ledgerlog/v1/admin.proto\x12\fledgerlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x12\n" +
+	"\x18ledgerlog/v1/admin.proto\x12\fledgerlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
 	"\x10GetStatusRequest\"D\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\"\r\n" +
 	"\vInitRequest\"%\n" +
 	"\fInitResponse\x12\x15\n" +
-	"\x06log_id\x18\x01 \x01(\tR\x05logId\"r\n" +
+	"\x06log_id\x18\x01 \x01(\tR\x05logId\"\x14\n" +
+	"\x12GetSettingsRequest\"\xfc\x01\n" +
+	"\x13GetSettingsResponse\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
+	"\fretain_bytes\x18\x02 \x01(\x03R\vretainBytes\x128\n" +
+	"\n" +
+	"retain_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\x12!\n" +
+	"\fmax_accounts\x18\x04 \x01(\x03R\vmaxAccounts\x12:\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\"T\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
+	"\x06cutoff\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06cutoff\"\xcc\x01\n" +
 	"\x13SetRetentionRequest\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x03R\vretainBytes\x128\n" +
 	"\n" +
-	"retain_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\"\x16\n" +
-	"\x14SetRetentionResponse\":\n" +
+	"retain_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\x12)\n" +
+	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x12-\n" +
+	"\x12confirm_shortening\x18\x04 \x01(\bR\x11confirmShortening\"\x16\n" +
+	"\x14SetRetentionResponse\"e\n" +
 	"\x15SetMaxAccountsRequest\x12!\n" +
-	"\fmax_accounts\x18\x01 \x01(\x03R\vmaxAccounts\"\x18\n" +
-	"\x16SetMaxAccountsResponse\"D\n" +
+	"\fmax_accounts\x18\x01 \x01(\x03R\vmaxAccounts\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x18\n" +
+	"\x16SetMaxAccountsResponse\"t\n" +
+	"\rRevokeRequest\x128\n" +
+	"\n" +
+	"revocation\x18\x01 \x01(\v2\x18.ledgerlog.v1.RevocationR\n" +
+	"revocation\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x10\n" +
+	"\x0eRevokeResponse\"P\n" +
+	"\x0fUnrevokeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x12\n" +
+	"\x10UnrevokeResponse\"D\n" +
 	"\x18SetRebuildCeilingRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildCeilingResponse2\xb5\x03\n" +
+	"\x19SetRebuildCeilingResponse2\x99\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
-	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12U\n" +
+	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12R\n" +
+	"\vGetSettings\x12 .ledgerlog.v1.GetSettingsRequest\x1a!.ledgerlog.v1.GetSettingsResponse\x12U\n" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12[\n" +
-	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12d\n" +
+	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
+	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
+	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12d\n" +
 	"\x11SetRebuildCeiling\x12&.ledgerlog.v1.SetRebuildCeilingRequest\x1a'.ledgerlog.v1.SetRebuildCeilingResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
@@ -477,39 +878,57 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
 	(*InitRequest)(nil),               // 2: ledgerlog.v1.InitRequest
 	(*InitResponse)(nil),              // 3: ledgerlog.v1.InitResponse
-	(*SetRetentionRequest)(nil),       // 4: ledgerlog.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),      // 5: ledgerlog.v1.SetRetentionResponse
-	(*SetMaxAccountsRequest)(nil),     // 6: ledgerlog.v1.SetMaxAccountsRequest
-	(*SetMaxAccountsResponse)(nil),    // 7: ledgerlog.v1.SetMaxAccountsResponse
-	(*SetRebuildCeilingRequest)(nil),  // 8: ledgerlog.v1.SetRebuildCeilingRequest
-	(*SetRebuildCeilingResponse)(nil), // 9: ledgerlog.v1.SetRebuildCeilingResponse
-	(*structpb.Struct)(nil),           // 10: google.protobuf.Struct
-	(*durationpb.Duration)(nil),       // 11: google.protobuf.Duration
+	(*GetSettingsRequest)(nil),        // 4: ledgerlog.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),       // 5: ledgerlog.v1.GetSettingsResponse
+	(*Revocation)(nil),                // 6: ledgerlog.v1.Revocation
+	(*SetRetentionRequest)(nil),       // 7: ledgerlog.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),      // 8: ledgerlog.v1.SetRetentionResponse
+	(*SetMaxAccountsRequest)(nil),     // 9: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 10: ledgerlog.v1.SetMaxAccountsResponse
+	(*RevokeRequest)(nil),             // 11: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 12: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 13: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 14: ledgerlog.v1.UnrevokeResponse
+	(*SetRebuildCeilingRequest)(nil),  // 15: ledgerlog.v1.SetRebuildCeilingRequest
+	(*SetRebuildCeilingResponse)(nil), // 16: ledgerlog.v1.SetRebuildCeilingResponse
+	(*structpb.Struct)(nil),           // 17: google.protobuf.Struct
+	(*durationpb.Duration)(nil),       // 18: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 19: google.protobuf.Timestamp
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	10, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
-	11, // 1: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	0,  // 2: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2,  // 3: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4,  // 4: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	6,  // 5: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	8,  // 6: ledgerlog.v1.AdminService.SetRebuildCeiling:input_type -> ledgerlog.v1.SetRebuildCeilingRequest
-	1,  // 7: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 8: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 9: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	7,  // 10: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	9,  // 11: ledgerlog.v1.AdminService.SetRebuildCeiling:output_type -> ledgerlog.v1.SetRebuildCeilingResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	17, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	18, // 1: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	6,  // 2: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
+	19, // 3: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	18, // 4: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	6,  // 5: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
+	0,  // 6: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 7: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 8: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
+	7,  // 9: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	9,  // 10: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	11, // 11: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	13, // 12: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	15, // 13: ledgerlog.v1.AdminService.SetRebuildCeiling:input_type -> ledgerlog.v1.SetRebuildCeilingRequest
+	1,  // 14: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 15: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 16: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	8,  // 17: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	10, // 18: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	12, // 19: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	14, // 20: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	16, // 21: ledgerlog.v1.AdminService.SetRebuildCeiling:output_type -> ledgerlog.v1.SetRebuildCeilingResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -523,7 +942,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -184,6 +184,10 @@ const (
 	Reason_REASON_WRONG_FOUNDER   Reason = 10
 	// History expired while the request was on its way. Send it again.
 	Reason_REASON_STALE Reason = 11
+	// Another change of settings came first. No copy of this one has taken effect, or will.
+	Reason_REASON_SETTINGS_CONFLICT Reason = 13
+	// The change would shorten the duplicate window, and the request did not confirm that.
+	Reason_REASON_UNCONFIRMED Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -201,20 +205,24 @@ var (
 		9:  "REASON_ALREADY_FOUNDED",
 		10: "REASON_WRONG_FOUNDER",
 		11: "REASON_STALE",
+		13: "REASON_SETTINGS_CONFLICT",
+		14: "REASON_UNCONFIRMED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":     0,
-		"REASON_OUTCOME_UNKNOWN": 1,
-		"REASON_NOT_READY":       2,
-		"REASON_OVERLOADED":      3,
-		"REASON_INVALID":         4,
-		"REASON_DENIED":          5,
-		"REASON_WRONG_LOG":       6,
-		"REASON_EXPIRED":         7,
-		"REASON_ID_CONFLICT":     8,
-		"REASON_ALREADY_FOUNDED": 9,
-		"REASON_WRONG_FOUNDER":   10,
-		"REASON_STALE":           11,
+		"REASON_UNSPECIFIED":       0,
+		"REASON_OUTCOME_UNKNOWN":   1,
+		"REASON_NOT_READY":         2,
+		"REASON_OVERLOADED":        3,
+		"REASON_INVALID":           4,
+		"REASON_DENIED":            5,
+		"REASON_WRONG_LOG":         6,
+		"REASON_EXPIRED":           7,
+		"REASON_ID_CONFLICT":       8,
+		"REASON_ALREADY_FOUNDED":   9,
+		"REASON_WRONG_FOUNDER":     10,
+		"REASON_STALE":             11,
+		"REASON_SETTINGS_CONFLICT": 13,
+		"REASON_UNCONFIRMED":       14,
 	}
 )
 
@@ -616,7 +624,7 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +
 	"\x11READINESS_WAITING\x10\x02\x12\x12\n" +
-	"\x0eREADINESS_AWAY\x10\x03*\x9a\x02\n" +
+	"\x0eREADINESS_AWAY\x10\x03*\xd0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -630,7 +638,9 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x16REASON_ALREADY_FOUNDED\x10\t\x12\x18\n" +
 	"\x14REASON_WRONG_FOUNDER\x10\n" +
 	"\x12\x10\n" +
-	"\fREASON_STALE\x10\vB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\fREASON_STALE\x10\v\x12\x1c\n" +
+	"\x18REASON_SETTINGS_CONFLICT\x10\r\x12\x16\n" +
+	"\x12REASON_UNCONFIRMED\x10\x0eB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_exchange_proto_rawDescOnce sync.Once

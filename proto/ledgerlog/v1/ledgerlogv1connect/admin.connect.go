@@ -39,12 +39,19 @@ const (
 	AdminServiceGetStatusProcedure = "/ledgerlog.v1.AdminService/GetStatus"
 	// AdminServiceInitProcedure is the fully-qualified name of the AdminService's Init RPC.
 	AdminServiceInitProcedure = "/ledgerlog.v1.AdminService/Init"
+	// AdminServiceGetSettingsProcedure is the fully-qualified name of the AdminService's GetSettings
+	// RPC.
+	AdminServiceGetSettingsProcedure = "/ledgerlog.v1.AdminService/GetSettings"
 	// AdminServiceSetRetentionProcedure is the fully-qualified name of the AdminService's SetRetention
 	// RPC.
 	AdminServiceSetRetentionProcedure = "/ledgerlog.v1.AdminService/SetRetention"
 	// AdminServiceSetMaxAccountsProcedure is the fully-qualified name of the AdminService's
 	// SetMaxAccounts RPC.
 	AdminServiceSetMaxAccountsProcedure = "/ledgerlog.v1.AdminService/SetMaxAccounts"
+	// AdminServiceRevokeProcedure is the fully-qualified name of the AdminService's Revoke RPC.
+	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
+	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
+	AdminServiceUnrevokeProcedure = "/ledgerlog.v1.AdminService/Unrevoke"
 	// AdminServiceSetRebuildCeilingProcedure is the fully-qualified name of the AdminService's
 	// SetRebuildCeiling RPC.
 	AdminServiceSetRebuildCeilingProcedure = "/ledgerlog.v1.AdminService/SetRebuildCeiling"
@@ -57,10 +64,16 @@ type AdminServiceClient interface {
 	// Founds a cluster of running, blank replicas, with the [log] settings in this
 	// replica's configuration. It can be repeated, and refuses a cluster with history.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
+	// Returns the settings, with every change that was committed before the call.
+	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the whole cluster keeps, and so its duplicate window.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
 	// Changes how many accounts the whole cluster lets be opened. It closes none.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
+	// Makes every replica refuse a holder's certificates, and close their connections.
+	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// Takes a holder off the list of revocations. Its old certificates are good again.
+	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
 	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
 }
@@ -88,6 +101,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Init")),
 			connect.WithClientOptions(opts...),
 		),
+		getSettings: connect.NewClient[v1.GetSettingsRequest, v1.GetSettingsResponse](
+			httpClient,
+			baseURL+AdminServiceGetSettingsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetSettings")),
+			connect.WithClientOptions(opts...),
+		),
 		setRetention: connect.NewClient[v1.SetRetentionRequest, v1.SetRetentionResponse](
 			httpClient,
 			baseURL+AdminServiceSetRetentionProcedure,
@@ -98,6 +117,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceSetMaxAccountsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
+			connect.WithClientOptions(opts...),
+		),
+		revoke: connect.NewClient[v1.RevokeRequest, v1.RevokeResponse](
+			httpClient,
+			baseURL+AdminServiceRevokeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
+		unrevoke: connect.NewClient[v1.UnrevokeRequest, v1.UnrevokeResponse](
+			httpClient,
+			baseURL+AdminServiceUnrevokeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 			connect.WithClientOptions(opts...),
 		),
 		setRebuildCeiling: connect.NewClient[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse](
@@ -113,8 +144,11 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type adminServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	init              *connect.Client[v1.InitRequest, v1.InitResponse]
+	getSettings       *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	setRetention      *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
+	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
 	setRebuildCeiling *connect.Client[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse]
 }
 
@@ -128,6 +162,11 @@ func (c *adminServiceClient) Init(ctx context.Context, req *connect.Request[v1.I
 	return c.init.CallUnary(ctx, req)
 }
 
+// GetSettings calls ledgerlog.v1.AdminService.GetSettings.
+func (c *adminServiceClient) GetSettings(ctx context.Context, req *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error) {
+	return c.getSettings.CallUnary(ctx, req)
+}
+
 // SetRetention calls ledgerlog.v1.AdminService.SetRetention.
 func (c *adminServiceClient) SetRetention(ctx context.Context, req *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error) {
 	return c.setRetention.CallUnary(ctx, req)
@@ -136,6 +175,16 @@ func (c *adminServiceClient) SetRetention(ctx context.Context, req *connect.Requ
 // SetMaxAccounts calls ledgerlog.v1.AdminService.SetMaxAccounts.
 func (c *adminServiceClient) SetMaxAccounts(ctx context.Context, req *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
 	return c.setMaxAccounts.CallUnary(ctx, req)
+}
+
+// Revoke calls ledgerlog.v1.AdminService.Revoke.
+func (c *adminServiceClient) Revoke(ctx context.Context, req *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
+	return c.revoke.CallUnary(ctx, req)
+}
+
+// Unrevoke calls ledgerlog.v1.AdminService.Unrevoke.
+func (c *adminServiceClient) Unrevoke(ctx context.Context, req *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error) {
+	return c.unrevoke.CallUnary(ctx, req)
 }
 
 // SetRebuildCeiling calls ledgerlog.v1.AdminService.SetRebuildCeiling.
@@ -150,10 +199,16 @@ type AdminServiceHandler interface {
 	// Founds a cluster of running, blank replicas, with the [log] settings in this
 	// replica's configuration. It can be repeated, and refuses a cluster with history.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
+	// Returns the settings, with every change that was committed before the call.
+	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the whole cluster keeps, and so its duplicate window.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
 	// Changes how many accounts the whole cluster lets be opened. It closes none.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
+	// Makes every replica refuse a holder's certificates, and close their connections.
+	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// Takes a holder off the list of revocations. Its old certificates are good again.
+	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
 	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
 }
@@ -177,6 +232,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Init")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetSettingsHandler := connect.NewUnaryHandler(
+		AdminServiceGetSettingsProcedure,
+		svc.GetSettings,
+		connect.WithSchema(adminServiceMethods.ByName("GetSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetRetentionHandler := connect.NewUnaryHandler(
 		AdminServiceSetRetentionProcedure,
 		svc.SetRetention,
@@ -187,6 +248,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceSetMaxAccountsProcedure,
 		svc.SetMaxAccounts,
 		connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRevokeHandler := connect.NewUnaryHandler(
+		AdminServiceRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(adminServiceMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceUnrevokeHandler := connect.NewUnaryHandler(
+		AdminServiceUnrevokeProcedure,
+		svc.Unrevoke,
+		connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceSetRebuildCeilingHandler := connect.NewUnaryHandler(
@@ -201,10 +274,16 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
 		case AdminServiceInitProcedure:
 			adminServiceInitHandler.ServeHTTP(w, r)
+		case AdminServiceGetSettingsProcedure:
+			adminServiceGetSettingsHandler.ServeHTTP(w, r)
 		case AdminServiceSetRetentionProcedure:
 			adminServiceSetRetentionHandler.ServeHTTP(w, r)
 		case AdminServiceSetMaxAccountsProcedure:
 			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
+		case AdminServiceRevokeProcedure:
+			adminServiceRevokeHandler.ServeHTTP(w, r)
+		case AdminServiceUnrevokeProcedure:
+			adminServiceUnrevokeHandler.ServeHTTP(w, r)
 		case AdminServiceSetRebuildCeilingProcedure:
 			adminServiceSetRebuildCeilingHandler.ServeHTTP(w, r)
 		default:
@@ -224,12 +303,24 @@ func (UnimplementedAdminServiceHandler) Init(context.Context, *connect.Request[v
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Init is not implemented"))
 }
 
+func (UnimplementedAdminServiceHandler) GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.GetSettings is not implemented"))
+}
+
 func (UnimplementedAdminServiceHandler) SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRetention is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxAccounts is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Revoke is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Unrevoke is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error) {

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// Each call that changes the settings reads their version, and then asks for a
+// compare-and-set on that version until it has an answer. So however often and however
+// late its request arrives, it can't undo a later change. If it fails, the change was
+// not made, unless the error matches [ErrUnknown].
+
+// The reasons for which a change of settings is refused.
+var (
+	ErrSettingsConflict = errors.New("another change of settings came first")
+	ErrUnconfirmed      = errors.New("the change would shorten the duplicate window, and was not confirmed")
+)
+
+// Settings are what an admin can change while the cluster runs.
+type Settings struct {
+	Version     uint64 // each change adds 1
+	RetainBytes int64
+	RetainAge   time.Duration
+	MaxAccounts int64
+	Revocations []Revocation // in order of name
+}
+
+// A Revocation refuses a holder's certificates whose validity began before the cutoff.
+type Revocation struct {
+	Name   string // a client's, or replica-N
+	Cutoff time.Time
+}
+
+// Settings returns the settings, with every change that was committed before the call.
+func (c *Client) Settings(ctx context.Context) (settings Settings, err error) {
+	err = c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
+		response, err := admin.GetSettings(ctx, connect.NewRequest(&pb.GetSettingsRequest{}))
+		if err != nil {
+			return err
+		}
+		m := response.Msg
+		settings = Settings{
+			Version: m.GetSettingsVersion(), MaxAccounts: m.GetMaxAccounts(),
+			RetainBytes: m.GetRetainBytes(), RetainAge: m.GetRetainAge().AsDuration(),
+		}
+		for _, r := range m.GetRevocations() {
+			settings.Revocations = append(settings.Revocations, Revocation{r.GetName(), r.GetCutoff().AsTime()})
+		}
+		return nil
+	})
+	return settings, err
+}
+
+// SetRetention changes how much history the cluster keeps, and so for how long it
+// recognises a retry. History expires when it passes either limit; zero is none.
+// A change that would shorten that window gives [ErrUnconfirmed]: see [Client.ShortenRetention].
+func (c *Client) SetRetention(ctx context.Context, bytes int64, age time.Duration) error {
+	return c.ShortenRetention(ctx, bytes, age, func(string) bool { return false })
+}
+
+// ShortenRetention is [Client.SetRetention] for a change that may delete history. If the
+// change would shorten the duplicate window, it calls confirm with the cluster's account
+// of what would be deleted, and goes on only if confirm returns true.
+func (c *Client) ShortenRetention(ctx context.Context, bytes int64, age time.Duration, confirm func(impact string) bool) error {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	request := &pb.SetRetentionRequest{RetainBytes: bytes, RetainAge: durationpb.New(age), SettingsVersion: settings.Version}
+	err = changeSettings(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	refusal, ok := errors.AsType[*remoteError](err)
+	if !ok || !errors.Is(refusal, ErrUnconfirmed) || !confirm(refusal.message) {
+		return err
+	}
+	mayHaveCommitted := errors.Is(err, ErrUnknown)
+	request.ConfirmShortening = true
+	err = changeSettings(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	return withDoubt(err, mayHaveCommitted)
+}
+
+// SetMaxAccounts changes how many accounts may be opened. It closes none.
+func (c *Client) SetMaxAccounts(ctx context.Context, limit int64) error {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	return changeSettings(ctx, c, rpc.AdminServiceClient.SetMaxAccounts, &pb.SetMaxAccountsRequest{MaxAccounts: limit, SettingsVersion: settings.Version})
+}
+
+// Revoke commits a revocation, and returns the version of the settings that holds it.
+// A replica enforces it once its [ReplicaStatus] shows that version or a later one.
+func (c *Client) Revoke(ctx context.Context, r Revocation) (version uint64, err error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	request := &pb.RevokeRequest{Revocation: &pb.Revocation{Name: r.Name, Cutoff: timestamppb.New(r.Cutoff)}, SettingsVersion: settings.Version}
+	if err := changeSettings(ctx, c, rpc.AdminServiceClient.Revoke, request); err != nil {
+		return 0, err
+	}
+	return settings.Version + 1, nil
+}
+
+// Unrevoke takes a name off the list of revocations. Its old certificates are good again.
+func (c *Client) Unrevoke(ctx context.Context, name string) error {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	return changeSettings(ctx, c, rpc.AdminServiceClient.Unrevoke, &pb.UnrevokeRequest{Name: name, SettingsVersion: settings.Version})
+}
+
+// An adminMethod is a method of the admin service's client.
+type adminMethod[Request, Response any] func(rpc.AdminServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+// changeSettings sends one request, unchanged, until it has a final answer or time runs out.
+func changeSettings[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) error {
+	mayHaveCommitted := false
+	err := c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
+		_, err := method(admin, ctx, connect.NewRequest(request))
+		if err != nil && !wasRefused(err) {
+			mayHaveCommitted = true
+		}
+		return err
+	})
+	return withDoubt(err, mayHaveCommitted)
+}
+
+// wasRefused reports whether a failed remote call has certainly changed nothing.
+func wasRefused(err error) bool {
+	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "dial" {
+		return true
+	}
+	reason, _ := adminError("", err)
+	return reason != pb.Reason_REASON_UNSPECIFIED && reason != pb.Reason_REASON_OUTCOME_UNKNOWN
+}
+
+// withDoubt makes an error match [ErrUnknown] if an earlier attempt may have committed.
+// A conflict settles all attempts.
+func withDoubt(err error, mayHaveCommitted bool) error {
+	settled := err == nil || errors.Is(err, ErrSettingsConflict)
+	if settled || !mayHaveCommitted || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnknown, err)
+}

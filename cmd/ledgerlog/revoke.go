@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+type certsRevokeVerb struct {
+	Name       string `arg:"" help:"A client's name, or replica-N. Its .crt file must be in the directory of certificates."`
+	KeepLatest bool   `help:"Spare the certificate in that file, and revoke only older ones. Use this after handing out a renewal."`
+	access
+}
+
+func (v *certsRevokeVerb) Run(ctx context.Context, parent *certsVerb) error {
+	cluster := target{Config: parent.Config, access: v.access}
+	c, err := cluster.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	latest, err := pki.ReadCertificate(cluster.Certs, v.Name)
+	if err != nil {
+		return err
+	}
+	holder, err := pki.Identify(latest)
+	if err != nil {
+		return err
+	}
+	cutoff := latest.NotBefore
+	if !v.KeepLatest {
+		cutoff = pki.CutoffAfter(latest)
+	}
+	version, err := c.Revoke(ctx, client.Revocation{Name: holder.Name, Cutoff: cutoff})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Revoked %s. A certificate that you make for the same name from now on is good.\n", holder.Name)
+	if lagging := awaitSettings(ctx, c, version); len(lagging) > 0 {
+		fmt.Printf("Not yet confirmed by %s. A replica enforces it once it has caught up with the log.\n", strings.Join(lagging, ", "))
+	} else {
+		fmt.Println("Every replica has closed that holder's connections, and refuses new ones.")
+	}
+	return nil
+}
+
+// awaitSettings gives the replicas a moment to reach a version of the settings, and returns
+// the addresses of those that have not.
+func awaitSettings(ctx context.Context, c *client.Client, version uint64) (lagging []string) {
+	deadline := time.Now().Add(2 * time.Second)
+	for {
+		lagging = nil
+		for _, report := range c.Status(ctx) {
+			if report.Err != nil || report.Status.SettingsVersion < version {
+				lagging = append(lagging, report.Address)
+			}
+		}
+		if len(lagging) == 0 || time.Now().After(deadline) {
+			return lagging
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+type certsRevokedVerb struct{ access }
+
+func (v *certsRevokedVerb) Run(ctx context.Context, parent *certsVerb) error {
+	cluster := target{Config: parent.Config, access: v.access}
+	c, err := cluster.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return err
+	}
+	if len(settings.Revocations) == 0 {
+		fmt.Println("No certificate is revoked.")
+	}
+	for _, r := range settings.Revocations {
+		fmt.Printf("%s: certificates whose validity began before %s\n", r.Name, r.Cutoff.Format(time.RFC3339))
+	}
+	return nil
+}
+
+type certsUnrevokeVerb struct {
+	Name string `arg:"" help:"A name that 'certs revoked' lists."`
+	access
+}
+
+func (v *certsUnrevokeVerb) Run(ctx context.Context, parent *certsVerb) error {
+	cluster := target{Config: parent.Config, access: v.access}
+	c, err := cluster.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.Unrevoke(ctx, v.Name); err != nil {
+		return err
+	}
+	fmt.Printf("%s is no longer revoked. Each of its certificates is good again, until it expires.\n", v.Name)
+	return nil
+}

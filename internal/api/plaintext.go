@@ -1,0 +1,31 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"net/url"
+)
+
+// CheckPlaintext keeps web pages away from a port that asks for no certificate. A page
+// in the operator's browser runs on the operator's machine, so it can reach a loopback port.
+//
+// A browser puts an Origin header on every POST, and every call that changes anything is a
+// POST. Only our own status page may send that header. A page can also point its own host name
+// at the port (DNS rebinding), and then counts as the same origin. But the Host header still
+// holds that name, so a request with an Origin must name the port by address or as localhost.
+// With loopbackHostsOnly, every request must name a loopback host, which stops reading too.
+func CheckPlaintext(r *http.Request, loopbackHostsOnly bool) error {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	address, _ := netip.ParseAddr(host) // invalid if the host is a name
+	loopback := host == "localhost" || address.IsLoopback()
+	if loopbackHostsOnly && !loopback {
+		return errors.New("plain text is taken only for localhost or a loopback address: use one of those, or connect with TLS and a certificate")
+	}
+	origin := r.Header.Get("Origin")
+	ownPage := origin == "http://"+r.Host && (loopback || address.IsValid())
+	if origin != "" && !ownPage {
+		return errors.New("plain text is not taken from a web page")
+	}
+	return nil
+}

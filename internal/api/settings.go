@@ -1,0 +1,131 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+func (s adminService) GetSettings(ctx context.Context, _ *connect.Request[pb.GetSettingsRequest]) (*connect.Response[pb.GetSettingsResponse], error) {
+	settings, err := s.backend.Settings(ctx)
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	response := &pb.GetSettingsResponse{
+		SettingsVersion: settings.Version, MaxAccounts: settings.AccountLimit(),
+		RetainBytes: settings.RetainBytes, RetainAge: durationpb.New(settings.RetainAge),
+	}
+	cutoffs := settings.Revoked.Cutoffs()
+	for _, name := range slices.Sorted(maps.Keys(cutoffs)) {
+		response.Revocations = append(response.Revocations, &pb.Revocation{Name: name, Cutoff: timestamppb.New(cutoffs[name])})
+	}
+	return respond(response, nil)
+}
+
+func (s adminService) SetRetention(ctx context.Context, r *connect.Request[pb.SetRetentionRequest]) (*connect.Response[pb.SetRetentionResponse], error) {
+	size, age := r.Msg.GetRetainBytes(), r.Msg.GetRetainAge().AsDuration()
+	change := fmt.Sprintf("retain %d bytes and %v", size, age)
+	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *storage.Settings) error {
+		next.RetainBytes, next.RetainAge = size, age
+		if err := next.Validate(); err != nil {
+			return invalid(err)
+		}
+		if r.Msg.GetConfirmShortening() {
+			return nil
+		}
+		if impact := s.backend.RetentionImpact(*next); impact.Shortens {
+			return unconfirmed(impact)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return respond(&pb.SetRetentionResponse{}, nil)
+}
+
+func unconfirmed(impact storage.RetentionImpact) error {
+	return rpcError(failf(pb.Reason_REASON_UNCONFIRMED,
+		"this shortens the duplicate window, and needs confirmation: of the %d operations held (%.1f MB), %d (%.1f MB) would be deleted at once, "+
+			"and the rest sooner than before; a retry of a deleted operation is executed again",
+		impact.HeldOperations, float64(impact.HeldBytes)/1e6, impact.DeletedOperations, float64(impact.DeletedBytes)/1e6))
+}
+
+func (s adminService) SetMaxAccounts(ctx context.Context, r *connect.Request[pb.SetMaxAccountsRequest]) (*connect.Response[pb.SetMaxAccountsResponse], error) {
+	limit := r.Msg.GetMaxAccounts()
+	if limit == 0 {
+		return nil, invalid(errors.New("there is always a limit on accounts: give one that every replica has the memory for"))
+	}
+	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), fmt.Sprintf("allow %d accounts", limit), func(next *storage.Settings) error {
+		next.MaxAccounts = limit
+		if err := next.Validate(); err != nil {
+			return invalid(err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return respond(&pb.SetMaxAccountsResponse{}, nil)
+}
+
+// changeSettings edits the version base of the settings, and commits the result by
+// compare-and-set. If that version has been replaced, it only reports whether this same
+// change replaced it. The description of the change is its idempotency key, so it must
+// hold every value that edit sets.
+func (s adminService) changeSettings(ctx context.Context, base uint64, description string, edit func(next *storage.Settings) error) error {
+	current, err := s.backend.Settings(ctx)
+	if err != nil {
+		return rpcError(readFailure(err))
+	}
+	if base == 0 || base > current.Version {
+		return invalid(fmt.Errorf("settings_version is %d: give the version that GetSettings returns, which is now %d", base, current.Version))
+	}
+	id := storage.ChangeID(xxh3.HashString(description))
+	if base < current.Version {
+		return changeError(current.Outcome(base, id))
+	}
+	// The request may have waited here since before its certificate was revoked.
+	if err := checkCaller(ctx, current); err != nil {
+		return rpcError(failf(pb.Reason_REASON_DENIED, "%v", err))
+	}
+	next := current.Successor(id)
+	if err := edit(&next); err != nil {
+		return err
+	}
+	if err := s.backend.Configure(ctx, next); err != nil {
+		return changeError(err)
+	}
+	s.options.Logger.Info("changed the settings", "change", description, "settings_version", next.Version)
+	return nil
+}
+
+// checkCaller returns an error if the settings revoke the certificate of whoever made a call.
+func checkCaller(ctx context.Context, settings storage.Settings) error {
+	connection := callerOf(ctx).tls
+	if connection == nil {
+		return nil
+	}
+	return pki.Revocations(settings.Revoked.Cutoffs()).Check(connection.PeerCertificates[0])
+}
+
+func changeError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, storage.ErrSettingsConflict):
+		return rpcError(failf(pb.Reason_REASON_SETTINGS_CONFLICT, "%v", err))
+	}
+	return rpcError(writeFailure(err))
+}

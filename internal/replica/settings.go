@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// ReadSettings calls done with settings that include every change committed before the call.
+func (r *Replica) ReadSettings(done func(storage.Settings, error)) {
+	r.Read(Query{}, func(_ Answer, err error) { done(r.store.State().Settings, err) })
+}
+
+// Configure commits a change of settings, which [storage.Settings.Successor] began.
+//
+// It calls done with nil if the change has taken effect, by this call or an earlier one.
+// The other answers are those of [storage.Settings.Outcome], a refusal, or [ErrUnknown].
+func (r *Replica) Configure(next storage.Settings, done func(error)) {
+	if err := next.Validate(); err != nil {
+		done(err)
+		return
+	}
+	if !r.ready() {
+		done(ErrNotReady)
+		return
+	}
+	r.enqueue(vsr.KindSettings, r.newRequest(Write{Ops: next.Encode()}, func(_ []ledger.Receipt, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		// The entry has committed, but only the settings show whether it took effect.
+		r.ReadSettings(func(current storage.Settings, err error) {
+			if err != nil {
+				done(ErrUnknown)
+				return
+			}
+			done(current.Outcome(next.Change()))
+		})
+	}))
+}
+
+// RetentionImpact is [storage.Store.RetentionImpact] as of now. It may read the disk, so it
+// must be called from outside the loop.
+func (r *Replica) RetentionImpact(next storage.Settings) storage.RetentionImpact {
+	return r.store.RetentionImpact(next, time.Duration(r.horizon.logAge.Load()))
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A settingsChange is one command of an operator's, however many copies of it are sent.
+type settingsChange struct {
+	base, next storage.Settings
+	applied    bool // a copy has taken effect in the committed log
+	rejected   bool // its operator was told that no copy ever would
+}
+
+// settingsChanges are all that operators have sent. A change's id is its index plus 1.
+type settingsChanges []*settingsChange
+
+// committedSettings returns the settings at the end of the committed log.
+func (w *world) committedSettings() storage.Settings {
+	after := w.oracle.truth.after
+	return after[len(after)-1].Settings
+}
+
+// newSettingsChange edits the settings that are in force now. It returns nil before founding.
+func (w *world) newSettingsChange(edit func(next *storage.Settings)) *settingsChange {
+	base := w.committedSettings()
+	if base.Version == 0 {
+		return nil
+	}
+	c := &settingsChange{base: base, next: base.Successor(storage.ChangeID(len(w.settingsChanges) + 1))}
+	edit(&c.next)
+	w.settingsChanges = append(w.settingsChanges, c)
+	return c
+}
+
+// sendSettingsChange gives a process one copy of a change, and checks the answer.
+func (w *world) sendSettingsChange(p *process, c *settingsChange) {
+	if p == nil || c == nil {
+		return
+	}
+	w.note("%v is given the settings %+v", p, c.next)
+	p.input(func() {
+		p.replica.Configure(c.next, func(err error) {
+			// The oracle learns of a commit only once the step that made it is over.
+			w.after(0, func() { w.checkSettingsAnswer(c, err) })
+		})
+	})
+}
+
+func (w *world) checkSettingsAnswer(c *settingsChange, err error) {
+	if errors.Is(err, storage.ErrSettingsConflict) {
+		w.probes["sim: change of settings is told of a conflict"]++
+		c.rejected = true
+	}
+	if err == nil && !c.applied || c.rejected && c.applied {
+		violate(order, "a change to version %d of the settings was answered %v, and whether it took effect is %t", c.base.Version, err, c.applied)
+	}
+	if err == nil && w.committedSettings() != c.next {
+		w.probes["sim: replaced change of settings is told that it was made"]++
+	}
+}
+
+// executeSettings checks what a committed settings entry did. A change must take effect if
+// the settings that its operator edited are still in force, and otherwise do nothing.
+func (w *world) executeSettings(e *vsr.Entry, before, after storage.Settings) {
+	proposed, err := storage.DecodeSettings(e.Body)
+	must(err)
+	_, id := proposed.Change()
+	c, want := w.settingsChanges[id-1], before
+	if before == c.base {
+		c.applied, want = true, c.next
+	} else {
+		w.probes["sim: late or repeated change of settings commits"]++
+	}
+	if after != want {
+		violate(order, "entry %v, a change to version %d, turned the settings %+v into %+v", e.Point, c.base.Version, before, after)
+	}
+	if c.applied && c.rejected {
+		violate(order, "entry %v made a change of settings whose operator was told that it never would be made", e.Point)
+	}
+}
+
+// editSettings makes one of the changes that an operator can.
+func (w *world) editSettings(next *storage.Settings) {
+	switch w.rand.IntN(4) {
+	case 0:
+		next.MaxAccounts = int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))
+	case 1:
+		cutoffs := next.Revoked.Cutoffs()
+		cutoffs[fmt.Sprint("client-", w.rand.IntN(3))] = time.Unix(int64(next.Version), 0)
+		var err error
+		next.Revoked, err = storage.NewRevocations(cutoffs)
+		must(err)
+	default:
+		drawn := drawSettings(w.rand)
+		next.SegmentBytes, next.CheckpointBytes, next.ChunkBytes = drawn.SegmentBytes, drawn.CheckpointBytes, drawn.ChunkBytes
+		next.RetainBytes, next.RetainAge = drawn.RetainBytes, drawn.RetainAge
+	}
+}
+
+// resendSettings has operators make changes close together, and send copies of them to
+// any replica at any later time, as a client does when an answer is lost.
+func (w *world) resendSettings(t *task, m *machine) {
+	var changes []*settingsChange
+	for range 2 {
+		c := w.newSettingsChange(w.editSettings)
+		changes = append(changes, c)
+		w.sendSettingsChange(m.process, c)
+		t.sleep(w.span(pick(w.rand, tick/10, election)))
+		m = pick(w.rand, w.machines...)
+	}
+	for _, c := range changes {
+		w.sendSettingsChange(pick(w.rand, w.machines...).process, c)
+		t.sleep(w.aWhile())
+	}
+}
+
+// checkRevocations makes sure that a process which serves clients knows every revocation
+// that was committed before it started, whatever its disk held.
+func (w *world) checkRevocations(p *process) {
+	if _, version := p.replica.Store().Revocations(); version < p.settingsAtStart && p.replica.Ready() {
+		violate(order, "%v serves clients with version %d of the settings, and %d was committed before it started", p, version, p.settingsAtStart)
+	}
+}
