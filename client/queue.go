@@ -202,6 +202,10 @@ func (c *Client) setback(l *link, b *batch, f *pb.Failure, now instant) error {
 			c.throttles[b.verb].tighten(l.owed[b.verb].items, now)
 			delay = 0
 		}
+	case pb.Reason_REASON_NO_SPACE:
+		// Every replica would say the same, and perhaps for hours. But a batch in doubt goes
+		// on: it gets its receipts as soon as it is found to have committed.
+		retry = b.mayHaveCommitted()
 	case pb.Reason_REASON_STALE:
 		if b.window.horizon == b.strays.limit() {
 			retry, cause = false, errOutlived

@@ -34,6 +34,7 @@ var (
 // It may also match one of these causes, or the error of its context.
 var (
 	ErrOverloaded = errors.New("overloaded")
+	ErrNoSpace    = errors.New("the cluster is out of disk space")
 	ErrInvalid    = errors.New("invalid request")
 	ErrDenied     = errors.New("access denied")
 	ErrWrongLog   = errors.New("wrong log")

@@ -127,6 +127,8 @@ func (o overview) String() string {
 		fmt.Fprintf(&text, "Cluster %s has no log. If it is new, start every replica and run `ledgerlog init`.\n", o.Cluster)
 	case o.Available:
 		fmt.Fprintf(&text, "Cluster %s is available: %d of %d replicas vote, and %d more may fail.\n", o.Cluster, o.Voters, o.Slots, o.Spare)
+	case o.NoSpace:
+		fmt.Fprintf(&text, "Cluster %s is out of disk space: it refuses writes, and serves reads. %d of %d replicas vote.\n", o.Cluster, o.Voters, o.Slots)
 	case len(o.Awaiting) > 0:
 		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote. It awaits %s.\n", o.Cluster, o.Voters, o.Slots, status.Name(o.Awaiting))
 	default:
@@ -152,11 +154,11 @@ func (o overview) String() string {
 func (o overview) table() string {
 	var padded, text strings.Builder
 	table := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\t")
+	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\tFREE\tFULL IN\t")
 	for _, m := range o.Members {
-		progress := fmt.Sprintf("%d\t%d", m.Position, m.Lag)
+		progress := fmt.Sprintf("%d\t%d\t%s\t%s", m.Position, m.Lag, showBytes(m.Disk.FreeBytes), showTimeUntilFull(m.Disk))
 		if m.Role == status.Unreachable {
-			progress = "-\t-"
+			progress = "-\t-\t-\t-"
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, m.Address, m.Role, progress, m.Remark)
 	}
@@ -165,6 +167,25 @@ func (o overview) table() string {
 		fmt.Fprintln(&text, strings.TrimRight(line, " \n"))
 	}
 	return text.String()
+}
+
+// showTimeUntilFull says when a disk will have only its headroom left.
+func showTimeUntilFull(disk status.Disk) string {
+	const day = 24 * time.Hour
+	switch left := disk.TimeUntilFull; {
+	case disk.Short():
+		return "now"
+	case left == 0:
+		return "-"
+	case left < 2*time.Minute:
+		return fmt.Sprintf("%.0f s", left.Seconds())
+	case left < 2*time.Hour:
+		return fmt.Sprintf("%.0f min", left.Minutes())
+	case left < 2*day:
+		return fmt.Sprintf("%.0f h", left.Hours())
+	default:
+		return fmt.Sprintf("%d days", left/day)
+	}
 }
 
 // showProgress draws a bar. The total is an estimate, and grows with the log.

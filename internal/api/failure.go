@@ -26,6 +26,8 @@ func writeFailure(err error) *pb.Failure {
 		return failf(pb.Reason_REASON_NOT_READY, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return failf(pb.Reason_REASON_OVERLOADED, "%v", err)
+	case errors.Is(err, replica.ErrNoSpace):
+		return failf(pb.Reason_REASON_NO_SPACE, "%v", err)
 	case errors.Is(err, replica.ErrStale):
 		return failf(pb.Reason_REASON_STALE, "%v", err)
 	}
@@ -49,6 +51,7 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_OUTCOME_UNKNOWN: connect.CodeDeadlineExceeded,
 	pb.Reason_REASON_NOT_READY:       connect.CodeUnavailable,
 	pb.Reason_REASON_OVERLOADED:      connect.CodeResourceExhausted,
+	pb.Reason_REASON_NO_SPACE:        connect.CodeResourceExhausted,
 	pb.Reason_REASON_STALE:           connect.CodeUnavailable,
 	pb.Reason_REASON_INVALID:         connect.CodeInvalidArgument,
 	pb.Reason_REASON_DENIED:          connect.CodePermissionDenied,

@@ -124,6 +124,8 @@ func cloneDir(from, to string) error {
 		switch {
 		case entry.IsDir():
 			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		case name == vfs.BallastName:
+			return nil
 		case immutable(name):
 			return os.Link(path, filepath.Join(to, name))
 		}

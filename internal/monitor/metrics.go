@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -22,6 +23,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 			s.cluster()
 			s.clients()
 			s.storage()
+			s.disk()
 			s.rebuild()
 			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(certificateExpiry().Unix()))
 		}))
@@ -84,6 +86,24 @@ func (s scrape) storage() {
 	s.counter("repaired_files_total", "Files mended from a peer.", s.Rebuild.Repaired)
 	s.counter("repairs_total", "Repairs of damage to any file, from a peer or locally.", s.Counters.Repairs)
 	s.counter("unreadable_blocks_total", "Blocks that the disk has failed to read.", s.Counters.UnreadableBlocks)
+}
+
+func (s scrape) disk() {
+	d := s.Disk
+	s.gauge("disk_total_bytes", "The size of the file system that holds the data directory.", float64(d.TotalBytes))
+	s.gauge("disk_free_bytes", "Its free space, counting the ballast as free.", float64(d.FreeBytes))
+	s.gauge("disk_headroom_bytes", "The free space that new writes may not use.", float64(d.HeadroomBytes))
+	s.gauge("disk_ballast_bytes", "The free space that is held in a file, for when another program fills the disk.", float64(d.BallastBytes))
+	for _, state := range []status.DiskState{status.DiskOK, status.DiskLow, status.DiskFull} {
+		s.gauge("disk_state", "Whether the disk is in the state.", truth(d.State == state), "state", string(state))
+	}
+	untilFull := d.TimeUntilFull.Seconds()
+	if untilFull == 0 && !d.Short() {
+		untilFull = math.Inf(1)
+	}
+	s.gauge("disk_until_full_seconds", "How long until only the headroom is left, at the pace of the last hour.", untilFull)
+	s.gauge("no_space", "Whether the cluster refuses writes for want of disk space, as this replica sees it.", truth(s.NoSpace))
+	s.counter("no_space_operations_total", "Operations that were refused for want of disk space.", s.Counters.RefusedForSpace)
 }
 
 func (s scrape) rebuild() {

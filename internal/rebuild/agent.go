@@ -87,7 +87,10 @@ type Local struct {
 	Blocked bool // execution is stuck on damage
 	Room    bool // Learn can take more
 	Leading bool
-	Resting bool // it takes fewer writes so that a replica can catch up
+	// DiskFull says that there is no space to copy anything but a manifest, and
+	// DiskExhausted that there is none even for that.
+	DiskFull, DiskExhausted bool
+	Resting                 bool // it takes fewer writes so that a replica can catch up
 	// Bystander says that the replica is so far from the primary that commits go without it.
 	Bystander bool
 	// LiveBytes counts the bytes of all entries appended.
@@ -162,7 +165,7 @@ func New(config Config, host Host, store Store, log Log) *Agent {
 
 // Tick is to be called every 10 ms.
 func (a *Agent) Tick(now time.Duration, local Local) {
-	a.now, a.local, a.state = now, local, a.store.State()
+	a.update(now, local)
 	a.tickDonor()
 	a.listRepairs()
 	a.advance()
@@ -171,6 +174,15 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 		a.survey()
 	}
 	a.tickProgress()
+}
+
+// update takes in the replica's condition.
+func (a *Agent) update(now time.Duration, local Local) {
+	was := a.local
+	a.now, a.local, a.state = now, local, a.store.State()
+	if was.DiskFull != local.DiskFull || was.DiskExhausted != local.DiskExhausted {
+		a.listWishes()
+	}
 }
 
 // Receive handles a message from a peer's Agent, and may keep the payload. An
@@ -184,7 +196,7 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 	if p == nil {
 		return fmt.Errorf("rebuild message from slot %d, which is not a peer", from)
 	}
-	a.now, a.local, a.state = now, local, a.store.State()
+	a.update(now, local)
 	switch m := m.(type) {
 	case probe:
 		a.onProbe(from, m)

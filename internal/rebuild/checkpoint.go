@@ -108,6 +108,10 @@ func (a *Agent) steerCopy() {
 	if !a.peers.surveying || c.planning || c.installing {
 		return
 	}
+	if a.local.DiskFull {
+		a.steerWhileFull()
+		return
+	}
 	if !c.active() {
 		if best := a.peers.newest(a.now, a.usefulBeyond()); best != noCheckpoint && a.needsCheckpoint() {
 			a.choose(best, false)
@@ -313,7 +317,7 @@ func (c *checkpointCopy) arrived(w *wish) {
 // index keeps the Index lane busy with the ids of the segments that have come.
 func (a *Agent) index() {
 	c := &a.copy
-	if c.indexing || !c.unindexed || c.aim == noCheckpoint {
+	if c.indexing || !c.unindexed || c.aim == noCheckpoint || a.local.DiskFull {
 		return
 	}
 	fresh := c.fresh

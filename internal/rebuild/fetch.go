@@ -44,7 +44,9 @@ func (a *Agent) reportNewDamage(damaged []blob.Ref) {
 // listWishes draws up the wishlist anew.
 func (a *Agent) listWishes() {
 	refs := slices.Concat(a.copy.wanted(), a.repairs)
-	if a.local.Blocked {
+	if a.local.DiskFull {
+		refs = a.wishesWhileFull()
+	} else if a.local.Blocked {
 		refs = slices.Concat(a.repairs, refs)
 	}
 	if dropped := a.wishes.set(slices.DeleteFunc(refs, a.blobs.Has)); len(dropped) > 0 {

@@ -118,7 +118,7 @@ func (a *Agent) stateGoesFirst() bool {
 
 // requestEntries asks p for one span, if there is one to ask of it.
 func (a *Agent) requestEntries(p *peer) bool {
-	if !a.pull.active {
+	if !a.pull.active || a.local.DiskFull {
 		return false
 	}
 	r := a.pull.spans.pick(a.now, &a.peers, p)

@@ -78,6 +78,9 @@ func (r *Replica) execute() {
 	if x.jobs == 0 {
 		x.offered = r.applied()
 	}
+	if r.space.gauge.Exhausted() {
+		return
+	}
 	for x.jobs < 2 && !x.fetching && !x.installing && !x.waiting && x.offered < r.state.Commit.Index {
 		entries := r.protocol.Committed(x.offered, applyBytes)
 		switch n := len(entries); {

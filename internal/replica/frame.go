@@ -55,6 +55,7 @@ const (
 	Overloaded
 	NotPrimary
 	Stale // its horizon is doomed
+	NoSpace
 )
 
 // Result answers a Forward.
@@ -65,8 +66,8 @@ type Result struct {
 	Receipts []ledger.Receipt
 }
 
-// A Beacon is what replicas tell each other several times a second. Nothing that
-// commits or votes depends on it.
+// A Beacon is what replicas tell each other several times a second. No rule of
+// safety depends on it.
 type Beacon struct {
 	Sent, Echo time.Duration // Echo is the peer's last Sent, plus the time since it came
 	Role       status.Role
@@ -76,6 +77,7 @@ type Beacon struct {
 	Backlogged bool // what it has executed is not all written
 	Position   ledger.Position
 	Mark       Mark
+	Space      SpaceReport
 	Rebuild    *status.Rebuild // its progress, while it copies, so that any replica can show it
 }
 
@@ -150,7 +152,7 @@ func (m Result) append(b []byte) []byte {
 
 func readResult(r *wire.Reader) Result {
 	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Horizon: ledger.Position(r.Uvarint())}
-	r.Require(m.Verdict <= Stale)
+	r.Require(m.Verdict <= NoSpace)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt
 	for i := range m.Receipts {
@@ -167,6 +169,7 @@ func (m Beacon) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, []byte(m.Role)), m.Eligible)
 	b = appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
 	b = wire.AppendBool(appendNumbers(b, uint64(m.Applied)), m.Backlogged)
+	b = m.Space.append(b)
 	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
 		b = appendProgress(b, m.Rebuild)
 	}
@@ -179,6 +182,7 @@ func readBeacon(r *wire.Reader) Beacon {
 	m.Sent, m.Echo, m.Reach = time.Duration(r.Uvarint()), time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
 	m.Position, m.Mark = ledger.Position(r.Uvarint()), Mark{vsr.Index(r.Uvarint()), r.Uvarint()}
 	m.Applied, m.Backlogged = vsr.Index(r.Uvarint()), r.Bool()
+	m.Space = readSpaceReport(r)
 	if r.Bool() {
 		m.Rebuild = readProgress(r)
 	}

@@ -90,6 +90,7 @@ func (r *Replica) tickGossip() {
 	}
 	g.nextBeacon = r.now + 2*r.tuning.Heartbeat
 	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position(), Applied: r.applied()}
+	self.Space = r.space.report
 	self.Backlogged = r.executor.stored.FlushDue || r.executor.stored.CompactDue
 	if n := len(g.marks); n > 0 {
 		self.Mark = g.marks[n-1]
@@ -138,7 +139,7 @@ func (r *Replica) compareMarks() {
 
 // eligible reports whether this replica could take over as primary at once.
 func (r *Replica) eligible() bool {
-	return r.ready() && !r.stopping && !r.executor.blocked && r.state.Commit.Index <= r.applied()+closeEnough
+	return r.ready() && !r.stopping && !r.executor.blocked && !r.space.gauge.Full() && r.state.Commit.Index <= r.applied()+closeEnough
 }
 
 // reach returns the round trip to the nearest quorum of voters.

@@ -25,7 +25,11 @@ const (
 )
 
 // A Query asks for accounts, and for operations by id.
-type Query struct{ Accounts, Operations []ledger.ID }
+type Query struct {
+	Accounts, Operations []ledger.ID
+
+	internal bool // no client asked, so it is not counted as a read
+}
 
 // An Answer holds one item for each id, nil where there is none, and the
 // positions at which they were read.
@@ -142,6 +146,8 @@ func (r *Replica) finishRead(q *read) {
 	s := &r.readers
 	s.accounts, s.lookups = s.accounts-len(q.Accounts), s.lookups-len(q.Operations)
 	switch {
+	case q.err == nil && q.internal:
+		q.done(q.answer, nil)
 	case q.err == nil:
 		r.counters.Reads += int64(len(q.Accounts) + len(q.Operations))
 		q.done(q.answer, nil)

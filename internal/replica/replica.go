@@ -8,6 +8,7 @@
 //	front.go      takes it from a client, and forwards it to the primary
 //	admission.go  unless the cluster has too much to do
 //	screen.go     on the way, answers it from this disk if it is an old retry
+//	space.go      and only while a quorum of disks has room for it
 //	sequencer.go  on the primary, batches it into an entry and proposes that
 //	pipeline.go   once execution has room for it
 //	horizon.go    unless it is so late that its ids may have been forgotten
@@ -73,6 +74,9 @@ type Config struct {
 	// ScrubPause the rest between rounds: 8 MiB/s and 10 s.
 	ScrubBytesPerSecond int64
 	ScrubPause          time.Duration
+
+	// SpaceMarginBytes is [headroom.Needs.MarginBytes]; 8 MiB.
+	SpaceMarginBytes int64
 }
 
 // A Replica is one process's whole state. All its methods belong to one loop,
@@ -108,6 +112,7 @@ type Replica struct {
 	waking    waking
 	courtesy  courtesy
 	reserve   reserve
+	space     space
 	replies   []reply
 	counters  status.Counters
 	events    []status.Event
@@ -159,6 +164,9 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 
 	config.Rebuild.Self, config.Rebuild.Sites = config.Slot, config.Sites
 	r.agent = rebuild.New(config.Rebuild, host{r}, r.store, r.log)
+	if err := r.openSpace(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History, "executed", r.applied())
 	return r, nil
 }
@@ -199,6 +207,7 @@ func (r *Replica) readClock() {
 func (r *Replica) Tick() {
 	r.readClock()
 	r.protocol.Tick()
+	r.tickSpace()
 	r.agent.Tick(r.now, r.local())
 	r.front.worstLatency = 0
 	r.renewHorizon()

@@ -109,7 +109,7 @@ func (r *Replica) sequence() {
 	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
 	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
 		r.protocol.Accepting() && !r.reserve.waiting() && s.pipeline.room() > 0 && r.state.UnwrittenBytes < backlogBytes {
-		if !r.cut() {
+		if !r.admitBySpace() || !r.cut() {
 			return
 		}
 	}

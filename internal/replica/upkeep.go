@@ -59,8 +59,9 @@ func (r *Replica) maintain() {
 	}
 	through := min(u.trimTo, r.agent.KeepLogAfter())
 	trimDue := through > u.trimmed && through <= r.state.Stored
+	prepareDue := r.log.Due() && !r.space.report.Short() // only speed depends on it
 	switch {
-	case !r.mayStep(&u.flushing, stored.FlushDue || trimDue || r.log.Due()):
+	case !r.mayStep(&u.flushing, stored.FlushDue || trimDue || prepareDue):
 	case stored.FlushDue:
 		r.step(work.Flush, &u.flushing, "write a segment or checkpoint", r.store.Flush)
 	case trimDue:
@@ -69,7 +70,7 @@ func (r *Replica) maintain() {
 	default:
 		r.step(work.Flush, &u.flushing, "prepare a log file", r.log.Prepare)
 	}
-	if r.mayStep(&u.compacting, stored.CompactDue) {
+	if r.mayStep(&u.compacting, stored.CompactDue && !r.space.gauge.Exhausted()) {
 		r.step(work.Compact, &u.compacting, "maintain the id index", r.store.Compact)
 	}
 }

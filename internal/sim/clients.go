@@ -137,7 +137,8 @@ func (w *world) writeWithin(horizon ledger.Position, calls replica.Calls, p *pro
 }
 
 func refusal(err error) bool {
-	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, replica.ErrStale)
+	return errors.Is(err, replica.ErrNotReady) || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, replica.ErrStale) ||
+		errors.Is(err, replica.ErrNoSpace)
 }
 
 // checkWrite is given the first position that was retained when the request began.

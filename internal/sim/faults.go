@@ -42,6 +42,7 @@ var faults = append(crashes, []*fault{
 	{"slow disk", (*world).slowDisk},
 	{"hung disk", (*world).hungDisk},
 	{"full disk", (*world).fullDisk},
+	{"short disks", (*world).shortDisks},
 	{"clock jump", (*world).clockJump},
 	{"wrong clocks", (*world).wrongClocks},
 	{"all clocks jump", (*world).allClocksJump},

@@ -77,7 +77,11 @@ func (c *crush) offer(rate int, span time.Duration) (g goodput) {
 			ops[i] = c.next()
 		}
 		if len(ops) > 0 {
-			c.calls = append(c.calls, timedCall{c.write(pick(c.rand, c.machines...).process, ops...), c.now, len(ops)})
+			if p := pick(c.rand, c.machines...).process; p != nil {
+				c.calls = append(c.calls, timedCall{c.write(p, ops...), c.now, len(ops)})
+			} else {
+				g.refused += len(ops) // nothing listens there
+			}
 		}
 		c.runFor(step)
 		c.calls = slices.DeleteFunc(c.calls, func(call timedCall) bool { return g.count(call, c.now-call.sent) })

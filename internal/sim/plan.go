@@ -59,6 +59,7 @@ func steadyPlan(slots int) plan {
 			Store:               storage.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
 			Rebuild:             rebuild.Config{Timeout: election / 2, Survey: election / 4},
 			ScrubBytesPerSecond: 4 << 20, ScrubPause: 5 * election,
+			SpaceMarginBytes: spaceMarginBytes,
 		},
 	}
 	for lane := range p.jobTime {

@@ -12,6 +12,7 @@
 //	plan.go                  what a seed settles in advance
 //	faults.go, *traps.go     what goes wrong
 //	clocks.go                wrong clocks, and what true time says of the log
+//	space.go                 disks of finite size
 //	amnesia.go               the limit within which the promises hold
 //	clients.go, model.go     the promises as a client sees them
 //	oracle.go, truth.go      and as only the simulator can
@@ -101,6 +102,11 @@ func (w *world) live() {
 	}
 	if w.chance(0.1) {
 		w.encore((*world).straggler)
+		w.heal()
+		w.demandRecovery()
+	}
+	if w.chance(0.05) {
+		w.demandFullDisks()
 		w.heal()
 		w.demandRecovery()
 	}

@@ -55,7 +55,7 @@ func (s *Store) Recall(ops []*ledger.Op) ([]ledger.Receipt, error) {
 	receipts := make([]ledger.Receipt, len(ops))
 	for i, first := range records {
 		if first != nil {
-			receipts[i] = retry(ops[i], &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
+			receipts[i] = RetryReceipt(ops[i], first)
 		}
 	}
 	return receipts, err

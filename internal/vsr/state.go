@@ -64,6 +64,14 @@ func (r *Replica) HeadTime() int64 { return r.log.headTime() }
 // HeadAge returns the log's age at its last entry.
 func (r *Replica) HeadAge() time.Duration { return r.log.headAge() }
 
+// After returns how many entries follow an index, and their bytes. It counts only the
+// entries that are still in memory.
+func (r *Replica) After(index Index) (entries, bytes int64) {
+	head := r.log.head().Index
+	index = min(max(index, r.log.start.Index), head)
+	return int64(head - index), r.log.bytesAfter(index)
+}
+
 // Listed reports whether a roll call on this log would have to hear from a slot.
 func (r *Replica) Listed(slot Slot) bool { return r.log.listed(slot) }
 

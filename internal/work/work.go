@@ -24,6 +24,7 @@ const (
 	Serve               // reads bulk data for a peer, and verifies what comes from one
 	Receive             // stores bulk data from a peer
 	Index               // indexes the ids of copied segments
+	Space               // measures free space
 
 	Lanes // the number of lanes
 )

@@ -113,6 +113,8 @@ function showVerdict(o) {
   const votes = `${o.voters} of ${o.slots} replicas vote`;
   if (o.available) {
     announce(o.voters === o.slots ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.`, o.advice);
+  } else if (o.no_space) {
+    announce("bad", "Out of disk space", `Writes are refused, and reads are served. ${votes}.`, o.advice);
   } else if (o.log_id) {
     announce("bad", "Stalled", `${votes}${o.replicas.length === 1 ? ", as far as this one hears" : ""}.`, o.advice);
   } else {
@@ -120,8 +122,16 @@ function showVerdict(o) {
   }
 }
 
+function untilFull(disk) {
+  const days = Math.floor(disk.time_until_full_ns / 86_400e9);
+  if (disk.state !== "ok") return "now";
+  if (disk.time_until_full_ns === 0) return "–";
+  return days >= 2 ? `${days} days` : duration(disk.time_until_full_ns);
+}
+
 function replica(m) {
-  const figures = make("dl", make("dt", "position"), make("dd", count(m.position)), make("dt", "lag"), make("dd", count(m.lag)));
+  const figures = make("dl", make("dt", "position"), make("dd", count(m.position)), make("dt", "lag"), make("dd", count(m.lag)),
+    ...m.disk ? [make("dt", "disk free"), make("dd", bytes(m.disk.free_bytes)), make("dt", "full in"), make("dd", untilFull(m.disk))] : []);
   return make(`div.replica.${m.role}${m.counts ? "" : ".absent"}`, make("h3", `Replica ${m.slot}`), make("p.role", m.role),
     m.role !== "unreachable" && figures, m.remark && make("p.remark", m.remark));
 }

@@ -69,6 +69,9 @@ type Index struct {
 	full     atomic.Bool
 	counters counters
 
+	mergeLimit  atomic.Pointer[int64] // see LimitMerges
+	mergedBytes atomic.Int64          // written by the merges under way
+
 	chores chores
 	rack   rack
 	scrub  scrubPlace

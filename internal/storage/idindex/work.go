@@ -62,12 +62,13 @@ func (x *Index) Work() error {
 	var err error
 	balanceFilters := func() (bool, error) { return x.balanceFilters(x.disk.stepBytes) }
 	for _, chore := range []func() (bool, error){
-		x.narrowGates, x.deleteRetired, x.dropGate, x.flushTable, x.prepareSpare, balanceFilters, x.tendGates, x.mergeRuns,
+		x.narrowGates, x.deleteRetired, x.dropMerges, x.dropGate, x.flushTable, x.prepareSpare, balanceFilters, x.tendGates, x.mergeRuns,
 	} {
 		if more, err = chore(); more || err != nil {
 			break
 		}
 	}
+	x.countMergedBytes()
 	if more || err != nil {
 		x.changed.Store(true)
 	}
@@ -230,7 +231,7 @@ func (x *Index) nextMerge() (inputs []*run, urgency float64) {
 	} else if burden <= tolerableBurden {
 		return nil, urgency
 	}
-	most := x.budget.mergeIDs(x.chores.filterBytes())
+	most := x.mergeableIDs(x.budget.mergeIDs(x.chores.filterBytes()))
 	if len(x.chores.merges) > 0 { // one that would wait its turn would only hold memory
 		most = min(most, x.chores.merges[0].run.span.size()/2)
 	}

@@ -22,3 +22,11 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+// allocate gives a file this many bytes of the disk, without writing them.
+func allocate(file *os.File, bytes int64) error {
+	if err := syscall.Fallocate(int(file.Fd()), 0, 0, bytes); err != nil {
+		return &os.PathError{Op: "fallocate", Path: file.Name(), Err: err}
+	}
+	return nil
+}

@@ -2,7 +2,10 @@
 
 package vfs
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // Other systems go through the page cache, and use the standard library's Sync.
 const directFlag = 0
@@ -11,3 +14,6 @@ const directFlag = 0
 type reaper struct{}
 
 func (*reaper) remove(path string) error { return os.Remove(path) }
+
+// allocate has no portable form, so replicas on other systems keep no ballast.
+func allocate(*os.File, int64) error { return errors.ErrUnsupported }

@@ -28,6 +28,11 @@ type FS interface {
 	SyncDir(dir string) error
 	// Lock claims the whole FS for this process until the result is closed.
 	Lock() (io.Closer, error)
+	// Space measures the disk that holds the FS, which other programs may share.
+	Space() (Space, error)
+	// SetBallast keeps so many bytes of the disk from all use, until a later call gives
+	// them back. The ballast outlives the process.
+	SetBallast(bytes int64) error
 }
 
 // A File is an open file.

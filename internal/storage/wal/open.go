@@ -55,7 +55,7 @@ func (f *Finding) Open(options Options) (*Log, vsr.Disk, error) {
 	if f.err != nil {
 		return nil, vsr.Disk{}, f.err
 	}
-	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, defaultFileBytes))
+	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, DefaultFileBytes))
 	l.numbered = max(l.numbered, options.Secret>>secretShift)
 	if err := l.settle(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())

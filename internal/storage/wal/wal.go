@@ -46,7 +46,8 @@ type Options struct {
 }
 
 const (
-	defaultFileBytes = 32 << 20
+	// DefaultFileBytes is the default of [Options.FileBytes].
+	DefaultFileBytes = 32 << 20
 	// keptBufferBytes bounds the write buffer that outlives a call.
 	keptBufferBytes = 16 << 20
 )

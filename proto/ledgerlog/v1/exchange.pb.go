@@ -184,6 +184,9 @@ const (
 	Reason_REASON_WRONG_FOUNDER   Reason = 10
 	// History expired while the request was on its way. Send it again.
 	Reason_REASON_STALE Reason = 11
+	// Too few replicas have room on their disks. Writes resume once an operator has
+	// added space or lowered retention, or history has expired. Reads go on.
+	Reason_REASON_NO_SPACE Reason = 12
 	// Another change of settings came first. No copy of this one has taken effect, or will.
 	Reason_REASON_SETTINGS_CONFLICT Reason = 13
 	// The change would shorten the duplicate window, and the request did not confirm that.
@@ -205,6 +208,7 @@ var (
 		9:  "REASON_ALREADY_FOUNDED",
 		10: "REASON_WRONG_FOUNDER",
 		11: "REASON_STALE",
+		12: "REASON_NO_SPACE",
 		13: "REASON_SETTINGS_CONFLICT",
 		14: "REASON_UNCONFIRMED",
 	}
@@ -221,6 +225,7 @@ var (
 		"REASON_ALREADY_FOUNDED":   9,
 		"REASON_WRONG_FOUNDER":     10,
 		"REASON_STALE":             11,
+		"REASON_NO_SPACE":          12,
 		"REASON_SETTINGS_CONFLICT": 13,
 		"REASON_UNCONFIRMED":       14,
 	}
@@ -624,7 +629,7 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +
 	"\x11READINESS_WAITING\x10\x02\x12\x12\n" +
-	"\x0eREADINESS_AWAY\x10\x03*\xd0\x02\n" +
+	"\x0eREADINESS_AWAY\x10\x03*\xe5\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -638,7 +643,8 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x16REASON_ALREADY_FOUNDED\x10\t\x12\x18\n" +
 	"\x14REASON_WRONG_FOUNDER\x10\n" +
 	"\x12\x10\n" +
-	"\fREASON_STALE\x10\v\x12\x1c\n" +
+	"\fREASON_STALE\x10\v\x12\x13\n" +
+	"\x0fREASON_NO_SPACE\x10\f\x12\x1c\n" +
 	"\x18REASON_SETTINGS_CONFLICT\x10\r\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\x0eB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 

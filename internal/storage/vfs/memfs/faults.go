@@ -44,6 +44,7 @@ func (m *FS) emptyCopy() *FS {
 		names:    make(map[string]*inode, len(m.names)),
 		durable:  make(map[string]*inode, len(m.names)),
 		capacity: m.capacity,
+		ballast:  m.ballast,
 	}
 }
 

@@ -26,6 +26,7 @@ type FS struct {
 	unsynced []nameChange      // the steps from the second to the first
 
 	used     int64
+	ballast  int64
 	capacity int64 // 0: no limit
 	locked   bool
 
@@ -282,7 +283,7 @@ func (m *FS) resize(node *inode, size int) error {
 	if node.removed {
 		return nil
 	}
-	if growth > 0 && m.capacity > 0 && m.used+growth > m.capacity {
+	if !m.fits(growth) {
 		return syscall.ENOSPC
 	}
 	m.used += growth

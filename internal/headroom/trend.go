@@ -1,0 +1,50 @@
+package headroom
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	trendWindow   = time.Hour
+	trendInterval = 2 * time.Second
+	// trendLeastSamples keeps a process that has just started from guessing.
+	trendLeastSamples = 6
+	// longestForecast stands for "never", and keeps the arithmetic within a Duration.
+	longestForecast = 10 * 365 * 24 * time.Hour
+)
+
+// A Trend forecasts when a disk will be full, from its use during the last hour.
+//
+// That use is a sawtooth: it rises between checkpoints, and falls when history expires or a
+// merge ends. So the trend compares the lowest use in each half of the window, and finds no
+// growth in a cluster whose retention keeps up. The zero Trend is empty.
+type Trend struct {
+	usedBytes      []int64 // one for each trendInterval, oldest first
+	next           time.Duration
+	bytesPerSecond float64
+}
+
+// Add offers a measurement, at a time on a monotonic clock.
+func (t *Trend) Add(now time.Duration, usedBytes int64) {
+	if now < t.next {
+		return
+	}
+	t.next = max(t.next, now-trendInterval/2) + trendInterval
+	t.usedBytes = append(t.usedBytes, usedBytes)
+	if len(t.usedBytes) > int(trendWindow/trendInterval) {
+		t.usedBytes = t.usedBytes[1:]
+	}
+	if count := len(t.usedBytes); count >= trendLeastSamples {
+		older, newer := t.usedBytes[:count/2], t.usedBytes[count/2:]
+		t.bytesPerSecond = float64(slices.Min(newer)-slices.Min(older)) / (trendInterval.Seconds() * float64(len(older)))
+	}
+}
+
+// TimeToUse returns how long so many bytes will last, or zero if use is not growing.
+func (t *Trend) TimeToUse(bytes int64) time.Duration {
+	if bytes <= 0 || float64(bytes) >= t.bytesPerSecond*longestForecast.Seconds() {
+		return 0
+	}
+	return time.Duration(float64(bytes) / t.bytesPerSecond * float64(time.Second))
+}

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// spaceMarginBytes is a replica's margin of free space, at the simulator's scale. Each write
+// of the log takes a whole block however small it is, so this is a few dozen writes.
+const spaceMarginBytes = 128 << 10
+
+// resize gives a machine a disk of finite size, with so much room above its replica's
+// headroom. Nothing else writes to that disk, so a write that finds it full is a violation.
+func (w *world) resize(m *machine, roomBytes int64) {
+	headroom := m.process.replica.Status().Disk.HeadroomBytes
+	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + headroom + roomBytes)
+}
+
+// fillToLastByte is another program that takes all the free space of a disk, once.
+func (w *world) fillToLastByte(m *machine) {
+	w.note("another program fills disk %d", m.slot)
+	space, err := m.disk.fs.Space()
+	must(err)
+	m.disk.fs.SetCapacity(max(m.disk.fs.Bytes()+space.BallastBytes, 1))
+	m.cramped = true
+	if m.process != nil {
+		m.process.cramped = true
+	}
+}
+
+// shortDisks leaves some disks, or all, with little room or none for a long while.
+func (w *world) shortDisks(t *task, m *machine) {
+	struck := only(m.slot) | w.some(pick(w.rand, 0, 1, w.plan.slots), w.everyone())
+	for slot := range struck.each {
+		switch m := w.machines[slot]; {
+		case m.process == nil:
+		case w.chance(0.3):
+			w.fillToLastByte(m)
+		default:
+			w.note("disk %d has little room", slot)
+			w.resize(m, w.rand.Int64N(spaceMarginBytes))
+		}
+	}
+	t.sleep(4 * w.aWhile())
+	for slot := range struck.each {
+		w.machines[slot].disk.fs.SetCapacity(0)
+	}
+}
+
+// demandFullDisks lets a sound cluster fill its disks, and gives it no more space. It must
+// refuse writes, go on with all else, and take writes again once retention is lowered.
+func (w *world) demandFullDisks() {
+	w.note("the disks are of finite size, and nothing expires")
+	w.demand("retention is lifted", w.configuring(func(s *storage.Settings) {
+		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, s.RetainAge = 64<<10, 64<<10, 4<<10, 0, 0
+	}))
+	w.fillDisks(3 * spaceMarginBytes)
+	for _, m := range w.machines {
+		w.resize(m, pick[int64](w.rand, 0, 0, spaceMarginBytes/2, spaceMarginBytes))
+	}
+	saved := w.fillDisks(1 << 30)
+
+	if w.chance(0.5) {
+		w.note("the power fails while the disks are full")
+		for _, m := range w.machines {
+			w.kill(m, powerLost)
+			if w.chance(0.5) {
+				w.fillToLastByte(m)
+			}
+			w.start(m, 0)
+		}
+	}
+	slot := w.rand.IntN(w.plan.slots)
+	anywhere := func(send func(*process) *request) func() bool {
+		var r *request
+		return func() bool {
+			slot = (slot + 1) % w.plan.slots
+			if p := w.machines[slot].process; p != nil && (r == nil || r.ended && r.err != nil) {
+				r = send(p)
+			}
+			return r != nil && r.ended && r.err == nil
+		}
+	}
+	query := replica.Query{Operations: []ledger.ID{saved.ID}}
+	w.demand("a cluster with full disks answers a read", anywhere(func(p *process) *request { return w.read(p, query) }))
+	w.demand("a cluster with full disks answers a retry", anywhere(w.writing(saved)))
+
+	w.demand("a cluster with full disks lowers its retention", w.configuring(retaining(1<<10)))
+	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.cramped }) {
+		w.demand("writes resume once history has expired", anywhere(w.writing(w.newAccount())))
+		w.probes["sim: writes resume after retention is lowered"]++
+	}
+}
+
+// fillDisks commits large transfers until their memos add up to so many bytes, or a write is
+// refused for want of space. It returns the last transfer that was acknowledged.
+func (w *world) fillDisks(bytes int) (saved *operation) {
+	const batch, longest = 8, time.Minute
+	for deadline := w.now + longest; bytes > 0; w.runFor(tick) {
+		if w.now > deadline {
+			violate(liveness, "after %v the disks are not full, and writes are not refused\n  %s", longest, w.describeAll())
+		}
+		p := w.primary()
+		if p == nil {
+			continue
+		}
+		ops := make([]*operation, batch)
+		for i := range ops {
+			ops[i] = w.clients.operation(ledger.Op{
+				Kind: ledger.Transfer, ID: w.newID(), Debit: w.newID(), Credit: w.newID(), Amount: 1, Memo: make([]byte, ledger.MaxMemoBytes),
+			})
+		}
+		r := w.write(p, ops...)
+		w.runUntil(patience, func() bool { return r.ended })
+		if errors.Is(r.err, replica.ErrNoSpace) {
+			w.checkStatusWithoutSpace(p)
+			return w.lastCommitted()
+		} else if r.ended && r.err == nil {
+			bytes -= batch * ledger.MaxMemoBytes
+		}
+	}
+	return w.lastCommitted()
+}
+
+func (w *world) lastCommitted() *operation {
+	records := w.oracle.truth.records
+	return w.clients.operation(records[len(records)-1].Op)
+}
+
+// checkStatusWithoutSpace is called when a replica has just refused a write for want of space.
+func (w *world) checkStatusWithoutSpace(p *process) {
+	w.probes["sim: write refused for want of space"]++
+	self := p.replica.Status()
+	if !slices.ContainsFunc(self.Peers, func(peer status.Peer) bool { return peer.Disk.State != status.DiskOK }) {
+		return // the refusal has outlived its cause
+	}
+	if self.NoSpace && status.Assess(status.Report{Replica: &self}).Available {
+		violate(soundness, "%v refuses writes for want of space, and says that the cluster is available", p)
+	}
+}
+
+// configuring returns a function that changes the settings again and again, until the
+// primary's are as an edit wants them.
+func (w *world) configuring(edit func(*storage.Settings)) (done func() bool) {
+	var next time.Duration
+	return func() bool {
+		p := w.primary()
+		if p == nil {
+			return false
+		}
+		current := p.replica.Store().State().Settings
+		wanted := current
+		edit(&wanted)
+		if wanted != current && w.now >= next {
+			next = w.now + election
+			w.sendSettingsChange(p, w.newSettingsChange(edit))
+		}
+		return wanted == current
+	}
+}
+
+func retaining(bytes int64) func(*storage.Settings) {
+	return func(s *storage.Settings) { s.RetainBytes = bytes }
+}

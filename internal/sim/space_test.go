@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+const (
+	mebibyte = 1 << 20
+	// fillRate writes about a mebibyte of history a second.
+	fillRate = 1000
+)
+
+// A finiteCluster is five replicas under load, whose disks the test gives a size.
+type finiteCluster struct {
+	*crush
+	t *testing.T
+}
+
+func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
+	t.Parallel()
+	p := steadyPlan(5)
+	p.auditing, p.replica.SpaceMarginBytes = 0, 2*spaceMarginBytes
+	p.settings = storage.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
+	c := &finiteCluster{crush: &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
+	c.next, c.tended = func() *operation { return c.transfer(1024) }, true
+	for _, m := range c.machines {
+		c.start(m, 0)
+	}
+	c.found(c.machines[0].process)
+	c.runFor(time.Second)
+	c.offer(fillRate, 3*time.Second)
+	return c
+}
+
+func (c *finiteCluster) overview() status.Overview {
+	var reports []status.Report
+	for p := range c.running {
+		reports = append(reports, status.Report{Replica: new(p.replica.Status())})
+	}
+	return status.Assess(reports...)
+}
+
+// loadUntil offers writes until a condition holds, and returns what came of them.
+func (c *finiteCluster) loadUntil(what string, rate int, holds func() bool) (all goodput) {
+	c.t.Helper()
+	for deadline := c.now + 20*time.Second; !holds(); {
+		if c.now > deadline {
+			c.t.Fatalf("it never was so that %s\n  %s\n%q", what, c.describeAll(), c.overview().Advice)
+		}
+		g := c.offer(rate, 100*time.Millisecond)
+		all.timely, all.refused = all.timely+g.timely, all.refused+g.refused
+	}
+	return all
+}
+
+func (c *finiteCluster) outOfSpace() bool { return c.overview().NoSpace }
+func (c *finiteCluster) whole() bool      { return c.overview().Spare == 2 }
+
+func (c *finiteCluster) diskIs(m *machine, state status.DiskState) func() bool {
+	return func() bool { return m.process != nil && m.process.replica.Status().Disk.State == state }
+}
+
+func (c *finiteCluster) retain(bytes int64) {
+	c.demand("retention changes", c.configuring(retaining(bytes)))
+}
+
+func (c *finiteCluster) answer(r *request) error {
+	c.runUntil(time.Second, func() bool { return r.ended })
+	if !r.ended {
+		return errors.New("no answer")
+	}
+	return r.err
+}
+
+// wantOnlyNewWritesRefused asks each replica for a write, a retry and a read.
+func (c *finiteCluster) wantOnlyNewWritesRefused() {
+	c.t.Helper()
+	c.runFor(time.Second)
+	saved := c.lastCommitted()
+	for p := range c.running {
+		for name, write := range map[string][]*operation{"write": {c.next()}, "retry with a write": {saved, c.next()}} {
+			if err := c.answer(c.write(p, write...)); !errors.Is(err, replica.ErrNoSpace) {
+				c.t.Fatalf("at %v, a %s got %v", p, name, err)
+			}
+		}
+		if retry := c.write(p, saved); c.answer(retry) != nil || !retry.receipts[0].Duplicate {
+			c.t.Fatalf("at %v, a retry got %v and %v", p, retry.receipts, retry.err)
+		}
+		if err := c.answer(c.read(p, replica.Query{Operations: []ledger.ID{saved.ID}})); err != nil {
+			c.t.Fatalf("at %v, a read got %v", p, err)
+		}
+		alone := status.Assess(status.Report{Replica: new(p.replica.Status())})
+		if alone.Available || !alone.NoSpace {
+			c.t.Fatalf("%v says that available is %v, and no space is %v", p, alone.Available, alone.NoSpace)
+		}
+	}
+}
+
+func (c *finiteCluster) wantAdvice(text string) {
+	c.t.Helper()
+	if advice := strings.Join(c.overview().Advice, "\n"); !strings.Contains(advice, text) || strings.Contains(advice, "empty directory") {
+		c.t.Errorf("the advice should have %q, and no empty directory:\n%s", text, advice)
+	}
+}
+
+// wantStops checks how often a write has found a disk full.
+func (c *finiteCluster) wantStops(most int) {
+	c.t.Helper()
+	if got := c.probes["sim: full disk stops a process"]; got > most {
+		c.t.Errorf("a full disk stopped a process %d times", got)
+	}
+}
+
+func TestEqualDisksNeverFill(t *testing.T) {
+	for _, rate := range []int{fillRate, 10 * fillRate} {
+		for _, room := range []int64{0, mebibyte, 3 * mebibyte} {
+			t.Run(fmt.Sprint(rate, " a second into ", room), func(t *testing.T) {
+				c := newFiniteCluster(t, 0)
+				for _, m := range c.machines {
+					c.resize(m, room)
+				}
+				c.loadUntil("writes are refused", rate, c.outOfSpace)
+				c.offer(rate, time.Second)
+				c.wantOnlyNewWritesRefused()
+				c.wantAdvice("set retention")
+
+				c.kill(c.primary().machine, killed)
+				c.runFor(time.Second)
+				c.wantAdvice("on its own directory")
+				c.wantOnlyNewWritesRefused()
+
+				for _, m := range c.machines {
+					c.kill(m, powerLost)
+					c.start(m, 0)
+				}
+				c.demand("all vote", c.every(func(p *process) bool { return p.replica.Ready() }))
+				c.retain(mebibyte / 2)
+				c.loadUntil("writes resume", fillRate, c.whole)
+				if g := c.offer(fillRate, 3*time.Second); g.timely < 3*fillRate*9/10 {
+					t.Errorf("afterwards: %+v", g)
+				}
+			})
+		}
+	}
+}
+
+func TestOneSmallDiskStopsOnlyItsReplica(t *testing.T) {
+	for name, distance := range map[string]int{"primary": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			small := c.machines[(int(c.primary().slot)+distance)%5]
+			c.resize(small, 0)
+			process := small.process
+			c.loadUntil("the disk is full", fillRate, c.diskIs(small, status.DiskFull))
+			c.offer(fillRate, time.Second)
+			// A fifth of the writes are sent to the full replica, which refuses them.
+			if g := c.offer(fillRate, 2*time.Second); g.timely < 2*fillRate*7/10 {
+				t.Errorf("beside a full disk: %+v", g)
+			}
+			if o := c.overview(); !o.Available || o.Voters != 4 || o.Spare != 1 {
+				t.Errorf("available is %v, with %d voters and %d spare", o.Available, o.Voters, o.Spare)
+			}
+			c.wantAdvice("is full")
+
+			c.retain(mebibyte / 2)
+			c.loadUntil("it has deleted expired history, and caught up", fillRate, c.whole)
+			if small.process != process {
+				t.Error("the replica was restarted")
+			}
+		})
+	}
+}
+
+func TestBallastOutlastsAnotherProgramThatFillsEveryDisk(t *testing.T) {
+	for name, running := range map[string]bool{"while they run": true, "before they start": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			for _, m := range c.machines {
+				if !running {
+					c.kill(m, killed)
+				}
+				c.fillToLastByte(m)
+				c.start(m, 0)
+			}
+			c.offer(fillRate, 3*time.Second)
+			c.wantOnlyNewWritesRefused()
+			c.retain(mebibyte / 2)
+			c.loadUntil("writes resume", fillRate, c.whole)
+			c.wantStops(len(c.machines))
+			for _, m := range c.machines {
+				if m.process.replica.Status().Disk.BallastBytes == 0 {
+					t.Errorf("replica %d has not made its ballast again", m.slot)
+				}
+			}
+		})
+	}
+}
+
+func TestAReplicaWithNoByteAndNoBallastWaits(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	m := c.machines[(c.primary().slot+1)%5]
+	c.kill(m, killed)
+	must(m.disk.fs.SetBallast(0))
+	c.fillToLastByte(m)
+	c.start(m, 0)
+	c.offer(fillRate, 3*time.Second)
+	c.wantStops(0)
+	c.wantAdvice("is full")
+	m.disk.fs.SetCapacity(0)
+	c.loadUntil("it votes again", fillRate, c.whole)
+}
+
+func TestARebuildOntoTooSmallADiskPauses(t *testing.T) {
+	for name, relieve := range map[string]func(*finiteCluster, *machine){
+		"until the disk grows":    func(_ *finiteCluster, m *machine) { m.disk.fs.SetCapacity(0) },
+		"until retention shrinks": func(c *finiteCluster, _ *machine) { c.retain(mebibyte / 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			c.offer(2*fillRate, 2*time.Second)
+			m := c.machines[(c.primary().slot+1)%5]
+			c.wipe(m)
+			m.disk.fs.SetCapacity(5 * mebibyte)
+			c.start(m, 0)
+			c.loadUntil("the disk is full", fillRate, c.diskIs(m, status.DiskFull))
+			c.offer(fillRate, time.Second)
+			c.wantAdvice("is full")
+			relieve(c, m)
+			c.loadUntil("it votes", fillRate, c.whole)
+		})
+	}
+}
+
+func TestHistoryExpiresByAgeWhileWritesAreRefused(t *testing.T) {
+	c := newFiniteCluster(t, 8*time.Second)
+	for _, m := range c.machines {
+		c.fillToLastByte(m)
+	}
+	c.offer(fillRate, time.Second)
+	c.wantOnlyNewWritesRefused()
+	c.loadUntil("history has expired, with no client writing", 0, c.whole)
+}
+
+func TestStatusForecastsAFullDisk(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	for _, m := range c.machines {
+		c.resize(m, 20*mebibyte)
+	}
+	c.offer(fillRate, 10*time.Second)
+	forecast, began := c.primary().replica.Status().Disk.TimeUntilFull, c.now
+	c.wantAdvice("will be full")
+	c.loadUntil("writes are refused", fillRate, c.outOfSpace)
+	if took := c.now - began; forecast < took/2 || forecast > took*3/2 {
+		t.Errorf("the forecast was %v, and it took %v", forecast, took)
+	}
+}

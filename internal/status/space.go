@@ -1,0 +1,64 @@
+package status
+
+import (
+	"fmt"
+	"time"
+)
+
+// fillingSoon is the time until a disk is full at which status begins to warn.
+const fillingSoon = 3 * 24 * time.Hour
+
+// StartAdvice tells an operator what to do about replicas that are not running. It does not
+// mention an empty directory while some disk is short of space: the missing replica may have
+// stopped for the same reason, and its data is then sound and needed.
+func StartAdvice(disks ...Disk) string {
+	for _, disk := range disks {
+		if disk.Short() {
+			return "start what is stopped, on its own directory, once its disk has some free space"
+		}
+	}
+	return "start what is stopped, on an empty directory if its disk is gone"
+}
+
+func (o *Overview) disks() (disks []Disk) {
+	for _, m := range o.Members {
+		disks = append(disks, m.Disk)
+	}
+	return disks
+}
+
+// adviseOnSpace says which disks are short of space, or soon will be.
+func (o *Overview) adviseOnSpace() {
+	const remedy = "Add space, or keep less history with `ledgerlog set retention`"
+	var low, full, filling, tooSmall []int
+	for _, m := range o.Members {
+		switch {
+		case m.Role == Unreachable:
+		case m.Disk.State == DiskFull:
+			full = append(full, m.Slot)
+		case m.Rebuild != nil && m.Disk.State != "" && m.Rebuild.BytesLeft > m.Disk.FreeBytes:
+			tooSmall = append(tooSmall, m.Slot)
+		case m.Disk.State == DiskLow:
+			low = append(low, m.Slot)
+		case m.Disk.TimeUntilFull > 0 && m.Disk.TimeUntilFull < fillingSoon:
+			filling = append(filling, m.Slot)
+		}
+	}
+	if o.NoSpace {
+		o.advise("Too few disks have room for new writes. %s; writes then resume by themselves. Do not delete any replica's files.", remedy)
+		low = nil
+	}
+	for _, group := range []struct {
+		slots   []int
+		trouble string
+	}{
+		{full, "The disk of %s is full: until there is room it stores no more of the log, and is no help to a quorum."},
+		{tooSmall, "The disk of %s is too small for what is left to copy, so the copy will pause."},
+		{low, "The disk of %s has only its headroom left."},
+		{filling, "At the present pace, the disk of %s will be full within three days."},
+	} {
+		if len(group.slots) > 0 {
+			o.advise("%s %s.", fmt.Sprintf(group.trouble, Name(group.slots)), remedy)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package memfs
+
+import (
+	"cmp"
+	"syscall"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// unlimitedBytes is the size that a disk with no capacity reports.
+const unlimitedBytes = 1 << 50
+
+// Space implements [vfs.FS]. Like closing, it is not counted and never fails.
+func (m *FS) Space() (vfs.Space, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	total := cmp.Or(m.capacity, unlimitedBytes)
+	return vfs.Space{TotalBytes: total, FreeBytes: max(total-m.used-m.ballast, 0), BallastBytes: m.ballast}, nil
+}
+
+// SetBallast implements [vfs.FS]. The ballast is only a number, so it takes no memory.
+func (m *FS) SetBallast(bytes int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.fits(bytes - m.ballast) {
+		return syscall.ENOSPC
+	}
+	m.ballast = bytes
+	return nil
+}
+
+// fits reports whether the disk can take so many more bytes.
+func (m *FS) fits(growth int64) bool {
+	return growth <= 0 || m.capacity == 0 || m.used+m.ballast+growth <= m.capacity
+}

@@ -1,0 +1,67 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+// Space says how large a disk is, and how much of it is left.
+type Space struct {
+	TotalBytes   int64
+	FreeBytes    int64 // that can be written now
+	BallastBytes int64 // that become free if the ballast is dropped
+}
+
+// UsableBytes is what could be written if the ballast were dropped.
+func (s Space) UsableBytes() int64 { return s.FreeBytes + s.BallastBytes }
+
+// BallastName is the file that holds the ballast in a real directory. It has no
+// contents that matter, so a copy of the directory may leave it out.
+const BallastName = "BALLAST"
+
+// IsNoSpace reports whether an error comes from a full disk or an exhausted quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (fs osFS) Space() (Space, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(fs.root, &stat); err != nil {
+		return Space{}, &os.PathError{Op: "statfs", Path: fs.root, Err: err}
+	}
+	block := uint64(stat.Bsize)
+	space := Space{TotalBytes: int64(stat.Blocks * block), FreeBytes: int64(stat.Bavail * block)}
+
+	info, err := os.Stat(fs.path(BallastName))
+	if errors.Is(err, os.ErrNotExist) {
+		return space, nil
+	} else if err != nil {
+		return Space{}, err
+	}
+	// A copy of the file may be sparse, and a hole frees nothing.
+	const statBlockBytes = 512
+	space.BallastBytes = min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*statBlockBytes)
+	return space, nil
+}
+
+func (fs osFS) SetBallast(bytes int64) error {
+	if bytes == 0 {
+		// Remove would give the blocks back slowly, and they are needed now.
+		if err := os.Remove(fs.path(BallastName)); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	file, err := os.OpenFile(fs.path(BallastName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil && bytes < info.Size() {
+		err = file.Truncate(bytes)
+	} else if err == nil {
+		err = allocate(file, bytes)
+	}
+	return errors.Join(err, file.Close())
+}
