@@ -62,6 +62,7 @@ type Accounts struct {
 	shared    []bool      // pages that a snapshot may still be reading
 	snapshots []*Snapshot // not yet seen to be released, oldest first
 	spare     []*balancePage
+	termsSum  uint64 // see [checksum]
 
 	termsArena   arena[[pageAccounts]terms]
 	balanceArena arena[balancePage]
@@ -91,7 +92,7 @@ func (a *Accounts) Balance(o Ordinal) int64 {
 
 func (a *Accounts) find(id *ID) Ordinal {
 	d := &a.directory
-	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return d.terms(o).id == *id })
+	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.terms(o).id == *id })
 }
 
 // Execute carries out a first-time operation. The route is what Resolve gave for
@@ -175,4 +176,5 @@ func (a *Accounts) add(t terms) {
 	a.directory.count++
 	o := Ordinal(a.directory.count)
 	*a.directory.terms(o), *a.writable(o) = t, 0
+	a.termsSum += t.checksum(o)
 }

@@ -15,6 +15,8 @@ type Snapshot struct {
 	// replaced are the pages that execution copied while this was the newest
 	// snapshot. They are free once it and all older ones are released.
 	replaced []*balancePage
+
+	verification verification
 }
 
 // Snapshot freezes the balances. Release it to stop the copying of pages.
@@ -24,6 +26,7 @@ func (a *Accounts) Snapshot() *Snapshot {
 		a.shared[page] = true
 	}
 	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances)}
+	s.verification.expected = a.expectedChecksum()
 	a.snapshots = append(a.snapshots, s)
 	return s
 }

@@ -21,6 +21,7 @@ type table struct {
 	seed   maphash.Seed
 	shards [shardCount]atomic.Pointer[shard]
 	counts [shardCount]int
+	sums   [shardCount]uint64 // of each shard's slots; see [checksum]
 }
 
 func newTable() *table {
@@ -78,8 +79,10 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
 		switch found := slot(s[at].Load()); {
 		case found == 0:
-			s[at].Store(hash>>32<<32 | uint64(ordinal))
+			value := hash>>32<<32 | uint64(ordinal)
+			s[at].Store(value)
 			t.counts[i]++
+			t.sums[i] += value
 			return true
 		case found.matches(hash) && same(found.ordinal()):
 			return false

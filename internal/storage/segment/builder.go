@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"sort"
 	"time"
@@ -56,6 +57,7 @@ type Image struct {
 	slabs   []slab   // that are full
 	tail    slab     // the one that is being filled
 	offsets []uint32 // of the blocks that have been begun
+	tailSum uint32   // the checksum of the last block so far, if that is unfinished
 }
 
 // A slab is a stretch of a segment. No block lies in two.
@@ -75,12 +77,29 @@ func (m *Image) Read(records []Record, from ledger.Position, limit, maxBytes int
 		if at < within.offset {
 			within = m.slabs[sort.Search(len(m.slabs), func(i int) bool { return m.slabs[i].end() > at })]
 		}
+		if !m.intact(block, within) {
+			return nil, ErrDamaged
+		}
 		var err error
 		if records, err = m.decodeBlock(records, block, within.bytes[at-within.offset:], from, to); err != nil {
 			return nil, err
 		}
 	}
 	return records, nil
+}
+
+// intact reports whether a block, which lies in the given slab, still matches its checksum.
+func (m *Image) intact(block int, within slab) bool {
+	end, last := within.end(), block == len(m.offsets)-1
+	if !last {
+		end = m.offsets[block+1]
+	}
+	bytes := within.bytes[m.offsets[block]-within.offset : end-within.offset]
+	if unfinished := last && m.Count%blockRecords != 0 && len(m.tail.bytes) > 0; unfinished {
+		return checksum(m.firstIn(block), bytes) == m.tailSum
+	}
+	records := bytes[:len(bytes)-checksumBytes]
+	return checksum(m.firstIn(block), records) == binary.LittleEndian.Uint32(bytes[len(records):])
 }
 
 // Rest returns an open segment's bytes from an offset on. It ends the last block as
@@ -92,14 +111,9 @@ func (m *Image) Rest(from int64) (rest []byte) {
 		}
 	}
 	if m.Count%blockRecords != 0 {
-		rest = binary.LittleEndian.AppendUint32(rest, m.lastChecksum())
+		rest = binary.LittleEndian.AppendUint32(rest, m.tailSum)
 	}
 	return rest
-}
-
-func (m *Image) lastChecksum() uint32 {
-	block := len(m.offsets) - 1
-	return checksum(m.firstIn(block), m.tail.bytes[m.offsets[block]-m.tail.offset:])
 }
 
 // A Builder makes one segment. It only ever appends to its memory, which lets
@@ -107,7 +121,8 @@ func (m *Image) lastChecksum() uint32 {
 type Builder struct {
 	image   Image
 	coder   coder
-	drained int // slabs
+	drained int    // slabs
+	summed  uint32 // the offset up to which the checksums cover the records
 	supply  Supply
 }
 
@@ -125,7 +140,19 @@ func (b *Builder) Next() *Builder {
 func (b *Builder) Span() Span { return b.image.Span }
 
 // Image returns the records so far.
-func (b *Builder) Image() Image { return b.image }
+func (b *Builder) Image() Image {
+	b.extendChecksum()
+	return b.image
+}
+
+// extendChecksum adds the newest records to the last block's checksum. No byte is read twice,
+// so a byte that is corrupted later can't become part of a valid checksum.
+func (b *Builder) extendChecksum() {
+	if m := &b.image; b.summed < m.tail.end() {
+		m.tailSum = crc32.Update(m.tailSum, castagnoli, m.tail.bytes[b.summed-m.tail.offset:])
+		b.summed = m.tail.end()
+	}
+}
 
 // Append adds the record at the next position. The parties are those that
 // executing the operation left.
@@ -133,6 +160,7 @@ func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.O
 	m := &b.image
 	if m.Count%blockRecords == 0 {
 		m.offsets, b.coder = append(m.offsets, m.tail.end()), coder{}
+		m.tailSum = checksum(m.End(), nil)
 	}
 	if cap(m.tail.bytes)-len(m.tail.bytes) < maxRecordBytes+checksumBytes {
 		b.nextSlab()
@@ -159,7 +187,9 @@ func (b *Builder) nextSlab() {
 
 func (b *Builder) endBlock() {
 	m := &b.image
-	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, m.lastChecksum())
+	b.extendChecksum()
+	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, m.tailSum)
+	b.summed = m.tail.end()
 }
 
 // SealedSize returns the size that an open segment would have if it ended now.
@@ -185,7 +215,7 @@ func (b *Builder) Seal() {
 	}
 	last := slab{m.tail.end(), binary.LittleEndian.AppendUint32(table, m.tail.end())}
 	m.slabs, m.tail = append(m.slabs, m.tail, last), slab{offset: last.end()}
-	m.Size = int64(last.end())
+	m.Size, b.summed = int64(last.end()), last.end()
 }
 
 // Drain returns the segment's next bytes that are final, or nil if there are

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// A checksum guards the accounts against corruption of memory. It has three sums, each modulo
+// 2⁶⁴, so a change to any one word of the accounts changes one of them.
+//
+// Keeping it costs a transfer nothing: a transfer leaves the sum of all balances at zero, and
+// the other two sums change only when an account is opened.
+type checksum struct {
+	balances uint64
+	terms    uint64
+	table    uint64 // of the slots of the table that maps ids to ordinals
+}
+
+// checksum weighs the terms by their ordinal, so that equal errors in two accounts don't cancel.
+// Every factor is odd, and so loses no bit.
+func (t *terms) checksum(o Ordinal) uint64 {
+	const factor = 0x9e3779b97f4a7c15
+	sum := binary.LittleEndian.Uint64(t.id[:8])
+	sum = sum*factor + binary.LittleEndian.Uint64(t.id[8:])
+	sum = sum*factor + uint64(t.overdraft)
+	sum = sum*factor + uint64(t.currency[0]) + uint64(t.currency[1])<<8 + uint64(t.currency[2])<<16
+	return sum * (2*uint64(o) + 1)
+}
+
+// expectedChecksum returns what the accounts should add up to.
+func (a *Accounts) expectedChecksum() checksum {
+	expected := checksum{terms: a.termsSum}
+	for _, sum := range a.directory.table.sums {
+		expected.table += sum
+	}
+	return expected
+}
+
+// A verification is the progress of [Snapshot.Verify].
+type verification struct {
+	expected, found  checksum
+	accounts, shards int // how many have been added to found
+}
+
+// Verify reads the next count accounts, and a like share of the table. The call that reaches
+// the last account returns an error if the snapshot's memory has been corrupted.
+func (s *Snapshot) Verify(count int) error {
+	v := &s.verification
+	for end := min(v.accounts+count, s.count); v.accounts < end; v.accounts++ {
+		o := Ordinal(v.accounts + 1)
+		page, row := o.locate()
+		v.found.balances += uint64(s.balances[page][row])
+		v.found.terms += s.pages[page][row].checksum(o)
+	}
+	for ; v.shards*s.count < v.accounts*shardCount; v.shards++ {
+		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
+	}
+	if v.accounts < s.count {
+		return nil
+	}
+	for ; v.shards < shardCount; v.shards++ {
+		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
+	}
+	switch {
+	case v.found.balances != v.expected.balances:
+		return errors.New("the balances in memory don't sum to zero")
+	case v.found.terms != v.expected.terms:
+		return errors.New("the accounts' terms in memory fail their checksum")
+	case v.found.table != v.expected.table:
+		return errors.New("the table of accounts in memory fails its checksum")
+	}
+	return nil
+}
+
+// sum adds up the slots of the accounts through an ordinal. Later ones may be arriving meanwhile.
+func (s *shard) sum(through Ordinal) (sum uint64) {
+	for i := range *s {
+		if value := (*s)[i].Load(); slot(value).ordinal() <= through {
+			sum += value
+		}
+	}
+	return sum
+}
+
+// Prefix returns the directory as it was when it had at most count accounts.
+func (d Directory) Prefix(count int) Directory {
+	d.count = min(d.count, count)
+	return d
+}
