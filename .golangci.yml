@@ -111,12 +111,13 @@ linters:
           files:
             - $all
             - "!**/cmd/ledgerlab/**"
-            - "!**/internal/{lab,sim}/**"
+            - "!**/internal/{lab,sim,memfault}/**"
             - "!$test"
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/lab, desc: faults belong to ledgerlab }
             - { pkg: github.com/ledgerlog/ledgerlog/internal/sim, desc: faults belong to ledgerlab }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/memfault, desc: faults belong to ledgerlab }
             - { pkg: github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs, desc: faults belong to ledgerlab }
 
 issues:

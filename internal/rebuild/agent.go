@@ -91,6 +91,9 @@ type Local struct {
 	// DiskExhausted that there is none even for that.
 	DiskFull, DiskExhausted bool
 	Resting                 bool // it takes fewer writes so that a replica can catch up
+	// Diverged says that its state is being repaired. All that it offers is confirmed or
+	// committed, and so is sound, but peers are to ask it only for what nobody else has.
+	Diverged bool
 	// Bystander says that the replica is so far from the primary that commits go without it.
 	Bystander bool
 	// LiveBytes counts the bytes of all entries appended.

@@ -98,7 +98,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	a.host.Send(from, offer{
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
 		Live: d.live, Ceiling: a.ceilingFor(from),
-		Leading: a.local.Leading, Copying: a.copy.active(), Strained: d.strain.strained(), Resting: a.local.Resting,
+		Leading: a.local.Leading, Copying: a.copy.active() || a.local.Diverged, Strained: d.strain.strained(), Resting: a.local.Resting,
 		Bystander: a.local.Bystander,
 	}.encode())
 }

@@ -21,6 +21,3 @@ var ErrFounded = vsr.ErrFounded
 
 // A WrongFounderError names the slot that must finish an interrupted founding.
 type WrongFounderError = vsr.WrongFounderError
-
-// ErrDiverged stops a replica whose state differs from its peers' at one entry.
-var ErrDiverged = errors.New("this replica's state differs from its peers'; keep its directory for inspection, and start it on an empty one")

@@ -78,7 +78,7 @@ func (r *Replica) execute() {
 	if x.jobs == 0 {
 		x.offered = r.applied()
 	}
-	if r.space.gauge.Exhausted() {
+	if r.space.gauge.Exhausted() || !r.divergence.mayExecute() {
 		return
 	}
 	for x.jobs < 2 && !x.fetching && !x.installing && !x.waiting && x.offered < r.state.Commit.Index {
@@ -112,6 +112,7 @@ func (r *Replica) fetch() {
 			}
 			switch {
 			case from != x.offered+1 || x.installing: // a job stopped short, or a checkpoint came
+			case !r.divergence.mayExecute():
 			case errors.Is(err, wal.ErrDamaged):
 				r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", err))
 			case err != nil:
@@ -177,10 +178,14 @@ func (r *Replica) onExecuted(done execution, state storage.State) {
 		x.progressed = r.now
 		r.sequencer.pipeline.earn(e)
 	}
+	if r.divergence.repairing() {
+		done.receipts = nil // their clients will ask the next primary
+		r.executed(vsr.Point{Index: r.applied()}, nil)
+	}
 	for i, receipts := range done.receipts {
 		r.executed(done.entries[i].Point, receipts)
 	}
-	r.gossip.addMarks(done.marks)
+	r.divergence.hashes.add(done.marks...)
 	r.maintain()
 }
 
@@ -235,6 +240,7 @@ func (r *Replica) install(c storage.Checkpoint, done func(error)) {
 			x.installing, x.blocked, x.waiting = false, false, false
 			if r.refreshStored(); err == nil {
 				r.protocol.Installed(c.Base)
+				r.divergence.installed()
 				r.executed(vsr.Point{Index: c.Base.Index}, nil)
 				r.record("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
 			}

@@ -66,25 +66,20 @@ type Result struct {
 	Receipts []ledger.Receipt
 }
 
-// A Beacon is what replicas tell each other several times a second. No rule of
-// safety depends on it.
+// A Beacon is what replicas tell each other several times a second. Nothing that
+// commits an entry or votes depends on it.
 type Beacon struct {
-	Sent, Echo time.Duration // Echo is the peer's last Sent, plus the time since it came
-	Role       status.Role
-	Eligible   bool          // it could lead now
-	Reach      time.Duration // its round trip to the nearest quorum
-	Applied    vsr.Index
-	Backlogged bool // what it has executed is not all written
-	Position   ledger.Position
-	Mark       Mark
-	Space      SpaceReport
-	Rebuild    *status.Rebuild // its progress, while it copies, so that any replica can show it
-}
-
-// A Mark is the state hash at one entry.
-type Mark struct {
-	Index vsr.Index
-	Hash  uint64
+	Sent, Echo  time.Duration // Echo is the peer's last Sent, plus the time since it came
+	Role        status.Role
+	Eligible    bool          // it could lead now
+	Reach       time.Duration // its round trip to the nearest quorum
+	Applied     vsr.Index
+	Backlogged  bool // what it has executed is not all written
+	Position    ledger.Position
+	Hashes      Marks // of the running state hash
+	Checkpoints Marks // of its checkpoints' manifests
+	Space       SpaceReport
+	Rebuild     *status.Rebuild // its progress, while it copies, so that any replica can show it
 }
 
 // Rebuild is a message between rebuild agents.
@@ -167,7 +162,8 @@ func readResult(r *wire.Reader) Result {
 
 func (m Beacon) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, []byte(m.Role)), m.Eligible)
-	b = appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position), uint64(m.Mark.Index), m.Mark.Hash)
+	b = appendNumbers(b, uint64(m.Sent), uint64(m.Echo), uint64(m.Reach), uint64(m.Position))
+	b = m.Checkpoints.append(m.Hashes.append(b))
 	b = wire.AppendBool(appendNumbers(b, uint64(m.Applied)), m.Backlogged)
 	b = m.Space.append(b)
 	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
@@ -180,13 +176,21 @@ func readBeacon(r *wire.Reader) Beacon {
 	m := Beacon{Role: status.Role(r.Bytes()), Eligible: r.Bool()}
 	r.Require(len(m.Role) <= 32)
 	m.Sent, m.Echo, m.Reach = time.Duration(r.Uvarint()), time.Duration(r.Uvarint()), time.Duration(r.Uvarint())
-	m.Position, m.Mark = ledger.Position(r.Uvarint()), Mark{vsr.Index(r.Uvarint()), r.Uvarint()}
+	m.Position, m.Hashes, m.Checkpoints = ledger.Position(r.Uvarint()), readMarks(r), readMarks(r)
 	m.Applied, m.Backlogged = vsr.Index(r.Uvarint()), r.Bool()
 	m.Space = readSpaceReport(r)
 	if r.Bool() {
 		m.Rebuild = readProgress(r)
 	}
 	return m
+}
+
+func (m Marks) append(b []byte) []byte {
+	return appendNumbers(b, uint64(m.Latest.Index), m.Latest.Hash, uint64(m.Confirmed.Index), m.Confirmed.Hash)
+}
+
+func readMarks(r *wire.Reader) Marks {
+	return Marks{Latest: Mark{vsr.Index(r.Uvarint()), r.Uvarint()}, Confirmed: Mark{vsr.Index(r.Uvarint()), r.Uvarint()}}
 }
 
 func appendProgress(b []byte, p *status.Rebuild) []byte {

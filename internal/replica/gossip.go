@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,17 +9,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-const (
-	keptMarks   = 256
-	unreachable = time.Duration(math.MaxInt64 / 4)
-)
+const unreachable = time.Duration(math.MaxInt64 / 4)
 
-// gossip is what replicas learn from each other's beacons: who is there, how far
-// away, and whether all have computed the same state.
+// gossip is what replicas learn from each other's beacons: who is there, and how far away.
 type gossip struct {
 	peers      [vsr.MaxSlots]peer
 	nextBeacon time.Duration
-	marks      []Mark // this replica's latest
 
 	outplacedSince time.Duration // zero unless another replica would lead better
 	bystander      bool          // the primary has a quorum well before it hears from this replica
@@ -32,8 +26,6 @@ type peer struct {
 	hungUp        bool          // its connections have closed since
 	roundTrips    [16]time.Duration
 	samples       int
-	unchecked     Mark // one that this replica has yet to reach
-	agreement     int  // 1 or -1 by the last mark compared
 	nextComplaint time.Duration
 }
 
@@ -63,24 +55,19 @@ func (p *peer) unrest() time.Duration {
 	return taken[len(taken)/2] - taken[0]
 }
 
-func (g *gossip) addMarks(marks []Mark) {
-	g.marks = append(g.marks, marks...)
-	g.marks = g.marks[max(0, len(g.marks)-keptMarks):]
-}
-
 func (r *Replica) reachable(p *peer) bool { return p.heard != 0 && r.now-p.heard < 2*r.tuning.Election }
 
 func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
 	p := &r.gossip.peers[slot]
 	if !sameLog {
-		m.Eligible, m.Mark = false, Mark{}
+		m.Eligible, m.Hashes, m.Checkpoints = false, Marks{}, Marks{}
 	}
 	p.Beacon, p.heard, p.hungUp = m, r.now, false
 	if m.Echo != 0 && m.Echo <= r.now {
 		p.roundTrips[p.samples%len(p.roundTrips)] = r.now - m.Echo
 		p.samples++
 	}
-	p.unchecked = cmp.Or(p.unchecked, m.Mark)
+	r.divergence.hear(slot, m)
 }
 
 func (r *Replica) tickGossip() {
@@ -92,9 +79,7 @@ func (r *Replica) tickGossip() {
 	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position(), Applied: r.applied()}
 	self.Space = r.space.report
 	self.Backlogged = r.executor.stored.FlushDue || r.executor.stored.CompactDue
-	if n := len(g.marks); n > 0 {
-		self.Mark = g.marks[n-1]
-	}
+	r.divergence.announce(&self, &r.executor.stored)
 	if progress := r.agent.Progress(); progress.Active() {
 		self.Rebuild = &progress
 	}
@@ -110,31 +95,8 @@ func (r *Replica) tickGossip() {
 	}
 	primary := &g.peers[r.state.Primary]
 	g.bystander = r.state.InTouch && r.reachable(primary) && primary.samples > 0 && clearlyNearer(primary.Reach, primary.roundTrip())
-	r.compareMarks()
 	r.protocol.SetElectionTimeout(r.electionTimeout())
 	r.placeLeadership(self.Reach)
-}
-
-// compareMarks stops this replica if it is outvoted on what the state should be.
-func (r *Replica) compareMarks() {
-	g, balance := &r.gossip, 1
-	for slot := range g.peers {
-		p := &g.peers[slot]
-		if p.unchecked.Index <= r.applied() {
-			if i := slices.IndexFunc(g.marks, func(m Mark) bool { return m.Index == p.unchecked.Index }); i >= 0 {
-				if p.agreement = 1; g.marks[i] != p.unchecked {
-					p.agreement = -1
-				}
-			}
-			p.unchecked = Mark{}
-		}
-		if r.reachable(p) {
-			balance += p.agreement
-		}
-	}
-	if balance < 0 {
-		r.fail(ErrDiverged)
-	}
 }
 
 // eligible reports whether this replica could take over as primary at once.

@@ -32,7 +32,8 @@ func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
 		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, Resting: r.courtesy.rest > 0,
-		Behind: s.Behind, Blocked: r.executor.blocked, Room: s.UnwrittenBytes < backlogBytes && !r.space.gauge.Full(),
+		Behind: s.Behind, Room: s.UnwrittenBytes < backlogBytes && !r.space.gauge.Full(),
+		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.repairing(),
 		DiskFull: r.space.gauge.Full(), DiskExhausted: r.space.gauge.Exhausted(),
 		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency, Bystander: r.gossip.bystander,
 	}

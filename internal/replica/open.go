@@ -41,7 +41,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 func (r *Replica) openStore() (finding *wal.Finding, err error) {
 	var guess vsr.Base
 	options := r.config.Store
-	options.Probe = r.probe
+	options.Probe, options.AwaitConfirmation = r.probe, true
 	options.Meanwhile = func(base vsr.Base) error {
 		guess, finding = base, wal.Survey(r.config.FS, base)
 		return finding.Err()

@@ -145,6 +145,9 @@ func (r *Replica) restLookups(queued time.Duration) {
 func (r *Replica) finishRead(q *read) {
 	s := &r.readers
 	s.accounts, s.lookups = s.accounts-len(q.Accounts), s.lookups-len(q.Operations)
+	if q.err == nil && r.divergence.repairing() {
+		q.err = ErrNotReady
+	}
 	switch {
 	case q.err == nil && q.internal:
 		q.done(q.answer, nil)

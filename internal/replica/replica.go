@@ -77,6 +77,10 @@ type Config struct {
 
 	// SpaceMarginBytes is [headroom.Needs.MarginBytes]; 8 MiB.
 	SpaceMarginBytes int64
+
+	// VerifyInterval is the longest that the accounts in memory go without a check of their
+	// checksum: 30 s. Every checkpoint checks it too, and at full load those come sooner.
+	VerifyInterval time.Duration
 }
 
 // A Replica is one process's whole state. All its methods belong to one loop,
@@ -119,6 +123,8 @@ type Replica struct {
 	lastView  vsr.View  // the last in which a primary was heard
 	seatedAt  vsr.Index // what was committed when this incarnation began to vote
 
+	divergence divergence
+
 	stopping bool
 	err      error
 }
@@ -130,6 +136,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	}
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
+	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
 	r := &Replica{
 		config: config, tuning: config.Protocol.WithDefaults(), env: env,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
@@ -158,7 +165,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
-	r.executor.stored = r.store.State()
+	r.executor.stored, r.divergence.verifiedAt = r.store.State(), r.now
 	r.renewHorizon()
 	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
 
@@ -216,6 +223,7 @@ func (r *Replica) Tick() {
 	r.tickReaders()
 	r.tickExecutor()
 	r.tickUpkeep()
+	r.tickDivergence()
 	r.tickToil()
 	r.tickGossip()
 	r.tickLag()

@@ -84,6 +84,9 @@ func (r *Replica) recall() {
 			if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrBusy) {
 				r.fail(fmt.Errorf("search for old retries: %w", err))
 			}
+			if r.divergence.repairing() {
+				clear(receipts) // the primary will answer these
+			}
 			if !s.stuck {
 				for i, receipt := range receipts {
 					s.queue[i].request.receipts[s.queue[i].Place] = receipt

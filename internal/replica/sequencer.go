@@ -102,6 +102,9 @@ func (r *Replica) sequence() {
 		return
 	}
 	r.refuseOverdue()
+	if r.divergence.repairing() {
+		return
+	}
 	if s.pipeline.truncate(r.state.Head.Index); r.courtesy.resting() {
 		s.pipeline.narrow() // so that work and rest alternate quickly
 		return

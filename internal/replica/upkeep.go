@@ -52,6 +52,7 @@ func (r *Replica) tickUpkeep() {
 
 func (r *Replica) maintain() {
 	u, stored := &r.upkeep, r.store.State()
+	r.compareState(&stored)
 	// The log is kept from the checkpoint before the newest, so that a peer that is
 	// a little behind can catch up without copying one.
 	if newest := stored.Checkpoint.Base.Index; newest > u.checkpoint {
@@ -70,7 +71,7 @@ func (r *Replica) maintain() {
 	default:
 		r.step(work.Flush, &u.flushing, "prepare a log file", r.log.Prepare)
 	}
-	if r.mayStep(&u.compacting, stored.CompactDue && !r.space.gauge.Exhausted()) {
+	if r.mayStep(&u.compacting, stored.CompactDue && !r.space.gauge.Exhausted() && !r.divergence.discarding()) {
 		r.step(work.Compact, &u.compacting, "maintain the id index", r.store.Compact)
 	}
 }

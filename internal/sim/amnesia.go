@@ -15,10 +15,11 @@ import (
 type disk struct {
 	fs *memfs.FS
 
-	rots       []rot // that may still be there
-	everRotten bool
-	copied     bool     // a peer's checkpoint has been on its way here
-	promised   vsr.View // the highest view that a process on it has vouched for
+	rots          []rot // that may still be there
+	everRotten    bool
+	everCorrupted bool     // a process on it had corrupt memory, and may have left a wrong bookmark
+	copied        bool     // a peer's checkpoint has been on its way here
+	promised      vsr.View // the highest view that a process on it has vouched for
 }
 
 // A rot is a damaged file, as the damage left it.

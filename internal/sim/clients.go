@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -33,6 +34,7 @@ type operation struct {
 // A request is one attempt at one process.
 type request struct {
 	at       *process
+	began    time.Duration
 	horizon  ledger.Position
 	calls    replica.Calls
 	ended    bool
@@ -49,7 +51,7 @@ func newClients() clients {
 }
 
 func (w *world) begin(p *process) *request {
-	r := &request{at: p}
+	r := &request{at: p, began: w.now}
 	w.clients.waiting = append(w.clients.waiting, r)
 	return r
 }
@@ -157,6 +159,10 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	case r.err != nil || len(r.receipts) != len(ops):
 		violate(soundness, "%v answered %d operations with %d receipts and %v", r.at, len(ops), len(r.receipts), r.err)
 	}
+	if w.excusedWrite(r) {
+		w.probes["sim: write is answered while memory is corrupt"]++
+		return
+	}
 	w.probes["sim: write acknowledged"]++
 	r.settled, ops = true, r.dropShed(ops)
 	for i, receipt := range r.receipts {
@@ -243,6 +249,9 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 		}
 		return
 	}
+	if r.excused() {
+		return
+	}
 	w.probes["sim: read answered"]++
 	if !r.at.voted {
 		violate(noEarlyVote, "%v answered a read before it had a vote", r.at)
@@ -269,6 +278,9 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledger.Position, err error) {
 	store, truth := p.replica.Store(), w.oracle.truth
 	records, err := store.Records(from, maxBytes)
+	if p.corruption.wrong { // a real tail also stops once its replica is not ready
+		return from + ledger.Position(len(records)), nil
+	}
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
 		if from >= expired.Oldest || expired.Oldest > truth.oldest() {
 			violate(durability, "%v says that position %d has expired, and %d on are retained", p, from, truth.oldest())

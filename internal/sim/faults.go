@@ -36,6 +36,8 @@ var faults = append(crashes, []*fault{
 	{"rot", (*world).rotDisk},
 	{"unreadable sectors", (*world).unreadableSectors},
 	{"unreadable sectors", (*world).unreadableSectors},
+	{"corrupt memory", (*world).corruptMemory},
+	{"corrupt memory", (*world).corruptMemory},
 	{"lying donor", (*world).lie},
 	{"moving target", (*world).movingTarget},
 	{"twin", (*world).twinSlot},

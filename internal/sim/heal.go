@@ -215,6 +215,7 @@ func (w *world) writing(op *operation) func(*process) *request {
 func (w *world) demandRecovery() {
 	w.demand("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 	w.stopTasks()
+	w.demandRepair()
 	for slot := range w.everyone().each {
 		w.demand("every replica takes a write", w.persist(slot, w.writing(w.newAccount())))
 	}

@@ -87,8 +87,9 @@ func (p *process) mayDawdle(which work.Lane) bool {
 
 // takesLock reports whether a lane's job may take the store's lock on writing.
 func (p *process) takesLock(which work.Lane) bool {
-	if which == work.Apply { // it installs checkpoints
-		return p.replica.Status().Rebuild.Phase != status.Idle
+	if which == work.Apply { // it installs checkpoints, and rolls back to them
+		s := p.replica.Status()
+		return s.Rebuild.Phase != status.Idle || s.Diverged
 	}
 	return which == work.Flush || which == work.Receive
 }

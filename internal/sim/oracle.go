@@ -174,6 +174,7 @@ func (w *world) observe(p *process) {
 		}
 	}
 	w.checkRevocations(p)
+	w.noteCorruptPrimary(p)
 	w.checkAnswers()
 }
 
@@ -326,7 +327,8 @@ func (w *world) checkStore(p *process) {
 			violate(order, "%v executed %v, which is not committed", p, state.Applied.Point)
 		}
 		want := truth.after[index]
-		if state.Applied != want.Applied || state.Hash != want.Hash || state.Position != want.Position || state.Oldest != want.Oldest {
+		differs := state.Hash != want.Hash || state.Position != want.Position || state.Oldest != want.Oldest
+		if state.Applied != want.Applied || differs && !p.corruption.wrong {
 			violate(order, "%v has diverged at %v: positions %d to %d and hash %x, not %d to %d and %x",
 				p, state.Applied.Point, state.Oldest, state.Position, state.Hash, want.Oldest, want.Position, want.Hash)
 		}
@@ -336,6 +338,7 @@ func (w *world) checkStore(p *process) {
 		if p.checkpoint = index; state.Checkpoint != truth.after[index].Checkpoint {
 			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
 		}
+		w.checkDetection(p, index)
 		// A segment's name comes from memory, and says nothing of the bytes that a draft inherited.
 		if !p.disk.everRotten && (p.drafting || w.oracle.rand.Float64() < 3*w.plan.auditing) {
 			w.checkCheckpoint(p, state.Checkpoint)

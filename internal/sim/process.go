@@ -61,6 +61,8 @@ type process struct {
 	fuse   int
 	ending ending
 
+	corruption corruption
+
 	observed
 }
 
@@ -120,6 +122,7 @@ func (w *world) start(m *machine, fuse int) {
 	default:
 		p.replica = opened
 		p.disk.rots = slices.DeleteFunc(slices.Clone(p.disk.rots), rot.inLog)
+		p.inheritCorruption()
 		w.checkStart(p)
 		w.observe(p)
 		w.checkStore(p)
@@ -137,6 +140,7 @@ func (p *process) probe(name string) {
 		p.w.probes["sim: compaction overtakes a copy"]++
 	}
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
+	p.followCorruption(name)
 	p.w.traceProbe(p, name)
 	p.w.spring(p, name)
 }

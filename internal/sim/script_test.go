@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
@@ -309,7 +310,7 @@ func (s *script) aiming(slot vsr.Slot) bool {
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {
-	if slices.Contains([]string{"wipe", "restore", "rot", "unreadable", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
+	if slices.Contains([]string{"wipe", "restore", "rot", "rot-history", "unreadable", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
 		s.astray("more disks would have forgotten than the promises allow")
 	}
 	// What the script itself does needs no telling.
@@ -336,6 +337,18 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 		case "unreadable":
 			for range s.number(words[1]) {
 				s.makeUnreadable(m, words[0])
+			}
+		case "rot-history":
+			report, err := storage.Inspect(m.disk.fs.Clone())
+			must(err)
+			for _, segment := range report.Segments {
+				for range s.number(words[0]) {
+					s.rot(m, segment.Ref.Path())
+				}
+			}
+		case "corrupt":
+			if !s.corrupt(p, memfault.Target(words[0])) {
+				s.astray("there was nothing to corrupt")
 			}
 		case "twin":
 			d := &disk{fs: memfs.New()}
@@ -409,6 +422,8 @@ func (s *script) condition(words []string) func() bool {
 		return func() bool { return s.probes[name] > before }
 	case "reached":
 		return func() bool { return s.probes[strings.Join(words[1:], " ")] > 0 }
+	case "diverged":
+		return func() bool { return s.process(words[1]).replica.Status().Diverged }
 	case "damaged":
 		return func() bool { return s.process(words[1]).replica.Store().State().Damaged > 0 }
 	case "leader": // any of them

@@ -53,6 +53,7 @@ func TestSeeds(t *testing.T) {
 		"primary with a full disk hands over", "rebuild: a full replica follows a manifest",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
 		"sim: unreadable sector",
+		"replica is outvoted", "diverged replica is repaired",
 		"sim: entry is dated despite wrong clocks", "sim: history expires by age despite wrong clocks",
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",
 	} {

@@ -35,6 +35,9 @@ type world struct {
 	tended       bool // a supervisor restarts processes that stop by themselves
 	calm         bool // all faults have ended
 
+	everCorrupted    bool          // some replica's memory has been
+	corruptPrimaryAt time.Duration // see noteCorruptPrimary
+
 	oracle  oracle
 	clients clients
 

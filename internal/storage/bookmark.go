@@ -45,7 +45,7 @@ func (s *Store) writeBookmark(p *place) error {
 		Manifest:      checkpoint.Manifest{Base: v.applied, Hash: v.hash, Settings: v.settings.Encode(), Oldest: 1},
 		CheckpointAge: p.checkpointAge, EntryBytes: v.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count, LastAge: v.open.LastAge},
 	}
-	if newest, _ := s.newestAndAim(); newest != nil {
+	if newest := s.lastWritten(); newest != nil {
 		b.From, b.Manifest.Oldest = newest.Manifest, newest.manifest.End()
 	}
 	for _, each := range f.unlisted {

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"errors"
-
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -23,7 +21,8 @@ type task struct {
 // A frozen checkpoint is one that is not yet durable.
 type frozen struct {
 	checkpoint.Writer
-	sealed []*sealed
+	sealed     []*sealed
+	corruption *corruption
 }
 
 // A backlog is the tasks that are not finished. They are done in order, so a
@@ -96,11 +95,13 @@ func (s *Store) Flush() error {
 	if len(s.backlog.tasks) > 0 {
 		next = s.backlog.tasks[0]
 	}
-	untidy := s.shelf.untidy
+	untidy, confirmed := s.shelf.untidy, s.shelf.confirmed
 	s.mu.Unlock()
 
 	var err error
 	switch {
+	case confirmed != nil:
+		return s.commitCheckpoint(confirmed)
 	case untidy:
 		return s.collect()
 	case next.write != nil:
@@ -114,7 +115,7 @@ func (s *Store) Flush() error {
 	case next.checkpoint.More():
 		return s.writePart(next.checkpoint)
 	default:
-		err = s.commitCheckpoint(next.checkpoint)
+		err = s.writeManifest(next.checkpoint)
 	}
 	if err != nil {
 		return err
@@ -165,20 +166,21 @@ func (s *Store) commitSegment(ended *sealed) error {
 
 func (s *Store) writePart(f *frozen) error {
 	var earlier []checkpoint.Part
-	if newest, _ := s.newestAndAim(); newest != nil {
+	if newest := s.lastWritten(); newest != nil {
 		earlier = newest.manifest.Parts
 	}
 	if err := f.WritePart(s.blobs, earlier); err != nil {
 		return err
 	}
+	most, part := s.options.MemoryBytes/16, f.Manifest.Parts[len(f.Manifest.Parts)-1]
+	f.corruption.report(f.Accounts.Verify(part.Accounts))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	most, part := s.options.MemoryBytes/16, f.Manifest.Parts[len(f.Manifest.Parts)-1]
 	s.backlog.lent = min(s.backlog.lent+most*int64(part.Accounts)/int64(f.Accounts.Len()), most)
 	return nil
 }
 
-func (s *Store) commitCheckpoint(f *frozen) error {
+func (s *Store) writeManifest(f *frozen) error {
 	for _, each := range f.sealed {
 		f.Manifest.Segments = append(f.Manifest.Segments, checkpoint.Segment{Span: each.Span, Ref: *each.ref.Load()})
 	}
@@ -187,13 +189,12 @@ func (s *Store) commitCheckpoint(f *frozen) error {
 		return err
 	}
 	k := keep(ref, new(f.Manifest))
-	if err := checkpoint.Mark(s.fs, k.marker(false)); err != nil {
-		return err
-	}
 	s.flusher.unlisted, s.flusher.bookmark = nil, nil
 	s.mu.Lock()
-	s.shelf.add(k)
-	s.shelf.untidy = true
+	s.shelf.unconfirmed = append(s.shelf.unconfirmed, k)
 	s.mu.Unlock()
-	return errors.Join(s.settleIndex(k), checkpoint.DropBookmarks(s.fs))
+	if s.options.AwaitConfirmation {
+		return nil
+	}
+	return s.commitCheckpoint(k)
 }

@@ -29,10 +29,12 @@ type machine struct {
 	// These start afresh at a checkpoint, which therefore need not store them.
 	checkpointAge time.Duration
 	entryBytes    int64
+
+	corruption *corruption
 }
 
 func newMachine(supply segment.Supply) machine {
-	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(), open: segment.NewBuilder(1, supply)}
+	return machine{settings: DefaultSettings(), accounts: ledger.NewAccounts(), open: segment.NewBuilder(1, supply), corruption: new(corruption)}
 }
 
 // restore returns the machine as it was at a checkpoint, but for its accounts.
@@ -43,7 +45,7 @@ func (s *Store) restore(k *kept) (machine, error) {
 	}
 	m := machine{
 		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(), lacking: k.manifest,
-		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointAge: k.Base.Age,
+		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointAge: k.Base.Age, corruption: new(corruption),
 	}
 	for _, listed := range k.manifest.Segments {
 		m.list(listed)
@@ -71,7 +73,7 @@ func (s *Store) restoreWhole(k *kept) (m machine, err error) {
 func (m *machine) view() *view {
 	return &view{
 		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(), lacking: m.lacking,
-		entryBytes: m.entryBytes, sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(),
+		entryBytes: m.entryBytes, sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(), corruption: m.corruption,
 	}
 }
 
@@ -140,7 +142,7 @@ func (m *machine) expire() (count int) {
 // freeze begins a checkpoint. The open segment must be empty.
 func (m *machine) freeze() *frozen {
 	m.checkpointAge, m.entryBytes = m.applied.Age, 0
-	return &frozen{sealed: m.sealed, Writer: checkpoint.Writer{
+	return &frozen{sealed: m.sealed, corruption: m.corruption, Writer: checkpoint.Writer{
 		Manifest: checkpoint.Manifest{Base: m.applied, Hash: uint64(m.hash), Settings: m.settings.Encode(), Oldest: m.view().oldest()},
 		Accounts: m.accounts.Snapshot(), ChunkBytes: int(m.settings.ChunkBytes),
 	}}

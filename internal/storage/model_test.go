@@ -218,6 +218,7 @@ func (r *trial) state() State {
 	want := r.truth.states[got.Applied.Index]
 	want.FlushDue, want.CompactDue, want.Checkpointing = got.FlushDue, got.CompactDue, got.Checkpointing
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint
+	want.Written = want.Checkpoint
 	if r.mayBeDamaged() {
 		want.Damaged = got.Damaged
 	}

@@ -42,7 +42,13 @@ func (s *Store) Suspects(ops []byte) (suspects []Suspect) {
 }
 
 // Abridge returns valid operations in the shorter form that the log takes.
-func (s *Store) Abridge(ops []byte) []byte { return s.view.Load().accounts.Abridge(ops) }
+func (s *Store) Abridge(ops []byte) []byte {
+	accounts := s.view.Load().accounts
+	if s.options.AwaitConfirmation {
+		accounts = accounts.Prefix(int(s.vouchedAccounts.Load()))
+	}
+	return accounts.Abridge(ops)
+}
 
 // Recall returns the receipt that history gives each operation as a retry, or a
 // zero one where it lacks the id. Its errors are those of [Store.Lookup].

@@ -52,6 +52,9 @@ type shelf struct {
 	pinned   []*kept // being copied by peers; once for each pin
 	untidy   bool    // something has left the shelf since the last collection
 
+	unconfirmed []*kept // written since the newest, oldest first; see [Store.Confirm]
+	confirmed   *kept   // the one of those that Flush is to commit
+
 	forgone ledger.Position // see Forgo
 }
 
@@ -120,7 +123,7 @@ func (s *Store) collect() error {
 	if h.aim != nil {
 		whole = append(whole, h.aim)
 	}
-	for _, k := range whole {
+	for _, k := range slices.Concat(whole, h.unconfirmed) {
 		for _, ref := range k.state {
 			needed[ref.Hash] = true
 		}
@@ -141,7 +144,7 @@ func (s *Store) collect() error {
 func (s *Store) neededSegments(h *shelf) map[blob.Hash]bool {
 	needed := map[blob.Hash]bool{}
 	spare := func(end ledger.Position) bool { return end <= h.forgone && h.aim.expired(end) }
-	for _, k := range [...]*kept{h.newest, h.aim} {
+	for _, k := range append([]*kept{h.newest, h.aim}, h.unconfirmed...) {
 		if k == nil {
 			continue
 		}

@@ -73,10 +73,12 @@ type State struct {
 	Settings        Settings
 	Accounts        int64
 	RetainedBytes   int64
-	Checkpoint      Checkpoint // the newest that is durable
+	Checkpoint      Checkpoint // the newest that is confirmed and durable
+	Written         Checkpoint // the newest, whether confirmed or not
 	Checkpointing   bool       // a later one is being written
 	SinceCheckpoint int64      // bytes of entries executed since the latest began
 	FlushDue        bool       // Flush has work
 	CompactDue      bool       // Compact has work
 	Damaged         int        // blobs that await repair
+	Corruption      error      // set once memory has failed a checksum, until [Store.RollBack]
 }

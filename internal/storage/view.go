@@ -25,6 +25,7 @@ type view struct {
 	entryBytes  int64 // since the last checkpoint
 	sealedBytes int64
 	open        segment.Image
+	corruption  *corruption
 }
 
 // A sealed segment starts in memory, is then on disk as well, and ends on disk
@@ -53,11 +54,11 @@ func (v *view) holder(p ledger.Position) *sealed {
 // The ids of their accounts are not filled in.
 func (s *Store) read(v *view, records []segment.Record, from ledger.Position, limit, maxBytes int) ([]segment.Record, error) {
 	if from >= v.open.First {
-		return v.open.Read(records, from, limit, maxBytes)
+		return v.readImage(&v.open, records, from, limit, maxBytes)
 	}
 	holder := v.holder(from)
 	if image := holder.image.Load(); image != nil {
-		return image.Read(records, from, limit, maxBytes)
+		return v.readImage(image, records, from, limit, maxBytes)
 	}
 	ref := *holder.ref.Load()
 	file := segment.File{Span: holder.Span, Fetch: func(offset int64, length int) ([]byte, error) {
@@ -68,6 +69,15 @@ func (s *Store) read(v *view, records []segment.Record, from ledger.Position, li
 	if errors.Is(err, segment.ErrDamaged) {
 		s.options.Probe("store: a read found rot")
 		s.blobs.MarkDamaged(ref)
+	}
+	return records, asDamage(err)
+}
+
+// readImage reads a segment that is in memory, and reports a failed checksum as corruption.
+func (v *view) readImage(image *segment.Image, records []segment.Record, from ledger.Position, limit, maxBytes int) ([]segment.Record, error) {
+	records, err := image.Read(records, from, limit, maxBytes)
+	if err != nil {
+		v.corruption.report(fmt.Errorf("history in memory at position %d: %w", from, err))
 	}
 	return records, asDamage(err)
 }

@@ -1,0 +1,119 @@
+// Package memfault corrupts the memory of a running store, as failing hardware would.
+//
+// It reaches the store's private fields by reflection, so the server needs no hook for it. Only
+// the simulator, the lab and tests may import it. If a field is renamed, it panics.
+package memfault
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// A Target is a part of the state.
+type Target string
+
+// The targets. All but Money lose one bit.
+const (
+	Balance Target = "balance"
+	Terms   Target = "terms"  // an account's id, currency or overdraft
+	Table   Target = "table"  // the entry that maps an account's id to its ordinal
+	Record  Target = "record" // in the open segment
+	Hash    Target = "hash"   // the running state hash, which stands for any wrong outcome
+	// Money moves from one account to another. No checksum shows that, so only peers can.
+	Money Target = "money"
+)
+
+// Targets lists them all.
+var Targets = []Target{Balance, Terms, Table, Record, Hash, Money}
+
+// Corrupt changes a target, and returns an error if the store has no such thing at the moment.
+func Corrupt(store *storage.Store, target Target, random *rand.Rand) error {
+	root := reflect.ValueOf(store)
+	executing := pointer[sync.RWMutex](field(root, "executing"))
+	executing.Lock()
+	defer executing.Unlock()
+	machine := field(root, "machine")
+	switch target {
+	case Hash:
+		*pointer[uint64](field(machine, "hash")) ^= 1 << random.IntN(64)
+		return nil
+	case Record:
+		return flipOne(field(machine, "open", "image", "tail", "bytes").Bytes(), random)
+	}
+
+	accounts := field(machine, "accounts")
+	directory := pointer[ledger.Directory](field(accounts, "directory"))
+	count := directory.Len()
+	if count < 2 {
+		return errors.New("it has too few accounts in memory")
+	}
+	first := random.IntN(count)
+	one, other := ledger.Ordinal(first+1), ledger.Ordinal((first+1)%count+1)
+	switch target {
+	case Balance:
+		*pointer[int64](row(field(accounts, "balances"), one)) ^= 1 << random.IntN(64)
+	case Money:
+		amount := 1 + random.Int64N(1<<40)
+		*pointer[int64](row(field(accounts, "balances"), one)) -= amount
+		*pointer[int64](row(field(accounts, "balances"), other)) += amount
+	case Terms:
+		terms := row(field(accounts, "directory", "pages"), one)
+		term := terms.Field(random.IntN(terms.NumField()))
+		return flipOne(unsafe.Slice(pointer[byte](term), term.Type().Size()), random)
+	case Table:
+		// Tags differ from run to run, so the bit is one of the ordinal's, or no seed would replay.
+		slot := findSlot(field(accounts, "directory", "table", "shards"), one)
+		if slot == nil {
+			return fmt.Errorf("the table has already lost account %d", one)
+		}
+		slot.Store(slot.Load() ^ 1<<(24+random.IntN(8)))
+	default:
+		return fmt.Errorf("there is no target %q; choose from %q", target, Targets)
+	}
+	return nil
+}
+
+func flipOne(bytes []byte, random *rand.Rand) error {
+	if len(bytes) == 0 {
+		return errors.New("it has no such bytes in memory")
+	}
+	bytes[random.IntN(len(bytes))] ^= 1 << random.IntN(8)
+	return nil
+}
+
+func findSlot(shards reflect.Value, o ledger.Ordinal) *atomic.Uint64 {
+	for i := range shards.Len() {
+		slots := *pointer[atomic.Pointer[[]atomic.Uint64]](shards.Index(i)).Load()
+		for at := range slots {
+			if ledger.Ordinal(slots[at].Load()) == o {
+				return &slots[at]
+			}
+		}
+	}
+	return nil
+}
+
+// row returns an account's element in a list of pages.
+func row(pages reflect.Value, o ledger.Ordinal) reflect.Value {
+	rows := pages.Index(0).Elem().Len()
+	return pages.Index(int(o-1) / rows).Elem().Index(int(o-1) % rows)
+}
+
+func field(v reflect.Value, path ...string) reflect.Value {
+	for _, name := range path {
+		if v = reflect.Indirect(v).FieldByName(name); !v.IsValid() {
+			panic("memfault: there is no longer a field " + name)
+		}
+	}
+	return v
+}
+
+func pointer[T any](v reflect.Value) *T { return (*T)(v.Addr().UnsafePointer()) }

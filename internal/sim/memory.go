@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/memfault"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A corruption is what the simulator knows to be wrong with a process's memory.
+//
+// From the fault until it is found, the process may answer wrongly, and the oracle excuses that.
+// Nothing else is excused. No replica may commit a wrong checkpoint, no other replica's state may
+// go wrong, and the fault must be found before the process commits a later checkpoint.
+type corruption struct {
+	undetected bool
+	// wrong says that the state may be wrong. That lasts a little longer, until it is rolled back.
+	wrong bool
+	// after is the last entry executed before the fault. The process must commit no checkpoint
+	// beyond it. It is zero if there is no such demand, as for a fault that was inherited.
+	after vsr.Index
+
+	// showsUnaided says that the fault must be found even if no checkpoint ever falls.
+	showsUnaided bool
+
+	led     bool          // the process has been primary, and may still have proposals to answer
+	foundAt time.Duration // when the last fault was found
+}
+
+// corruptMemory changes one part of a replica's state, and often replaces a disk soon after, so
+// that a rebuild has the chance to copy it.
+func (w *world) corruptMemory(t *task, m *machine) {
+	if m.process == nil || !w.corrupt(m.process, pick(w.rand, memfault.Targets...)) {
+		return
+	}
+	t.sleep(w.aWhile())
+	switch w.rand.IntN(4) {
+	case 0:
+		w.crash(t, m)
+	case 1:
+		w.wipeDisk(t, w.victim())
+	}
+}
+
+// corrupt reports whether there was anything to corrupt.
+func (w *world) corrupt(p *process, target memfault.Target) bool {
+	c, store := &p.corruption, p.replica.Store()
+	if c.wrong {
+		return false
+	}
+	if memfault.Corrupt(store, target, w.rand) != nil {
+		return false
+	}
+	w.note("%v's memory is corrupted: %s", p, target)
+	w.probes["sim: memory is corrupted"]++
+	c.undetected, c.wrong, c.after = true, true, store.State().Applied.Index
+	c.showsUnaided = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
+	if target == memfault.Record {
+		c.after = 0 // the bytes may be on the disk already, or be about to expire
+	}
+	p.disk.everCorrupted, w.everCorrupted = true, true
+	return true
+}
+
+// inheritCorruption notes that a new process may have skipped to a bookmark of a wrong state.
+func (p *process) inheritCorruption() {
+	state := p.replica.Store().State()
+	if p.disk.everCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
+		p.corruption = corruption{undetected: true, wrong: true}
+	}
+}
+
+// followCorruption is told of each rare path that a process takes.
+func (p *process) followCorruption(probe string) {
+	c, w := &p.corruption, p.w
+	switch probe {
+	case "replica finds that it has diverged":
+		c.undetected, c.foundAt = false, w.now
+	case "replica is outvoted":
+		if !c.wrong {
+			violate(soundness, "%v was outvoted, and its state is right", p)
+		}
+	case "dispute with no third replica ends in a repair":
+		if !w.everCorrupted {
+			violate(soundness, "%v is in a dispute, and no memory was ever corrupted", p)
+		}
+	case "store: rolled back", "store: installed a checkpoint":
+		if c.undetected {
+			c.foundAt = w.now
+		}
+		c.undetected, c.wrong, c.after = false, false, 0
+	}
+}
+
+// checkDetection is called when a process has committed a checkpoint, which is known to be right.
+func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
+	c := &p.corruption
+	if c.undetected && c.after != 0 && checkpoint > c.after && p.replica.Store().State().Corruption == nil {
+		violate(soundness, "%v committed checkpoint %d, and has not noticed that its memory was corrupted at %d", p, checkpoint, c.after)
+	}
+}
+
+// noteCorruptPrimary remembers when a receipt may last have come from a wrong state.
+func (w *world) noteCorruptPrimary(p *process) {
+	p.corruption.led = p.corruption.led || p.state.Leading
+	if p.corruption.undetected && p.corruption.led {
+		w.corruptPrimaryAt = w.now + 1
+	}
+}
+
+// excusedWrite also allows for the primary, which gives the receipts.
+func (w *world) excusedWrite(r *request) bool { return r.excused() || r.began < w.corruptPrimaryAt }
+
+// excused reports whether a request was under way while its replica had an undetected fault.
+func (r *request) excused() bool {
+	c := &r.at.corruption
+	return c.undetected || c.foundAt != 0 && r.began <= c.foundAt
+}
+
+// demandRepair requires that every fault be found and repaired, even if no client writes.
+func (w *world) demandRepair() {
+	w.demand("every replica has found and repaired its corrupt memory", w.every(func(p *process) bool {
+		s := p.replica.Status()
+		return !s.Diverged && !s.Disputed && (!p.corruption.undetected || !p.corruption.showsUnaided)
+	}))
+	if !w.everCorrupted {
+		return
+	}
+	// The other faults show at the next checkpoint. After that, no answer is excused.
+	after := w.oracle.committed.Index
+	w.demand("a checkpoint is made", w.persist(0, func(p *process) *request {
+		r, change := w.begin(p), w.newSettingsChange(func(*storage.Settings) {})
+		p.input(func() { p.replica.Configure(change.next, func(err error) { w.end(r, err, func() {}) }) })
+		return r
+	}))
+	w.demand("every replica has the right state at that checkpoint", w.every(func(p *process) bool {
+		return p.checkpoint > after && !p.replica.Status().Diverged
+	}))
+	for p := range w.running {
+		p.corruption = corruption{}
+	}
+	w.corruptPrimaryAt = 0
+}
