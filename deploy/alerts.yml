@@ -75,6 +75,19 @@ groups:
         annotations:
           summary: "The disk of replica {{ $labels.slot }} of {{ $labels.cluster }} has unreadable sectors. Plan to replace it."
 
+      - alert: LedgerlogStateDiverged
+        expr: increase(ledgerlog_divergences_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had to repair its state. Check its memory, and its recent answers."
+
+      - alert: LedgerlogStateUnsettled
+        expr: ledgerlog_diverged == 1 or ledgerlog_state_disputed == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The state of replica {{ $labels.slot }} of {{ $labels.cluster }} differs from a peer's, and no repair has ended that."
+
       - alert: LedgerlogPrimaryFlapping
         expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
         labels: { severity: ticket }

@@ -62,6 +62,19 @@ tests:
           - { labels: '{alertname="LedgerlogPrimaryFlapping"}', value: 1 }
           - { labels: '{alertname="LedgerlogRebuildOutrun"}', value: 1 }
 
+  - name: corrupt memory
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_divergences_total{cluster="c",slot="0"}', values: 0x10 1x10 }
+      - { series: 'ledgerlog_diverged{cluster="c",slot="0"}', values: 0x10 1 0x9 }
+      - { series: 'ledgerlog_state_disputed{cluster="c",slot="1"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogStateDiverged"}', value: 1 }
+          - { labels: '{alertname="LedgerlogStateUnsettled"}', value: 1 }
+
   - name: neglect
     interval: 1m
     input_series:

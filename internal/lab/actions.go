@@ -61,6 +61,8 @@ func init() { // chaos takes steps, so the table refers to itself
 		"fill-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Full: true}) }},
 		"mend-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
 
+		"corrupt-memory": {needs: faultyDisk | fullDump, each: (*deed).corruptMemory},
+
 		"partition":    {needs: emulator, first: (*deed).partition},
 		"cut-clients":  {needs: emulator, first: (*deed).cutClients},
 		"heal":         {needs: emulator, first: (*deed).heal},

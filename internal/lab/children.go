@@ -112,14 +112,18 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
-	go func() { stop(serveControl("Disk", diskService{disk})) }()
+	memory := new(memoryService)
+	go func() { stop(serveControl("Disk", diskService{disk, memory})) }()
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
-		WrapFS: func(vfs.FS) vfs.FS { return disk },
+		WrapFS: func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,
 	})
 }
 
-type diskService struct{ disk *faultfs.FS }
+type diskService struct {
+	disk *faultfs.FS
+	*memoryService
+}
 
 func (s diskService) Set(condition faultfs.Condition, _ *bool) error {
 	s.disk.Set(condition)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -40,6 +41,7 @@ type Step struct {
 	Factor        float64         `toml:"factor"`         // slow-disk
 	Files         string          `toml:"files"`          // flip-bits, bad-sectors: a pattern, such as "wal/*"
 	Count         int             `toml:"count"`          // flip-bits, bad-sectors
+	Target        memfault.Target `toml:"target"`         // corrupt-memory
 	Load          load.Step       `toml:"load"`           // load
 	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
 	For           config.Duration `toml:"for"`            // chaos
@@ -60,6 +62,8 @@ type facts struct {
 	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
 	Unreadable int64   `expr:"unreadable"` // blocks that their disks have failed to read
 	Damaged    int     `expr:"damaged"`    // files of theirs that await repair
+
+	Divergences int64 `expr:"divergences"` // times that they have begun to repair their state
 }
 
 // facts trusts only what replicas have said since a given time.
@@ -80,6 +84,7 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			f.Repaired += s.Rebuild.Repaired
 			f.Unreadable += s.Counters.UnreadableBlocks
 			f.Damaged += s.Damaged
+			f.Divergences += s.Counters.Divergences
 			if s.Role == status.Primary && s.Ready {
 				f.Leader = true
 				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {

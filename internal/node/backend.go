@@ -96,6 +96,9 @@ func (n *Node) Window() (horizon, last ledger.Position) {
 	return n.replica.Horizon(), n.replica.Store().Last()
 }
 
+// Store returns [replica.Replica.Store].
+func (n *Node) Store() *storage.Store { return n.replica.Store() }
+
 // LogID returns the id of the log, or zero until it is known.
 func (n *Node) LogID() vsr.LogID { return n.published.Load().log }
 

@@ -45,6 +45,22 @@ var mutants = []mutant{
 	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := file.Sync(); err != nil {`, `if err := error(nil); err != nil {`}}},
 	{name: "blobs-are-not-synced", patches: []patch{{"storage/blob/store.go", `errors.Join(file.Sync(), file.Close())`, `file.Close()`}}},
 
+	// Corrupt memory.
+	{name: "checkpoint-needs-no-peer", patches: []patch{{"storage/flush.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
+	{name: "any-mark-confirms", patches: []patch{{"replica/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
+	{name: "one-peer-outvotes", patches: []patch{{"replica/comparison.go", `worst = max(worst, disputed)`, `worst = outvoted`}}},
+	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.report(f.Accounts.Verify(part.Accounts))`, ``}}},
+	{name: "diverged-replica-answers", patches: []patch{
+		{"replica/front.go", `if r.divergence.repairing() {`, `if false {`},
+		{"replica/read.go", `if q.err == nil && r.divergence.repairing() {`, `if false {`},
+	}},
+	{name: "rollback-keeps-the-index", patches: []patch{{"storage/confirm.go", `index := s.index.get(); index != nil {`, `index := s.index.get(); false {`}}},
+	{name: "unconfirmed-ordinals-are-used", patches: []patch{{"storage/screen.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
+	{name: "quiet-accounts-are-not-verified", stalls: true, patches: []patch{
+		{"replica/divergence.go", `if r.now-d.verifiedAt > r.config.VerifyInterval {`, `if false {`},
+	}},
+	{name: "dispute-lasts-for-ever", stalls: true, patches: []patch{{"replica/divergence.go", `return d.disputedSince != 0 &&`, `return false &&`}}},
+
 	// View changes.
 	{name: "last-normal-view-raised-early", patches: []patch{
 		{"vsr/replica.go", "\tvoter       bool\n", "voter bool\nnormal View\n"},

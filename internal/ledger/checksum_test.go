@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"testing"
+	"unsafe"
+)
+
+func openedAccounts(count int) *Accounts {
+	a := NewAccounts()
+	for i := range count {
+		op := Op{Kind: OpenAccount, Currency: Currency{'E', 'U', 'R'}, Overdraft: Unlimited}
+		binary.BigEndian.PutUint64(op.ID[:], uint64(i+1))
+		a.Execute(&op, new(Route))
+	}
+	return a
+}
+
+// verifyInSteps takes a snapshot, and verifies it a few accounts at a time.
+func verifyInSteps(a *Accounts) (err error) {
+	s := a.Snapshot()
+	defer s.Release()
+	for done := 0; done < s.Len(); done += 100 {
+		err = s.Verify(100)
+	}
+	return err
+}
+
+func TestEveryFlippedBitOfAnAccountIsFound(t *testing.T) {
+	const struck = Ordinal(600)
+	a := openedAccounts(1001)
+	a.move(&Route{Parties{struck, 1}, Unlimited}, 12345)
+	terms := a.directory.terms(struck)
+	parts := map[string][]byte{
+		"id": terms.id[:], "currency": terms.currency[:],
+		"overdraft": bytesOf(unsafe.Slice(&terms.overdraft, 1)), "balance": bytesOf(unsafe.Slice(a.writable(struck), 1)),
+	}
+	for i := range a.directory.table.shards {
+		slots := *a.directory.table.shards[i].Load()
+		for at := range slots {
+			if slot(slots[at].Load()).ordinal() == struck {
+				parts["slot"] = bytesOf(slots[at : at+1])
+			}
+		}
+	}
+	for name, bytes := range parts {
+		for bit := range 8 * len(bytes) {
+			bytes[bit/8] ^= 1 << (bit % 8)
+			if verifyInSteps(a) == nil {
+				t.Errorf("bit %d of the %s was not found", bit, name)
+			}
+			bytes[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+	if err := verifyInSteps(a); err != nil || len(parts) != 5 {
+		t.Errorf("with %d parts put back: %v", len(parts), err)
+	}
+}
+
+func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
+	a := openedAccounts(10)
+	s := a.Snapshot()
+	for i := range 5000 {
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Route))
+	}
+	a.move(&Route{Parties{1, 4000}, Unlimited}, 5)
+	if err := s.Verify(s.Len()); err != nil {
+		t.Error(err)
+	}
+}
+
+func BenchmarkVerifyTenMillionAccounts(b *testing.B) {
+	a := openedAccounts(10_000_000)
+	for b.Loop() {
+		s := a.Snapshot()
+		if err := s.Verify(s.Len()); err != nil {
+			b.Fatal(err)
+		}
+		s.Release()
+	}
+}
