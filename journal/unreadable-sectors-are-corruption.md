@@ -4,8 +4,8 @@ Landed in 308c784.
 
 ## The problem
 
-A drive reports most of its damage itself: a read of the bad sector fails, usually with `EIO`. Field studies find such
-latent sector errors about ten times as often as silent corruption. We repaired only the rare kind. An independent review
+A drive reports most of its damage itself: a read of the bad sector fails, usually with `EIO`. Such latent sector
+errors are more common than silent corruption, and we repaired only the rarer kind. An independent review
 made one sector of an old segment unreadable. The replica stopped when its scrubber reached the sector, and again after
 every start. The only way out was an empty directory, which at 2 TB is hours of copying for 512 bytes.
 
@@ -14,7 +14,7 @@ Our tests missed it because both fake disks knew two faults only: wrong bytes, a
 
 ## The options
 
-1. **Map the error to `ErrDamaged` in each reader.** Files are read in seven places. Most read much more than one block:
+1. **Map the error to `ErrDamaged` in each reader.** Files are read in six places. Most read much more than one block:
    a start reads a whole 32 MiB file of the write-ahead log at once. Each reader would need its own code to keep the
    readable part. In the log, a mistake in that code ends the log too early and loses acknowledged entries. Not built.
 2. **Fill the unreadable block with zeros.** Zeros mean "never written" in the log and its control file, and are the true

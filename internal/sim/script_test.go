@@ -403,6 +403,8 @@ func (s *script) condition(words []string) func() bool {
 		return func() bool { return s.oracle.committed.Index > before }
 	case "committed":
 		return func() bool { return len(s.writes[words[1]].receipts) > 0 }
+	case "executed":
+		return func() bool { return s.process(words[1]).replica.Position() == s.oracle.truth.position() }
 	case "repeated":
 		return func() bool {
 			same := func(r ledger.Record) bool { return r.Op.ID == s.writes[words[1]].ID }
