@@ -27,7 +27,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 			s.rebuild()
 			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(certificateExpiry().Unix()))
 		}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	return oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 }
 
 // A scrape turns one status into metrics, each labelled with whose they are.
