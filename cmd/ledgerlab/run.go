@@ -20,16 +20,19 @@ import (
 type labVerbs struct {
 	Run     runVerb           `cmd:"" help:"Run a scenario on real processes, and check it against the promises."`
 	Links   linksVerb         `cmd:"" hidden:""`
+	Abuse   abuseVerb         `cmd:"" hidden:""`
 	Load    loadVerb          `cmd:"" hidden:""`
 	Replica lab.FaultyReplica `cmd:"" hidden:""`
 }
 
 type (
 	linksVerb struct{}
+	abuseVerb struct{}
 	loadVerb  struct{}
 )
 
 func (linksVerb) Run() error { return lab.ServeLinks() }
+func (abuseVerb) Run() error { return lab.ServeAbuse() }
 func (loadVerb) Run() error  { return load.Child(os.Stdin, os.Stdout) }
 
 type runVerb struct {

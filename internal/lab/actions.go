@@ -71,6 +71,8 @@ func init() { // chaos takes steps, so the table refers to itself
 		"release":      {needs: emulator, each: (*deed).release},
 		"drop-clients": {needs: emulator, first: (*deed).dropClients},
 
+		"abuse": {first: (*deed).issueAbuser, each: (*deed).abuse},
+
 		"load":    {first: (*deed).changeLoad},
 		"climb":   {first: (*deed).climb},
 		"ceiling": {first: (*deed).setCeiling},

@@ -37,6 +37,8 @@ type Report struct {
 	LongestGapMs float64 `json:"longest_gap_ms"`
 	ViewChanges  int     `json:"view_changes"`
 
+	AbusiveConnections int64 `json:"abusive_connections"` // opened by the action "abuse"
+
 	Phases   map[string]*Phase `json:"phases"`
 	Rebuilds []*Rebuild        `json:"rebuilds"`
 	Restarts []Restart         `json:"restarts"`

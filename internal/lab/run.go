@@ -58,6 +58,7 @@ type lab struct {
 	rate     float64 // offered now
 	report   *Report
 	profiles sync.WaitGroup
+	abusers  sync.WaitGroup
 	saying   sync.Mutex
 
 	began      time.Time // the load
@@ -274,6 +275,7 @@ func (l *lab) experiment(ctx context.Context) (*load.Stats, error) {
 	stopSampling()
 	sampler.Wait()
 	l.profiles.Wait()
+	l.abusers.Wait()
 	stats, err := l.load.Wait()
 	return stats, cmp.Or(context.Cause(ctx), err)
 }

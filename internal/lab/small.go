@@ -19,6 +19,7 @@ const (
 	// Checkpoints come every second or two, and are small beside a segment.
 	shrinkCheckpoint = 4000
 	smallHistory     = 2e6 // bytes, at most
+	smallAbusers     = 100 // connections, at most
 )
 
 // Shrink makes a scenario fit on two cores and take seconds. It keeps the steps,
@@ -51,6 +52,9 @@ func (s *Scenario) Shrink() {
 		step := &s.Steps[i]
 		step.Bandwidth /= shrinkBandwidth
 		step.Load.Rate /= shrinkRate
+		if step.Do == "abuse" {
+			step.Count = min(step.Count, smallAbusers)
+		}
 		for _, d := range []*config.Duration{&step.At, &step.After, &step.For} {
 			shorten(d)
 		}

@@ -40,11 +40,11 @@ type Step struct {
 	Tear          bool            `toml:"tear"`           // power-loss
 	Factor        float64         `toml:"factor"`         // slow-disk
 	Files         string          `toml:"files"`          // flip-bits, bad-sectors: a pattern, such as "wal/*"
-	Count         int             `toml:"count"`          // flip-bits, bad-sectors
+	Count         int             `toml:"count"`          // flip-bits, bad-sectors, abuse
 	Target        memfault.Target `toml:"target"`         // corrupt-memory
 	Load          load.Step       `toml:"load"`           // load
 	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
-	For           config.Duration `toml:"for"`            // chaos
+	For           config.Duration `toml:"for"`            // chaos, abuse
 }
 
 const defaultTimeout = time.Minute
