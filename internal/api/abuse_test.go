@@ -18,7 +18,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// The bounds on one connection that docs/sizing.md states.
+// The bounds on one connection that docs/ports.md states.
 const (
 	strangerBytes   = 128 << 10
 	connectionBytes = 256 << 10
@@ -53,7 +53,7 @@ func (d *door) expectService() {
 }
 
 func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
-	const connections, budget = 32, 2 << 20
+	const connections, budget = 32, 1 << 20
 	for _, attack := range abuse.Attacks {
 		for _, way := range []string{"plain text", "no certificate", "a read certificate"} {
 			if attack.Protocol == "" && way != "plain text" {

@@ -44,6 +44,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	conn.(*plainConn).leaveHTTP()
 	bare := &bareCarrier{conn: conn, socket: lineOf(r).socket, reader: exchange.NewReader(conn, exchange.MaxRequestBytes)}
 	greeting := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + exchange.UpgradeProtocol + "\r\n\r\n"
 	early := buffered.Reader.Buffered() > 0

@@ -18,7 +18,7 @@ import (
 )
 
 // maxUnauthenticated is the port's [preauth.Limits.Connections]. Our client opens at most
-// 64 connections at a time to one replica, so this allows sixteen processes to do so at once.
+// 64 connections at a time to a replica that it needs, so sixteen processes can do so at once.
 const maxUnauthenticated = 1024
 
 // A door is a listener that bounds the number of connections (hall.go), and takes TLS and
@@ -150,7 +150,7 @@ func (d *door) greet(g *guest) {
 		g.Authenticated()
 		tab := d.budget.open(g.holder, g)
 		context.AfterFunc(g.open, tab.close)
-		conn.streams = &streamMeter{meter: tab}
+		conn.meter = tab
 	} else {
 		served, queue = newAnonymousConn(conn), d.anonymous
 	}

@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
 )
@@ -39,11 +38,9 @@ const (
 // such as malformed ones, are answered without any handler of ours. So the meter follows the
 // frames in both directions. It only counts: it changes no byte, and enforces no rule of HTTP/2.
 type streamMeter struct {
-	meter    exchange.Meter
-	notHTTP2 atomic.Bool
+	meter exchange.Meter
 
 	mu           sync.Mutex
-	prefaceBytes int // that have arrived
 	in, out      frameScanner
 	lastStream   uint32              // the highest id that the client has opened
 	open         map[uint32]struct{} // streams, by id
@@ -52,29 +49,14 @@ type streamMeter struct {
 	chargedBytes int
 }
 
-// received is given every byte that comes from the client, in order.
 func (m *streamMeter) received(p []byte) {
-	if m.notHTTP2.Load() {
-		return
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for ; len(p) > 0 && m.prefaceBytes < len(clientPreface); p = p[1:] {
-		if p[0] != clientPreface[m.prefaceBytes] {
-			m.notHTTP2.Store(true)
-			return
-		}
-		m.prefaceBytes++
-	}
 	m.in.scan(p, m.frameReceived)
 	m.charge()
 }
 
-// sent is given every byte that has gone to the client, in order.
 func (m *streamMeter) sent(p []byte) {
-	if m.notHTTP2.Load() {
-		return
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.out.scan(p, m.frameSent)
@@ -115,12 +97,7 @@ func (m *streamMeter) charge() {
 	cost := len(m.open)*streamCost + m.bodyBytes + m.queuedFrames*queuedFrameCost
 	change := max(cost-freeStreamBytes, 0) - m.chargedBytes
 	m.chargedBytes += change
-	switch {
-	case change > 0:
-		m.meter.Take(change) // if that cuts the client off, its next read fails
-	case change < 0:
-		m.meter.Give(-change)
-	}
+	adjust(m.meter, change)
 }
 
 // A frameStart is the header of an HTTP/2 frame.

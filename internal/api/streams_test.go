@@ -30,7 +30,7 @@ func TestStreamsAreChargedUntilTheirLastFrameIsWritten(t *testing.T) {
 				t.Errorf("in pieces of %d, after %s: %d bytes are charged, want %d", pieceBytes, what, charged.bytes, want)
 			}
 		}
-		step("four requests", m.received, 4*streamCost+body+6*queuedFrameCost, []byte(clientPreface),
+		step("four requests", m.received, 4*streamCost+body+6*queuedFrameCost,
 			http2Frame(headersFrame, 0, 1, 0), http2Frame(headersFrame, 0, 3), http2Frame(headersFrame, 0, 5), http2Frame(headersFrame, 0, 7),
 			http2Frame(dataFrame, 0, 1, make([]byte, body)...), http2Frame(headersFrame, endStreamFlag, 1))
 		step("the start of an answer", m.sent, 4*streamCost+body, http2Frame(headersFrame, 0, 1, 0))

@@ -35,6 +35,7 @@ var Attacks = []Attack{
 	{Name: "a costly chain", send: presenting(3)},
 	{Name: "2 KiB of headers", Protocol: "http/1.1", send: unfinishedHeaders(2 << 10)},
 	{Name: "8 KiB of headers", Protocol: "http/1.1", send: unfinishedHeaders(8 << 10)},
+	{Name: "pipelined headers", Protocol: "http/1.1", send: pipelinedHeaders},
 	{Name: "20 KiB of headers", Protocol: "http/1.1", send: unfinishedHeaders(20 << 10)},
 	{Name: "an unsent body", Protocol: "http/1.1", send: unsentBody},
 	{Name: "unread answers", Protocol: "h2", send: unreadAnswers("/livez")},

@@ -16,11 +16,21 @@ import (
 
 // unfinishedHeaders sends tiny headers, each of which takes far more as a map entry.
 func unfinishedHeaders(size int) func(net.Conn) {
+	request := tinyHeaders(size)
+	return func(conn net.Conn) { write(conn, request) }
+}
+
+// pipelinedHeaders gets past the limit on headers, which leaves out what net/http has already buffered.
+func pipelinedHeaders(conn net.Conn) {
+	write(conn, append([]byte("GET /livez HTTP/1.1\r\nHost: x\r\n\r\n"), tinyHeaders(12<<10-64)...))
+}
+
+func tinyHeaders(size int) []byte {
 	request := []byte("GET /livez HTTP/1.1\r\n")
 	for i := int64(0); len(request) < size-8; i++ {
 		request = append(strconv.AppendInt(request, i, 36), ":\n"...)
 	}
-	return func(conn net.Conn) { write(conn, request) }
+	return request
 }
 
 func unsentBody(conn net.Conn) {

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/exchange"
+)
+
+const (
+	// headerLineCost is what a line of HTTP/1 headers takes once it is parsed, however short it is.
+	headerLineCost = 192
+	// freeHeaderLines of each connection are not charged. A request that has more is refused.
+	freeHeaderLines = 128
+	// maxHeaderLines is as many as fit in the bytes that net/http reads for one request's headers.
+	maxHeaderLines = 4096
+)
+
+// A headerMeter charges a connection for HTTP/1 headers that are still arriving.
+//
+// It counts the lines that have come since the server last wrote. The lines of the latest read
+// stay counted after a write, since they may begin the next request. Lines of a request's body
+// count too, which overcharges a body with very many lines while that request is under way.
+type headerMeter struct {
+	meter exchange.Meter
+
+	mu            sync.Mutex
+	lines         int
+	lastReadLines int
+}
+
+func (m *headerMeter) received(p []byte) {
+	const bufferBytes = 4 << 10 // net/http keeps no more than this of a read
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(p) > 0 {
+		m.lastReadLines = bytes.Count(p[max(len(p)-bufferBytes, 0):], []byte{'\n'})
+		m.setLines(m.lines + m.lastReadLines)
+	}
+}
+
+func (m *headerMeter) sent([]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.setLines(m.lastReadLines)
+}
+
+func (m *headerMeter) setLines(lines int) {
+	lines = min(lines, maxHeaderLines)
+	adjust(m.meter, headerLineCost*(max(lines, freeHeaderLines)-max(m.lines, freeHeaderLines)))
+	m.lines = lines
+}
+
+// adjust takes bytes from a meter, or gives them back if they are negative.
+func adjust(meter exchange.Meter, bytes int) {
+	switch {
+	case bytes > 0:
+		meter.Take(bytes) // if that cuts the client off, its next read fails
+	case bytes < 0:
+		meter.Give(-bytes)
+	}
+}
