@@ -40,8 +40,8 @@ func (s *Scenario) Shrink() {
 
 	settings := s.settings()
 	s.Preload.Size = min(s.Preload.Size/shrinkBytes, smallHistory)
-	s.Replica.Log.SegmentSize = config.Size(settings.SegmentBytes / shrinkBytes)
-	s.Replica.Log.CheckpointInterval = config.Size(settings.CheckpointBytes / shrinkCheckpoint)
+	s.Replica.Log.SegmentSize = config.Size(max(settings.SegmentBytes/shrinkBytes, 8<<10))
+	s.Replica.Log.CheckpointInterval = config.Size(max(settings.CheckpointBytes/shrinkCheckpoint, 4<<10))
 	s.Replica.Log.RetainSize = min(s.Replica.Log.RetainSize/shrinkBytes, smallHistory)
 	s.Replica.Log.ChunkSize, s.Replica.Storage.WALFileSize = 8<<10, 1<<20
 

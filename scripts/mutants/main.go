@@ -37,6 +37,7 @@ type mutant struct {
 	name    string
 	stalls  bool // it breaks only P5, so only for this one does a stall count
 	patches []patch
+	tests   []string // arguments of go test, for a bug outside the simulated code
 }
 
 // A patch replaces text that occurs exactly once in a file under internal.
@@ -146,6 +147,9 @@ func (m mutant) try(ctx context.Context, root string) (string, error) {
 		return "", err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
+	if m.tests != nil {
+		return m.tryTests(ctx, root, dir)
+	}
 	binary, err := m.build(ctx, root, dir)
 	if err != nil {
 		return "", err
