@@ -140,7 +140,7 @@ var mutants = []mutant{
 	}},
 	{name: "bookmark-redoes-refusals", patches: []patch{{"storage/bookmark.go", `record.Outcome == ledger.Applied && `, `record.Parties.Known() && `}}},
 	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `append(ids, r.Op.ID)`, `append(ids, ledger.ID{})`}}},
-	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointTime, b.EntryBytes`, `= b.CheckpointTime, 0`}}},
+	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointAge, b.EntryBytes`, `= b.CheckpointAge, 0`}}},
 	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.State().Checkpoint.Manifest || `, ``}}},
 	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"storage/machine.go", "\tm := machine{\n", "\tsettings.MaxAccounts = 0\n\tm := machine{\n"}}},
 	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `= draft, open.Stored`, `= draft, 2*open.Stored`}}},
