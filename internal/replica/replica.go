@@ -260,6 +260,7 @@ func (r *Replica) Flush() {
 
 	sends, write := r.protocol.Drain()
 	if write != nil {
+		r.releaseBallast()
 		r.writeLog(write)
 	}
 	r.preview()
