@@ -29,6 +29,10 @@ type life struct {
 	twinned bool // it began while its predecessor lived
 	doomed  bool // the lab means it to die, or has given it cause
 
+	// divergencesDue is what its count of divergences will be, once it has found the last
+	// corruption of its memory. It is zero if its memory was never corrupted.
+	divergencesDue int64
+
 	started, voted time.Time
 	asked          time.Time // when the latest status was asked for
 	status         status.Replica
@@ -99,7 +103,7 @@ func (c *cluster) watch(l *life, address string) {
 		if s := operator.Status(asking)[0].Status; s != nil {
 			c.journal.Sample(history.Sample{
 				Sent: sent, Done: history.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Votes(),
-				Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
+				Primary: s.Role == status.Primary, View: s.View, Applied: c.comparableEntry(l, s), Hash: s.StateHash,
 			})
 			c.observe(l, *s, asked)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/memfault"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
@@ -21,7 +22,19 @@ func (d *deed) corruptMemory(m *member) error {
 	if err := m.canFail(); err != nil {
 		return err
 	}
+	d.locked(func() { m.life.divergencesDue = m.life.status.Counters.Divergences + 1 })
 	return m.life.control.Call("Disk.CorruptMemory", MemoryOrder{d.Target, d.randomFor(m).Uint64()}, nil)
+}
+
+// comparableEntry returns the entry at which the checker is to compare a replica's state with the
+// others'. That is none from when the lab corrupts its memory until it says that it is repaired.
+func (c *cluster) comparableEntry(l *life, s *status.Replica) uint64 {
+	var due int64
+	c.locked(func() { due = l.divergencesDue })
+	if s.Counters.Divergences < due || s.Counters.Divergences == due && s.Diverged {
+		return 0
+	}
+	return s.Applied
 }
 
 // A memoryService runs in the replica's process.
