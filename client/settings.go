@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"time"
 
@@ -17,8 +16,8 @@ import (
 
 // Each call that changes the settings reads their version, and then asks for a
 // compare-and-set on that version until it has an answer. So however often and however
-// late its request arrives, it can't undo a later change. If it fails, the change was
-// not made, unless the error matches [ErrUnknown].
+// late its request arrives, it can't undo a later change. Like a write's, its error matches
+// either [ErrRefused] or [ErrUnknown].
 
 // The reasons for which a change of settings is refused.
 var (
@@ -74,27 +73,27 @@ func (c *Client) SetRetention(ctx context.Context, bytes int64, age time.Duratio
 func (c *Client) ShortenRetention(ctx context.Context, bytes int64, age time.Duration, confirm func(impact string) bool) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return err
+		return failure(false, err)
 	}
 	request := &pb.SetRetentionRequest{RetainBytes: bytes, RetainAge: durationpb.New(age), SettingsVersion: settings.Version}
-	err = changeSettings(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	doubtful, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
 	refusal, ok := errors.AsType[*remoteError](err)
 	if !ok || !errors.Is(refusal, ErrUnconfirmed) || !confirm(refusal.message) {
-		return err
+		return changeOutcome(doubtful, err)
 	}
-	mayHaveCommitted := errors.Is(err, ErrUnknown)
 	request.ConfirmShortening = true
-	err = changeSettings(ctx, c, rpc.AdminServiceClient.SetRetention, request)
-	return withDoubt(err, mayHaveCommitted)
+	doubtfulAgain, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	return changeOutcome(doubtful || doubtfulAgain, err)
 }
 
 // SetMaxAccounts changes how many accounts may be opened. It closes none.
 func (c *Client) SetMaxAccounts(ctx context.Context, limit int64) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return err
+		return failure(false, err)
 	}
-	return changeSettings(ctx, c, rpc.AdminServiceClient.SetMaxAccounts, &pb.SetMaxAccountsRequest{MaxAccounts: limit, SettingsVersion: settings.Version})
+	request := &pb.SetMaxAccountsRequest{MaxAccounts: limit, SettingsVersion: settings.Version}
+	return changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.SetMaxAccounts, request))
 }
 
 // Revoke commits a revocation, and returns the version of the settings that holds it.
@@ -102,10 +101,10 @@ func (c *Client) SetMaxAccounts(ctx context.Context, limit int64) error {
 func (c *Client) Revoke(ctx context.Context, r Revocation) (version uint64, err error) {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return 0, err
+		return 0, failure(false, err)
 	}
 	request := &pb.RevokeRequest{Revocation: &pb.Revocation{Name: r.Name, Cutoff: timestamppb.New(r.Cutoff)}, SettingsVersion: settings.Version}
-	if err := changeSettings(ctx, c, rpc.AdminServiceClient.Revoke, request); err != nil {
+	if err := changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.Revoke, request)); err != nil {
 		return 0, err
 	}
 	return settings.Version + 1, nil
@@ -115,25 +114,26 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) (version uint64, err 
 func (c *Client) Unrevoke(ctx context.Context, name string) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return err
+		return failure(false, err)
 	}
-	return changeSettings(ctx, c, rpc.AdminServiceClient.Unrevoke, &pb.UnrevokeRequest{Name: name, SettingsVersion: settings.Version})
+	request := &pb.UnrevokeRequest{Name: name, SettingsVersion: settings.Version}
+	return changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.Unrevoke, request))
 }
 
 // An adminMethod is a method of the admin service's client.
 type adminMethod[Request, Response any] func(rpc.AdminServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
 
-// changeSettings sends one request, unchanged, until it has a final answer or time runs out.
-func changeSettings[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) error {
-	mayHaveCommitted := false
-	err := c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
+// sendChange sends one request, unchanged, until it has a final answer or time runs out.
+// It also reports whether any attempt failed in a way that may have committed.
+func sendChange[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) (doubtful bool, err error) {
+	err = c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
 		_, err := method(admin, ctx, connect.NewRequest(request))
 		if err != nil && !wasRefused(err) {
-			mayHaveCommitted = true
+			doubtful = true
 		}
 		return err
 	})
-	return withDoubt(err, mayHaveCommitted)
+	return doubtful, err
 }
 
 // wasRefused reports whether a failed remote call has certainly changed nothing.
@@ -145,12 +145,10 @@ func wasRefused(err error) bool {
 	return reason != pb.Reason_REASON_UNSPECIFIED && reason != pb.Reason_REASON_OUTCOME_UNKNOWN
 }
 
-// withDoubt makes an error match [ErrUnknown] if an earlier attempt may have committed.
-// A conflict settles all attempts.
-func withDoubt(err error, mayHaveCommitted bool) error {
-	settled := err == nil || errors.Is(err, ErrSettingsConflict)
-	if settled || !mayHaveCommitted || errors.Is(err, ErrUnknown) {
-		return err
+// changeOutcome returns the error with which a change ends. A conflict settles all of its attempts.
+func changeOutcome(doubtful bool, err error) error {
+	if err == nil {
+		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrUnknown, err)
+	return failure(doubtful && !errors.Is(err, ErrSettingsConflict), err)
 }

@@ -65,6 +65,7 @@ func TestAMistakeComesWithItsKeyAndRemedy(t *testing.T) {
 		edit("retain_size", "retain"):               {"line 17", `"log.retain"`, "retain_size, retain_age"},
 		edit("site", "zone"):                        {`"replica.zone"`, "site, peer, client"},
 		edit("[rebuild]", "[rebild]"):               {`"rebild"`, "storage, rebuild"},
+		edit(`"1.5 TB"`, "2"):                       {"retain_size", "has no unit"},
 		edit("1.5 TB", "lots"):                      {"retain_size", `such as "64MiB"`},
 		edit("1048576", "-1"):                       {"segment_size", `such as "64MiB"`},
 		edit(`"36h"`, "36"):                         {"retain_age", `such as "250ms"`},

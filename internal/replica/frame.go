@@ -80,6 +80,7 @@ type Beacon struct {
 	Checkpoints Marks // of its checkpoints' manifests
 	Space       SpaceReport
 	Rebuild     *status.Rebuild // its progress, while it copies, so that any replica can show it
+	Revocations RevocationDigest
 }
 
 // Rebuild is a message between rebuild agents.
@@ -166,6 +167,7 @@ func (m Beacon) append(b []byte) []byte {
 	b = m.Checkpoints.append(m.Hashes.append(b))
 	b = wire.AppendBool(appendNumbers(b, uint64(m.Applied)), m.Backlogged)
 	b = m.Space.append(b)
+	b = appendNumbers(b, m.Revocations.SettingsVersion, m.Revocations.ListHash)
 	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
 		b = appendProgress(b, m.Rebuild)
 	}
@@ -179,6 +181,7 @@ func readBeacon(r *wire.Reader) Beacon {
 	m.Position, m.Hashes, m.Checkpoints = ledger.Position(r.Uvarint()), readMarks(r), readMarks(r)
 	m.Applied, m.Backlogged = vsr.Index(r.Uvarint()), r.Bool()
 	m.Space = readSpaceReport(r)
+	m.Revocations = RevocationDigest{r.Uvarint(), r.Uvarint()}
 	if r.Bool() {
 		m.Rebuild = readProgress(r)
 	}

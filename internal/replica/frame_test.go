@@ -44,6 +44,7 @@ func sampleMessages() []any {
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
 		}},
 		Beacon{Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, Reach: 3, Applied: 5, Backlogged: true, Position: 4, Hashes: Marks{Mark{64, 6}, Mark{32, 7}}, Checkpoints: Marks{Mark{9, 8}, Mark{5, 1}}},
+		Beacon{Revocations: RevocationDigest{7, 8}},
 		Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, Outrun: true,
 		}},

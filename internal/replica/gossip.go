@@ -62,6 +62,9 @@ func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
 	if !sameLog {
 		m.Eligible, m.Hashes, m.Checkpoints = false, Marks{}, Marks{}
 	}
+	if sameLog {
+		r.revocationLag.hear(m.Revocations, &r.executor.stored.Settings, r.now+r.tuning.Election)
+	}
 	p.Beacon, p.heard, p.hungUp = m, r.now, false
 	if m.Echo != 0 && m.Echo <= r.now {
 		p.roundTrips[p.samples%len(p.roundTrips)] = r.now - m.Echo
@@ -78,6 +81,7 @@ func (r *Replica) tickGossip() {
 	g.nextBeacon = r.now + 2*r.tuning.Heartbeat
 	self := Beacon{Sent: r.now, Role: r.role(), Eligible: r.eligible(), Reach: r.reach(), Position: r.Position(), Applied: r.applied()}
 	self.Space = r.space.report
+	self.Revocations = digestRevocations(&r.executor.stored.Settings)
 	self.Backlogged = r.executor.stored.FlushDue || r.executor.stored.CompactDue
 	r.divergence.announce(&self, &r.executor.stored)
 	if progress := r.agent.Progress(); progress.Active() {

@@ -120,8 +120,10 @@ type Replica struct {
 	replies   []reply
 	counters  status.Counters
 	events    []status.Event
-	lastView  vsr.View  // the last in which a primary was heard
-	seatedAt  vsr.Index // what was committed when this incarnation began to vote
+	lastView  vsr.View // the last in which a primary was heard
+
+	seatedAt      vsr.Index // what was committed when this incarnation began to vote
+	revocationLag revocationLag
 
 	divergence divergence
 

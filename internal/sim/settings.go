@@ -90,16 +90,20 @@ func (w *world) editSettings(next *storage.Settings) {
 	case 0:
 		next.MaxAccounts = int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))
 	case 1:
-		cutoffs := next.Revoked.Cutoffs()
-		cutoffs[fmt.Sprint("client-", w.rand.IntN(3))] = time.Unix(int64(next.Version), 0)
-		var err error
-		next.Revoked, err = storage.NewRevocations(cutoffs)
-		must(err)
+		revoke(next, fmt.Sprint("client-", w.rand.IntN(3)))
 	default:
 		drawn := drawSettings(w.rand)
 		next.SegmentBytes, next.CheckpointBytes, next.ChunkBytes = drawn.SegmentBytes, drawn.CheckpointBytes, drawn.ChunkBytes
 		next.RetainBytes, next.RetainAge = drawn.RetainBytes, drawn.RetainAge
 	}
+}
+
+func revoke(next *storage.Settings, name string) {
+	cutoffs := next.Revoked.Cutoffs()
+	cutoffs[name] = time.Unix(int64(next.Version), 0)
+	var err error
+	next.Revoked, err = storage.NewRevocations(cutoffs)
+	must(err)
 }
 
 // resendSettings has operators make changes close together, and send copies of them to

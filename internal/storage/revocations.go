@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -38,6 +40,9 @@ func NewRevocations(cutoffs map[string]time.Time) (Revocations, error) {
 func (l Revocations) Cutoffs() map[string]time.Time {
 	return readCutoffs(wire.NewReader([]byte(l.encoded)))
 }
+
+// Hash returns a checksum of the list.
+func (l Revocations) Hash() uint64 { return xxh3.HashString(l.encoded) }
 
 func readCutoffs(r *wire.Reader) map[string]time.Time {
 	cutoffs := map[string]time.Time{}

@@ -28,6 +28,13 @@ var mutants = []mutant{
 	}},
 	{name: "reseats-an-unaware-voter", patches: []patch{{"vsr/seats.go", ` && r.knowsRoster(f):`, `:`}}},
 
+	// Settings and revocations.
+	{name: "late-settings-undo-later-ones", patches: []patch{{"storage/settings_change.go", `if proposed.Version != s.Version+1 {`, `if false {`}}},
+	{name: "rival-settings-both-apply", patches: []patch{{"storage/settings_change.go", `proposed.Version != s.Version+1`, `proposed.Version < s.Version`}}},
+	{name: "lost-settings-are-called-made", patches: []patch{{"storage/settings_change.go", `case s.changes[changesSince] != id:`, `case false:`}}},
+	{name: "resent-settings-are-called-lost", patches: []patch{{"storage/settings_change.go", `s.changes[changesSince] != id`, `s.changes[0] != id`}}},
+	{name: "serves-before-knowing-revocations", patches: []patch{{"replica/revocations.go", `r.applied() >= r.seatedAt && `, ``}}},
+
 	// What must be on disk first.
 	{name: "ack-before-fsync", patches: []patch{
 		{"vsr/follower.go", `shared := min(r.log.durable, `, `shared := min(r.log.head().Index, `},

@@ -3,6 +3,7 @@ package apitest
 import (
 	"context"
 
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
@@ -25,10 +26,19 @@ func (r *Replica) SettingsUnknown() bool { return false }
 
 // Configure implements api.Backend.
 func (r *Replica) Configure(_ context.Context, next storage.Settings) error {
+	r.mu.Lock()
+	mood := r.mood
+	r.mu.Unlock()
+	if mood == Sulking {
+		return replica.ErrNotReady
+	}
 	r.Log.mu.Lock()
 	defer r.Log.mu.Unlock()
 	if next.Version == r.Log.currentSettings().Version+1 {
 		r.Log.settings.Store(&next)
+	}
+	if mood == Forgetful {
+		return replica.ErrUnknown
 	}
 	return r.Log.currentSettings().Outcome(next.Change())
 }

@@ -1,0 +1,30 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+)
+
+func TestAChangeOfSettingsWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		c := w.client(client.Options{})
+		w.machines[0].Set(apitest.Forgetful)
+		w.must(c.SetMaxAccounts(w.Context(), 5))
+		settings, err := c.Settings(w.Context())
+		if err != nil || settings.Version != 2 || settings.MaxAccounts != 5 {
+			w.Errorf("got %+v, %v", settings, err)
+		}
+	})
+}
+
+func TestAChangeOfSettingsThatEveryReplicaRefusesIsCalledRefused(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		for _, m := range w.machines {
+			m.Set(apitest.Sulking)
+		}
+		w.wantFailure(w.client(client.Options{}).SetMaxAccounts(w.within(time.Second), 5), client.ErrRefused)
+	})
+}

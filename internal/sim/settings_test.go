@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
+	c := newCrush(func(*plan) {})
+	primary := c.primary()
+	stuck := c.machines[(int(primary.slot)+1)%len(c.machines)].process
+	resume := stuck.hang(work.Apply)
+	write := func() error {
+		r := c.write(stuck, c.next())
+		c.runFor(time.Second)
+		if !r.ended {
+			t.Fatal("a write had no answer")
+		}
+		return r.err
+	}
+
+	c.sendSettingsChange(primary, c.newSettingsChange(func(next *storage.Settings) { next.MaxAccounts = 1000 }))
+	c.runFor(time.Second)
+	if err := write(); err != nil {
+		t.Fatalf("after a change that revokes nothing, a write got %v", err)
+	}
+
+	c.sendSettingsChange(primary, c.newSettingsChange(func(next *storage.Settings) { revoke(next, "shop") }))
+	c.runFor(time.Second)
+	if err := write(); !errors.Is(err, replica.ErrNotReady) {
+		t.Errorf("a replica that does not know of a revocation answered a write with %v", err)
+	}
+
+	resume()
+	c.runFor(time.Second)
+	if err := write(); err != nil {
+		t.Errorf("after it had caught up, a write got %v", err)
+	}
+}
