@@ -1,0 +1,40 @@
+# Revocations are kept in the log, and nowhere else
+
+## The problem
+
+Revocations were a file, `revoked.txt`, that an operator copied to every replica. The guide to replacing a machine did not copy it.
+An independent review followed that guide, and a revoked key moved money through the new machine.
+
+The tests missed it because all their replicas shared one directory of certificates, so the file was always everywhere.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep the file, and mend the guide | One forgotten copy still fails open, silently. |
+| The log, and a file for use without a quorum | Two lists that can disagree. Without a quorum a leaked client key can neither read nor write, and the authority can be replaced without one. |
+| A new kind of entry, with its own state | It would need its own place in checkpoints, and its own defence against late copies. |
+| A field of the settings | Chosen. Settings are already in every checkpoint, and change by compare-and-set. |
+
+The price is that each change of settings repeats the list and brings a checkpoint. The list is bounded at 64 KiB, which is 2,978 names of 16 bytes.
+Nothing drops off it by itself, since only a clock could say when. Go clients used to be able to read the file and refuse a revoked replica. They no longer can.
+
+## Being in the log was not enough
+
+A replica enforces what it has executed, and there were three ways to take calls without having executed the list.
+
+- A replica voted, and served, with up to 128 entries unexecuted. It now serves only once it has executed its own seat.
+- A rebuild executes nothing for hours, but answers admin calls. It now enforces the list in the manifest that it is copying, and a
+  blank replica refuses `SetRebuildCeiling`.
+- A follower relays writes and their receipts without executing them. With its execution hung, it served a revoked writer for as long as
+  the hang lasted. Peers now tell each other which list they have, and a replica that stays behind for an election timeout stops serving.
+  Stopping at once would refuse writes on followers at every revocation. Stopping for any change of settings would let a change of
+  retention drive clients off every lagging replica.
+
+[The guarantees](../docs/guarantees.md#revocation) list the windows that remain.
+
+## Locking yourself out
+
+A certificate can't revoke itself, so an admin always remains. A replica is not revoked if the quorum needs it. A cutoff can't be
+in the future, where it would refuse the replacement too. These guard against slips, and not against a hostile admin.
+Whoever holds `ca.key` can always make an admin of a new name.
