@@ -13,23 +13,25 @@ type revoker struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	enforced    storage.Revocations
-	informed    atomic.Bool // a list from the log is in force, even if it is empty
+	version     atomic.Uint64 // of the settings that hold the enforced list; 0 until there are any
 }
 
 // follow puts the store's list into force, if it has changed. It runs after each turn of
-// the loop, before the node says that it is ready.
+// the loop, before the node says that it is ready. It never goes back to an older list, even
+// if the store does while it is repaired.
 func (r *revoker) follow(store *storage.Store) {
 	list, version := store.Revocations()
+	if version <= r.version.Load() {
+		return
+	}
 	if list != r.enforced {
 		r.enforced = list
 		cutoffs := list.Cutoffs()
 		r.credentials.Enforce(cutoffs)
 		r.logger.Info("refusing revoked certificates", "names", len(cutoffs), "settings_version", version)
 	}
-	if version > 0 && !r.informed.Load() {
-		r.informed.Store(true)
-	}
+	r.version.Store(version)
 }
 
 // SettingsUnknown reports that this replica has yet to learn of any settings or revocations.
-func (n *Node) SettingsUnknown() bool { return !n.revoker.informed.Load() }
+func (n *Node) SettingsUnknown() bool { return n.revoker.version.Load() == 0 }

@@ -61,8 +61,7 @@ func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
 	p := &r.gossip.peers[slot]
 	if !sameLog {
 		m.Eligible, m.Hashes, m.Checkpoints = false, Marks{}, Marks{}
-	}
-	if sameLog {
+	} else {
 		r.revocationLag.hear(m.Revocations, &r.executor.stored.Settings, r.now+r.tuning.Election)
 	}
 	p.Beacon, p.heard, p.hungUp = m, r.now, false
