@@ -88,6 +88,20 @@ groups:
         annotations:
           summary: "The state of replica {{ $labels.slot }} of {{ $labels.cluster }} differs from a peer's, and no repair has ended that."
 
+      - alert: LedgerlogClockSkewed
+        expr: abs(ledgerlog_clock_skew_seconds) > 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of replica {{ $labels.slot }} of {{ $labels.cluster }} disagrees with the others. Check its time service."
+
+      - alert: LedgerlogReceiptsMisdated
+        expr: max by (cluster) (ledgerlog_log_time_lead_seconds) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The log's time of {{ $labels.cluster }} is ahead of its clocks, so new receipts are dated in the future."
+
       - alert: LedgerlogPrimaryFlapping
         expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
         labels: { severity: ticket }

@@ -75,6 +75,19 @@ tests:
           - { labels: '{alertname="LedgerlogStateDiverged"}', value: 1 }
           - { labels: '{alertname="LedgerlogStateUnsettled"}', value: 1 }
 
+  - name: wrong clocks
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_clock_skew_seconds{cluster="c",slot="0"}', values: 0.02x20 }
+      - { series: 'ledgerlog_clock_skew_seconds{cluster="c",slot="1"}', values: -5x20 }
+      - { series: 'ledgerlog_log_time_lead_seconds{cluster="c",slot="0"}', values: 3600x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogClockSkewed"}', value: 1 }
+          - { labels: '{alertname="LedgerlogReceiptsMisdated"}', value: 1 }
+
   - name: neglect
     interval: 1m
     input_series:

@@ -193,11 +193,11 @@ func (c *Clock) Offset(slot int) (time.Duration, bool) {
 }
 
 // Skew returns how far this replica's wall clock is ahead of the agreed time. It returns
-// false if this replica is not in touch with a quorum.
+// false unless a quorum's readings have arrived promptly, since a delay would look like skew.
 func (c *Clock) Skew() (time.Duration, bool) {
 	heard := 0
 	for i := range c.peers {
-		if c.fresh(c.peers[i].latest) {
+		if c.fresh(c.peers[i].timed) {
 			heard++
 		}
 	}

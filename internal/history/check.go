@@ -29,13 +29,13 @@ import (
 //  4. The cells are replayed through the model, which must give every outcome
 //     and every balance that was read.
 //
-// Traces are streamed. Memory is 16 bytes an operation, or 24 with a limit on age, and 32 a balance read.
+// Traces are streamed. Memory is 16 bytes an operation, or 32 with a limit on age, and 32 a balance read.
 func Check(dir string) (*Report, error) {
 	meta, err := readMeta(dir)
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), stamps: newTable(), positions: newTable(), contested: newTable()}
+	c := &checker{meta: meta, script: NewScript(meta.Shape), cells: newTable(), stamps: newTable(), sendings: newTable(), positions: newTable(), contested: newTable()}
 	defer c.close()
 	if err := c.open(dir); err != nil {
 		return nil, err
@@ -66,9 +66,11 @@ type checker struct {
 	frontiers        map[string]*frontier // by machine
 	activity         activity
 	outages          outages
+	clockErrors      []clockError
 
 	cells     table  // by position
 	stamps    table  // likewise, but only if history expires by age
+	sendings  table  // likewise: when the call that filled it was sent
 	last      uint64 // the highest position that anyone saw
 	positions table  // by operation: the first at which it ran
 	// reruns lists all the positions of each operation that ran more than once.
@@ -155,6 +157,7 @@ func (c *checker) prepare() {
 	}
 	c.activity = newActivity(c.earliest, c.latest)
 	c.outages = c.findOutages()
+	c.clockErrors = c.findClockErrors()
 }
 
 // blocks lists the blocks of one kind in order of time, so that goroutines work

@@ -56,7 +56,7 @@ func batch(s *story, old bool, ran ...int) []Call {
 		for n++; script.terms(n, Original).debit < Unsent; {
 			n++
 		}
-		record := Record{Position: uint64(len(s.log) + 1), Operation: n, Outcome: UnknownDebitAccount}
+		record := Record{Position: uint64(len(s.log) + 1), Time: at(storyCalls), Operation: n, Outcome: UnknownDebitAccount}
 		if old && i == 0 {
 			record.Operation, record.Outcome = 0, AccountExists
 		}
@@ -85,6 +85,23 @@ func rerunAt(s *story, limit, age time.Duration) {
 	s.expire(100)
 }
 
+func setClocks(s *story, from, to int64, offset time.Duration, slots ...int) {
+	for _, slot := range slots {
+		s.events = append(s.events, Event{Time: from, Kind: ClockSet, Slot: slot, Offset: offset}, Event{Time: to, Kind: ClockSet, Slot: slot})
+	}
+}
+
+// misdate moves one record's time, wherever it was seen.
+func misdate(s *story, by time.Duration) {
+	position := s.find(isNew).Position
+	s.rewrite(position, func(r *Record) { r.Time += int64(by) })
+	for i := range s.calls {
+		if s.calls[i].Position == position {
+			s.calls[i].Time += int64(by)
+		}
+	}
+}
+
 // moveElsewhere gives the second half of the calls to a machine whose clock is ahead.
 func moveElsewhere(s *story, ahead time.Duration) {
 	s.calls, s.elsewhere = s.calls[:storyCalls/2], s.calls[storyCalls/2:]
@@ -97,7 +114,7 @@ func moveElsewhere(s *story, ahead time.Duration) {
 func cut(s *story, from, to int64, senders, receivers []int) {
 	for _, a := range senders {
 		for _, b := range receivers {
-			s.events = append(s.events, Event{from, Cut, a, b}, Event{to, Joined, a, b})
+			s.events = append(s.events, Event{Time: from, Kind: Cut, Slot: a, Peer: b}, Event{Time: to, Kind: Joined, Slot: a, Peer: b})
 		}
 	}
 }
@@ -147,6 +164,14 @@ func TestAcceptsSoundHistories(t *testing.T) {
 		},
 		"an id expires between two attempts of a batch": func(s *story) { batch(s, true, 1, 0)[1].Duplicate = true },
 		"an id runs again at its full age":              func(s *story) { rerunAt(s, 4*time.Second, 4*time.Second) },
+		"most clocks were ahead, and receipts stay so": func(s *story) {
+			setClocks(s, at(10), at(20), time.Hour, 0, 1, 2)
+			misdate(s, time.Hour-time.Minute)
+		},
+		"an id runs again at its full age, while the log's time stands still": func(s *story) {
+			setClocks(s, at(10), at(storyCalls+20), -time.Hour, 0, 1, 2)
+			rerunAt(s, 4*time.Second, time.Second)
+		},
 		"a preloaded log": func(s *story) {
 			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
 		},
@@ -310,6 +335,24 @@ var doctorings = map[string]struct {
 	}},
 	"P2: a final balance is a cent out": {[]rule{balancesMatch}, func(s *story) { s.ending.Holdings[17].Balance-- }},
 	"P2: a replica's state diverges":    {[]rule{statesAgree}, func(s *story) { s.samples[3].Hash = "other" }},
+
+	"P2: two clocks date a receipt ahead": {[]rule{receiptsAreDated}, func(s *story) {
+		setClocks(s, at(0), at(storyCalls), time.Hour, 0, 1)
+		misdate(s, time.Hour)
+	}},
+	"P2: a receipt is dated behind, after the clocks were put right": {[]rule{receiptsAreDated}, func(s *story) {
+		setClocks(s, at(-900), at(-800), -time.Hour, 0, 1, 2)
+		misdate(s, -time.Minute)
+	}},
+	"P2: a jump of all clocks shortens the window": {[]rule{exactlyOnce, expiryIsJustified}, func(s *story) {
+		setClocks(s, at(10), at(storyCalls+20), 2*time.Hour, 0, 1, 2, 3, 4)
+		rerunAt(s, time.Hour, 2*time.Hour)
+	}},
+	"P2: an outage shortens the window": {[]rule{exactlyOnce, expiryIsJustified}, func(s *story) {
+		from, to := s.postpone(time.Minute)
+		s.during(from, to, Down, Up, 0, 1, 2)
+		rerunAt(s, 30*time.Second, time.Minute)
+	}},
 
 	"P3: a non-voter leads":        {[]rule{onlyVotersLead}, func(s *story) { s.samples[0].Voter = false }},
 	"P3: a view has two primaries": {[]rule{onlyVotersLead}, func(s *story) { s.samples[2].Primary = true }},

@@ -187,8 +187,12 @@ func (c *checker) gatherReceipt(w *worker, call *Call) {
 	var flags cell
 	if !call.Duplicate {
 		flags = firstTime
+		c.judgeDate(w, call)
 	}
 	was, ok := c.claim(call.record(), flags)
+	if ok && !call.Duplicate && c.meta.Retention.Age > 0 {
+		c.sendings.at(call.Position).Store(uint64(call.Sent))
+	}
 	switch {
 	case !ok:
 		w.lost++
@@ -237,7 +241,7 @@ func (c *checker) index() error {
 	for n, positions := range c.reruns {
 		slices.Sort(positions)
 		for i, again := range positions[1:] {
-			if !c.mayHaveExpired(positions[i], moment{again, c.stamp(again)}) {
+			if !c.mayHaveExpired(positions[i], moment{again, c.stamp(again), c.firstSeen(again)}) {
 				c.fail(exactlyOnce, "%s ran at position %d and again at %d", c.name(n), positions[i], again)
 			}
 		}

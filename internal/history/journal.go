@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -39,6 +40,8 @@ const (
 
 	Cut    EventKind = "cut" // nothing that Slot sends reaches Peer
 	Joined EventKind = "joined"
+
+	ClockSet EventKind = "clock" // from now on Slot's wall clock is wrong by at most Offset
 )
 
 // An Event is something done to the cluster. At first all replicas are up and joined.
@@ -47,6 +50,8 @@ type Event struct {
 	Kind EventKind `json:"kind"`
 	Slot int       `json:"slot"`
 	Peer int       `json:"peer,omitempty"`
+	// Offset is how far a clock is ahead, or behind if negative.
+	Offset time.Duration `json:"offset_ns,omitempty"`
 }
 
 // A Sample is what a replica said of itself at some moment between Sent and Done.
@@ -137,7 +142,7 @@ type chronicle struct {
 func readJournal(in io.Reader, replicas int) (chronicle, error) {
 	var c chronicle
 	slot := func(n int) bool { return n >= 0 && n < replicas }
-	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Mended, Cut, Joined}
+	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Mended, Cut, Joined, ClockSet}
 	for decoder := json.NewDecoder(in); decoder.More(); {
 		var line journalLine
 		if err := decoder.Decode(&line); err != nil {

@@ -22,6 +22,7 @@ const (
 	recordsWereSent
 	noStrayCopyRuns
 	writesInRealTime
+	receiptsAreDated
 	batchesKeepOrder
 	readsInRealTime
 	lookupsMatch
@@ -52,6 +53,7 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	recordsWereSent:      {"P2", "the log holds only what was sent and not refused", "operations"},
 	noStrayCopyRuns:      {"P2", "a call runs at most once, and only where its receipt says", "operations"},
 	writesInRealTime:     {"P2", "a write follows all that was seen before it was sent", "operations"},
+	receiptsAreDated:     {"P2", "a receipt bears the time of its call, unless most clocks were wrong", "receipts"},
 	batchesKeepOrder:     {"P2", "a batch runs in the order given", "pairs"},
 	readsInRealTime:      {"P2", "a read reflects all that was seen before it was sent", "reads"},
 	lookupsMatch:         {"P2", "a look-up finds what the log holds", "look-ups"},

@@ -14,10 +14,11 @@ const recordBytes = 64
 // clockSlack is for the drift between a witness's clock and its machine's.
 const clockSlack = 100 * time.Millisecond
 
-// A moment is how far the log may have come: in positions, and in its own time.
+// A moment is how far the log may have come: in positions, in its own time, and in true time.
 type moment struct {
 	position uint64
 	stamp    int64
+	time     int64
 }
 
 // stamp returns a position's timestamp, if history expires by age and anyone saw it.
@@ -27,7 +28,7 @@ func (c *checker) stamp(position uint64) int64 { return int64(c.stamps.load(posi
 // a position, so its time is known only to be before the next one's, or the witness's own.
 func (c *checker) momentOf(done int64, readAt uint64) moment {
 	position := max(readAt, c.seenBy(done))
-	return moment{position, max(c.stamp(position+1), done+int64(c.meta.Skew+clockSlack))}
+	return moment{position, max(c.stamp(position+1), done+int64(c.meta.Skew+clockSlack)), done}
 }
 
 // mayHaveExpired reports whether the operation at old could be gone by some moment.
@@ -48,14 +49,19 @@ func (c *checker) retentionAllows(old uint64, now moment) bool {
 			return true
 		}
 	}
+	if keep.Age == 0 {
+		return false
+	}
 	// What nobody saw has no stamp, and passes: it was there beforehand, or the record is incomplete.
-	return keep.Age > 0 && now.stamp-c.stamp(old) >= int64(keep.Age)
+	// The stamps are the finer measure, but mean nothing once most clocks have been wrong.
+	oldByStamps := now.stamp-c.stamp(old) >= int64(keep.Age) || len(c.clockErrors) > 0
+	return oldByStamps && c.serviceSince(old, now.time) >= keep.Age
 }
 
 func (c *checker) judgeExpiries(w *worker) {
 	for _, p := range c.expiries {
 		w.checked[expiryIsJustified]++
-		if p.Oldest <= p.From || !c.retentionAllows(p.Oldest-1, moment{c.last, c.momentOf(p.Done, 0).stamp}) {
+		if p.Oldest <= p.From || !c.retentionAllows(p.Oldest-1, moment{c.last, c.momentOf(p.Done, 0).stamp, p.Done}) {
 			c.fail(expiryIsJustified, "a reader of position %d was told at %s that the oldest is %d, of %d in all", p.From, c.when(p.Done), p.Oldest, c.last)
 		}
 	}

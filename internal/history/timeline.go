@@ -57,6 +57,7 @@ func (c *checker) eras() []era {
 			now.twinned.set(e.Slot, e.Kind == Twinned)
 		case Cut, Joined:
 			now.cut[e.Slot].set(e.Peer, e.Kind == Cut)
+		case ClockSet: // see findClockErrors
 		default:
 			now.recovering.set(e.Slot, e.Kind == beganRecovering)
 			now.voting.set(e.Slot, e.Kind == beganVoting)

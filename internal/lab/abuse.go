@@ -65,7 +65,7 @@ func (d *deed) abuse(m *member) error {
 // delays neither the lab's steps nor, on a shared machine, the replicas.
 func ServeAbuse() error {
 	runtime.GOMAXPROCS(1)
-	return serveControl("Abuse", abuseService{})
+	return serveControl(map[string]any{"Abuse": abuseService{}})
 }
 
 // An AbuseOrder says which ports to abuse. It is exported only because net/rpc insists.

@@ -62,6 +62,7 @@ func init() { // chaos takes steps, so the table refers to itself
 		"mend-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
 
 		"corrupt-memory": {needs: faultyDisk | fullDump, each: (*deed).corruptMemory},
+		"set-clock":      {needs: faultyDisk, each: (*deed).spoilClock},
 
 		"partition":    {needs: emulator, first: (*deed).partition},
 		"cut-clients":  {needs: emulator, first: (*deed).cutClients},
@@ -343,6 +344,7 @@ func (d *deed) restore() (err error) {
 		if m.life.paused {
 			err = errors.Join(err, d.resume(m))
 		}
+		err = errors.Join(err, d.mendClock(m))
 		if m.disk != (faultfs.Condition{}) {
 			err = errors.Join(err, d.setDisk(m, faultfs.Condition{}))
 		}

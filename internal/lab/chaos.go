@@ -5,6 +5,7 @@ package lab
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
@@ -15,9 +16,10 @@ import (
 // recovered from the last.
 func (d *deed) chaos() error {
 	plan := chaosPlan{rand.New(rand.NewPCG(d.scenario.Seed, 1)), len(d.members)}
+	clocks := rand.New(rand.NewPCG(d.scenario.Seed, 2)) // wrong clocks come on top of an episode's other faults
 	steps := []Step{{Do: "save-image", On: "all"}, {Do: "restore"}}
 	for end := time.Now().Add(d.For.Duration); time.Now().Before(end); steps = plan.episode() {
-		for _, step := range steps {
+		for _, step := range slices.Insert(steps, 1, drawClockFault(clocks, plan.slots)...) {
 			if err := d.take(d.ctx, step); err != nil {
 				return err
 			}

@@ -16,7 +16,7 @@ import (
 
 // ServeLinks is the process that emulates the links. It is a process of its own
 // so that nobody else's garbage collector can pause a packet.
-func ServeLinks() error { return serveControl("Links", &linkService{}) }
+func ServeLinks() error { return serveControl(map[string]any{"Links": &linkService{}}) }
 
 // A linkService offers a [link.Network] in the form that net/rpc wants.
 type linkService struct{ network *link.Network }
@@ -85,14 +85,15 @@ func (s *linkService) Stats(_ bool, stats *link.Stats) error {
 	return nil
 }
 
-// A FaultyReplica is `ledgerlog start` on a disk that the lab can make fail.
+// A FaultyReplica is `ledgerlog start` on a disk and a clock that the lab can make fail.
 type FaultyReplica struct {
 	Config       string `required:""`
 	Slot         uint8  `required:""`
 	Dir          string `required:""`
 	ListenPeer   string
 	ListenClient string
-	Volatile     bool `help:"Remember unsynced changes, so that the disk can lose power."`
+	Volatile     bool       `help:"Remember unsynced changes, so that the disk can lose power."`
+	Clock        ClockError `embed:"" prefix:"clock-"`
 }
 
 // Run runs the replica until the context ends.
@@ -113,9 +114,11 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	memory := new(memoryService)
-	go func() { stop(serveControl("Disk", diskService{disk, memory})) }()
+	clock := newFaultyClock(r.Clock)
+	go func() { stop(serveControl(map[string]any{"Disk": diskService{disk, memory}, "Clock": clock})) }()
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
+		Wall:   clock.now,
 		WrapFS: func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,
 	})
 }

@@ -66,6 +66,7 @@ type member struct {
 	wipedAgain bool // since its latest life began
 	faultyDisk bool // it runs as `ledgerlab replica`
 	disk       faultfs.Condition
+	clock      ClockError
 	limit      Shape
 	dark       bool              // it has no power, so not even its kernel answers
 	held       bool              // the emulator keeps back what it, or a former life, sent
@@ -210,6 +211,7 @@ func (c *cluster) start(m *member) error {
 	argv := []string{c.options.Binary, "start"}
 	if m.faultyDisk {
 		argv = []string{c.options.Self, "replica", "--volatile=" + strconv.FormatBool(c.scenario.needs(volatileDisk))}
+		argv = append(argv, m.clock.flags()...)
 	}
 	argv = append(argv, "--config", c.configPath(m), "--slot", strconv.Itoa(m.slot), "--dir", m.dir,
 		"--listen-peer", m.listen.Peer, "--listen-client", m.listen.Client)

@@ -135,14 +135,16 @@ func (p *process) usage() (u usage) {
 }
 
 // serveControl answers the lab's calls until the lab goes away.
-func serveControl(name string, service any) error {
+func serveControl(services map[string]any) error {
 	conn, err := net.FileConn(os.NewFile(controlDescriptor, "control"))
 	if err != nil {
 		return fmt.Errorf("only `ledgerlab run` can start this command: %w", err)
 	}
 	server := rpc.NewServer()
-	if err := server.RegisterName(name, service); err != nil {
-		return err
+	for name, service := range services {
+		if err := server.RegisterName(name, service); err != nil {
+			return err
+		}
 	}
 	server.ServeConn(conn)
 	return nil

@@ -44,6 +44,9 @@ type Step struct {
 	Target        memfault.Target `toml:"target"`         // corrupt-memory
 	Load          load.Step       `toml:"load"`           // load
 	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
+	Ahead         config.Duration `toml:"ahead"`          // set-clock
+	Behind        config.Duration `toml:"behind"`         // set-clock
+	Drift         float64         `toml:"drift"`          // set-clock: seconds gained each second; -1 stops it
 	For           config.Duration `toml:"for"`            // chaos, abuse
 }
 
@@ -59,6 +62,7 @@ type facts struct {
 	Down       int     `expr:"down"`       // replicas whose process has ended
 	Rebuilding int     `expr:"rebuilding"` // running replicas that began blank, and don't vote yet
 	Copied     float64 `expr:"copied"`     // the share of its copy that the furthest of them has done
+	Skewed     int     `expr:"skewed"`     // running replicas that report their own clocks to be wrong
 	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
 	Unreadable int64   `expr:"unreadable"` // blocks that their disks have failed to read
 	Damaged    int     `expr:"damaged"`    // files of theirs that await repair
@@ -75,6 +79,9 @@ func (c *cluster) facts(since time.Time) (f facts) {
 		}
 		if !m.running() {
 			continue
+		}
+		if s := &m.life.status; m.life.asked.After(since) && reportsSkew(s) {
+			f.Skewed++
 		}
 		if m.life.rebuilding() {
 			f.Rebuilding++
@@ -183,7 +190,8 @@ func (l *lab) take(ctx context.Context, step Step) error {
 	taken := Taken{At: time.Since(l.began).Seconds(), Do: step.Do, Phase: step.Phase}
 	for _, m := range d.on {
 		taken.Slots = append(taken.Slots, m.slot)
-		m.touched, l.previous = true, d.on
+		m.touched = m.touched || step.Do != "set-clock" // a wrong clock leaves a replica fit for other faults
+		l.previous = d.on
 		m.altered = m.altered || actions[step.Do].needs&fullDump != 0
 	}
 	if step.Phase != "" {

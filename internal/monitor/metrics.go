@@ -21,6 +21,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 			s := scrape{out, describe()}
 			s.cluster()
+			s.clocks()
 			s.clients()
 			s.storage()
 			s.disk()
@@ -56,6 +57,16 @@ func (s scrape) cluster() {
 			}
 		}
 	}
+}
+
+func (s scrape) clocks() {
+	for _, p := range s.Peers {
+		if p.Slot == s.Slot && p.ClockSkew != nil {
+			s.gauge("clock_skew_seconds", "How far this machine's clock is ahead of the cluster's time; absent without a quorum.", p.ClockSkew.Seconds())
+		}
+	}
+	s.gauge("log_time_lead_seconds", "How far the last entry's date is ahead of the cluster's time.", s.LogTime.Lead.Seconds())
+	s.gauge("log_age_seconds", "How long the log had been in service at the last entry executed. Retention goes by this.", s.LogTime.Age.Seconds())
 }
 
 func (s scrape) clients() {

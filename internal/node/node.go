@@ -31,6 +31,7 @@ type Config struct {
 	PeerAddresses []string       // by slot
 	PeerListener  net.Listener
 	Credentials   *pki.Credentials
+	Wall          func() time.Time // the time of day; nil means the system's
 }
 
 // A Node is a running replica. Its methods are safe for concurrent use.
@@ -38,6 +39,7 @@ type Node struct {
 	replica   *replica.Replica // belongs to the loop
 	transport *transport.Transport
 	began     time.Time
+	wall      func() time.Time
 	patience  time.Duration // with the lanes, when stopping
 
 	loop    *loop
@@ -81,6 +83,10 @@ func Start(config Config) (*Node, error) {
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
 	n.pageReads = make(chan struct{}, maxPageReads)
+	n.wall = config.Wall
+	if n.wall == nil {
+		n.wall = time.Now
+	}
 	n.patience = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
 	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {
@@ -259,7 +265,7 @@ type env struct{ n *Node }
 
 func (e env) Go(lane work.Lane, job work.Job)         { e.n.lanes[lane].put(job) }
 func (e env) Now() time.Duration                      { return time.Since(e.n.began) }
-func (e env) Wall() time.Time                         { return time.Now() }
+func (e env) Wall() time.Time                         { return e.n.wall() }
 func (e env) Send(to vsr.Slot, parts ...[]byte)       { e.n.transport.Queue(to, parts...) }
 func (e env) SendUrgent(to vsr.Slot, parts ...[]byte) { e.n.transport.SendUrgent(to, parts...) }
 func (e env) SendBulk(to vsr.Slot, parts ...[]byte)   { e.n.transport.SendBulk(to, parts...) }

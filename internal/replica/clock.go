@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -15,4 +16,34 @@ func (r *Replica) observeBeaconClock(from vsr.Sender, reading clock.Reading, ech
 		return
 	}
 	r.clock.ObserveTimed(int(from.Slot), uint64(from.Incarnation), reading, max(r.now-echo, 0))
+}
+
+// tickClock logs when this replica's wall clock goes wrong, and when it is right again.
+func (r *Replica) tickClock() {
+	skew, known := r.clock.Skew()
+	switch {
+	case !known:
+	case !r.skewed && skew.Abs() > status.MaxClockSkew:
+		r.skewed = true
+		r.logger.Warn("this machine's clock disagrees with the cluster's time; check its time service", "skew", skew)
+	case r.skewed && skew.Abs() < status.MaxClockSkew/2:
+		r.skewed = false
+		r.logger.Info("this machine's clock agrees with the cluster's time again", "skew", skew)
+	}
+}
+
+// describeClocks fills in the log's time and every replica's skew.
+func (r *Replica) describeClocks(out *status.Replica) {
+	out.LogTime.Age = r.executor.stored.Applied.Age
+	skew, known := r.clock.Skew()
+	if !known {
+		return
+	}
+	out.LogTime.Lead = max(time.Duration(r.protocol.HeadTime()-r.clock.Time()), 0)
+	out.Peers[r.config.Slot].ClockSkew = &skew
+	for slot := range out.Peers {
+		if offset, ok := r.clock.Offset(slot); ok {
+			out.Peers[slot].ClockSkew = new(skew + offset)
+		}
+	}
 }

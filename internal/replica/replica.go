@@ -124,6 +124,7 @@ type Replica struct {
 
 	seatedAt      vsr.Index // what was committed when this incarnation began to vote
 	revocationLag revocationLag
+	skewed        bool // its wall clock disagrees with the cluster time, and the log has said so
 
 	divergence divergence
 
@@ -228,6 +229,7 @@ func (r *Replica) Tick() {
 	r.tickDivergence()
 	r.tickToil()
 	r.tickGossip()
+	r.tickClock()
 	r.tickLag()
 	r.tickCourtesy()
 	r.tickReserve()

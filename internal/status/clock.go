@@ -1,0 +1,39 @@
+package status
+
+import (
+	"fmt"
+	"time"
+)
+
+// MaxClockSkew is the largest error in a clock that is not worth an operator's attention.
+const MaxClockSkew = time.Second
+
+// LogTime describes the log's two clocks.
+type LogTime struct {
+	// Lead is how far the last entry's date is ahead of the cluster time. It is more than
+	// a moment only after most clocks were ahead at once, and have been put right.
+	Lead time.Duration `json:"lead_ns"`
+	// Age is how long the log had been in service at the last entry executed. Retention goes by it.
+	Age time.Duration `json:"age_ns"`
+}
+
+// adviseOnClocks notes each member's skew, and says what is wrong with any clock.
+func (o *Overview) adviseOnClocks(witness *Replica) {
+	for slot, peer := range witness.Peers {
+		o.Members[slot].ClockSkew = peer.ClockSkew
+		if skew := peer.ClockSkew; skew != nil && skew.Abs() > MaxClockSkew {
+			o.advise("The clock of replica %d is %s the cluster's time: check its time service.", slot, describeSkew(*skew))
+		}
+	}
+	if lead := witness.LogTime.Lead; lead > MaxClockSkew {
+		o.advise("The log's time is %s the clocks. New receipts bear that time until the clocks reach it; retention is not affected.", describeSkew(lead))
+	}
+}
+
+func describeSkew(skew time.Duration) string {
+	amount := skew.Abs().Round(100 * time.Millisecond)
+	if skew < 0 {
+		return fmt.Sprint(amount, " behind")
+	}
+	return fmt.Sprint(amount, " ahead of")
+}
