@@ -112,7 +112,7 @@ const (
 	noEarlyVote Promise = "P3, no vote before recovery ends"
 	noQuorum    Promise = "P4, no commit without a quorum"
 	liveness    Promise = "P5, it resumes unaided"
-	timeliness  Promise = "receipts bear the true time"
+	timeliness  Promise = "true time on receipts"
 	soundness   Promise = "no crash and no needless stop"
 )
 

@@ -154,7 +154,7 @@ func (m mutant) try(ctx context.Context, root string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	promises := "P[1-4]|exactly once"
+	promises := "P[1-4]|exactly once|true time"
 	if m.stalls {
 		promises = "P5"
 	}
