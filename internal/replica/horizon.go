@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A horizon keeps a late copy of a request from moving money twice.
@@ -26,7 +25,7 @@ type horizon struct {
 	recommended atomic.Uint64
 
 	// The log ages between entries too, while it has a primary.
-	applied   vsr.Index     // the last entry executed, as of the last tick or later
+	headAge   time.Duration // the log's age at its last entry, as of the last tick or later
 	idleSince time.Duration // the running time when that changed, or when a primary was last missing
 	logAge    atomic.Int64  // in nanoseconds, as of the last tick or later
 }
@@ -39,13 +38,11 @@ func (r *Replica) Horizon() ledger.Position { return ledger.Position(r.horizon.r
 // can name a better one.
 func (r *Replica) renewHorizon() {
 	h := &r.horizon
-	applied, running := &r.executor.stored.Applied, r.clock.Running()
-	if applied.Index != h.applied || applied.Index < r.state.Commit.Index || !r.state.InTouch {
-		h.applied, h.idleSince = applied.Index, running
+	headAge, running := r.protocol.HeadAge(), r.clock.Running()
+	if headAge != h.headAge || !r.state.InTouch {
+		h.headAge, h.idleSince = headAge, running
 	}
-	age := applied.Age + running - h.idleSince
-	h.logAge.Store(int64(age))
-	h.own = r.store.Horizon(age)
+	h.own = r.store.Horizon(headAge + running - h.idleSince)
 	h.recommended.Store(uint64(max(h.own, h.heard)))
 }
 

@@ -119,7 +119,7 @@ var mutants = []mutant{
 	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue, s.queued = append(s.queue, p),`, `r.renewHorizon(); p.Horizon = r.horizon.own; s.queue, s.queued = append(s.queue, p),`}}},
 	{name: "clients-horizon-is-ignored", patches: []patch{{"replica/horizon.go", `latest := cmp.Or(`, `w.Horizon = 0; latest := cmp.Or(`}}},
 	{name: "renewal-outlives-history", patches: []patch{{"replica/horizon.go", `req.horizon = min(r.Horizon(), req.latest)`, `req.horizon = r.Horizon()`}}},
-	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `r.protocol.HeadAge()`, `applied.Age`}}},
+	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `, r.protocol.HeadAge())`, `, applied.Age)`}}},
 	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `>= max(q.horizon, 1)`, `>= 1`}}},
 	{name: "shed-call-goes-on", patches: []patch{{"replica/front.go", `r.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; r.enqueue(vsr.KindOperations, rest)`}}},
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
