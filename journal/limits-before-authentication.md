@@ -63,6 +63,22 @@ uses no key of the caller's. Chains must now be in order, as TLS recommends.
 **Pooled buffers** have size classes (`fd3622f`). With one pool, a receipt that followed a large answer was charged 1.1 MB for the buffers that it
 reused, and the budget cut off healthy clients. Charging by length would have hidden memory that is really held.
 
+## Under load
+
+`hostile/strangers` offers 20,000 transfers a second, and keeps 1,500 abusive connections at each port. The machine's load average was 50 to 85.
+
+| Server | Abused | Peak memory | Transfers a second | A restarted peer votes again |
+|---|---|---|---|---|
+| Before (`fd745bd`) | one follower | 2.17 GB | 20,004 | not within 15 s |
+| After (`b1c5b51`) | the primary | 552 MB | 19,971 | not tried |
+| After | all five | 731 MB | 17,579, **a miss** | in 2 s |
+
+In the run that missed, the replicas got no more processor time than without abuse, and two further view changes came later. We take that for
+the busy machine, but have not shown it on a quiet one. The abusers first ran inside the lab's own process, and delayed its steps by 16 s. Each now has a process and one processor.
+
+With a read certificate and no forgery, 200 connections that asked for pages of the log raised another client's median latency from 3 ms to 46, and failed none of its calls.
+In `BenchmarkWaysIn`, the processor time of gRPC calls did not change beyond the noise, and an HTTP/2 connection holds 10 KiB more.
+
 ## What is left
 
 - A stream that is reset while all 250 handlers of its connection are busy waits in net/http's queue, uncharged. That queue holds at most
