@@ -442,6 +442,16 @@ func TestAConflictAtAnUnseenPositionFailsUnderItsTrueName(t *testing.T) {
 	}
 }
 
+func TestAConflictThatNoLogCoversIsNotALostWrite(t *testing.T) {
+	s := tell(storyCalls)
+	s.finals, s.tail = nil, nil
+	s.calls = slices.DeleteFunc(s.calls, func(c Call) bool { return c.Position == 50 })
+	s.find(func(c *Call) bool { return c.Outcome == IDConflict }).Position = 50
+	if report := s.check(t); !failed(report, recordIsComplete) || failed(report, receiptsMatch) {
+		t.Error(printed(report))
+	}
+}
+
 func TestCountsLostWrites(t *testing.T) {
 	s := tell(storyCalls)
 	last := s.find(isNew).Position

@@ -54,6 +54,11 @@ func (c *checker) judgeConflict(w *worker, call *Call) {
 		c.fail(recordIsComplete, "a conflict at %s names position %d, which expired before any witness saw it", c.when(call.Done), call.Position)
 		return
 	}
+	// Likewise if the readers were behind, and no final log made up for that.
+	if held == 0 && c.possible(first) && len(c.finals) == 0 {
+		c.fail(recordIsComplete, "a conflict at %s names position %d, which no witness saw", c.when(call.Done), call.Position)
+		return
+	}
 	if (held^cellOf(first))&(facts|known) != 0 {
 		c.fail(receiptsMatch, "a conflict at %s implies that %v", c.when(call.Done), contradiction{c, call.Position, cellOf(first), held})
 	}
