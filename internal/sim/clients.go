@@ -252,6 +252,7 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 	if r.excused() {
 		return
 	}
+	w.checkNotDiverged(r.at)
 	w.probes["sim: read answered"]++
 	if !r.at.voted {
 		violate(noEarlyVote, "%v answered a read before it had a vote", r.at)

@@ -79,7 +79,7 @@ func (p *process) followCorruption(probe string) {
 		c.undetected, c.foundAt = false, w.now
 	case "replica is outvoted":
 		if !c.wrong {
-			violate(soundness, "%v was outvoted, and its state is right", p)
+			violate(order, "%v was outvoted, and its state is right", p)
 		}
 	case "dispute with no third replica ends in a repair":
 		if !w.everCorrupted {
@@ -97,7 +97,7 @@ func (p *process) followCorruption(probe string) {
 func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 	c := &p.corruption
 	if c.undetected && c.after != 0 && checkpoint > c.after && p.replica.Store().State().Corruption == nil {
-		violate(soundness, "%v committed checkpoint %d, and has not noticed that its memory was corrupted at %d", p, checkpoint, c.after)
+		violate(order, "%v committed checkpoint %d, and has not noticed that its memory was corrupted at %d", p, checkpoint, c.after)
 	}
 }
 
@@ -116,6 +116,13 @@ func (w *world) excusedWrite(r *request) bool { return r.excused() || r.began < 
 func (r *request) excused() bool {
 	c := &r.at.corruption
 	return c.undetected || c.foundAt != 0 && r.began <= c.foundAt
+}
+
+// checkNotDiverged is called when a process has answered a read.
+func (w *world) checkNotDiverged(p *process) {
+	if w.everCorrupted && p.replica.Status().Diverged {
+		violate(order, "%v answered a read, and knows that its state is in doubt", p)
+	}
 }
 
 // demandRepair requires that every fault be found and repaired, even if no client writes.

@@ -61,8 +61,12 @@ var mutants = []mutant{
 		{"replica/front.go", `if r.divergence.repairing() {`, `if false {`},
 		{"replica/read.go", `if q.err == nil && r.divergence.repairing() {`, `if false {`},
 	}},
-	{name: "rollback-keeps-the-index", patches: []patch{{"storage/confirm.go", `index := s.index.get(); index != nil {`, `index := s.index.get(); false {`}}},
-	{name: "unconfirmed-ordinals-are-used", patches: []patch{{"storage/screen.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
+	{name: "rollback-keeps-the-index", tests: []string{"./internal/storage", "-run", "RollBack"}, patches: []patch{
+		{"storage/confirm.go", `index := s.index.get(); index != nil {`, `index := s.index.get(); false {`},
+	}},
+	{name: "unconfirmed-ordinals-are-used", tests: []string{"./internal/storage", "-run", "OnlyConfirmed"}, patches: []patch{
+		{"storage/screen.go", `if s.options.AwaitConfirmation {`, `if false {`},
+	}},
 	{name: "quiet-accounts-are-not-verified", stalls: true, patches: []patch{
 		{"replica/divergence.go", `if r.now-d.verifiedAt > r.config.VerifyInterval {`, `if false {`},
 	}},
