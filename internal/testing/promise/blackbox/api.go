@@ -115,12 +115,16 @@ type stockAPI struct {
 	name string
 }
 
-// stockAPIs returns a gRPC, a gRPC-Web and a JSON client of one replica.
+// stockAPIs returns a gRPC, a gRPC-Web and a JSON client of one replica. With nil credentials they use plain text.
 func stockAPIs(slot int, address string, credentials *tls.Config) []stockAPI {
+	url := "https://" + address
+	if credentials == nil {
+		url = "http://" + address
+	}
 	dial := func(name string, http2 bool, protocol connect.ClientOption) stockAPI {
 		transport := &http.Transport{TLSClientConfig: credentials.Clone(), ForceAttemptHTTP2: http2, MaxIdleConnsPerHost: 16}
 		return stockAPI{
-			ledgerlogv1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, "https://"+address, protocol),
+			ledgerlogv1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, url, protocol),
 			fmt.Sprintf("%s at replica %d", name, slot),
 		}
 	}

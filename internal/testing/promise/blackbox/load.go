@@ -52,7 +52,7 @@ func newLoad(addresses []string, certs, foreignCerts string, deadline time.Durat
 	l := &load{deadline: deadline}
 	for slot, address := range addresses {
 		l.stock = append(l.stock, stockAPIs(slot, address, writer))
-		for _, credentials := range []*tls.Config{reader, foreigner, anonymous} {
+		for _, credentials := range []*tls.Config{reader, foreigner, anonymous, nil} {
 			l.intruders = append(l.intruders, stockAPIs(slot, address, credentials)...)
 		}
 	}
