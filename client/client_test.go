@@ -107,6 +107,22 @@ func TestALoneCallDoesNotLinger(t *testing.T) {
 	})
 }
 
+func TestAClusterWithoutSpaceRefusesAtOnceAndIsAskedAgainByTheNextCall(t *testing.T) {
+	inWorld(t, []float64{0}, func(w *world) {
+		c, start := w.connected(client.Options{}), time.Now()
+		w.machines[0].Set(apitest.OutOfSpace)
+		_, err := c.Transfer(w.within(time.Minute), payment())
+		w.wantFailure(err, client.ErrRefused, client.ErrNoSpace)
+		if errors.Is(err, client.ErrOverloaded) || time.Since(start) > 10*time.Millisecond {
+			w.Errorf("after %v it got %v", time.Since(start), err)
+		}
+		w.machines[0].Set(apitest.Sound)
+		if _, err := c.Transfer(w.within(time.Second), payment()); err != nil {
+			w.Errorf("once there was space: %v", err)
+		}
+	})
+}
+
 func TestRefusedOrUnknown(t *testing.T) {
 	for name, test := range map[string]struct {
 		first, then apitest.Mood
@@ -117,6 +133,7 @@ func TestRefusedOrUnknown(t *testing.T) {
 		"never ready":               {apitest.Recovering, apitest.Adrift, client.ErrRefused},
 		"unanswered":                {apitest.Hung, apitest.Hung, client.ErrUnknown},
 		"in doubt, then refused":    {apitest.Forgetful, apitest.Recovering, client.ErrUnknown},
+		"in doubt, then no space":   {apitest.Forgetful, apitest.OutOfSpace, client.ErrUnknown},
 		"in doubt, then overloaded": {apitest.Forgetful, apitest.Overloaded, client.ErrUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,7 +19,7 @@ groups:
           summary: "No replica answers Prometheus."
 
       - alert: LedgerlogNoSpareReplica
-        expr: max by (cluster) (ledgerlog_spare_replicas and ledgerlog_ready == 1) == 0
+        expr: max by (cluster) (ledgerlog_spare_replicas and ledgerlog_ready == 1 unless ledgerlog_no_space == 1) == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -34,12 +34,42 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} refuses or leaves unanswered more than 1% of writes."
 
+      - alert: LedgerlogOutOfSpace
+        expr: max by (cluster) (max_over_time(ledgerlog_no_space[5m])) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} refuses writes for want of disk space. Add space, or lower retention. Delete no files."
+
+      - alert: LedgerlogDiskFull
+        expr: ledgerlog_disk_state{state="full"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has a full disk, and stores no more of the log."
+
+      - alert: LedgerlogDiskFullWithinHours
+        expr: ledgerlog_disk_until_full_seconds < 6 * 3600
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} will be out of room within six hours, or already is."
+
+      # The second clause is for a disk that has little room and fills in bursts.
+      - alert: LedgerlogDiskFilling
+        expr: |
+          ledgerlog_disk_until_full_seconds < 3 * 86400
+            or (ledgerlog_disk_free_bytes - ledgerlog_disk_headroom_bytes) / ledgerlog_disk_total_bytes < 0.1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has room for under three days, or under a tenth of its disk."
+
       - alert: LedgerlogReplicaDown
         expr: up{job="ledgerlog"} == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is down. Start it, on an empty directory if its disk is gone."
+          summary: "{{ $labels.instance }} is down. Read its log, and start it: on an empty directory only if its disk is gone."
 
       - alert: LedgerlogReplicaStuck
         expr: ledgerlog_ready == 0 unless ledgerlog_rebuild_active == 1

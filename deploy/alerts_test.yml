@@ -106,3 +106,48 @@ tests:
           - { labels: '{alertname="LedgerlogUnreadableSectors"}', value: 1 }
           - { labels: '{alertname="LedgerlogAccountsRunningOut"}', value: 1 }
           - { labels: '{alertname="LedgerlogCertificateExpiring"}', value: 1 }
+
+  - name: a disk with room for a week, whose retention keeps up or not, wakes nobody
+    interval: 1m
+    input_series:
+      - *up
+      - &total { series: 'ledgerlog_disk_total_bytes{cluster="c",slot="0"}', values: 1000x20 }
+      - &headroom { series: 'ledgerlog_disk_headroom_bytes{cluster="c",slot="0"}', values: 50x20 }
+      - { series: 'ledgerlog_disk_free_bytes{cluster="c",slot="0"}', values: 200x20 }
+      - { series: 'ledgerlog_disk_until_full_seconds{cluster="c",slot="0"}', values: 604800x20 }
+      - { series: 'ledgerlog_disk_until_full_seconds{cluster="c",slot="1"}', values: +Inf+0x20 }
+      - { series: 'ledgerlog_disk_state{cluster="c",slot="0",state="ok"}', values: 1x20 }
+      - { series: 'ledgerlog_disk_state{cluster="c",slot="0",state="full"}', values: 0x20 }
+      - { series: 'ledgerlog_no_space{cluster="c",slot="0"}', values: 0x20 }
+    promql_expr_test: [*firing]
+
+  - name: one disk will be full in two days, and another has little room
+    interval: 1m
+    input_series:
+      - *up
+      - *total
+      - *headroom
+      - { series: 'ledgerlog_disk_free_bytes{cluster="c",slot="0"}', values: 140x20 }
+      - { series: 'ledgerlog_disk_until_full_seconds{cluster="c",slot="1"}', values: 172800x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogDiskFilling"}', value: 2 }
+
+  - name: the disks are full
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_no_space{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_disk_until_full_seconds{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_disk_state{cluster="c",slot="1",state="full"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogOutOfSpace"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskFull"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskFullWithinHours"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskFilling"}', value: 1 }

@@ -67,6 +67,7 @@ func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
 	}{
 		apitest.Recovering: {http.StatusServiceUnavailable, "REASON_NOT_READY"},
 		apitest.Overloaded: {http.StatusTooManyRequests, "REASON_OVERLOADED"},
+		apitest.OutOfSpace: {http.StatusTooManyRequests, "REASON_NO_SPACE"},
 		apitest.Forgetful:  {http.StatusGatewayTimeout, "REASON_OUTCOME_UNKNOWN"},
 	} {
 		d.replica.Set(mood)

@@ -28,6 +28,25 @@ func stall(s *story) (from, to int64) {
 	return from, to
 }
 
+// refuseForSpace is a stall in which every write is refused for want of space.
+func refuseForSpace(s *story) (from, to int64) {
+	before := len(s.calls)
+	from, to = stall(s)
+	for i := range s.calls[before:] {
+		s.calls[before+i].NoSpace = true
+	}
+	return from, to
+}
+
+func TestAcceptsRefusalsForSpaceWhileMostDisksAreSmall(t *testing.T) {
+	s := tell(storyCalls)
+	from, to := refuseForSpace(s)
+	s.during(from, to, Limited, Enlarged, 0, 1, 2)
+	if report := s.check(t); len(report.Violations) > 0 || report.Coverage[spaceWasShort].Checked == 0 {
+		t.Error(printed(report))
+	}
+}
+
 // retryExpired runs the first account's opening again, at the end of the log.
 func retryExpired(s *story) {
 	s.calls = append(s.calls, Call{Retry: true, Sent: at(storyCalls), Done: at(storyCalls + 1), Status: Unknown})
@@ -384,6 +403,17 @@ var doctorings = map[string]struct {
 		for slot := 2; slot < 5; slot++ {
 			sample(s, slot, "second", true, from, to)
 		}
+	}},
+	"P5: one small disk stops the others": {[]rule{spaceWasShort}, func(s *story) {
+		from, to := refuseForSpace(s)
+		s.during(from, to, Limited, Enlarged, 4)
+		for slot := range 4 {
+			sample(s, slot, "second", true, at(0), to)
+		}
+	}},
+	"P5: small disks are no excuse for silence": {[]rule{writesResume}, func(s *story) {
+		from, to := stall(s)
+		s.during(from, to, Limited, Enlarged, 0, 1, 2, 3, 4)
 	}},
 	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *story) {
 		s.during(at(100), at(110), Wiped, Up, 4)

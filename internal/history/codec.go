@@ -36,12 +36,19 @@ func (c *Call) hasRecord() bool {
 // following is stored in place of the kind of a write that follows another in a batch.
 const following = Lookup + 1
 
+// refusedForSpace is stored in place of the status of a call that has NoSpace set.
+const refusedForSpace = Unknown + 1
+
 func appendCall(b []byte, c, previous *Call) []byte {
+	status := c.Status
+	if c.NoSpace {
+		status = refusedForSpace
+	}
 	kind := c.Kind
 	if c.Follows {
 		kind = following
 	}
-	b = append(b, byte(kind)|byte(c.Status)<<2|byte(c.Body)<<4|bit(c.Retry, 6)|bit(c.Found || c.Duplicate, 7))
+	b = append(b, byte(kind)|byte(status)<<2|byte(c.Body)<<4|bit(c.Retry, 6)|bit(c.Found || c.Duplicate, 7))
 	if c.Kind == Write && !c.Retry {
 		b = appendDelta(b, c.Subject, &previous.Subject)
 	} else {
@@ -64,6 +71,9 @@ func appendCall(b []byte, c, previous *Call) []byte {
 func readCall(r *wire.Reader, c, previous *Call) {
 	flags := r.Byte()
 	*c = Call{Kind: CallKind(flags & 3), Status: Status(flags >> 2 & 3), Body: Body(flags >> 4 & 3), Retry: flags>>6&1 == 1}
+	if c.Status == refusedForSpace {
+		c.Status, c.NoSpace = Refused, true
+	}
 	if c.Kind == following {
 		c.Kind, c.Follows = Write, true
 	}
@@ -81,7 +91,7 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	if c.Kind != Write && c.Status == Answered {
 		c.ReadAt, c.Balance = readDelta(r, &previous.ReadAt), r.Varint()
 	}
-	r.Require(c.Status <= Unknown && c.Subject < 1<<operationBits)
+	r.Require(c.Subject < 1<<operationBits)
 	r.Require(c.Kind != Write || c.Body <= Changed)
 }
 

@@ -12,12 +12,14 @@ type outages struct {
 	eras        []era
 	cutOff      []period // no quorum of running replicas could talk
 	unrecovered []period // nor could one without counting those that were recovering
+	roomy       []period // a sound quorum had disks of no limited size
 }
 
 func (c *checker) findOutages() outages {
 	eras := c.eras()
 	return outages{
 		eras:        eras,
+		roomy:       periods(eras, c.mustHaveRoom),
 		cutOff:      periods(eras, func(e *era) bool { return !c.mayCommit(e, c.everyone()) }),
 		unrecovered: periods(eras, func(e *era) bool { return !c.mayCommit(e, ^e.recovering|e.twinned) }),
 	}
@@ -154,7 +156,7 @@ func (a activity) add(call *Call) {
 		}
 	}
 	mark(&a.sent[a.index(call.Sent)])
-	if call.Status == Answered {
+	if call.Status == Answered || call.NoSpace { // judgeRefusalForSpace checks the latter
 		mark(&a.answered[a.index(call.Done)])
 	}
 }

@@ -122,6 +122,7 @@ type Call struct {
 
 	Sent, Done int64 // by [Now]: before it was sent, and after the answer came
 	Status     Status
+	NoSpace    bool // a write was Refused for want of disk space
 
 	Position  uint64  // of the operation that was written or found
 	Time      int64   // likewise

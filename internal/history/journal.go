@@ -38,6 +38,11 @@ const (
 	Twinned EventKind = "twinned"
 	Mended  EventKind = "mended"
 
+	// A Limited replica's disk is so small that it may fill, until it is Enlarged. That
+	// excuses refusing writes for want of space, but it does not excuse a stall.
+	Limited  EventKind = "limited"
+	Enlarged EventKind = "enlarged"
+
 	Cut    EventKind = "cut" // nothing that Slot sends reaches Peer
 	Joined EventKind = "joined"
 
@@ -142,7 +147,7 @@ type chronicle struct {
 func readJournal(in io.Reader, replicas int) (chronicle, error) {
 	var c chronicle
 	slot := func(n int) bool { return n >= 0 && n < replicas }
-	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Mended, Cut, Joined, ClockSet}
+	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Mended, Limited, Enlarged, Cut, Joined, ClockSet}
 	for decoder := json.NewDecoder(in); decoder.More(); {
 		var line journalLine
 		if err := decoder.Decode(&line); err != nil {

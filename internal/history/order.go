@@ -9,6 +9,9 @@ func (c *checker) judgeCalls() error {
 		skew := c.skew(b.trace.Machine, c.journal.machine)
 		return w.calls(b, func(call *Call) {
 			c.judgeDuringOutage(w, call, skew)
+			if call.NoSpace {
+				c.judgeRefusalForSpace(w, call, skew)
+			}
 			if call.Kind == Write {
 				c.judgeWrite(w, call, seenBefore(call.Sent))
 			} else if call.Status == Answered {

@@ -38,6 +38,7 @@ const (
 
 	writesResume
 	replicasReturn
+	spaceWasShort
 
 	recordIsComplete
 	ruleCount
@@ -67,6 +68,7 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	noQuorumNoAnswer:     {"P4", "nothing is answered while no quorum can talk", "calls"},
 	writesResume:         {"P5", "writes resume once enough replicas are healthy", "healthy periods"},
 	replicasReturn:       {"P5", "every running replica serves again by the end", "replicas"},
+	spaceWasShort:        {"P5", "a write is refused for space only if no quorum has room", "refusals"},
 	recordIsComplete:     {"--", "the record covers every position", "positions"},
 }
 

@@ -25,6 +25,7 @@ type era struct {
 
 	// What was done to it.
 	down, impaired, twinned group
+	limited                 group
 	cut                     [maxReplicas]group // by sender: whom it can't reach
 	// What its replicas said. One incarnation never goes from voter back to
 	// non-voter, so two like samples of it vouch for all the time between them.
@@ -55,6 +56,8 @@ func (c *checker) eras() []era {
 		case Impaired, Twinned, Mended:
 			now.impaired.set(e.Slot, e.Kind != Mended)
 			now.twinned.set(e.Slot, e.Kind == Twinned)
+		case Limited, Enlarged:
+			now.limited.set(e.Slot, e.Kind == Limited)
 		case Cut, Joined:
 			now.cut[e.Slot].set(e.Peer, e.Kind == Cut)
 		case ClockSet: // see findClockErrors

@@ -59,6 +59,8 @@ func init() { // chaos takes steps, so the table refers to itself
 		"slow-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor}) }},
 		"stall-disk":    {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Stalled: true}) }},
 		"fill-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Full: true}) }},
+		"resize-disk":   {needs: faultyDisk, each: func(d *deed, m *member) error { return d.resizeDisk(m, int64(d.Size)) }},
+		"exhaust-disk":  {needs: faultyDisk, each: (*deed).exhaustDisk},
 		"mend-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
 
 		"corrupt-memory": {needs: faultyDisk | fullDump, each: (*deed).corruptMemory},
@@ -74,11 +76,12 @@ func init() { // chaos takes steps, so the table refers to itself
 
 		"abuse": {first: (*deed).issueAbuser, each: (*deed).abuse},
 
-		"load":    {first: (*deed).changeLoad},
-		"climb":   {first: (*deed).climb},
-		"ceiling": {first: (*deed).setCeiling},
-		"restore": {first: (*deed).restore},
-		"chaos":   {needs: emulator | faultyDisk | volatileDisk, first: (*deed).chaos},
+		"load":      {first: (*deed).changeLoad},
+		"climb":     {first: (*deed).climb},
+		"ceiling":   {first: (*deed).setCeiling},
+		"retention": {first: (*deed).setRetention},
+		"restore":   {first: (*deed).restore},
+		"chaos":     {needs: emulator | faultyDisk | volatileDisk, first: (*deed).chaos},
 	}
 }
 
@@ -335,8 +338,8 @@ func (d *deed) restore() (err error) {
 		if m.limit != (Shape{}) {
 			err = errors.Join(err, d.limit(m, Shape{}))
 		}
-		if m.disk.Full { // it may be about to stop, so make sure
-			d.halt(m)
+		if m.diskCapacity != 0 {
+			err = errors.Join(err, d.resizeDisk(m, 0))
 		}
 		if !m.life.alive() {
 			err = errors.Join(err, d.start(m))

@@ -92,6 +92,7 @@ type FaultyReplica struct {
 	Dir          string `required:""`
 	ListenPeer   string
 	ListenClient string
+	Capacity     int64      `help:"The size of its disk in bytes, or 0 for no limit."`
 	Volatile     bool       `help:"Remember unsynced changes, so that the disk can lose power."`
 	Clock        ClockError `embed:"" prefix:"clock-"`
 }
@@ -106,7 +107,8 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	disk := faultfs.Wrap(real)
+	finite := faultfs.Limit(real, r.Dir, r.Capacity)
+	disk := faultfs.Wrap(finite)
 	if r.Volatile {
 		if err := disk.Volatile(r.Dir, r.Dir+".unsynced"); err != nil {
 			return err
@@ -115,7 +117,7 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	memory := new(memoryService)
 	clock := newFaultyClock(r.Clock)
-	go func() { stop(serveControl(map[string]any{"Disk": diskService{disk, memory}, "Clock": clock})) }()
+	go func() { stop(serveControl(map[string]any{"Disk": diskService{disk, finite, memory}, "Clock": clock})) }()
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
 		Wall:   clock.now,
@@ -124,8 +126,14 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 }
 
 type diskService struct {
-	disk *faultfs.FS
+	disk   *faultfs.FS
+	finite *faultfs.Finite
 	*memoryService
+}
+
+func (s diskService) Resize(bytes int64, _ *bool) error {
+	s.finite.Resize(bytes)
+	return nil
 }
 
 func (s diskService) Set(condition faultfs.Condition, _ *bool) error {

@@ -62,17 +62,18 @@ type member struct {
 	life *life // the latest
 	twin *life // one that was replaced while it lived
 
-	blank      bool // its disk has not voted since it was wiped
-	wipedAgain bool // since its latest life began
-	faultyDisk bool // it runs as `ledgerlab replica`
-	disk       faultfs.Condition
-	clock      ClockError
-	limit      Shape
-	dark       bool              // it has no power, so not even its kernel answers
-	held       bool              // the emulator keeps back what it, or a former life, sent
-	altered    bool              // its disk is no longer the preloaded one plus what it wrote itself
-	touched    bool              // by a step, since all faults were last undone
-	health     history.EventKind // as the journal has it
+	blank        bool // its disk has not voted since it was wiped
+	wipedAgain   bool // since its latest life began
+	faultyDisk   bool // it runs as `ledgerlab replica`
+	disk         faultfs.Condition
+	diskCapacity int64 // bytes; zero means no limit
+	clock        ClockError
+	limit        Shape
+	dark         bool              // it has no power, so not even its kernel answers
+	held         bool              // the emulator keeps back what it, or a former life, sent
+	altered      bool              // its disk is no longer the preloaded one plus what it wrote itself
+	touched      bool              // by a step, since all faults were last undone
+	health       history.EventKind // as the journal has it
 }
 
 func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
@@ -212,6 +213,7 @@ func (c *cluster) start(m *member) error {
 	if m.faultyDisk {
 		argv = []string{c.options.Self, "replica", "--volatile=" + strconv.FormatBool(c.scenario.needs(volatileDisk))}
 		argv = append(argv, m.clock.flags()...)
+		argv = append(argv, "--capacity", strconv.FormatInt(m.diskCapacity, 10))
 	}
 	argv = append(argv, "--config", c.configPath(m), "--slot", strconv.Itoa(m.slot), "--dir", m.dir,
 		"--listen-peer", m.listen.Peer, "--listen-client", m.listen.Client)

@@ -163,7 +163,7 @@ func (d *deed) setDisk(m *member, condition faultfs.Condition) error {
 		return err
 	}
 	d.locked(func() {
-		m.disk, m.life.doomed = condition, m.life.doomed || condition.Full
+		m.disk = condition
 		d.noteHealth(m)
 	})
 	return m.life.control.Call("Disk.Set", condition, nil)

@@ -176,7 +176,7 @@ func (l *lab) setUp(ctx context.Context) error {
 	}
 	l.journal, err = history.Create(l.memory.path("history"), history.Meta{
 		Shape: s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
-		Retention: history.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge},
+		Retention: s.tightestRetention(),
 	})
 	if err != nil {
 		return err

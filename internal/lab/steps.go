@@ -42,6 +42,7 @@ type Step struct {
 	Files         string          `toml:"files"`          // flip-bits, bad-sectors: a pattern, such as "wal/*"
 	Count         int             `toml:"count"`          // flip-bits, bad-sectors, abuse
 	Target        memfault.Target `toml:"target"`         // corrupt-memory
+	Size          config.Size     `toml:"size"`           // resize-disk, retention
 	Load          load.Step       `toml:"load"`           // load
 	TimesCapacity float64         `toml:"times_capacity"` // load: the rate, by what climb found
 	Ahead         config.Duration `toml:"ahead"`          // set-clock
@@ -63,6 +64,8 @@ type facts struct {
 	Rebuilding int     `expr:"rebuilding"` // running replicas that began blank, and don't vote yet
 	Copied     float64 `expr:"copied"`     // the share of its copy that the furthest of them has done
 	Skewed     int     `expr:"skewed"`     // running replicas that report their own clocks to be wrong
+	FullDisks  int     `expr:"full_disks"` // running replicas that store no more of the log
+	NoSpace    bool    `expr:"no_space"`   // the primary refuses writes for want of space
 	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
 	Unreadable int64   `expr:"unreadable"` // blocks that their disks have failed to read
 	Damaged    int     `expr:"damaged"`    // files of theirs that await repair
@@ -93,13 +96,16 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			f.Damaged += s.Damaged
 			f.Divergences += s.Counters.Divergences
 			if s.Role == status.Primary && s.Ready {
-				f.Leader = true
+				f.Leader, f.NoSpace = true, s.NoSpace
 				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {
 					return c.scenario.quorumRoundTrip(other.slot) < c.scenario.quorumRoundTrip(m.slot)
 				})
 			}
 			if s.Role.Votes() {
 				f.Voters++
+			}
+			if s.Disk.State == status.DiskFull {
+				f.FullDisks++
 			}
 			if s.Ready {
 				f.Ready++

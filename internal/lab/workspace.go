@@ -175,7 +175,8 @@ func memoryDir() string {
 // diskBytes returns the space that a directory's files would take if none were shared.
 func diskBytes(dir string) (bytes int64) {
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil { // files come and go during the walk
+		// Files come and go during the walk. The ballast is free space that a replica sets aside.
+		if err == nil && info.Name() != vfs.BallastName {
 			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}
 		return nil

@@ -73,6 +73,7 @@ func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) 
 		receipts, err := c.Submit(limited, ops)
 		cancel()
 		call.Done, call.Status = history.Now(), toStatus(err)
+		call.NoSpace = refusedForSpace(err)
 		o.mutex.Lock()
 		for call.Subject = first; call.Subject < end; call.Subject++ {
 			if err == nil {

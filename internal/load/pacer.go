@@ -238,8 +238,10 @@ func (f *flight) records(records []*client.Record, at uint64, err error) {
 
 func (f *flight) land(err error) {
 	f.call.Done, f.call.Status = history.Now(), toStatus(err)
+	f.call.NoSpace = refusedForSpace(err)
 	for i := range f.rest {
 		f.rest[i].call.Done, f.rest[i].call.Status = f.call.Done, f.call.Status
+		f.rest[i].call.NoSpace = f.call.NoSpace
 	}
 	if f.first.Swap(true) {
 		f.pacer.answered.push(f, f)

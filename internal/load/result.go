@@ -72,6 +72,9 @@ func (r *Result) String() string {
 	}
 	fmt.Fprintf(&text, "%.0f/s were offered for %.1f s; %d writes were refused and %d ended unknown; the longest gap was %.0f ms.\n",
 		r.Offered, r.Seconds, r.Refused, r.Unknown, r.LongestGapMs)
+	if r.NoSpace > 0 {
+		fmt.Fprintf(&text, "The cluster ran out of disk space, which caused %d of the refusals.\n", r.NoSpace)
+	}
 	fmt.Fprintf(&text, "Reads: p50 %.2f ms, p99 %.2f ms. The generator's own delay, included above: p99 %.2f ms, at most %.2f ms.",
 		r.ReadP50Ms, r.ReadP99Ms, r.LatenessP99Ms, r.LatenessMaxMs)
 	return text.String()

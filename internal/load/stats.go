@@ -25,6 +25,7 @@ type Slice struct {
 	Lateness      Histogram // how long after it was due the generator sent each
 	Offered       int64     // first-time transfers
 	Refused       int64     // writes
+	NoSpace       int64     // of those, for want of disk space
 	Unknown       int64
 	FailedReads   int64
 
@@ -61,6 +62,9 @@ func (s *Stats) add(site string, call *history.Call, due, sent, done time.Durati
 	switch call.Status {
 	case history.Refused:
 		slice.Refused++
+		if call.NoSpace {
+			slice.NoSpace++
+		}
 		slice.Failures.add(done - due)
 	case history.Unknown:
 		slice.Unknown++
@@ -85,6 +89,7 @@ func (s *Slice) merge(other *Slice) {
 	s.Lateness.merge(other.Lateness)
 	s.Offered += other.Offered
 	s.Refused += other.Refused
+	s.NoSpace += other.NoSpace
 	s.Unknown += other.Unknown
 	s.FailedReads += other.FailedReads
 	s.Committed += other.Committed
@@ -126,6 +131,7 @@ type Summary struct {
 	LongestGapMs     float64 `json:"longest_gap_ms"` // without an acknowledgement
 
 	Refused      int64   `json:"refused"`
+	NoSpace      int64   `json:"no_space"` // of those, for want of disk space
 	Unknown      int64   `json:"unknown"`
 	FailureP99Ms float64 `json:"failure_p99_ms"` // how long those took
 
@@ -174,7 +180,7 @@ func (s *Stats) Summary(from, to time.Duration, site string) Summary {
 	summary.P999Ms, summary.MaxMs = all.Writes.milliseconds(0.999), all.Writes.milliseconds(1)
 	summary.Refused, summary.Unknown, summary.FailureP99Ms = all.Refused, all.Unknown, all.Failures.milliseconds(0.99)
 	summary.ReadP50Ms, summary.ReadP99Ms = all.Reads.milliseconds(0.5), all.Reads.milliseconds(0.99)
-	summary.FailedReads = all.FailedReads
+	summary.FailedReads, summary.NoSpace = all.FailedReads, all.NoSpace
 	summary.LatenessP99Ms, summary.LatenessMaxMs = all.Lateness.milliseconds(0.99), all.Lateness.milliseconds(1)
 	return summary
 }

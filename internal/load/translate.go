@@ -43,6 +43,10 @@ func toStatus(err error) history.Status {
 	return history.Unknown
 }
 
+func refusedForSpace(err error) bool {
+	return errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrNoSpace)
+}
+
 func setReceipt(call *history.Call, r client.Receipt) {
 	call.Position, call.Time, call.Outcome, call.Duplicate = r.Position, r.Time, history.Outcome(r.Outcome), r.Duplicate
 }

@@ -173,6 +173,7 @@ const (
 	Adrift          // likewise, but it votes
 	Sulking         // it says that it is ready, and refuses as if it were not
 	Overloaded
+	OutOfSpace
 	Forgetful // it commits, and reports that the outcome is unknown
 	Hung      // it holds requests until its mood changes, and then acts on them
 	Hampered  // it is sound, but says that its link is slow
@@ -225,6 +226,8 @@ func (r *Replica) act(request func(error)) {
 		request(replica.ErrNotReady)
 	case Overloaded:
 		request(replica.ErrOverloaded)
+	case OutOfSpace:
+		request(replica.ErrNoSpace)
 	case Forgetful:
 		request(replica.ErrUnknown)
 	case Hung:

@@ -1,0 +1,58 @@
+//go:build linux
+
+package lab
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+)
+
+// resizeDisk gives a member's disk a size, which lasts through restarts and wipes. A size of
+// zero lifts the limit.
+func (d *deed) resizeDisk(m *member, bytes int64) error {
+	if bytes != 0 {
+		d.note(history.Limited, m)
+	} else {
+		defer d.note(history.Enlarged, m)
+	}
+	d.locked(func() { m.diskCapacity = bytes })
+	if !m.life.alive() {
+		return nil
+	}
+	if err := m.canFail(); err != nil {
+		return err
+	}
+	return m.life.control.Call("Disk.Resize", bytes, nil)
+}
+
+// exhaustDisk is another program that takes all of a disk's free space, once.
+func (d *deed) exhaustDisk(m *member) error {
+	return d.resizeDisk(m, max(faultfs.DirBytes(m.dir), 1))
+}
+
+// setRetention sets the size of retained history, as an operator would, and confirms it.
+func (d *deed) setRetention() error {
+	var addresses []string
+	for _, m := range d.members {
+		if m.running() {
+			addresses = append(addresses, m.listen.Client)
+		}
+	}
+	operator, err := d.operator(addresses...)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return operator.ShortenRetention(d.ctx, int64(d.Size), d.scenario.settings().RetainAge, func(string) bool { return true })
+}
+
+// tightestRetention is the least history that the cluster is told to keep at any time.
+func (s *Scenario) tightestRetention() history.Retention {
+	keep := history.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge}
+	for _, step := range s.Steps {
+		if size := int64(step.Size); step.Do == "retention" && size != 0 && (keep.Bytes == 0 || size < keep.Bytes) {
+			keep.Bytes = size
+		}
+	}
+	return keep
+}
