@@ -24,15 +24,15 @@ func (r *Replica) Learn(entries []*Entry) {
 // CaughtUp reports that a peer had no more committed entries to give, so that
 // the primary's stream is probably within reach.
 func (r *Replica) CaughtUp() {
-	if r.recovery.pulling && !r.full {
+	if r.recovery.pulling && !r.diskFull {
 		r.recovery.pulling, r.upstream.owed = false, true
 	}
 }
 
-// SetFull says whether the disk is too full for more entries. A full follower drops those
+// SetDiskFull says whether the disk is too full for more entries. If so, a follower drops those
 // that the primary sends, as the network might, and is Behind, so that no more are sent.
 // It still answers elections and roll calls, whose promises take no new space.
-func (r *Replica) SetFull(full bool) { r.full = full }
+func (r *Replica) SetDiskFull(full bool) { r.diskFull = full }
 
 // Installed reports that the host has durably switched to a peer's checkpoint.
 // Until this moment the replica has gone by its old log, never by a partial copy.

@@ -35,10 +35,12 @@ var mutants = []mutant{
 	{name: "resent-settings-are-called-lost", patches: []patch{{"storage/settings_change.go", `s.changes[changesSince] != id`, `s.changes[0] != id`}}},
 	{name: "serves-before-knowing-revocations", patches: []patch{{"replica/revocations.go", `r.applied() >= r.seatedAt && `, ``}}},
 	// Disk space.
-	{name: "primary-ignores-space", stalls: true, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
-	{name: "full-follower-takes-entries", patches: []patch{{"replica/space.go", `r.protocol.SetFull(s.gauge.Full())`, ``}}},
-	{name: "no-ballast", stalls: true, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
+	{name: "primary-ignores-space", tests: []string{"./internal/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
+	{name: "full-follower-takes-entries", tests: []string{"./internal/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `r.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
+	{name: "no-ballast", tests: []string{"./internal/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
 	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/space.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
+	{name: "nothing-expires-without-writes", tests: []string{"./internal/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
+	{name: "full-replica-never-deletes", tests: []string{"./internal/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/space.go", `a.makeRoom()`, ``}}},
 	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/space.go", "\t\ts.queue[0] = proposal{}\n", "\t\tif r.protocol.Accepting() { r.protocol.Propose(p.Kind, p.Body) }\n"}}},
 
 	// What must be on disk first.
