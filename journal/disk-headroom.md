@@ -64,6 +64,14 @@ limited: none begins without space, and those under way are abandoned when the f
 
 - The ballast was at first dropped whole, and made again only whole. Seed 2134 found two replicas that had dropped theirs during
   a brief shortage, had too little to make it again, and so had none when another program took the rest. It now shrinks only as far as it must.
+- Shrinking it that way then fed it to the program that was filling the disk. On real file systems, `cat /dev/zero` left two of five replicas
+  with 0 and 1 MiB, because each step that a replica freed kept `cat` going. The simulator's filler had taken everything at one instant. It now
+  also fills gradually, and the core of the ballast is kept until free space has stopped falling.
+- On a disk with no byte and no ballast, a replica still failed at every start, and so held up a roll call. A restart from a bookmark has
+  part of a segment to write. The simulator's test had no bookmarks, and a run on real file systems found it. That write now waits for space.
+- A replica with a full disk at first kept its vote. Two sound voters and one full one then kept a primary in office that could commit nothing, not even the seat
+  of a third sound replica that had restarted, and no roll call began. It now gives up its vote after two seconds. Not at once, because all five can be
+  full for a moment while they wait to use their ballast, and that should not need a roll call.
 - The index's bound was 20 bytes an id. A test on a disk of exactly that size failed: a run also takes 8 blocks however small it is.
 - The first forecast said "full in 34 s" just after retention had freed half the disk, because its window still held the flood.
   The window now starts afresh when a disk has been low.

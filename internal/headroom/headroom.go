@@ -19,6 +19,8 @@
 package headroom
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -55,24 +57,35 @@ func (n Needs) finishBytes() int64 { return n.UnwrittenBytes + n.SegmentBytes + 
 // floorBytes is the free space below which a replica stores no more of the log.
 func (n Needs) floorBytes() int64 { return n.finishBytes() + n.MarginBytes }
 
-// ballastBytes is more than the floor, so a replica that has nothing else is not full.
-func (n Needs) ballastBytes() int64 { return n.floorBytes() + n.LogBytes + n.MarginBytes }
+// coreBytes is the least useful ballast: a replica that has nothing else is not full.
+func (n Needs) coreBytes() int64 { return n.floorBytes() + n.MarginBytes }
+
+// ballastBytes is the ballast when there is room for all of it.
+func (n Needs) ballastBytes() int64 { return n.coreBytes() + n.LogBytes }
 
 // headroomBytes is the free space below which a replica asks for no more writes.
 func (n Needs) headroomBytes() int64 {
-	return n.floorBytes() + n.ballastBytes() + n.MarginBytes + n.LogFileBytes + n.MergeBytes
+	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.MergeBytes
 }
 
 // Ballast returns the size that the ballast should have. The ballast shrinks as far as it
 // must to leave the floor free, and grows back when it can. It changes only in steps of
 // half a margin or more, so that most measurements leave it alone.
-func (n Needs) Ballast(space vfs.Space) int64 {
-	step := n.MarginBytes / 2
-	best := min(max(space.UsableBytes()-n.floorBytes()-step, 0), n.ballastBytes()+step)
-	if space.FreeBytes < n.floorBytes() || best >= space.BallastBytes+step {
+//
+// The core of the ballast is kept for as long as free space is falling. Another program
+// that is filling the disk would take that space too, and most programs stop once they fail.
+func (n Needs) Ballast(space vfs.Space, falling bool) int64 {
+	step, floorIsFree := n.MarginBytes/2, space.FreeBytes >= n.floorBytes()
+	best := min(space.UsableBytes()-n.floorBytes()-step, n.ballastBytes()+step)
+	switch {
+	case best >= n.coreBytes() && (!floorIsFree || best >= space.BallastBytes+step):
 		return best
+	case floorIsFree:
+		return space.BallastBytes
+	case falling:
+		return min(space.BallastBytes, n.coreBytes())
 	}
-	return space.BallastBytes
+	return 0
 }
 
 // MergeLimit returns how much merges of the index may still write. They leave the floor
@@ -87,17 +100,30 @@ type Gauge struct {
 	needs     Needs
 	space     vfs.Space
 	low, full bool
+
+	levelBytes int64         // usable space when it last rose, or fell noticeably
+	fellAt     time.Duration // when it last fell noticeably
 }
 
-// Measure takes a new measurement. Call [Gauge.Charge] next.
-func (g *Gauge) Measure(space vfs.Space, needs Needs) {
+// Measure takes a new measurement, at a time on a monotonic clock. Call [Gauge.Charge] next.
+func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
+	usable := space.UsableBytes()
+	if usable < g.levelBytes-needs.MarginBytes/16 {
+		g.levelBytes, g.fellAt = usable, now
+	}
+	g.levelBytes = max(g.levelBytes, usable)
 	g.space, g.needs = space, needs
-	g.low = g.below(g.low, space.UsableBytes(), needs.headroomBytes())
+	g.low = g.below(g.low, usable, needs.headroomBytes())
 }
+
+// FellSince reports whether free space has fallen by more than a trickle since a time.
+func (g *Gauge) FellSince(since time.Duration) bool { return g.fellAt > since }
 
 // Charge says how many bytes the replica has accepted that the measurement does not show.
 func (g *Gauge) Charge(pendingBytes int64) {
-	g.full = g.below(g.full, g.space.UsableBytes()-pendingBytes, g.needs.floorBytes())
+	floor := g.needs.floorBytes()
+	awaitsBallast := g.space.FreeBytes < max(floor, pendingBytes)
+	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor)
 }
 
 func (g *Gauge) below(was bool, bytes, line int64) bool {
@@ -113,7 +139,13 @@ func (g *Gauge) Full() bool { return g.full }
 // Exhausted reports whether the replica must not even execute the entries that it holds.
 // Only another program can bring a disk to that.
 func (g *Gauge) Exhausted() bool {
-	return g.space.UsableBytes() < g.needs.finishBytes()+g.needs.MarginBytes/4
+	return g.space.FreeBytes < g.needs.finishBytes()+g.needs.MarginBytes/4
+}
+
+// MayFlush reports whether the history that waits in memory would fit on the disk. A restart
+// begins with some, so a replica that tried regardless would fail at every start.
+func (g *Gauge) MayFlush() bool {
+	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4
 }
 
 // Disk describes the disk, but for its trend.

@@ -18,13 +18,13 @@ var someNeeds = []Needs{
 // settle returns a disk with so many usable bytes, once its ballast has been adjusted.
 func settle(n Needs, usable, ballast int64) vfs.Space {
 	space := vfs.Space{FreeBytes: usable - min(ballast, usable), BallastBytes: min(ballast, usable)}
-	space.BallastBytes = n.Ballast(space)
+	space.BallastBytes = n.Ballast(space, false)
 	space.FreeBytes = usable - space.BallastBytes
 	return space
 }
 
 func stateOf(g *Gauge, n Needs, space vfs.Space) status.DiskState {
-	g.Measure(space, n)
+	g.Measure(0, space, n)
 	g.Charge(0)
 	return g.Disk().State
 }
@@ -50,9 +50,27 @@ func TestBallastIsStableAndLeavesTheFloorFree(t *testing.T) {
 		for usable := range int64(1500) {
 			for _, ballast := range []int64{0, n.ballastBytes() / 2, n.ballastBytes(), 2 * n.ballastBytes()} {
 				space := settle(n, usable, ballast)
-				if n.Ballast(space) != space.BallastBytes || space.FreeBytes < min(usable, n.floorBytes()) {
+				if n.Ballast(space, false) != space.BallastBytes || space.FreeBytes < min(usable, n.floorBytes()) {
 					t.Fatalf("%+v: from %d of ballast to %+v", n, ballast, space)
 				}
+			}
+		}
+	}
+}
+
+func TestAProgramThatFillsTheDiskDoesNotGetTheCoreOfTheBallast(t *testing.T) {
+	for _, n := range someNeeds {
+		for _, bite := range []int64{1, 7, 100, 5000} {
+			space := settle(n, 4000, 0)
+			for space.FreeBytes >= bite { // until one of its writes fails
+				space.FreeBytes -= bite
+				usable := space.UsableBytes()
+				space.BallastBytes = n.Ballast(space, true)
+				space.FreeBytes = usable - space.BallastBytes
+			}
+			left := settle(n, space.BallastBytes, space.BallastBytes)
+			if got := stateOf(&Gauge{full: true}, n, left); got != status.DiskLow {
+				t.Errorf("%+v: after bites of %d the disk is %s, with %+v", n, bite, got, left)
 			}
 		}
 	}

@@ -197,7 +197,7 @@ func (r *Replica) tickExecutor() {
 	if lag == 0 {
 		x.progressed, x.blocked = r.now, false
 	}
-	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy())
+	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy() && !r.space.gauge.Full())
 	r.yieldIfStuck()
 }
 

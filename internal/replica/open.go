@@ -1,22 +1,16 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func (r *Replica) openDisk() (disk vsr.Disk, err error) {
-	r.claim, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.repairs)
-	if err == nil || vfs.IsNoSpace(err) { // the directory is this replica's, even if its label could not be mended
-		err = errors.Join(err, dropBallastIfShort(r.config.FS))
-	}
-	if err != nil {
+	if r.claim, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.repairs); err != nil {
 		return disk, err
 	}
 	finding, err := r.openStore()

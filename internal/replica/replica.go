@@ -152,6 +152,9 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.config.Log.Repairs, r.config.Store.Repairs, config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
 	began := env.Now()
 	disk, err := r.openDisk()
+	if vfs.IsNoSpace(err) {
+		err = errors.Join(err, config.FS.SetBallast(0)) // for the next attempt
+	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

@@ -60,10 +60,11 @@ func (r *Replica) maintain() {
 	}
 	through := min(u.trimTo, r.agent.KeepLogAfter())
 	trimDue := through > u.trimmed && through <= r.state.Stored
+	flushDue := stored.CollectDue || stored.FlushDue && r.space.gauge.MayFlush()
 	prepareDue := r.log.Due() && !r.space.report.Short() // only speed depends on it
 	switch {
-	case !r.mayStep(&u.flushing, stored.FlushDue || trimDue || prepareDue):
-	case stored.FlushDue:
+	case !r.mayStep(&u.flushing, flushDue || trimDue || prepareDue):
+	case flushDue:
 		r.step(work.Flush, &u.flushing, "write a segment or checkpoint", r.store.Flush)
 	case trimDue:
 		u.trimmed = through

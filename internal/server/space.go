@@ -20,7 +20,7 @@ const (
 //
 // A write that finds the disk full is no such fault. Another program can fill the disk at
 // any moment, and the write that failed leaves the replica's files in doubt. So the replica
-// closes them and starts again, as after a crash, this time with its ballast dropped.
+// closes them and starts again, as after a crash, and then falls back on its ballast.
 func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))

@@ -50,7 +50,7 @@ func TestSeeds(t *testing.T) {
 		"store: a bookmark's open segment was a draft",
 		"sim: crash in the middle of a job", "sim: frame outlives its sender's disk", "sim: full disk stops a process",
 		"sim: writes resume after retention is lowered", "retry is answered while writes are refused for space",
-		"primary with a full disk hands over", "rebuild: a full replica follows a manifest",
+		"primary with a full disk hands over", "voter with a full disk gives up its vote", "rebuild: a full replica follows a manifest",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
 		"sim: unreadable sector",
 		"replica is outvoted", "diverged replica is repaired",

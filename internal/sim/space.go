@@ -34,14 +34,32 @@ func (w *world) fillToLastByte(m *machine) {
 	}
 }
 
+// fillGradually is another program that writes to a disk, so many bytes at each tick, until
+// one of its writes fails. It takes whatever the replica frees meanwhile.
+func (w *world) fillGradually(t *task, m *machine, biteBytes int64) {
+	w.note("another program begins to fill disk %d", m.slot)
+	m.cramped, m.process.cramped = true, true
+	w.resize(m, spaceMarginBytes)
+	for disk := m.disk; disk == m.disk; t.sleep(tick) {
+		space, err := disk.fs.Space()
+		must(err)
+		disk.fs.SetCapacity(max(space.TotalBytes-min(biteBytes, space.FreeBytes), 1))
+		if space.FreeBytes < biteBytes {
+			return
+		}
+	}
+}
+
 // shortDisks leaves some disks, or all, with little room or none for a long while.
 func (w *world) shortDisks(t *task, m *machine) {
 	struck := only(m.slot) | w.some(pick(w.rand, 0, 1, w.plan.slots), w.everyone())
 	for slot := range struck.each {
 		switch m := w.machines[slot]; {
 		case m.process == nil:
-		case w.chance(0.3):
+		case w.chance(0.2):
 			w.fillToLastByte(m)
+		case w.chance(0.2):
+			w.fillGradually(t, m, spaceMarginBytes/pick[int64](w.rand, 1, 4))
 		default:
 			w.note("disk %d has little room", slot)
 			w.resize(m, w.rand.Int64N(spaceMarginBytes))

@@ -29,7 +29,7 @@ type finiteCluster struct {
 func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
 	t.Parallel()
 	p := steadyPlan(5)
-	p.auditing, p.replica.SpaceMarginBytes = 0, 2*spaceMarginBytes
+	p.auditing, p.marking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
 	p.settings = storage.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
 	c := &finiteCluster{crush: &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
 	c.next, c.tended = func() *operation { return c.transfer(1024) }, true
@@ -182,15 +182,23 @@ func TestOneSmallDiskStopsOnlyItsReplica(t *testing.T) {
 }
 
 func TestBallastOutlastsAnotherProgramThatFillsEveryDisk(t *testing.T) {
-	for name, running := range map[string]bool{"while they run": true, "before they start": false} {
+	gradually := func(biteBytes int64) func(*finiteCluster, *machine) {
+		return func(c *finiteCluster, m *machine) { c.spawn(func(t *task) { c.fillGradually(t, m, biteBytes) }) }
+	}
+	for name, fill := range map[string]func(*finiteCluster, *machine){
+		"at once": func(c *finiteCluster, m *machine) { c.fillToLastByte(m) },
+		"quickly": gradually(256 << 10),
+		"slowly":  gradually(16 << 10),
+		"before they start": func(c *finiteCluster, m *machine) {
+			c.kill(m, killed)
+			c.fillToLastByte(m)
+			c.start(m, 0)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newFiniteCluster(t, 0)
 			for _, m := range c.machines {
-				if !running {
-					c.kill(m, killed)
-				}
-				c.fillToLastByte(m)
-				c.start(m, 0)
+				fill(c, m)
 			}
 			c.offer(fillRate, 3*time.Second)
 			c.wantOnlyNewWritesRefused()
@@ -218,6 +226,73 @@ func TestAReplicaWithNoByteAndNoBallastWaits(t *testing.T) {
 	c.wantAdvice("is full")
 	m.disk.fs.SetCapacity(0)
 	c.loadUntil("it votes again", fillRate, c.whole)
+}
+
+// The primary's log is the longest, so after a power cut that replica must call the roll.
+func TestTwoDisksWithNoByteLeftDoNotStopARestartOfAll(t *testing.T) {
+	for _, distances := range [][]int{{0, 1}, {0, 3}, {1, 2}} {
+		for _, wait := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(distances, wait), func(t *testing.T) {
+				c := newFiniteCluster(t, 0)
+				primary := int(c.primary().slot)
+				c.offer(10*fillRate, 50*time.Millisecond)
+				for _, distance := range distances {
+					m := c.machines[(primary+distance)%5]
+					must(m.disk.fs.SetBallast(0))
+					c.fillToLastByte(m)
+				}
+				c.offer(fillRate, wait)
+				for _, m := range c.machines {
+					c.kill(m, killed)
+					c.start(m, 0)
+				}
+				c.loadUntil("writes resume", fillRate, func() bool { return c.overview().Available })
+				c.offer(fillRate, time.Second)
+				if g := c.offer(fillRate, time.Second); g.timely < fillRate/2 {
+					t.Errorf("afterwards: %+v", g)
+				}
+				c.wantStops(2 * len(distances))
+			})
+		}
+	}
+}
+
+// Three replicas are sound, but only two of them vote. The full voter can store no entry
+// that would seat the third, so it must give up its vote and let a roll call begin.
+func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	after := func(distance int) *machine { return c.machines[(int(c.primary().slot)+distance)%5] }
+	voter, restarted, sound := after(1), after(2), after(3)
+	c.runFor(time.Second) // so that no write is under way, which would fail and restart its replica
+	for _, m := range []*machine{voter, restarted} {
+		must(m.disk.fs.SetBallast(0))
+		c.fillToLastByte(m)
+	}
+	c.runFor(2 * election)
+	for _, m := range []*machine{restarted, sound} {
+		c.kill(m, killed)
+		c.start(m, 0)
+	}
+	c.loadUntil("the three sound replicas take writes", 0, func() bool { return c.overview().Available && c.seated(sound.slot) })
+}
+
+// A restart from a bookmark writes a segment again, if that segment has been sealed since.
+func TestARestartFromABookmarkWaitsForSpace(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	c.demand("segments are large", c.configuring(func(s *storage.Settings) {
+		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes = mebibyte, 8*mebibyte, 4<<10
+	}))
+	m := c.machines[(c.primary().slot+1)%5]
+	c.plan.marking = 0
+	c.offer(fillRate, 700*time.Millisecond)
+	m.process.replica.Store().Bookmark()
+	c.offer(fillRate, 700*time.Millisecond)
+	c.kill(m, killed)
+	must(m.disk.fs.SetBallast(0))
+	c.fillToLastByte(m)
+	c.start(m, 0)
+	c.offer(fillRate, time.Second)
+	c.wantStops(0)
 }
 
 func TestARebuildOntoTooSmallADiskPauses(t *testing.T) {

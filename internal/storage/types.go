@@ -78,6 +78,7 @@ type State struct {
 	Checkpointing   bool       // a later one is being written
 	SinceCheckpoint int64      // bytes of entries executed since the latest began
 	FlushDue        bool       // Flush has work
+	CollectDue      bool       // and its next step only deletes files
 	CompactDue      bool       // Compact has work
 	Damaged         int        // blobs that await repair
 	Corruption      error      // set once memory has failed a checksum, until [Store.RollBack]

@@ -29,11 +29,6 @@ func (r *Replica) CaughtUp() {
 	}
 }
 
-// SetDiskFull says whether the disk is too full for more entries. If so, a follower drops those
-// that the primary sends, as the network might, and is Behind, so that no more are sent.
-// It still answers elections and roll calls, whose promises take no new space.
-func (r *Replica) SetDiskFull(full bool) { r.diskFull = full }
-
 // Installed reports that the host has durably switched to a peer's checkpoint.
 // Until this moment the replica has gone by its old log, never by a partial copy.
 func (r *Replica) Installed(base Base) {

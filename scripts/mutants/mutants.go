@@ -41,6 +41,7 @@ var mutants = []mutant{
 	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/space.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
 	{name: "nothing-expires-without-writes", tests: []string{"./internal/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
 	{name: "full-replica-never-deletes", tests: []string{"./internal/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/space.go", `a.makeRoom()`, ``}}},
+	{name: "full-voter-keeps-its-vote", tests: []string{"./internal/sim", "-run=Powerless"}, patches: []patch{{"vsr/replica.go", "\tr.tickFullDisk()\n", ``}}},
 	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/space.go", "\t\ts.queue[0] = proposal{}\n", "\t\tif r.protocol.Accepting() { r.protocol.Propose(p.Kind, p.Body) }\n"}}},
 
 	// What must be on disk first.
