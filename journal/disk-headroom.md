@@ -72,6 +72,8 @@ limited: none begins without space, and those under way are abandoned when the f
 - A replica with a full disk at first kept its vote. Two sound voters and one full one then kept a primary in office that could commit nothing, not even the seat
   of a third sound replica that had restarted, and no roll call began. It now gives up its vote after two seconds. Not at once, because all five can be
   full for a moment while they wait to use their ballast, and that should not need a roll call.
+- A rebuild onto a small disk overshot the floor, because what it had asked for was counted in compressed bytes, and only at each tick. It was left
+  without room even for a manifest. Requests now spend an allowance, in the bytes that they will store.
 - The index's bound was 20 bytes an id. A test on a disk of exactly that size failed: a run also takes 8 blocks however small it is.
 - The first forecast said "full in 34 s" just after retention had freed half the disk, because its window still held the flood.
   The window now starts afresh when a disk has been low.

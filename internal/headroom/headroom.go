@@ -94,6 +94,9 @@ func (n Needs) MergeLimit(space vfs.Space) int64 {
 	return space.UsableBytes() - n.floorBytes() - n.ballastBytes()
 }
 
+// CopyLimit returns how much a rebuild may store before the disk is measured again.
+func (n Needs) CopyLimit(space vfs.Space) int64 { return space.FreeBytes - n.floorBytes() }
+
 // A Gauge turns measurements of one disk into its state, with hysteresis: a disk leaves a
 // state only half a margin above where it entered it. The zero Gauge has no measurement.
 type Gauge struct {

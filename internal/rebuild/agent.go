@@ -87,10 +87,10 @@ type Local struct {
 	Blocked bool // execution is stuck on damage
 	Room    bool // Learn can take more
 	Leading bool
-	// DiskFull says that there is no space to copy anything but a manifest, and
-	// DiskExhausted that there is none even for that.
-	DiskFull, DiskExhausted bool
-	Resting                 bool // it takes fewer writes so that a replica can catch up
+	// DiskFull says that there is no space to copy anything but a manifest.
+	DiskFull      bool
+	DiskFreeBytes int64
+	Resting       bool // it takes fewer writes so that a replica can catch up
 	// Diverged says that its state is being repaired. All that it offers is confirmed or
 	// committed, and so is sound, but peers are to ask it only for what nobody else has.
 	Diverged bool
@@ -150,14 +150,15 @@ type Agent struct {
 	local Local
 	state storage.State
 
-	peers    peers
-	wishes   wishlist
-	repairs  []blob.Ref
-	storing  int // bytes of chunks that wait for the disk
-	copy     checkpointCopy
-	pull     logPull
-	donor    donor
-	progress progress
+	peers     peers
+	wishes    wishlist
+	repairs   []blob.Ref
+	storing   int // bytes of chunks that wait for the disk
+	copy      checkpointCopy
+	pull      logPull
+	donor     donor
+	progress  progress
+	allowance allowance
 }
 
 // New returns an idle Agent.
@@ -183,7 +184,7 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 func (a *Agent) update(now time.Duration, local Local) {
 	was := a.local
 	a.now, a.local, a.state = now, local, a.store.State()
-	if was.DiskFull != local.DiskFull || was.DiskExhausted != local.DiskExhausted {
+	if was.DiskFull != local.DiskFull {
 		a.listWishes()
 	}
 }
@@ -286,7 +287,7 @@ func (a *Agent) request() {
 		if !p.fresh(a.now) || !a.copy.hurried && a.peers.reserved(a.now, p) {
 			continue
 		}
-		for p.flow.hasRoom() && (first(p) || second(p)) {
+		for p.flow.hasRoom() && a.mayAsk() && (first(p) || second(p)) {
 		}
 	}
 }

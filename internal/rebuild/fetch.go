@@ -71,6 +71,10 @@ func (a *Agent) requestPiece(p *peer) bool {
 	if !piece.free(a.now) {
 		a.host.Probe("rebuild: took a piece from a slow donor")
 	}
+	a.allowance.spend(w.size(piece.number))
+	if !w.opened() {
+		a.allowance.askedBytes += w.ref.Size // its file is made at full length, and not every file system has holes
+	}
 	request := pieceRequest{Blob: w.ref, Piece: piece.number}
 	request.ticket, piece.claim = a.ask(p, p.flow.onWire(w.size(piece.number)))
 	a.host.Send(p.slot, request.encode(kindPieceRequest))

@@ -126,6 +126,7 @@ func (a *Agent) requestEntries(p *peer) bool {
 		return false
 	}
 	request := logRequest{First: r.first, Last: r.last, Bytes: int64(min(r.bytes*3/2, 2*maxSpanBytes))}
+	a.allowance.spend(int(request.Bytes))
 	request.ticket, r.claim = a.ask(p, r.bytes)
 	a.host.Send(p.slot, request.encode(kindLogRequest))
 	return true

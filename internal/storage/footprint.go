@@ -1,6 +1,9 @@
 package storage
 
-import "github.com/ledgerlog/ledgerlog/internal/ledger"
+import (
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+)
 
 // These bound what the encodings in packages ledger and checkpoint take.
 const (
@@ -25,8 +28,17 @@ type Footprint struct {
 // Footprint returns the space that the store may still need. It never waits for the disk.
 func (s *Store) Footprint() Footprint {
 	s.mu.Lock()
-	unwritten, newest := s.backlog.bytes, s.shelf.newest
+	unwritten, newest, aim := s.backlog.bytes, s.shelf.newest, s.shelf.aim
 	s.mu.Unlock()
+
+	// A copy has a few segments under way, and one call of IndexCopied writes the ids of a few.
+	if aim != nil {
+		var largest int64
+		for _, listed := range aim.manifest.Segments {
+			largest = max(largest, listed.Size+idindex.DiskBytes(int64(listed.Count)))
+		}
+		unwritten += maxIndexers * largest
+	}
 
 	v := s.view.Load()
 	accounts, storedTerms := int64(v.accounts.Len()), int64(0)

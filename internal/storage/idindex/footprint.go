@@ -9,6 +9,9 @@ const (
 	blocksPerRun   = 8
 )
 
+// DiskBytes bounds the space that so many ids take, once they are written.
+func DiskBytes(ids int64) int64 { return ids * diskBytesPerID }
+
 // A Footprint is the disk space that an index may still come to use.
 type Footprint struct {
 	// UnwrittenBytes must be written before more ids can be added: the tables, and one gate.
@@ -33,7 +36,7 @@ func (x *Index) Footprint() Footprint {
 		runBytes += r.blocks() * int64(r.blockBytes)
 	}
 	return Footprint{
-		UnwrittenBytes: tableIDs*diskBytesPerID + int64(len(x.tables)*blocksPerRun*x.disk.blockBytes) + largestGate,
+		UnwrittenBytes: DiskBytes(tableIDs) + int64(len(x.tables)*blocksPerRun*x.disk.blockBytes) + largestGate,
 		MergeBytes:     max(runBytes/minShares-x.mergedBytes.Load(), 0),
 	}
 }
