@@ -90,7 +90,7 @@ index early would mend this, but the replica's old state must then never trust t
 The review's reproduction, on five disks of 200 MiB: writes were refused at 54 to 58 MiB free, ballast included, with all five
 voting. `set retention --size 20MB` committed, and the cluster was available at the next look, 8 s later.
 
-`hostile/full-disks` with its first disk sizes, at 20,000 writes a second on a busy machine: 19,852 a second beside one full disk; 152,872 refusals for
-space; 510,154 writes acknowledged and none lost; writes resumed 1.0 s after retention was lowered.
+`hostile/full-disks`, at 20,000 writes a second on a busy machine: 19,742 a second beside one full disk; 130,751 refusals for
+space; 1,450,436 writes acknowledged and none lost. Within 0.7 s of lowering retention, writes had resumed and all five served.
 
 The commit path gains one pass over at most seven reports for each entry. That has not been benchmarked on a quiet machine.
