@@ -39,7 +39,7 @@ func must(t *testing.T, err error) {
 
 // found runs three real replicas in this process, and returns a bench for them.
 func found(t *testing.T) Bench {
-	cluster := &config.Cluster{Name: "test", Certs: t.TempDir()}
+	cluster := &config.Cluster{Name: "test", Certs: t.TempDir(), Clients: config.Clients{Plaintext: config.PlaintextLoopback}}
 	free := func() string {
 		address, err := apitest.FreeAddress()
 		must(t, err)
