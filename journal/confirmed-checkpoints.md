@@ -60,6 +60,10 @@ that a peer's running hash has confirmed, which delays the abridging of a new ac
 - A random run found a replica that was outvoted on its old marks, just after it had installed a correct checkpoint. An install now clears them.
 - When checkpoints come faster than beacons, only some are confirmed, and the log is kept from the previous confirmed one. That keeps more log than before.
   The script `caller-copies-in-vain` relied on one replica alone offering a checkpoint, and was staged again with five.
+- A second independent review found that the copy could wait for ever. With two of three running, the replica that waited executed nothing, so it could not
+  confirm the checkpoint that it waited for, and its peer could delete nothing. It now returns to its log if nothing is offered for 25 election timeouts.
+- The same review found that a rollback over an unreadable log sector ended the process. The replica now copies a later checkpoint, and exits only if that wait times out.
+  To stay up would keep its vote, but its peer's disk would fill. Our scripts had tested corrupt memory alone, and never with a second fault during the repair.
 
 ## The result
 

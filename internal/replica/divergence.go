@@ -13,6 +13,11 @@ import (
 // the wrong one's own checksums, to settle it. That is time for a slow disk to write a checkpoint.
 const disputeTimeouts = 10
 
+// copyTimeouts is for how many election timeouts a repair waits for a checkpoint to copy. The
+// primary must first ask for one, and two replicas must write it. The wait needs a limit, because
+// a replica that waits executes nothing, and may be the only one that could confirm that checkpoint.
+const copyTimeouts = 25
+
 // A divergence detects that this replica's state is wrong, and follows its repair.
 //
 // There are three detectors. Checksums in the store find corrupt memory with no help from peers.
@@ -22,6 +27,7 @@ const disputeTimeouts = 10
 // The repair is rollback recovery. The replica stops answering, returns to its last confirmed
 // checkpoint, and executes its log again. It answers again once a peer confirms the result. Its
 // log has checksums of its own and is not in doubt, so it keeps its vote throughout.
+// If the log cannot be read, or gives a wrong state again, it copies a later checkpoint instead.
 type divergence struct {
 	hashes, checkpoints comparison
 	disputedSince       time.Duration // zero unless there is a dispute
@@ -32,6 +38,9 @@ type divergence struct {
 	// skipLog says that executing the log again gave a wrong state too. The replica then
 	// copies a later checkpoint from its peers, which costs only the files that differ.
 	skipLog bool
+	// copyIdleSince is when the replica began to wait for a checkpoint, or was last copying one.
+	copyIdleSince time.Duration
+	copyTimedOut  bool // the last such wait in this repair was in vain
 
 	verifying  bool
 	verifiedAt time.Duration // when the accounts' checksum was last checked
@@ -147,6 +156,11 @@ func (r *Replica) tickDivergence() {
 	switch {
 	case d.phase == draining:
 		r.rollBack()
+	case d.phase == copying && r.agent.Busy():
+		d.copyIdleSince = r.now
+	case d.phase == copying && r.now-d.copyIdleSince > copyTimeouts*r.tuning.Election:
+		r.probe("diverged replica finds no checkpoint to copy")
+		d.phase, d.copyTimedOut = replaying, true
 	case d.phase == replaying && confirmed:
 		d.phase = sound
 		r.probe("diverged replica is repaired")
@@ -174,7 +188,7 @@ func (r *Replica) verifyAccounts() {
 
 func (r *Replica) beginRepair(cause string, skipLog bool) {
 	d := &r.divergence
-	d.phase, d.skipLog, d.disputedSince = draining, skipLog, 0
+	d.phase, d.skipLog, d.copyTimedOut, d.disputedSince = draining, skipLog, false, 0
 	d.wrongHash = max(d.wrongHash, r.applied())
 	d.wrongCheckpoint = max(d.wrongCheckpoint, d.checkpoints.latest().Index)
 	r.counters.Divergences++
@@ -196,17 +210,23 @@ func (r *Replica) rollBack() {
 			d.phase, d.hashes, d.checkpoints, d.accounts = replaying, comparison{}, comparison{}, accountCount{}
 			if d.skipLog {
 				r.probe("replica that diverges again copies a checkpoint")
-				d.phase = copying
+				d.awaitCopy(r.now)
 			}
 			x.stored, x.expected, x.blocked, x.progressed = r.store.State(), 0, false, r.now
 		})
 	})
 }
 
+// awaitCopy stops execution until the peers supply a later checkpoint, or the wait times out.
+func (d *divergence) awaitCopy(now time.Duration) { d.phase, d.copyIdleSince = copying, now }
+
+// mayCopyPastDamage reports whether a repair should try a later checkpoint when its log is damaged.
+func (d *divergence) mayCopyPastDamage() bool { return d.phase == replaying && !d.copyTimedOut }
+
 // installed is told that the store has taken a checkpoint from the peers. The earlier marks
 // are of a state that is gone.
 func (d *divergence) installed() {
-	d.hashes, d.checkpoints = comparison{}, comparison{}
+	d.hashes, d.checkpoints, d.copyTimedOut = comparison{}, comparison{}, false
 	if d.phase == copying {
 		d.phase = replaying
 	}

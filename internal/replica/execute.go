@@ -113,6 +113,9 @@ func (r *Replica) fetch() {
 			switch {
 			case from != x.offered+1 || x.installing: // a job stopped short, or a checkpoint came
 			case !r.divergence.mayExecute():
+			case errors.Is(err, wal.ErrDamaged) && r.divergence.mayCopyPastDamage():
+				r.probe("replica that cannot read its log again copies a checkpoint")
+				r.divergence.awaitCopy(r.now)
 			case errors.Is(err, wal.ErrDamaged):
 				r.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", err))
 			case err != nil:
