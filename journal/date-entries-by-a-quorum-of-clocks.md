@@ -49,3 +49,7 @@ The price of a time that never goes back is stated in [the guarantees](../docs/g
   size: an index and a view take 48 bits each, and the commit number is a 32-bit distance.
 - Those 8 bytes also failed `TestEntriesOfVeryDifferentSizesArePulledOnce`, which allows a catching-up replica to fetch 10% too much. That weakness is older, and remains. Over 20 seeds the
   waste was 3.7 to 10.3% before this change, and 5.0 to 11.1% with the longer header. It comes from asking a second donor for entries that are late. The test's five seeds happen to pass.
+- A second independent review hung execution on every replica. The primary kept leading, so the log kept ageing. A write that had never been answered
+  expired when execution resumed, and its retry ran again. We had taken "has a primary" to mean "serves writes". The age now stands still once an entry has waited
+  an election timeout with nothing executed (`serviceTime`). It goes on while writes are refused for want of space, because expiry is what frees space.
+  Our own script `late-copy-in-flight` had used this very stall to age the log. It now uses a window that is shorter than an election timeout.

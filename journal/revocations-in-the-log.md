@@ -31,6 +31,10 @@ A replica enforces what it has executed, and there were three ways to take calls
   Stopping at once would refuse writes on followers at every revocation. Stopping for any change of settings would let a change of
   retention drive clients off every lagging replica.
 
+That wait first ended only at the version that the peer had shown. An independent review saw that one corrupt version would then stop every healthy replica until
+it was restarted. The wait now also ends at the entry that the peer had executed, since no real revocation that it knew of can lie beyond.
+We did not end it when the peer withdraws its claim: a peer that restarts withdraws true claims too, and a corrupt one may never withdraw.
+
 [The guarantees](../docs/guarantees.md#revocation) list the windows that remain.
 
 ## Locking yourself out

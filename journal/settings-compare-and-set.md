@@ -37,6 +37,9 @@ To ask at every change teaches operators to write `--yes` everywhere. To ask onl
 while 1 GB is held. So the server asks when a limit is lowered, or when a first limit is set that history already exceeds.
 A first limit that is too small, on a cluster too young to exceed it, still passes. The confirmation is tied to the version that was shown.
 
+An independent review found that a first limit on age deleted an idle cluster's history without asking. The estimate read the log's present age from a field
+that nothing wrote, and so judged by the age of the last entry. The field is now written at each tick, and a test sets a limit after an idle time.
+
 Only retention's size must have a unit. Other sizes delete nothing, and bare numbers go on working there.
 
 ## What checks it now

@@ -62,7 +62,7 @@ func (r *Replica) onBeacon(slot vsr.Slot, m Beacon, sameLog bool) {
 	if !sameLog {
 		m.Eligible, m.Hashes, m.Checkpoints = false, Marks{}, Marks{}
 	} else {
-		r.revocationLag.hear(m.Revocations, &r.executor.stored.Settings, r.now+r.tuning.Election)
+		r.revocationLag.hear(m.Revocations, m.Applied, &r.executor.stored, r.now+r.tuning.Election)
 	}
 	p.Beacon, p.heard, p.hungUp = m, r.now, false
 	if m.Echo != 0 && m.Echo <= r.now {

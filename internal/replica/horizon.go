@@ -26,7 +26,7 @@ type horizon struct {
 
 	// The log ages between entries too, while it has a primary.
 	headAge   time.Duration // the log's age at its last entry, as of the last tick or later
-	idleSince time.Duration // the running time when that changed, or when a primary was last missing
+	idleSince time.Duration // the service time when that changed, or when a primary was last missing
 	logAge    atomic.Int64  // in nanoseconds, as of the last tick or later
 }
 
@@ -38,11 +38,13 @@ func (r *Replica) Horizon() ledger.Position { return ledger.Position(r.horizon.r
 // can name a better one.
 func (r *Replica) renewHorizon() {
 	h := &r.horizon
-	headAge, running := r.protocol.HeadAge(), r.clock.Running()
+	headAge, now := r.protocol.HeadAge(), r.serviceTime.elapsed
 	if headAge != h.headAge || !r.state.InTouch {
-		h.headAge, h.idleSince = headAge, running
+		h.headAge, h.idleSince = headAge, now
 	}
-	h.own = r.store.Horizon(headAge + running - h.idleSince)
+	logAge := headAge + now - h.idleSince
+	h.logAge.Store(int64(logAge))
+	h.own = r.store.Horizon(logAge)
 	h.recommended.Store(uint64(max(h.own, h.heard)))
 }
 

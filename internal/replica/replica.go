@@ -124,6 +124,7 @@ type Replica struct {
 
 	seatedAt      vsr.Index // what was committed when this incarnation began to vote
 	revocationLag revocationLag
+	serviceTime   serviceTime
 	skewed        bool // its wall clock disagrees with the cluster time, and the log has said so
 
 	divergence divergence
@@ -168,6 +169,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	}, disk, began)
 	r.state = r.protocol.State()
 	r.clock = clock.New(len(config.Sites), 2*r.tuning.Election)
+	r.serviceTime.maxWait = r.tuning.Election
 	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
 	r.front.session = config.Rand.Uint64()
 	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
@@ -213,7 +215,8 @@ func (r *Replica) readClock() {
 		r.wake()
 	}
 	r.clock.Advance(r.now, r.env.Wall().UnixNano())
-	r.protocol.SetTime(r.now, r.clock.Time(), r.clock.Running())
+	r.serviceTime.advance(r.clock.Running(), r.applied(), r.state.Head.Index)
+	r.protocol.SetTime(r.now, r.clock.Time(), r.serviceTime.elapsed)
 }
 
 // Tick runs the timers.

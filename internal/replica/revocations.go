@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A RevocationDigest tells peers which list of revocations a replica enforces.
@@ -21,28 +22,36 @@ func digestRevocations(s *storage.Settings) RevocationDigest {
 // A replica enforces a revocation once it has executed it. But it can forward writes and
 // relay their receipts while executing nothing, if its disk is slow or hung. So when a peer
 // shows a newer list, the replica has a grace period to catch up, and then stops serving.
+//
+// The peer's settings may be corrupt, and show a version that will never exist. So the wait
+// also ends once the replica has executed as much of the log as the peer had.
 type revocationLag struct {
 	awaitedVersion uint64        // of the settings
+	awaitedIndex   vsr.Index     // the last entry that the peer had executed
 	deadline       time.Duration // by the monotonic clock
 }
 
-// hear takes in a peer's digest. A deadline that is already running is not put off.
-func (l *revocationLag) hear(peer RevocationDigest, own *storage.Settings, deadline time.Duration) {
-	if own.Version < l.awaitedVersion || peer.SettingsVersion <= own.Version {
+// hear takes in a peer's digest as of an entry. A deadline that is already running is not put off.
+func (l *revocationLag) hear(peer RevocationDigest, asOf vsr.Index, own *storage.State, deadline time.Duration) {
+	if l.waiting(own) || peer.SettingsVersion <= own.Settings.Version {
 		return
 	}
-	if peer.ListHash != own.Revoked.Hash() {
-		l.awaitedVersion, l.deadline = peer.SettingsVersion, deadline
+	if peer.ListHash != own.Settings.Revoked.Hash() {
+		l.awaitedVersion, l.awaitedIndex, l.deadline = peer.SettingsVersion, asOf, deadline
 	}
 }
 
+func (l *revocationLag) waiting(own *storage.State) bool {
+	return own.Settings.Version < l.awaitedVersion && own.Applied.Index < l.awaitedIndex
+}
+
 // overdue reports whether the replica must refuse clients until it has executed more.
-func (l *revocationLag) overdue(own *storage.Settings, now time.Duration) bool {
-	return own.Version < l.awaitedVersion && now >= l.deadline
+func (l *revocationLag) overdue(own *storage.State, now time.Duration) bool {
+	return l.waiting(own) && now >= l.deadline
 }
 
 // knowsRevocations reports whether this replica's list is recent enough to serve clients by.
 // Its seat follows in the log every revocation that was committed before it started.
 func (r *Replica) knowsRevocations() bool {
-	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.executor.stored.Settings, r.now)
+	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.executor.stored, r.now)
 }

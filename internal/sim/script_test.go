@@ -119,6 +119,9 @@ func (s *script) newCluster(words []string) {
 	if slices.Contains(words, "aging") {
 		p.settings.RetainAge = 10 * election * 8 / 9
 	}
+	if slices.Contains(words, "aging-fast") {
+		p.settings.RetainAge = election / 2
+	}
 	if slices.Contains(words, "deep") {
 		p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes = 0, 1
 	}

@@ -42,3 +42,17 @@ func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
 		t.Errorf("after it had caught up, a write got %v", err)
 	}
 }
+
+func TestALimitOnAgeNeedsConfirmationOnAnIdleCluster(t *testing.T) {
+	c := newCrush(func(p *plan) { p.settings.RetainAge, p.settings.RetainBytes = 0, 0 })
+	primary := c.primary()
+	c.write(primary, c.next())
+	c.runFor(20 * time.Second)
+	for limit, shortens := range map[time.Duration]bool{10 * time.Second: true, time.Hour: false} {
+		next := primary.replica.Store().State().Settings
+		next.RetainAge = limit
+		if impact := primary.replica.RetentionImpact(next); impact.Shortens != shortens {
+			t.Errorf("a limit of %v on history that is 20 s old has the impact %+v", limit, impact)
+		}
+	}
+}

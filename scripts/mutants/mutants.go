@@ -146,6 +146,7 @@ var mutants = []mutant{
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
 	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))`, `c.reached(walls); _ = holdovers`}}},
 	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.running + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
+	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/servicetime.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
 	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.running`, `ageOffset: r.log.headAge() - r.running + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},
 	{name: "earlier-attempts-answer-is-final", patches: []patch{{"replica/front.go", `return receipt.Position < b.horizon`, `return false`}}},
