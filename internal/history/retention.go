@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An id is remembered only while its operation is retained. After that a retry
 // runs again and a look-up finds nothing, and neither is a fault. So that this
@@ -54,7 +57,8 @@ func (c *checker) retentionAllows(old uint64, now moment) bool {
 	}
 	// What nobody saw has no stamp, and passes: it was there beforehand, or the record is incomplete.
 	// The stamps are the finer measure, but mean nothing once most clocks have been wrong.
-	oldByStamps := now.stamp-c.stamp(old) >= int64(keep.Age) || len(c.clockErrors) > 0
+	clocksWereWrong := slices.ContainsFunc(c.clockErrors, func(e clockError) bool { return e.from <= now.time })
+	oldByStamps := now.stamp-c.stamp(old) >= int64(keep.Age) || clocksWereWrong
 	return oldByStamps && c.serviceSince(old, now.time) >= keep.Age
 }
 

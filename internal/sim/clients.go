@@ -147,6 +147,8 @@ func refusal(err error) bool {
 func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position) {
 	w.traceWrite(r, ops)
 	switch {
+	case errors.Is(r.err, replica.ErrNoSpace) && !w.everFinite:
+		violate(soundness, "%v refused a write for want of space, and no disk has had a limit", r.at)
 	case refusal(r.err):
 		w.probes["sim: write refused"]++
 		for _, o := range ops {
@@ -161,6 +163,13 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	}
 	if w.excusedWrite(r) {
 		w.probes["sim: write is answered while memory is corrupt"]++
+		// Corrupt memory excuses a wrong receipt, but not a lost write.
+		for i, o := range ops {
+			hasID := func(record ledger.Record) bool { return record.Op.ID == o.ID }
+			if r.receipts[i] != (ledger.Receipt{}) && len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.truth.records, hasID) {
+				violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
+			}
+		}
 		return
 	}
 	w.probes["sim: write acknowledged"]++

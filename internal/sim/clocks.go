@@ -201,6 +201,10 @@ func (w *world) checkExpiry(e *vsr.Entry, state storage.State) {
 	if s.RetainAge == 0 || age < owed && o.fastTimers.size() <= w.plan.slots/2 {
 		violate(exactlyOnce, "position %d expired at entry %v, after %v of service, though %+v retains it", newest, e.Point, age, s)
 	}
+	// Timers that jump on most machines can age the log too fast. Even then the log's own ages must allow it.
+	if logged := e.Age - w.oracle.log[index-1].Age; logged < s.RetainAge {
+		violate(exactlyOnce, "position %d expired at entry %v, at the age of %v, though %+v retains it", newest, e.Point, logged, s)
+	}
 	if o.wrong() != 0 {
 		w.probes["sim: history expires by age despite wrong clocks"]++
 	}

@@ -341,6 +341,7 @@ func (w *world) hungDisk(t *task, m *machine) {
 
 func (w *world) fullDisk(t *task, m *machine) {
 	w.note("disk %d is nearly full", m.slot)
+	w.everFinite = true
 	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + 1 + w.rand.Int64N(8<<10))
 	if m.cramped = true; m.process != nil {
 		m.process.cramped = true

@@ -18,6 +18,7 @@ const spaceMarginBytes = 128 << 10
 // resize gives a machine a disk of finite size, with so much room above its replica's
 // headroom. Nothing else writes to that disk, so a write that finds it full is a violation.
 func (w *world) resize(m *machine, roomBytes int64) {
+	w.everFinite = true
 	headroom := m.process.replica.Status().Disk.HeadroomBytes
 	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + headroom + roomBytes)
 }
@@ -25,6 +26,7 @@ func (w *world) resize(m *machine, roomBytes int64) {
 // fillToLastByte is another program that takes all the free space of a disk, once.
 func (w *world) fillToLastByte(m *machine) {
 	w.note("another program fills disk %d", m.slot)
+	w.everFinite = true
 	space, err := m.disk.fs.Space()
 	must(err)
 	m.disk.fs.SetCapacity(max(m.disk.fs.Bytes()+space.BallastBytes, 1))

@@ -43,7 +43,9 @@ type world struct {
 
 	settingsChanges settingsChanges
 
-	probes map[string]int
+	probes     map[string]int
+	everFinite bool // some disk has had a limit on its size
+
 	digest *xxh3.Hasher // of every frame, so of nearly all that happens
 	trace  tracer
 }
