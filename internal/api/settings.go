@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -40,6 +41,9 @@ func (s adminService) SetRetention(ctx context.Context, r *connect.Request[pb.Se
 		next.RetainBytes, next.RetainAge = size, age
 		if err := next.Validate(); err != nil {
 			return invalid(err)
+		}
+		if age != 0 && age < config.MinRetainAge {
+			return invalid(fmt.Errorf("history kept for %v could expire while a client changes replica: keep it for at least %v", age, config.MinRetainAge))
 		}
 		if r.Msg.GetConfirmShortening() {
 			return nil
