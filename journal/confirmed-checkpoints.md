@@ -12,7 +12,7 @@ verified each byte against a manifest, but took the manifest on one donor's word
 ## Why our tests missed it
 
 The simulator corrupted disks and messages, but never memory. Its oracle treated any difference between replicas as a bug, so no run could contain
-one, and no test reached the code that handled divergence. Corrupt memory is now an ordinary fault there, with six targets, and the lab has it too.
+one, and no test reached the code that handled divergence. Corrupt memory is now an ordinary fault there, with seven targets, and the lab has it too.
 Both reach the state by reflection, from a package that the server may not import.
 
 ## The decision
@@ -64,6 +64,14 @@ that a peer's running hash has confirmed, which delays the abridging of a new ac
   confirm the checkpoint that it waited for, and its peer could delete nothing. It now returns to its log if nothing is offered for 25 election timeouts.
 - The same review found that a rollback over an unreadable log sector ended the process. The replica now copies a later checkpoint, and exits only if that wait times out.
   To stay up would keep its vote, but its peer's disk would fill. Our scripts had tested corrupt memory alone, and never with a second fault during the repair.
+- That review also found that a slow look-up could read the rolled-back store, finish after the repair, and report an acknowledged write
+  as absent. Readers asked only whether a repair was under way when they finished, and no simulated job had lasted a whole repair. Look-ups, the check
+  for old retries, pages of the log and the preview of retention now validate their reads as with a sequence lock. A count of divergences would not
+  do, since it misses a job that is queued after the repair has begun.
+- The same review flipped a bit in the count of bytes since the last checkpoint. That replica made no more checkpoints, so it had none to compare, and never
+  trimmed its log. The running hash now takes in the counters and the numeric settings at each entry. Hashing only the decision to make a checkpoint
+  would have found the fault later, and would have missed the limits on retention. With this fault in the simulator, a random run found the
+  opposite case: a replica made a checkpoint too early, and its repair then waited for ever for that checkpoint. It now waits only for those that replay makes.
 
 ## The result
 

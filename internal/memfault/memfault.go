@@ -27,12 +27,14 @@ const (
 	Table   Target = "table"  // the entry that maps an account's id to its ordinal
 	Record  Target = "record" // in the open segment
 	Hash    Target = "hash"   // the running state hash, which stands for any wrong outcome
+	// Schedule is a counter or a setting that decides where the next checkpoint falls.
+	Schedule Target = "schedule"
 	// Money moves from one account to another. No checksum shows that, so only peers can.
 	Money Target = "money"
 )
 
 // Targets lists them all.
-var Targets = []Target{Balance, Terms, Table, Record, Hash, Money}
+var Targets = []Target{Balance, Terms, Table, Record, Hash, Schedule, Money}
 
 // Corrupt changes a target, and returns an error if the store has no such thing at the moment.
 func Corrupt(store *storage.Store, target Target, random *rand.Rand) error {
@@ -44,6 +46,10 @@ func Corrupt(store *storage.Store, target Target, random *rand.Rand) error {
 	switch target {
 	case Hash:
 		*pointer[uint64](field(machine, "hash")) ^= 1 << random.IntN(64)
+		return nil
+	case Schedule:
+		words := []reflect.Value{field(machine, "entryBytes"), field(machine, "checkpointAge"), field(machine, "settings", "CheckpointBytes")}
+		*pointer[uint64](words[random.IntN(len(words))]) ^= 1 << random.IntN(64)
 		return nil
 	case Record:
 		return flipOne(field(machine, "open", "image", "tail", "bytes").Bytes(), random)

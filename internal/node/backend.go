@@ -84,7 +84,7 @@ const maxPageReads = 8
 func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	n.pageReads <- struct{}{}
 	defer func() { <-n.pageReads }()
-	return n.replica.Store().Records(from, maxBytes)
+	return n.replica.Records(from, maxBytes)
 }
 
 // Status returns a description that is at most a few ticks old.

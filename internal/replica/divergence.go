@@ -33,6 +33,7 @@ type divergence struct {
 	disputedSince       time.Duration // zero unless there is a dispute
 
 	phase repairPhase
+	epoch repairEpoch
 	// The repair ends when the state hash and the checkpoint are confirmed through these entries.
 	wrongHash, wrongCheckpoint vsr.Index
 	// skipLog says that executing the log again gave a wrong state too. The replica then
@@ -152,7 +153,9 @@ func (r *Replica) tickDivergence() {
 		r.store.VouchForAccounts(d.accounts.count)
 		d.accounts = accountCount{stored.Applied.Index, stored.Accounts}
 	}
-	confirmed := d.hashes.confirmed.Index >= d.wrongHash && stored.Checkpoint.Base.Index >= d.wrongCheckpoint
+	// A corrupt schedule may have put a checkpoint where the right state has none.
+	awaitedCheckpoint := min(d.wrongCheckpoint, stored.CheckpointBegun)
+	confirmed := d.hashes.confirmed.Index >= d.wrongHash && stored.Checkpoint.Base.Index >= awaitedCheckpoint
 	switch {
 	case d.phase == draining:
 		r.rollBack()
@@ -163,6 +166,7 @@ func (r *Replica) tickDivergence() {
 		d.phase, d.copyTimedOut = replaying, true
 	case d.phase == replaying && confirmed:
 		d.phase = sound
+		d.epoch.endRepair()
 		r.probe("diverged replica is repaired")
 		r.record("repaired its state", "entry", r.applied())
 	}
@@ -191,6 +195,7 @@ func (r *Replica) beginRepair(cause string, skipLog bool) {
 	d.phase, d.skipLog, d.copyTimedOut, d.disputedSince = draining, skipLog, false, 0
 	d.wrongHash = max(d.wrongHash, r.applied())
 	d.wrongCheckpoint = max(d.wrongCheckpoint, d.checkpoints.latest().Index)
+	d.epoch.beginRepair()
 	r.counters.Divergences++
 	r.probe("replica finds that it has diverged")
 	r.logger.Error("this replica's state is in doubt; it answers no client until it has repaired it; check this machine's memory", "cause", cause)

@@ -112,7 +112,7 @@ func (r *Replica) readOn(lane work.Lane, reads []*read) {
 	if len(reads) == 0 {
 		return
 	}
-	queued := r.now
+	queued, epoch := r.now, r.divergence.epoch.current()
 	r.env.Go(lane, func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
@@ -124,6 +124,9 @@ func (r *Replica) readOn(lane work.Lane, reads []*read) {
 		}
 		return func() {
 			for _, q := range reads {
+				if q.err == nil && !r.divergence.epoch.soundSince(epoch) {
+					q.err = ErrNotReady
+				}
 				r.finishRead(q)
 			}
 			if lane == work.Lookup {
@@ -145,9 +148,6 @@ func (r *Replica) restLookups(queued time.Duration) {
 func (r *Replica) finishRead(q *read) {
 	s := &r.readers
 	s.accounts, s.lookups = s.accounts-len(q.Accounts), s.lookups-len(q.Operations)
-	if q.err == nil && r.divergence.repairing() {
-		q.err = ErrNotReady
-	}
 	switch {
 	case q.err == nil && q.internal:
 		q.done(q.answer, nil)

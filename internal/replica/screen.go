@@ -78,13 +78,14 @@ func (r *Replica) recall() {
 		ops[i] = &s.queue[i].Op
 	}
 	s.running, s.began = true, r.now
+	epoch := r.divergence.epoch.current()
 	r.env.Go(work.Screen, func() func() {
 		receipts, err := r.store.Recall(ops)
 		return func() {
 			if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrBusy) {
 				r.fail(fmt.Errorf("search for old retries: %w", err))
 			}
-			if r.divergence.repairing() {
+			if !r.divergence.epoch.soundSince(epoch) {
 				clear(receipts) // the primary will answer these
 			}
 			if !s.stuck {

@@ -45,5 +45,10 @@ func (r *Replica) Configure(next storage.Settings, done func(error)) {
 // RetentionImpact is [storage.Store.RetentionImpact] as of now. It may read the disk, so it
 // must be called from outside the loop.
 func (r *Replica) RetentionImpact(next storage.Settings) storage.RetentionImpact {
-	return r.store.RetentionImpact(next, time.Duration(r.horizon.logAge.Load()))
+	epoch := r.divergence.epoch.current()
+	impact := r.store.RetentionImpact(next, time.Duration(r.horizon.logAge.Load()))
+	if !r.divergence.epoch.soundSince(epoch) {
+		impact.Shortens = true // a store that was rolled back shows too little history, so ask the operator
+	}
+	return impact
 }

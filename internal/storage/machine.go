@@ -26,6 +26,8 @@ type machine struct {
 	sealedBytes int64
 	open        *segment.Builder
 
+	lastCheckpoint vsr.Index // the last entry on which a checkpoint fell
+
 	// These start afresh at a checkpoint, which therefore need not store them.
 	checkpointAge time.Duration
 	entryBytes    int64
@@ -45,7 +47,7 @@ func (s *Store) restore(k *kept) (machine, error) {
 	}
 	m := machine{
 		applied: k.Base, hash: digest(k.manifest.Hash), settings: settings, accounts: ledger.NewAccounts(), lacking: k.manifest,
-		open: segment.NewBuilder(k.manifest.End(), s.slabs), checkpointAge: k.Base.Age, corruption: new(corruption),
+		open: segment.NewBuilder(k.manifest.End(), s.slabs), lastCheckpoint: k.Base.Index, checkpointAge: k.Base.Age, corruption: new(corruption),
 	}
 	for _, listed := range k.manifest.Segments {
 		m.list(listed)
@@ -73,7 +75,7 @@ func (s *Store) restoreWhole(k *kept) (m machine, err error) {
 func (m *machine) view() *view {
 	return &view{
 		applied: m.applied, hash: uint64(m.hash), settings: m.settings, accounts: m.accounts.Directory(), lacking: m.lacking,
-		entryBytes: m.entryBytes, sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(), corruption: m.corruption,
+		lastCheckpoint: m.lastCheckpoint, entryBytes: m.entryBytes, sealed: m.sealed, sealedBytes: m.sealedBytes, open: m.open.Image(), corruption: m.corruption,
 	}
 }
 
@@ -103,6 +105,23 @@ func (m *machine) advance(e *vsr.Entry, abridged int) {
 	// A small entry still takes a whole block of the log that a checkpoint frees, and
 	// an abridged transfer is as much for a restart to do again as any other.
 	m.entryBytes += max(int64(len(e.Encoded())+abridged*ledger.AbridgedBytes), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
+	m.hashSchedule()
+}
+
+// hashSchedule adds to the running hash the numbers that decide when segments end, checkpoints
+// fall and history expires. The comparison of checkpoints can't guard these numbers: a replica
+// whose checkpoints fall on other entries, or on none, has nothing to compare.
+func (m *machine) hashSchedule() {
+	s := &m.settings
+	if s.Version == 0 {
+		return // these are the release's defaults, and did not come from the log
+	}
+	for _, word := range [...]int64{
+		m.entryBytes, int64(m.checkpointAge), m.sealedBytes,
+		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, int64(s.RetainAge), s.MaxAccounts, int64(s.Version),
+	} {
+		m.hash.add(uint64(word))
+	}
 }
 
 // checkpointDue reports whether a checkpoint falls on the entry just executed.
@@ -141,7 +160,7 @@ func (m *machine) expire() (count int) {
 
 // freeze begins a checkpoint. The open segment must be empty.
 func (m *machine) freeze() *frozen {
-	m.checkpointAge, m.entryBytes = m.applied.Age, 0
+	m.lastCheckpoint, m.checkpointAge, m.entryBytes = m.applied.Index, m.applied.Age, 0
 	return &frozen{sealed: m.sealed, corruption: m.corruption, Writer: checkpoint.Writer{
 		Manifest: checkpoint.Manifest{Base: m.applied, Hash: uint64(m.hash), Settings: m.settings.Encode(), Oldest: m.view().oldest()},
 		Accounts: m.accounts.Snapshot(), ChunkBytes: int(m.settings.ChunkBytes),
@@ -149,9 +168,9 @@ func (m *machine) freeze() *frozen {
 }
 
 // A digest is the running state hash. It takes in every entry's hash, every
-// receipt and the balances that every transfer leaves. Each step is one-to-one in
-// both the digest and the word, so one wrong word shows for ever after. It guards
-// against bugs and failing memory, not against an attacker.
+// receipt, the balances that every transfer leaves, and the schedule of checkpoints.
+// Each step is one-to-one in both the digest and the word, so one wrong word shows
+// for ever after. It guards against bugs and failing memory, not against an attacker.
 type digest uint64
 
 func (d *digest) add(word uint64) {

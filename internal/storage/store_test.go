@@ -47,7 +47,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "785526e70cc11fb8116c0600129387e3dc55a5b6c69740cbf45315e3d88d7045"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "2ad11f04d463a37fa6bd8b0a4c9245e9b110435157088a0988598b1c8806ad7d"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }

@@ -77,6 +77,7 @@ type State struct {
 	Written         Checkpoint // the newest, whether confirmed or not
 	Checkpointing   bool       // a later one is being written
 	SinceCheckpoint int64      // bytes of entries executed since the latest began
+	CheckpointBegun vsr.Index  // the entry of the latest, even if none of it is written yet
 	FlushDue        bool       // Flush has work
 	CollectDue      bool       // and its next step only deletes files
 	CompactDue      bool       // Compact has work

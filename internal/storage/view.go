@@ -16,16 +16,17 @@ import (
 // A view is history as it stood after one entry. It never changes, so a reader
 // can hold it across a read of the disk without holding up execution.
 type view struct {
-	applied     vsr.Base
-	hash        uint64
-	settings    Settings
-	accounts    ledger.Directory
-	lacking     *checkpoint.Manifest
-	sealed      []*sealed
-	entryBytes  int64 // since the last checkpoint
-	sealedBytes int64
-	open        segment.Image
-	corruption  *corruption
+	applied        vsr.Base
+	hash           uint64
+	settings       Settings
+	accounts       ledger.Directory
+	lacking        *checkpoint.Manifest
+	sealed         []*sealed
+	entryBytes     int64 // since the last checkpoint
+	lastCheckpoint vsr.Index
+	sealedBytes    int64
+	open           segment.Image
+	corruption     *corruption
 }
 
 // A sealed segment starts in memory, is then on disk as well, and ends on disk

@@ -68,7 +68,13 @@ var mutants = []mutant{
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.report(f.Accounts.Verify(part.Accounts))`, ``}}},
 	{name: "diverged-replica-answers", patches: []patch{
 		{"replica/front.go", `if r.divergence.repairing() {`, `if false {`},
-		{"replica/read.go", `if q.err == nil && r.divergence.repairing() {`, `if false {`},
+		{"replica/read.go", `if q.err == nil && !r.divergence.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
+	}},
+	{name: "read-spans-a-repair", tests: []string{"./internal/sim", "-run", "SpansARepair"}, patches: []patch{
+		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
+	}},
+	{name: "schedule-is-not-hashed", tests: []string{"./internal/sim", "-run", "CorruptSchedule"}, patches: []patch{
+		{"storage/machine.go", "\tm.hashSchedule()\n", ""},
 	}},
 	{name: "rollback-keeps-the-index", tests: []string{"./internal/storage", "-run", "RollBack"}, patches: []patch{
 		{"storage/confirm.go", `index := s.index.get(); index != nil {`, `index := s.index.get(); false {`},

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// playLines plays some lines of a script.
+func (s *script) playLines(lines ...string) {
+	for _, line := range lines {
+		s.where = line
+		s.play(strings.Fields(line))
+	}
+}
+
+// flipInMachine flips one bit of a number in the store's state machine, and tells the oracle.
+func (p *process) flipInMachine(path string, bit int) {
+	v := reflect.ValueOf(p.replica.Store()).Elem().FieldByName("machine")
+	for name := range strings.SplitSeq(path, ".") {
+		v = v.FieldByName(name)
+	}
+	*(*uint64)(v.Addr().UnsafePointer()) ^= 1 << bit
+	p.corruption = corruption{undetected: true, wrong: true}
+	p.disk.everCorrupted, p.w.everCorrupted = true, true
+}
+
+// runHungJob lets the first job of a hung lane read the store now. Its result waits for the lane.
+func (p *process) runHungJob(lane work.Lane) {
+	jobs := p.lanes[lane].jobs
+	result := jobs[0]()
+	jobs[0] = func() func() { return result }
+}
+
+func TestLookupThatSpansARepairIsRefused(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "load 20 at 0", "wait 1")
+	p := s.process("1")
+	p.hang(work.Lookup)
+	var answer replica.Answer
+	var err error
+	p.input(func() {
+		p.replica.Read(replica.Query{Operations: []ledger.ID{s.writes["w"].ID}}, func(a replica.Answer, e error) { answer, err = a, e })
+	})
+	s.playLines("wait 1", "corrupt 1 balance")
+	s.runUntil(patience, func() bool { return p.replica.Store().Last() == 0 })
+	p.runHungJob(work.Lookup)
+	s.playLines("expect ready 1")
+	p.unhang(work.Lookup)
+	s.playLines("wait 1")
+	if !errors.Is(err, replica.ErrNotReady) {
+		t.Fatalf("a look-up in the rolled-back store was answered with %+v, %v", answer, err)
+	}
+}
+
+func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1")
+	p := s.process("1")
+	p.hang(work.Screen)
+	p.flipInMachine("settings.MaxAccounts", 0) // so this replica alone declines to open x
+	s.playLines("hold marks Beacon all -> 1", "write x at 0")
+	s.runUntil(patience, func() bool { return p.replica.Store().Last() == 2 })
+	s.runFor(election / 2)
+	op := s.writes["x"].Op
+	var receipts []ledger.Receipt
+	var err error
+	p.input(func() {
+		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []storage.Suspect{{Op: op}},
+			func(r []ledger.Receipt, e error) { receipts, err = r, e })
+	})
+	s.runUntil(patience, func() bool { return len(p.lanes[work.Screen].jobs) > 0 })
+	p.runHungJob(work.Screen)
+	// A retry waits for half an election timeout. The simulator's is shorter than a repair, and a real one need not be.
+	began := reflect.ValueOf(p.replica).Elem().FieldByName("screen").FieldByName("began")
+	*(*time.Duration)(began.Addr().UnsafePointer()) += patience
+	s.playLines("lift marks", "expect probe diverged replica is repaired")
+	p.unhang(work.Screen)
+	s.playLines("wait 2")
+	if err != nil || len(receipts) != 1 || receipts[0].Outcome == ledger.TooManyAccounts {
+		t.Fatalf("the retry was answered with %+v, %v", receipts, err)
+	}
+}
+
+func TestReadersOutsideTheLoopDistrustARolledBackStore(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "load 20 at 0", "wait 1", "corrupt 1 balance")
+	r := s.process("1").replica
+	next := r.Store().State().Settings
+	next.RetainAge = time.Millisecond
+	s.runUntil(patience, func() bool { return r.Store().Last() == 0 })
+	if records, err := r.Records(1, 0); !errors.Is(err, replica.ErrNotReady) {
+		t.Errorf("a page of the log was answered with %v, %v", records, err)
+	}
+	if impact := r.RetentionImpact(next); !impact.Shortens {
+		t.Errorf("a change that deletes history needs no confirmation: %+v", impact)
+	}
+	s.playLines("expect ready 1")
+	if records, err := r.Records(1, 0); err != nil || len(records) == 0 {
+		t.Errorf("after the repair, a page of the log was answered with %v, %v", records, err)
+	}
+}
+
+// The right state has no checkpoint where the wrong one made one, and no later write brings any.
+func TestCorruptScheduleThatCheckpointsEarlyIsRepaired(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1", "hold marks Beacon all -> 1")
+	s.process("1").flipInMachine("entryBytes", 40)
+	s.playLines("write x at 0", "wait 1", "lift marks", "expect probe diverged replica is repaired")
+}
+
+func TestCorruptScheduleIsRepaired(t *testing.T) {
+	for path, bit := range map[string]int{
+		"entryBytes": 63, "checkpointAge": 50, "sealedBytes": 40, "settings.CheckpointBytes": 40, "settings.RetainBytes": 40,
+	} {
+		t.Run(path, func(t *testing.T) {
+			s := &script{t: t}
+			s.playLines("cluster 5 tiny unexpiring", "write w at 0", "load 20 at 0", "wait 1")
+			s.process("0").flipInMachine(path, bit)
+			s.playLines("write x at 0", "expect reached diverged replica is repaired", "heal")
+		})
+	}
+}
