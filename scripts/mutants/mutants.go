@@ -148,7 +148,7 @@ var mutants = []mutant{
 	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && by-v.applied.Age >= kept.age`, ``}}},
 
 	// Clocks.
-	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/replica.go", `r.clock.Time(), r.clock.Running()`, `r.env.Wall().UnixNano(), r.clock.Running()`}}},
+	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/replica.go", `r.clock.Time(), r.serviceTime.elapsed`, `r.env.Wall().UnixNano(), r.serviceTime.elapsed`}}},
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
 	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))`, `c.reached(walls); _ = holdovers`}}},
 	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.running + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
