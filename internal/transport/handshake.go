@@ -24,9 +24,9 @@ import (
 const (
 	// A release that changes what frames mean raises the newest version, and keeps
 	// speaking the one before, so that it can be rolled in one replica at a time.
-	// Versions 1 to 3 were never released.
-	oldestVersion = 4
-	newestVersion = 4
+	// Versions 1 to 4 were never released.
+	oldestVersion = 5
+	newestVersion = 5
 
 	helloMagic       = "LLog"
 	helloBytes       = len(helloMagic) + 5

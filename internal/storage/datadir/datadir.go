@@ -20,7 +20,7 @@ import (
 )
 
 // Format is the version of every file in a data directory.
-const Format = 1
+const Format = 2
 
 // A Label says whose directory this is.
 type Label struct {
