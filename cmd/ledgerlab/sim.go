@@ -22,6 +22,7 @@ type simVerb struct {
 	Verbose  int    `help:"Trace more: once for commits and answers, twice for every message." short:"v" type:"counter"`
 	Parallel int    `help:"How many seeds to run at a time. The default is one for each core."`
 	Failures int    `help:"Stop after this many seeds have failed." default:"1"`
+	Digests  bool   `help:"Print each seed's digest instead of the summary. A change that keeps behaviour keeps every digest."`
 }
 
 // A tally adds up the results of many seeds.
@@ -45,7 +46,11 @@ func (v *simVerb) Run(ctx context.Context) error {
 	began := time.Now()
 	reported := began
 	sim.RunMany(ctx, v.Seed, v.Seeds, parallel, func(r sim.Result) bool {
-		if t.add(r); r.Violation != nil {
+		t.add(r)
+		if v.Digests {
+			fmt.Printf("%d %016x\n", r.Seed, r.Digest)
+		}
+		if r.Violation != nil {
 			fmt.Printf("seed %d: %v\nTo see how: ledgerlab sim --seed %[1]d -v\n\n", r.Seed, r.Violation)
 		}
 		if time.Since(reported) > 30*time.Second {
@@ -54,8 +59,10 @@ func (v *simVerb) Run(ctx context.Context) error {
 		}
 		return t.failed < max(v.Failures, 1)
 	})
-	if err := t.print(time.Since(began)); err != nil {
-		return err
+	if !v.Digests {
+		if err := t.print(time.Since(began)); err != nil {
+			return err
+		}
 	}
 	if t.failed > 0 {
 		return fmt.Errorf("%d of %d seeds broke a promise", t.failed, t.seeds)
