@@ -101,7 +101,7 @@ linters:
           files:
             - "**/internal/**"
             - "**/client/*.go"
-            - "!**/internal/{server,lab,dev}/**"
+            - "!**/internal/{server,testing/lab,dev}/**"
             - "!$test"
           list-mode: lax
           deny:
@@ -111,14 +111,11 @@ linters:
           files:
             - $all
             - "!**/cmd/ledgerlab/**"
-            - "!**/internal/{lab,sim,memfault}/**"
+            - "!**/internal/testing/**"
             - "!$test"
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/lab, desc: faults belong to ledgerlab }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/sim, desc: faults belong to ledgerlab }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/memfault, desc: faults belong to ledgerlab }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs, desc: faults belong to ledgerlab }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/testing, desc: what only tests the product does not ship in it }
 
 issues:
   max-issues-per-linter: 0

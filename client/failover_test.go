@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 func TestClientsSpreadOverTheNearestSiteAndReturnToIt(t *testing.T) {

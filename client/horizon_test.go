@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 // paid returns a client of the first replica, and a transfer that it has committed.

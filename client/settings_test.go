@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 func TestAChangeOfSettingsWhoseAnswerIsLostIsMadeOnce(t *testing.T) {

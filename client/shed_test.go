@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 // A flock is calls of two transfers each, made at one moment. Every fourth ends with a retry.

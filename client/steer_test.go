@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 // busy returns a client of the first machine that has earned a spare.

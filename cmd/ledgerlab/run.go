@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/lab"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab"
 )
 
 // labVerbs are `run`, and the processes that it starts.

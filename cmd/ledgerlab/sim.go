@@ -13,7 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/sim"
+	"github.com/ledgerlog/ledgerlog/internal/testing/sim"
 )
 
 type simVerb struct {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": main}) }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/exchange"
-	"github.com/ledgerlog/ledgerlog/internal/lab/abuse"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/abuse"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 

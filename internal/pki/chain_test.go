@@ -6,7 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/lab/abuse"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/abuse"
 )
 
 // chainOf returns a holder's certificate and its issuers, up to and including the root.

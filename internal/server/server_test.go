@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 // The horizon must guard every id in the window, and still be good when a request arrives.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {

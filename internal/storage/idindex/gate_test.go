@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 // The proportions of 20 GB of history in the default memory.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 func TestRotCostsARunOnlyIfItStrikesOneGroupTwice(t *testing.T) {

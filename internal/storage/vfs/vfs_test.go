@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 // eachFS runs a test on both file systems. What the simulator proves holds for

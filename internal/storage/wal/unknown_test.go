@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )

@@ -88,7 +88,7 @@ func (t *runner) build(ctx context.Context, mutant string) error {
 	overlay := ""
 	if mutant != "" {
 		overlay = filepath.Join(dir, "overlay.json")
-		if err := goTool("run", "./scripts/mutants", "-write", dir, mutant); err != nil {
+		if err := goTool("run", "./internal/testing/mutants", "-write", dir, mutant); err != nil {
 			return err
 		}
 	}

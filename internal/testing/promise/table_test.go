@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/lab"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab"
 	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
 
@@ -26,7 +26,7 @@ func mustReadPlan(t *testing.T) *plan {
 
 // A mistake in a case would otherwise be found only during a long check.
 func TestEveryCaseCanBeRun(t *testing.T) {
-	mutants, _ := filepath.Glob(filepath.Join(root, "scripts/mutants/*.go"))
+	mutants, _ := filepath.Glob(filepath.Join(root, "internal/testing/mutants/*.go"))
 	for _, r := range mustReadPlan(t).runs() {
 		if r.Scenario != "" {
 			if _, err := lab.ReadScenario(filepath.Join(root, "scenarios", r.Scenario+".toml"), r.overrides()...); err != nil {

@@ -35,13 +35,13 @@ var mutants = []mutant{
 	{name: "resent-settings-are-called-lost", patches: []patch{{"storage/settings_change.go", `s.changes[changesSince] != id`, `s.changes[0] != id`}}},
 	{name: "serves-before-knowing-revocations", patches: []patch{{"replica/revocations.go", `r.applied() >= r.seatedAt && `, ``}}},
 	// Disk space.
-	{name: "primary-ignores-space", tests: []string{"./internal/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
-	{name: "full-follower-takes-entries", tests: []string{"./internal/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `r.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
-	{name: "no-ballast", tests: []string{"./internal/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
+	{name: "primary-ignores-space", tests: []string{"./internal/testing/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
+	{name: "full-follower-takes-entries", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `r.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
+	{name: "no-ballast", tests: []string{"./internal/testing/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
 	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/space.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
-	{name: "nothing-expires-without-writes", tests: []string{"./internal/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
-	{name: "full-replica-never-deletes", tests: []string{"./internal/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/space.go", `a.makeRoom()`, ``}}},
-	{name: "full-voter-keeps-its-vote", tests: []string{"./internal/sim", "-run=Powerless"}, patches: []patch{{"vsr/replica.go", "\tr.tickFullDisk()\n", ``}}},
+	{name: "nothing-expires-without-writes", tests: []string{"./internal/testing/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
+	{name: "full-replica-never-deletes", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/space.go", `a.makeRoom()`, ``}}},
+	{name: "full-voter-keeps-its-vote", tests: []string{"./internal/testing/sim", "-run=Powerless"}, patches: []patch{{"vsr/replica.go", "\tr.tickFullDisk()\n", ``}}},
 	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/space.go", "\t\ts.queue[0] = proposal{}\n", "\t\tif r.protocol.Accepting() { r.protocol.Propose(p.Kind, p.Body) }\n"}}},
 
 	// What must be on disk first.
@@ -70,10 +70,10 @@ var mutants = []mutant{
 		{"replica/front.go", `if r.divergence.repairing() {`, `if false {`},
 		{"replica/read.go", `if q.err == nil && !r.divergence.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
 	}},
-	{name: "read-spans-a-repair", tests: []string{"./internal/sim", "-run", "SpansARepair"}, patches: []patch{
+	{name: "read-spans-a-repair", tests: []string{"./internal/testing/sim", "-run", "SpansARepair"}, patches: []patch{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
 	}},
-	{name: "schedule-is-not-hashed", tests: []string{"./internal/sim", "-run", "CorruptSchedule"}, patches: []patch{
+	{name: "schedule-is-not-hashed", tests: []string{"./internal/testing/sim", "-run", "CorruptSchedule"}, patches: []patch{
 		{"storage/machine.go", "\tm.hashSchedule()\n", ""},
 	}},
 	{name: "rollback-keeps-the-index", tests: []string{"./internal/storage", "-run", "RollBack"}, patches: []patch{

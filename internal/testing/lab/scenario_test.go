@@ -14,7 +14,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/load"
 )
 
-func scenarioPath(name string) string { return filepath.Join("..", "..", "scenarios", name+".toml") }
+func scenarioPath(name string) string {
+	return filepath.Join("..", "..", "..", "scenarios", name+".toml")
+}
 
 func mustRead(t *testing.T, name string, overrides ...string) *Scenario {
 	t.Helper()

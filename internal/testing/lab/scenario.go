@@ -17,8 +17,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
 // A Scenario is one experiment: a cluster, a load, what is done to them, and

@@ -15,10 +15,10 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
 const clusterName = "lab"

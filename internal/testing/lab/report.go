@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
 // A Report is everything that a run found. Targets are expressions over its JSON form.

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 

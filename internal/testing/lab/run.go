@@ -28,9 +28,9 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
 	"github.com/ledgerlog/ledgerlog/internal/load"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
 // Options say where and how to run a scenario, and change nothing about it.

@@ -4,7 +4,7 @@ package lab
 
 import (
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 
 // resizeDisk gives a member's disk a size, which lasts through restarts and wipes. A size of

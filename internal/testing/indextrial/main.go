@@ -3,7 +3,7 @@
 // looks up and adds new ids, with 1% retries, while the oldest expire: first at a
 // steady rate in batches of 100, and then as fast as it can in batches of 1,000.
 //
-//	go run ./scripts/indextrial -dir /var/tmp -ids mixed -history 220e6
+//	go run ./internal/testing/indextrial -dir /var/tmp -ids mixed -history 220e6
 //
 // It fails if a retry is not found.
 package main

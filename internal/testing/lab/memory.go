@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/ledgerlog/ledgerlog/internal/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
 // A MemoryOrder corrupts a replica's memory. It is exported only because net/rpc insists.

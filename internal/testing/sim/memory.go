@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 

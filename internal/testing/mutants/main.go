@@ -1,7 +1,7 @@
 // Command mutants tests the simulator. It plants one bug at a time in temporary
 // copies of source files, and fails unless each is reported as a broken promise.
 //
-//	go run ./scripts/mutants [-both] [-seeds N] [NAME...]
+//	go run ./internal/testing/mutants [-both] [-seeds N] [NAME...]
 //
 // A mutant that only changes a script's output, or only crashes, is not caught:
 // an author who rewrites the output would never notice.
@@ -60,14 +60,14 @@ func run(ctx context.Context, names []string) error {
 	}
 	chosen := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool { return len(names) > 0 && !slices.Contains(names, m.name) })
 	if len(chosen) < len(names) {
-		return fmt.Errorf("not all of %q name mutants: see scripts/mutants/mutants.go", names)
+		return fmt.Errorf("not all of %q name mutants: see internal/testing/mutants/mutants.go", names)
 	}
 	if *write != "" {
 		_, err := chosen[0].writeOverlay(root, *write)
 		return err
 	}
 	// What fails without a mutant would seem to catch them all.
-	if out, err := exec.CommandContext(ctx, "go", "test", "./internal/sim").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, "go", "test", "./internal/testing/sim").CombinedOutput(); err != nil {
 		return fmt.Errorf("the simulator's tests must pass first, from the repository's root:\n%s", out)
 	}
 
@@ -104,7 +104,7 @@ func (m mutant) apply(root string) (map[string]string, error) {
 		}
 		text := cmp.Or(files[path], string(original))
 		if n := strings.Count(text, p.old); n != 1 {
-			return nil, fmt.Errorf("the patch no longer applies: %s has %q %d times; update scripts/mutants/mutants.go", p.file, p.old, n)
+			return nil, fmt.Errorf("the patch no longer applies: %s has %q %d times; update internal/testing/mutants/mutants.go", p.file, p.old, n)
 		}
 		files[path] = strings.Replace(text, p.old, p.new, 1)
 	}
@@ -134,7 +134,7 @@ func (m mutant) build(ctx context.Context, root, dir string) (binary string, err
 		return "", err
 	}
 	binary = filepath.Join(dir, "sim.test")
-	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "./internal/sim").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "./internal/testing/sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it no longer compiles:\n%s", out)
 	}
 	return binary, nil
@@ -160,7 +160,7 @@ func (m mutant) try(ctx context.Context, root string) (string, error) {
 	}
 	test := func(arguments ...string) string {
 		command := exec.CommandContext(ctx, binary, arguments...)
-		command.Dir = filepath.Join(root, "internal", "sim")
+		command.Dir = filepath.Join(root, "internal", "testing", "sim")
 		out, _ := command.CombinedOutput() // failure is the hope, and the output tells which kind
 		return string(out)
 	}

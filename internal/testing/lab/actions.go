@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
-	"github.com/ledgerlog/ledgerlog/internal/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
 // A need is something that the lab must arrange because a scenario uses an action.

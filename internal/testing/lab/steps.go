@@ -16,8 +16,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/load"
-	"github.com/ledgerlog/ledgerlog/internal/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
 // A Step waits, and then does one thing, or begins a phase, or both. Steps are

@@ -13,7 +13,7 @@ import (
 	"syscall"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
-	"github.com/ledgerlog/ledgerlog/internal/lab/faultfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 
 // wipe destroys a member's disk, and starts it on a blank one.
