@@ -57,7 +57,8 @@ func (b *backlog) observe(took time.Duration, wasted bool, now instant) (usual t
 	if turned {
 		b.turn(now)
 	}
-	if b.total, b.answers = b.total+took, b.answers+1; wasted {
+	b.total, b.answers = b.total+took, b.answers+1
+	if wasted {
 		b.wasted++
 	}
 

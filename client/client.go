@@ -131,7 +131,8 @@ func New(options Options) (*Client, error) {
 		retryBudget: firstRetryBudget,
 		wakeAt:      never,
 	}
-	if c.crowd, c.replicas = joinCrowd(options.Addresses); !options.InOrder {
+	c.crowd, c.replicas = joinCrowd(options.Addresses)
+	if !options.InOrder {
 		shuffle(c.replicas)
 	}
 	c.rerank()

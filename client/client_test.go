@@ -100,7 +100,8 @@ func TestALoneCallDoesNotLinger(t *testing.T) {
 		for range 20 {
 			start := time.Now()
 			_, err := c.Transfer(w.Context(), payment())
-			if w.must(err); time.Since(start) != w.machines[0].roundTrip {
+			w.must(err)
+			if time.Since(start) != w.machines[0].roundTrip {
 				w.Fatalf("it took %v", time.Since(start))
 			}
 		}
@@ -143,7 +144,8 @@ func TestRefusedOrUnknown(t *testing.T) {
 				time.AfterFunc(50*time.Millisecond, func() { m.Set(test.then) })
 				start := time.Now()
 				_, err := c.Transfer(w.within(time.Second), transfer)
-				if w.wantFailure(err, test.want); time.Since(start) > time.Second {
+				w.wantFailure(err, test.want)
+				if time.Since(start) > time.Second {
 					w.Errorf("it overran its deadline: %v", time.Since(start))
 				}
 				m.Set(apitest.Sound)
@@ -195,7 +197,8 @@ func TestEveryCallHasADeadline(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		w.machines[0].kill()
 		_, _, err := w.client(client.Options{}).Balance(context.Background(), client.NewID())
-		if w.wantFailure(err, client.ErrRefused, context.DeadlineExceeded); !strings.Contains(err.Error(), "connection refused") {
+		w.wantFailure(err, client.ErrRefused, context.DeadlineExceeded)
+		if !strings.Contains(err.Error(), "connection refused") {
 			w.Errorf("%q does not say what was wrong", err)
 		}
 	})
@@ -236,7 +239,8 @@ func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
 				start := time.Now()
 				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
 					if err != nil && start.Sub(began) > 3*time.Second {
-						if refused.Add(1); time.Since(start) > 10*time.Millisecond {
+						refused.Add(1)
+						if time.Since(start) > 10*time.Millisecond {
 							slowly.Add(1)
 						}
 					}

@@ -71,7 +71,8 @@ func (c *Client) tick() {
 		}
 	}
 	for _, b := range c.queue {
-		if next = min(next, b.deadline); b.notBefore > now {
+		next = min(next, b.deadline)
+		if b.notBefore > now {
 			next = min(next, b.notBefore)
 		}
 	}

@@ -61,7 +61,8 @@ func joinCrowd(addresses []string) (*crowd, []*replica) {
 func (all *crowd) leave() {
 	present.Lock()
 	defer present.Unlock()
-	if all.members--; all.members == 0 {
+	all.members--
+	if all.members == 0 {
 		present.crowd = nil
 	}
 }

@@ -95,7 +95,8 @@ func TestCallersThatHaveFallenBehindStillGetWorkDone(t *testing.T) {
 		// Calls are due twice as fast as this loop can make them. A refusal costs it nothing.
 		for began, due := time.Now(), time.Now(); time.Since(began) < 20*time.Second; due = due.Add(time.Millisecond) {
 			refused := ends.refused.Load()
-			if c.SubmitAsync(due.Add(time.Second), []client.Op{payment().Op()}, ends.count); ends.refused.Load() == refused {
+			c.SubmitAsync(due.Add(time.Second), []client.Op{payment().Op()}, ends.count)
+			if ends.refused.Load() == refused {
 				time.Sleep(2 * time.Millisecond)
 			}
 		}

@@ -39,7 +39,8 @@ func newDialQueues() (queues [troubles]*dialQueue) {
 // enter waits for a turn. If it is the first, hope is when a sound replica will have answered.
 func (q *dialQueue) enter(ctx context.Context, hope instant) error {
 	q.mu.Lock()
-	if q.length++; q.length == 1 {
+	q.length++
+	if q.length == 1 {
 		q.hope = hope
 	}
 	q.mu.Unlock()
@@ -56,7 +57,8 @@ func (q *dialQueue) enter(ctx context.Context, hope instant) error {
 func (q *dialQueue) leave(succeeded, failed bool, now instant) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.length--; succeeded {
+	q.length--
+	if succeeded {
 		q.hope = now.add(maxStagger)
 	}
 	switch waiting := q.length >= q.width; {

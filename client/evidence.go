@@ -187,7 +187,8 @@ func (p *probe) request() (pb.Verb, []byte) {
 }
 
 func (p *probe) end(succeeded bool, now instant) {
-	if p.out, p.failed = false, !succeeded; succeeded && now.since(p.sent) <= p.waited {
+	p.out, p.failed = false, !succeeded
+	if succeeded && now.since(p.sent) <= p.waited {
 		p.overtook = now
 	}
 }

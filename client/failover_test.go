@@ -56,7 +56,8 @@ func TestAReplicaThatWasDownAtFirstIsFound(t *testing.T) {
 		w.machines[1].kill()
 		c := w.connected(client.Options{})
 		w.machines[1].start()
-		if time.Sleep(5 * time.Second); c.Address() != w.machines[1].address {
+		time.Sleep(5 * time.Second)
+		if c.Address() != w.machines[1].address {
 			w.Errorf("it still uses %s", c.Address())
 		}
 	})
@@ -83,7 +84,8 @@ func (w *world) stream(c *client.Client, d time.Duration) *stream {
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if s.slowest = max(s.slowest, time.Since(start)); receipts[0].Duplicate {
+			s.slowest = max(s.slowest, time.Since(start))
+			if receipts[0].Duplicate {
 				s.duplicates++
 			}
 		})
@@ -134,7 +136,8 @@ func TestDrainingLosesNothingAndRepeatsNothing(t *testing.T) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		time.AfterFunc(100*time.Millisecond, func() {
 			ctx := w.within(time.Second)
-			if m.server.Drain(ctx); ctx.Err() != nil {
+			m.server.Drain(ctx)
+			if ctx.Err() != nil {
 				w.Error("the client did not leave")
 			}
 			m.kill()
@@ -206,7 +209,8 @@ func TestVerdictsHoldUnderRandomFaults(t *testing.T) {
 			}
 		})
 	}
-	if t.Logf("%d acknowledged, %d refused, %d unknown", acknowledged, refused, unknown); min(acknowledged, refused, unknown) < 1000 {
+	t.Logf("%d acknowledged, %d refused, %d unknown", acknowledged, refused, unknown)
+	if min(acknowledged, refused, unknown) < 1000 {
 		t.Error("the faults did not bring about every kind of verdict")
 	}
 }
@@ -233,7 +237,8 @@ func (w *world) callAtRandom(c *client.Client, random *rand.Rand, until <-chan s
 		verdicts = append(verdicts, v)
 		calls.Add(1)
 		done := func(receipts []client.Receipt, err error) {
-			if v.err, v.calls, v.late = err, v.calls+1, time.Since(deadline); err == nil {
+			v.err, v.calls, v.late = err, v.calls+1, time.Since(deadline)
+			if err == nil {
 				v.position = receipts[len(ops)-1].Position
 			}
 			calls.Done()
@@ -280,7 +285,8 @@ func TestACrowdOfClientsTakesTurnsToDial(t *testing.T) {
 		m.mu.Lock()
 		dialled := len(m.wires)
 		m.mu.Unlock()
-		if m.thaw(); dialled != 16 {
+		m.thaw()
+		if dialled != 16 {
 			w.Errorf("%d dialled at once", dialled)
 		}
 		for _, c := range clients {

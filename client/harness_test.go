@@ -177,7 +177,8 @@ func (m *machine) dial() (net.Conn, error) {
 	time.Sleep(m.roundTrip)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.dialled++; m.server == nil {
+	m.dialled++
+	if m.server == nil {
 		return nil, errors.New("connection refused")
 	}
 	theirs, near := net.Pipe()

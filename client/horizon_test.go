@@ -22,7 +22,8 @@ func TestACopyLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 		c, transfer := paid(w)
 		w.machines[0].Set(apitest.Hung)
 		receipt, err := c.Transfer(w.Context(), transfer)
-		if w.must(err); !receipt.Duplicate {
+		w.must(err)
+		if !receipt.Duplicate {
 			w.Fatalf("got %+v, want a duplicate", receipt)
 		}
 		w.log.Expire(1)
@@ -38,7 +39,8 @@ func TestAReceiptThatACopyCouldOverturnIsWithheld(t *testing.T) {
 		c, transfer := paid(w)
 		w.log.Doom(1)
 		receipt, err := c.Transfer(w.Context(), transfer)
-		if w.must(err); !receipt.Duplicate {
+		w.must(err)
+		if !receipt.Duplicate {
 			w.Fatalf("with no copy astray, got %+v, want a duplicate", receipt)
 		}
 		w.machines[0].Set(apitest.Hung)
@@ -58,7 +60,8 @@ func TestACallThatOutlivesHistoryDoesNotRunTwice(t *testing.T) {
 			w.machines[0].Set(apitest.Sound)
 		})
 		_, err := c.Transfer(w.Context(), transfer)
-		if w.wantFailure(err, client.ErrUnknown); w.position(transfer.ID) != 1 {
+		w.wantFailure(err, client.ErrUnknown)
+		if w.position(transfer.ID) != 1 {
 			w.Errorf("it ran again, at position %d", w.position(transfer.ID))
 		}
 	})
@@ -70,7 +73,8 @@ func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
 		w.log.Expire(1)
 		began := time.Now()
 		_, err := c.Transfer(w.Context(), payment())
-		if w.must(err); time.Since(began) > 2*time.Millisecond {
+		w.must(err)
+		if time.Since(began) > 2*time.Millisecond {
 			w.Errorf("it took %v, want two round trips", time.Since(began))
 		}
 	})
@@ -102,7 +106,8 @@ func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
 		w.machines[0].freeze()
 		time.AfterFunc(30*time.Millisecond, w.machines[0].thaw)
 		receipt, err := c.Transfer(w.Context(), transfer)
-		if w.must(err); !receipt.Duplicate || receipt.Position != 1 || c.Address() != w.machines[1].address {
+		w.must(err)
+		if !receipt.Duplicate || receipt.Position != 1 || c.Address() != w.machines[1].address {
 			w.Errorf("got %+v from %s, want the first receipt from the spare", receipt, c.Address())
 		}
 	})
@@ -120,7 +125,8 @@ func TestAReceiptThatACopyDidOverturnIsWithheld(t *testing.T) {
 			w.machines[0].thaw()
 		})
 		_, err := c.Transfer(w.Context(), transfer)
-		if w.wantFailure(err, client.ErrUnknown); w.position(transfer.ID) == 1 {
+		w.wantFailure(err, client.ErrUnknown)
+		if w.position(transfer.ID) == 1 {
 			w.Error("the copy did not run")
 		}
 	})

@@ -79,7 +79,8 @@ func (c *Client) kickLink(l *link) {
 	}
 	now := c.now()
 	if l.pingDue || l.probe.due || l == c.link && l.ready && slices.ContainsFunc(c.queue, func(b *batch) bool { return c.wants(l, b, now) }) {
-		if l.writing = true; l.parked {
+		l.writing = true
+		if l.parked {
 			l.wake <- struct{}{}
 		} else {
 			l.called = now
@@ -99,7 +100,8 @@ func (c *Client) ping(l *link, now instant) {
 func (c *Client) writeRequests(l *link) {
 	for stay := true; stay; {
 		var wrote bool
-		if wrote, stay = c.writeOnce(l); stay && !wrote {
+		wrote, stay = c.writeOnce(l)
+		if stay && !wrote {
 			_, stay = <-l.wake
 		}
 	}
@@ -159,7 +161,8 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 		c.seal(b)
 		c.sequence++
 		b.window = window{min(l.window.horizon, b.strays.limit()), l.window.next}
-		if b.divided = c.throttles[b.verb].overloaded(now) && b.divisible(); b.divided {
+		b.divided = c.throttles[b.verb].overloaded(now) && b.divisible()
+		if b.divided {
 			l.request.Calls = b.beginnings()
 		}
 		frame(c.sequence, b.verb, b.payload, b.window.horizon)
@@ -252,7 +255,8 @@ func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer,
 	l.owed[b.verb].batches--
 	l.owed[b.verb].items -= b.count
 	if f != nil {
-		if *decoded = (answer{failure: c.setback(l, b, f, now)}); decoded.failure == nil {
+		*decoded = (answer{failure: c.setback(l, b, f, now)})
+		if decoded.failure == nil {
 			b = nil
 		}
 		return b, nil
@@ -289,7 +293,8 @@ func (c *Client) note(l *link, standing *pb.Standing, now instant) {
 	if ready == l.ready {
 		return
 	}
-	if l.ready, l.failed, l.changed = ready, 0, now; !ready && l != c.spare {
+	l.ready, l.failed, l.changed = ready, 0, now
+	if !ready && l != c.spare {
 		c.obstacle = notReady(l.replica.address, standing)
 	}
 	c.hasten()
@@ -336,7 +341,8 @@ func (c *Client) drop(l *link) {
 		b.strays.add(b.window, l.sequels[tag])
 		c.requeue(b)
 	}
-	if l.flights = nil; len(l.sequels) == 0 {
+	l.flights = nil
+	if len(l.sequels) == 0 {
 		hangUp()
 	}
 	if l == c.link {
@@ -352,7 +358,8 @@ func (l *link) overhear(response *pb.ExchangeResponse) {
 	if s := l.sequels[response.GetTag()]; s != nil {
 		s.hear(response)
 	}
-	if delete(l.sequels, response.GetTag()); len(l.sequels) == 0 {
+	delete(l.sequels, response.GetTag())
+	if len(l.sequels) == 0 {
 		l.hangUp()
 	}
 }

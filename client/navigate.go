@@ -154,7 +154,8 @@ func (c *Client) court(ctx context.Context, r *replica, why trouble, won chan<- 
 		if ctx.Err() != nil {
 			return
 		}
-		if c.report(r, err); stumbled != nil {
+		c.report(r, err)
+		if stumbled != nil {
 			stumbled <- struct{}{}
 			stumbled = nil
 		}
@@ -230,7 +231,8 @@ func (c *Client) checkLog(address string, standing *pb.Standing) error {
 func (c *Client) report(r *replica, err error) {
 	var failed failures
 	c.mu.Lock()
-	if r.excuse = err; c.link == nil {
+	r.excuse = err
+	if c.link == nil {
 		c.obstacle = err
 		// What a replica said tells more than a failure to reach another.
 		if i := slices.IndexFunc(c.replicas, (*replica).spoke); i >= 0 {

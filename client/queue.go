@@ -138,7 +138,8 @@ func (c *Client) explain(b *batch, cause error) error {
 func (c *Client) sweep(now instant, failed failures) failures {
 	c.queue = slices.DeleteFunc(c.queue, func(b *batch) bool {
 		failed = c.expire(b, now, failed)
-		if c.vacate(b.verb, b.compact()); b.count > 0 {
+		c.vacate(b.verb, b.compact())
+		if b.count > 0 {
 			return false
 		}
 		c.finish(b)
@@ -156,7 +157,8 @@ func (c *Client) finish(b *batch) {
 
 // vacate makes room for more calls.
 func (c *Client) vacate(verb pb.Verb, count int) {
-	if c.pending[verb] -= count; count > 0 && c.shutUntil[verb].Load() != 0 {
+	c.pending[verb] -= count
+	if count > 0 && c.shutUntil[verb].Load() != 0 {
 		c.shutUntil[verb].Store(0)
 	}
 }

@@ -20,7 +20,8 @@ type flock struct {
 func (w *world) newFlock(c *client.Client) *flock {
 	f := &flock{calls: make([][]client.Op, 200), errs: make([]error, 200)}
 	for i := range f.calls {
-		if f.calls[i] = []client.Op{payment().Op(), payment().Op()}; i%4 == 0 {
+		f.calls[i] = []client.Op{payment().Op(), payment().Op()}
+		if i%4 == 0 {
 			_, err := c.Submit(w.Context(), f.calls[i][1:])
 			w.must(err)
 		}
@@ -33,7 +34,8 @@ func (f *flock) send(w *world, c *client.Client) {
 		f.ended.Add(1)
 		c.SubmitAsync(time.Time{}, ops, func(receipts []client.Receipt, err error) {
 			defer f.ended.Done()
-			if f.errs[i] = err; err == nil && receipts[0].Position != w.position(ops[0].ID) {
+			f.errs[i] = err
+			if err == nil && receipts[0].Position != w.position(ops[0].ID) {
 				w.Errorf("call %d has another's receipt, %+v", i, receipts[0])
 			}
 		})
@@ -69,12 +71,14 @@ func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
 		c := w.connected(client.Options{})
 		calm, strained := w.newFlock(c), w.newFlock(c)
 		w.machines[0].Set(apitest.Picky)
-		if calm.send(w, c); calm.refused(w) > 0 {
+		calm.send(w, c)
+		if calm.refused(w) > 0 {
 			w.Error("calls were refused with no overload")
 		}
 		w.overload(c)
 		w.machines[0].Set(apitest.Picky)
-		if strained.send(w, c); strained.refused(w) < 25 {
+		strained.send(w, c)
+		if strained.refused(w) < 25 {
 			w.Errorf("only %d of the retries were refused", strained.refused(w))
 		}
 	})
@@ -88,7 +92,8 @@ func TestABatchInDoubtGoesWhole(t *testing.T) {
 		w.machines[0].Set(apitest.Forgetful)
 		f.send(w, c)
 		time.Sleep(20 * time.Millisecond)
-		if w.machines[0].Set(apitest.Picky); f.refused(w) > 0 {
+		w.machines[0].Set(apitest.Picky)
+		if f.refused(w) > 0 {
 			w.Error("calls that had committed were refused")
 		}
 	})
@@ -136,7 +141,8 @@ func TestBehindALastingBacklogEvenTheFirstRefusalIsPrompt(t *testing.T) {
 		w.machines[0].Set(apitest.Overloaded)
 		began := time.Now()
 		_, err := c.Transfer(w.Context(), payment())
-		if w.wantFailure(err, client.ErrOverloaded); time.Since(began) > 10*time.Millisecond {
+		w.wantFailure(err, client.ErrOverloaded)
+		if time.Since(began) > 10*time.Millisecond {
 			w.Errorf("it took %v", time.Since(began))
 		}
 	})
@@ -152,7 +158,8 @@ func TestUnderOverloadABatchInDoubtDoesNotSitOutTheBacklog(t *testing.T) {
 		time.AfterFunc(450*time.Millisecond, func() { m.Set(apitest.Sound) })
 		began := time.Now()
 		_, err := c.Transfer(w.Context(), payment())
-		if w.must(err); time.Since(began) > 650*time.Millisecond {
+		w.must(err)
+		if time.Since(began) > 650*time.Millisecond {
 			w.Errorf("it took %v", time.Since(began))
 		}
 	})

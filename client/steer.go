@@ -53,10 +53,12 @@ func (c *Client) countAnswer(now instant) {
 	if now.since(t.since) > sparePeriod {
 		t.answers, t.since = 0, now
 	}
-	if t.answers++; t.answers != busyAnswers || len(c.replicas) == 1 {
+	t.answers++
+	if t.answers != busyAnswers || len(c.replicas) == 1 {
 		return
 	}
-	if t.until = now.add(abandonAfter); !t.busy && c.crowd.spares.TryAcquire(1) {
+	t.until = now.add(abandonAfter)
+	if !t.busy && c.crowd.spares.TryAcquire(1) {
 		t.busy = true
 		c.wakeBy(now)
 	}
@@ -80,7 +82,8 @@ func (c *Client) steer(now instant) {
 	next := c.checkSpare(now)
 	if c.spare != nil {
 		before := c.link
-		if next = min(next, c.weigh(now)); c.link != before {
+		next = min(next, c.weigh(now))
+		if c.link != before {
 			c.steer(now)
 			return
 		}
@@ -141,7 +144,8 @@ func (c *Client) weigh(now instant) (next instant) {
 		return now.add(slack)
 	case planned || l == nil:
 	case certain:
-		if l.replica.shun(now); c.trouble != unwilling {
+		l.replica.shun(now)
+		if c.trouble != unwilling {
 			c.drop(l)
 		}
 	case c.payForHaste(l):
@@ -187,10 +191,12 @@ func (c *Client) move(now instant) {
 	c.hasten()
 	c.announce()
 
-	if c.moves++; now.since(c.nextMove) > time.Second {
+	c.moves++
+	if now.since(c.nextMove) > time.Second {
 		c.moves = 0
 	}
-	if c.nextMove = now; c.moves > 1 {
+	c.nextMove = now
+	if c.moves > 1 {
 		c.nextMove = now.add(backoff(c.moves-2, firstDialDelay, maxDialDelay))
 	}
 }

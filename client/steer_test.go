@@ -145,7 +145,8 @@ func TestAFalseAlarmIsSoonUndone(t *testing.T) {
 		for range 5 {
 			w.machines[0].freeze()
 			time.AfterFunc(50*time.Millisecond, w.machines[0].thaw)
-			if w.stream(c, 500*time.Millisecond); c.Address() != w.machines[0].address {
+			w.stream(c, 500*time.Millisecond)
+			if c.Address() != w.machines[0].address {
 				w.Fatal("the client has not come back")
 			}
 			w.stream(c, 2*time.Second)
@@ -175,7 +176,8 @@ func TestOnlyABusyClientKeepsASpare(t *testing.T) {
 		if other.dials() != 0 {
 			w.Fatal("a quiet client has dialled a second replica")
 		}
-		if w.stream(c, 5*time.Second); other.dials() != 1 {
+		w.stream(c, 5*time.Second)
+		if other.dials() != 1 {
 			w.Fatalf("a busy client has dialled a second replica %d times", other.dials())
 		}
 		time.Sleep(time.Minute)
@@ -191,7 +193,8 @@ func TestASpareDoesNotHoldUpADrain(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		w.busy()
 		ctx := w.within(100 * time.Millisecond)
-		if w.machines[1].server.Drain(ctx); ctx.Err() != nil {
+		w.machines[1].server.Drain(ctx)
+		if ctx.Err() != nil {
 			w.Error("the client did not let go")
 		}
 	})
@@ -257,7 +260,8 @@ func TestAClientThatHasMadeNoCallFollowsTheNewsToo(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c := w.connected(client.Options{InOrder: true})
 		w.machines[0].Set(apitest.Hampered)
-		if time.Sleep(time.Second); c.Address() != w.machines[1].address {
+		time.Sleep(time.Second)
+		if c.Address() != w.machines[1].address {
 			w.Errorf("it still uses %s", c.Address())
 		}
 	})

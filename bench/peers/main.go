@@ -93,7 +93,8 @@ func run() error {
 		}
 		results = append(results, r)
 	}
-	if log.SetPrefix(""); len(results) == 0 {
+	log.SetPrefix("")
+	if len(results) == 0 {
 		return fmt.Errorf("no system is named in %q", *only)
 	}
 	printTable(os.Stdout, results)

@@ -180,7 +180,8 @@ func (r *result) measureFailover(ctx context.Context, c *cluster) error {
 			return err
 		}
 		gap, err := gapAround(ctx, p, func() { c.kill(leader) })
-		if p.close(); err != nil {
+		p.close()
+		if err != nil {
 			return err
 		}
 		log.Printf("killed replica %d: gap %s ms", leader, ms(gap))
@@ -210,14 +211,16 @@ func gapAround(ctx context.Context, p pool, fault func()) (gap time.Duration, er
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if gap, last = max(gap, time.Since(last)), time.Now(); late {
+			gap, last = max(gap, time.Since(last)), time.Now()
+			if late {
 				after.Add(1)
 			}
 		})
 		return after.Load() < enoughAfter && n < limit && ctx.Err() == nil
 	})
 	cancel()
-	if sent.Wait(); after.Load() < enoughAfter {
+	sent.Wait()
+	if after.Load() < enoughAfter {
 		return 0, errors.New("commits did not resume within 20 s")
 	}
 	return gap, nil

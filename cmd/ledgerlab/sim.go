@@ -84,7 +84,8 @@ func (v *simVerb) traceOne() error {
 }
 
 func (t *tally) add(r sim.Result) {
-	if t.seeds++; r.Violation != nil {
+	t.seeds++
+	if r.Violation != nil {
 		t.failed++
 	}
 	t.sizes[r.Replicas]++

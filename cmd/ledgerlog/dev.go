@@ -43,7 +43,8 @@ func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {
 	}
 	defer c.Close()
 	err = cluster.AwaitReady(ctx, c)
-	if c.Close(); ctx.Err() != nil {
+	c.Close()
+	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -58,7 +58,8 @@ func (t *target) resolve(role pki.Role) error {
 		if err != nil {
 			return err
 		}
-		if t.Certs = cmp.Or(t.Certs, cluster.Certs); len(t.Address) == 0 {
+		t.Certs = cmp.Or(t.Certs, cluster.Certs)
+		if len(t.Address) == 0 {
 			t.Address = cluster.ClientAddresses()
 		}
 	}

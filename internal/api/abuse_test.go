@@ -74,7 +74,8 @@ func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
 				before := heldBytes()
 				d.attack(attack, config, connections)
 				held := heldBytes() - before
-				if t.Logf("%d KiB a connection", held/connections>>10); held > bound {
+				t.Logf("%d KiB a connection", held/connections>>10)
+				if held > bound {
 					t.Errorf("the server holds %d KiB, and may hold %d", held>>10, bound>>10)
 				}
 				d.expectService()

@@ -74,7 +74,8 @@ func (t *tab) close() {
 	t.writeOff()
 	t.budget.mu.Lock()
 	defer t.budget.mu.Unlock()
-	if delete(t.account.tabs, t); len(t.account.tabs) == 0 {
+	delete(t.account.tabs, t)
+	if len(t.account.tabs) == 0 {
 		delete(t.budget.accounts, t.account.name)
 	}
 }

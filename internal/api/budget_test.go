@@ -111,7 +111,8 @@ func TestAHoarderIsBoundedAndCostsOthersNothing(t *testing.T) {
 				}
 			}
 			held := liveHeap() - before
-			if t.Logf("the heap has grown by %d MiB", held>>20); held > 2*limit {
+			t.Logf("the heap has grown by %d MiB", held>>20)
+			if held > 2*limit {
 				t.Errorf("that is far beyond the limit of %d MiB", limit>>20)
 			}
 

@@ -142,7 +142,8 @@ func BenchmarkSingleCalls(b *testing.B) {
 	c, underWay := d.client(config), make(chan struct{}, 1000)
 	ops := []client.Op{client.Transfer{ID: client.NewID(), Debit: client.NewID(), Credit: client.NewID(), Amount: 1, Memo: make([]byte, 32)}.Op()}
 	done := func(_ []client.Receipt, err error) {
-		if <-underWay; err != nil {
+		<-underWay
+		if err != nil {
 			b.Error(err)
 		}
 	}

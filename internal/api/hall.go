@@ -46,7 +46,8 @@ func newHall(seats int) *hall {
 func (h *hall) enter(g *guest) (ousted *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.lobby.add(g); h.lobby.count+h.seated.count > h.seats+lobbyPlaces {
+	h.lobby.add(g)
+	if h.lobby.count+h.seated.count > h.seats+lobbyPlaces {
 		ousted = h.lobby.largest().Front().Value.(*guest)
 		ousted.place.vacate()
 	}
@@ -115,7 +116,8 @@ func (p *place) vacate() bool {
 		return false
 	}
 	guests := r.byHolder[p.holder]
-	if guests.Remove(p.entry); guests.Len() == 0 {
+	guests.Remove(p.entry)
+	if guests.Len() == 0 {
 		delete(r.byHolder, p.holder)
 	}
 	r.count--

@@ -114,7 +114,8 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	tail, err := d.grpc(leaked).Tail(ctx, connect.NewRequest(&pb.TailRequest{}))
-	if d.must(err); countAlive(theirs) != 2 || !tail.Receive() {
+	d.must(err)
+	if countAlive(theirs) != 2 || !tail.Receive() {
 		t.Fatal("the certificate was never good")
 	}
 
@@ -123,7 +124,8 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 	latest, err := pki.ReadCertificate(d.certs, "write")
 	d.must(err)
 	d.own.Enforce(pki.Revocations{"write": pki.CutoffAfter(latest)})
-	if d.replica.Log.Commit(transfers(1, 0)); countAlive(theirs) > 0 || tail.Receive() || !alive(bystander) {
+	d.replica.Log.Commit(transfers(1, 0))
+	if countAlive(theirs) > 0 || tail.Receive() || !alive(bystander) {
 		t.Error("the wrong connections are open")
 	}
 	for way, attempt := range attempts[pki.RoleWrite] {

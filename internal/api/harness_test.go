@@ -113,7 +113,8 @@ func (d *door) bare() bare { return d.bareWith(nil) }
 
 func (d *door) bareWith(config *tls.Config) bare {
 	conn, err := net.Dial("tcp", d.address)
-	if d.must(err); config != nil {
+	d.must(err)
+	if config != nil {
 		conn = tls.Client(conn, config)
 	}
 	d.Cleanup(func() { conn.Close() })

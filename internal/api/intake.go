@@ -78,12 +78,14 @@ func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
 				return failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly")
 			}
 			// Decoding will make a copy.
-			if body = slices.Grow(body, max(had, 512)); !t.Take(2 * (cap(body) - had)) {
+			body = slices.Grow(body, max(had, 512))
+			if !t.Take(2 * (cap(body) - had)) {
 				return failf(pb.Reason_REASON_OVERLOADED, "%v", errCutOff)
 			}
 		}
 		n, err := r.Body.Read(body[len(body):cap(body)])
-		switch body = body[:len(body)+n]; {
+		body = body[:len(body)+n]
+		switch {
 		case len(body) > maxBodyBytes:
 			return failf(pb.Reason_REASON_INVALID, "the request is over %d bytes: send smaller batches", maxMessageBytes)
 		case err == io.EOF:

@@ -111,7 +111,8 @@ func TestTailOverGRPC(t *testing.T) {
 			if record.GetPosition() != next {
 				t.Fatalf("got position %d, want %d", record.GetPosition(), next)
 			}
-			switch next++; next {
+			next++
+			switch next {
 			case 201:
 				d.replica.Log.Commit(transfers(100, 0))
 			case 301:

@@ -90,7 +90,8 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 func (s *session) handle(request *pb.ExchangeRequest) {
 	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
 	payload := request.GetPayload()
-	if r.failure = s.check(request); r.failure == nil {
+	r.failure = s.check(request)
+	if r.failure == nil {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
@@ -225,7 +226,8 @@ func (s *session) postLocked(r reply) {
 	if s.dead {
 		return
 	}
-	if s.outbox = append(s.outbox, r); !s.writing {
+	s.outbox = append(s.outbox, r)
+	if !s.writing {
 		s.writing = true
 		s.server.writers.write(s)
 	}
@@ -252,7 +254,8 @@ func (s *session) write() {
 		cost, err := s.send(replies)
 		clear(replies)
 		s.mu.Lock()
-		if s.held, s.rounds = s.held-cost, 0; cap(replies) <= 256 {
+		s.held, s.rounds = s.held-cost, 0
+		if cap(replies) <= 256 {
 			s.spare = replies[:0]
 		}
 		if err != nil {

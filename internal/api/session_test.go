@@ -126,7 +126,8 @@ func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 		go d.server.Close(ctx)
 		for {
 			answer, err := e.Receive()
-			if d.must(err); answer.GetTag() == 1 {
+			d.must(err)
+			if answer.GetTag() == 1 {
 				return
 			}
 			d.replica.Set(apitest.Sound) // now that it has announced its leaving

@@ -74,7 +74,8 @@ func (w *way) move(p []byte) (int, error) {
 		w.turns <- struct{}{}
 		w.bytes, w.tried = p, false
 		err := w.await(w.try)
-		if w.bytes = nil; !w.tried {
+		w.bytes = nil
+		if !w.tried {
 			<-w.turns
 		}
 		switch {

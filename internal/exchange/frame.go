@@ -121,11 +121,13 @@ func (r *Reader) readLarge(total int, use func([]byte) error) error {
 		buffer.Grow(min(total-have, max(have, r.in.Size())))
 		room := buffer.Bytes
 		more := cap(room) - taken
-		if taken += more; !r.Meter.Take(more) {
+		taken += more
+		if !r.Meter.Take(more) {
 			return &FrameError{"there is no memory for this message"}
 		}
 		n, err := io.ReadFull(r.in, room[have:min(total, cap(room))])
-		if buffer.Bytes = room[:have+n]; err != nil {
+		buffer.Bytes = room[:have+n]
+		if err != nil {
 			return err
 		}
 	}

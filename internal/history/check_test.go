@@ -83,7 +83,8 @@ func batch(s *story, old bool, ran ...int) []Call {
 		s.log, s.ending.ReadAt, calls[i] = append(s.log, record), record.Position, toldOf(record)
 		calls[i].Sent, calls[i].Done, calls[i].Duplicate, calls[i].Follows = at(storyCalls), at(storyCalls+1), false, i > 0
 	}
-	if s.calls = append(s.calls, calls...); old {
+	s.calls = append(s.calls, calls...)
+	if old {
 		s.meta.Retention.Bytes = 10_000
 		s.expire(100)
 	}

@@ -91,11 +91,13 @@ func (c *checker) judgeBatches() error {
 				after = highestNew
 			}
 			if position != 0 && after != 0 {
-				if w.checked[batchesKeepOrder]++; position <= after {
+				w.checked[batchesKeepOrder]++
+				if position <= after {
 					c.fail(batchesKeepOrder, "a batch sent at %s ran %s at position %d, but an earlier operation at %d", c.when(call.Sent), c.name(call.Subject), position, after)
 				}
 			}
-			if highest = max(highest, position); c.reruns[call.Subject] == nil || c.reruns[call.Subject][0] == position {
+			highest = max(highest, position)
+			if c.reruns[call.Subject] == nil || c.reruns[call.Subject][0] == position {
 				highestNew = max(highestNew, position)
 			}
 		})

@@ -45,7 +45,8 @@ func TestIDsAreUUIDs(t *testing.T) {
 	var latest ID
 	for n := range uint64(100_000) {
 		id := script.ID(n)
-		if versions[id[6]>>4]++; id[8]>>6 != 0b10 {
+		versions[id[6]>>4]++
+		if id[8]>>6 != 0b10 {
 			t.Fatalf("%x has the wrong variant", id)
 		}
 		if id[6]>>4 == 7 {
@@ -107,8 +108,10 @@ func FuzzCodec(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var call, again Call
 		r := wire.NewReader(data)
-		if readCall(r, &call, &Call{}); r.Err() == nil {
-			if readCall(wire.NewReader(appendCall(nil, &call, &Call{})), &again, &Call{}); again != call {
+		readCall(r, &call, &Call{})
+		if r.Err() == nil {
+			readCall(wire.NewReader(appendCall(nil, &call, &Call{})), &again, &Call{})
+			if again != call {
 				t.Fatalf("%+v came back as %+v", call, again)
 			}
 		}
@@ -135,7 +138,8 @@ func TestAnAdoptedAnchorSetsTheClock(t *testing.T) {
 	earlier.Adopt()
 	before, now, after := machineClock(), Now(), machineClock()
 	const slack = int64(time.Millisecond)
-	if now -= int64(earlier); now < before-slack || now > after+slack || ClockAnchor() != earlier {
+	now -= int64(earlier)
+	if now < before-slack || now > after+slack || ClockAnchor() != earlier {
 		t.Errorf("the clock reads %d between %d and %d", now, before, after)
 	}
 }

@@ -14,7 +14,8 @@ func (g group) has(slot int) bool { return g&only(slot) != 0 }
 func (g group) size() int         { return bits.OnesCount16(uint16(g)) }
 
 func (g *group) set(slot int, in bool) {
-	if *g &^= only(slot); in {
+	*g &^= only(slot)
+	if in {
 		*g |= only(slot)
 	}
 }
@@ -46,7 +47,8 @@ func (c *checker) eras() []era {
 	var eras []era
 	var now era
 	for _, e := range changes {
-		if now.to = e.Time; now.to > now.from {
+		now.to = e.Time
+		if now.to > now.from {
 			eras = append(eras, now)
 		}
 		now.from = e.Time

@@ -107,7 +107,8 @@ func decode[T any](d *decoder, b block, item *T, read func(*wire.Reader, *T), vi
 		return err
 	}
 	for r := wire.NewReader(payload); r.Len() > 0; visit(item) {
-		if read(r, item); r.Err() != nil {
+		read(r, item)
+		if r.Err() != nil {
 			return b.damaged()
 		}
 	}

@@ -12,7 +12,8 @@ func TestOnlyTheLogTakesAbridgedTransfers(t *testing.T) {
 	short := d.Abridge(full)
 	var op Op
 	named, _, err := DecodeLogged(short, &op)
-	if d.Spell(&op, named); err != nil || !op.Equal(want) || len(short) > len(full)-AbridgedBytes {
+	d.Spell(&op, named)
+	if err != nil || !op.Equal(want) || len(short) > len(full)-AbridgedBytes {
 		t.Errorf("%d bytes became %d, and then %+v (%v)", len(full), len(short), op, err)
 	}
 	if count, _ := CountLogged(append(short, full...)); count != 2 {

@@ -109,7 +109,8 @@ func (a *Accounts) Execute(op *Op, route *Route) Outcome {
 	}
 	oneCurrency := true
 	if !route.Known() {
-		if route.Parties = (Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}); route.Known() {
+		route.Parties = (Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)})
+		if route.Known() {
 			*route, oneCurrency = a.directory.route(route.Parties)
 		}
 	}

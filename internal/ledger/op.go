@@ -166,7 +166,8 @@ func (op *Op) decodeTransfer(b []byte) (rest []byte, ok bool) {
 func (op *Op) decodeTail(b []byte) (rest []byte, ok bool) {
 	amount, rest, _ := uvarint(b)
 	size, rest, ok := uvarint(rest)
-	if op.Amount = int64(amount); !ok || op.Amount <= 0 || size > uint64(min(len(rest), MaxMemoBytes)) {
+	op.Amount = int64(amount)
+	if !ok || op.Amount <= 0 || size > uint64(min(len(rest), MaxMemoBytes)) {
 		return nil, false
 	}
 	if size > 0 {

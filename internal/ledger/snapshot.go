@@ -40,7 +40,8 @@ func (s *Snapshot) Release() {
 // unshare makes a page of balances safe to write.
 func (a *Accounts) unshare(page uint32) {
 	a.shared[page] = false
-	if a.reclaim(); len(a.snapshots) == 0 {
+	a.reclaim()
+	if len(a.snapshots) == 0 {
 		return
 	}
 	if len(a.spare) == 0 {

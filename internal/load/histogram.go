@@ -62,7 +62,8 @@ func (h *Histogram) milliseconds(quantile float64) float64 {
 	}
 	rank := int64(math.Ceil(quantile * float64(total)))
 	for i, n := range h.Counts {
-		if rank -= int64(n); rank <= 0 && n > 0 {
+		rank -= int64(n)
+		if rank <= 0 && n > 0 {
 			return float64(ceilingOf(h.First+i)) / float64(time.Millisecond)
 		}
 	}

@@ -80,7 +80,8 @@ func TestTheDealerGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
 			dealt[pacer] = dealt[pacer][1:]
 		}
 	}
-	if d.deal(0, nil, time.Hour); len(d.hands[1]) > maxHand {
+	d.deal(0, nil, time.Hour)
+	if len(d.hands[1]) > maxHand {
 		t.Errorf("a pacer that takes nothing holds %d calls", len(d.hands[1]))
 	}
 }

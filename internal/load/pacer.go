@@ -114,7 +114,8 @@ func (p *pacer) send(ctx context.Context) {
 	defer sleepPrecisely()()
 	for hand := []card(nil); ; {
 		now := history.Now()
-		if hand = p.dealer.deal(p.index, hand, time.Duration(now-p.beganAt)+lookahead); len(hand) == 0 {
+		hand = p.dealer.deal(p.index, hand, time.Duration(now-p.beganAt)+lookahead)
+		if len(hand) == 0 {
 			if p.over(ctx, time.Duration(now-p.beganAt), now) {
 				return
 			}
@@ -230,7 +231,8 @@ func (f *flight) accounts(accounts []*client.Account, at uint64, err error) {
 }
 
 func (f *flight) records(records []*client.Record, at uint64, err error) {
-	if f.call.ReadAt = at; err == nil && records[0] != nil {
+	f.call.ReadAt = at
+	if err == nil && records[0] != nil {
 		setFound(&f.call, toRecord(f.pacer.script, records[0]))
 	}
 	f.land(err)
@@ -276,14 +278,16 @@ func (p *pacer) collectPile() (count int64) {
 	if first := p.answered.take(); first != nil {
 		last, quickest := first, p.deadline
 		for f := first; f != nil; last, f = f, f.next {
-			if note(&f.trip); f.call.Kind == history.Write && f.call.Status == history.Answered {
+			note(&f.trip)
+			if f.call.Kind == history.Write && f.call.Status == history.Answered {
 				quickest = min(quickest, time.Duration(f.call.Done-f.call.Sent))
 			}
 			for i := range f.rest {
 				note(&f.rest[i])
 			}
 		}
-		if p.collected.push(first, last); quickest < p.deadline {
+		p.collected.push(first, last)
+		if quickest < p.deadline {
 			p.quickest.Store(int64(quickest))
 		}
 	}

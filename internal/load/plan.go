@@ -74,7 +74,8 @@ func (p Plan) siteOf(i, n int) string {
 	}
 	point := total * (float64(i) + 0.5) / float64(n)
 	for _, site := range sites {
-		if point -= weights[site]; point < 0 {
+		point -= weights[site]
+		if point < 0 {
 			return site
 		}
 	}

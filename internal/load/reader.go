@@ -69,7 +69,8 @@ func follow(ctx context.Context, c *client.Client, script *history.Script, first
 				page.Records = append(page.Records, toRecord(script, &records[i]))
 				next = records[i].Position + 1
 			}
-			if deliver(&page); next > last {
+			deliver(&page)
+			if next > last {
 				return errEnough
 			}
 			return nil

@@ -100,7 +100,8 @@ func (r *Run) gather() (*Stats, error) {
 	var failure error
 	r.each(func(p part) {
 		stats, err := p.wait()
-		if failure = errors.Join(failure, err); stats != nil {
+		failure = errors.Join(failure, err)
+		if stats != nil {
 			all.Merge(stats)
 		}
 	})

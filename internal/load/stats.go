@@ -167,7 +167,8 @@ func (s *Stats) Summary(from, to time.Duration, site string) Summary {
 			second = Histogram{}
 		}
 		for millisecond := range Grain / time.Millisecond {
-			if gap++; slice.Answered[millisecond/64]>>(millisecond%64)&1 == 1 {
+			gap++
+			if slice.Answered[millisecond/64]>>(millisecond%64)&1 == 1 {
 				gap = 0
 			}
 			summary.LongestGapMs = max(summary.LongestGapMs, gap)

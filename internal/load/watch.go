@@ -57,7 +57,8 @@ func (w *watcher) watch(ctx context.Context, c *client.Client) {
 				Voter: s.Role.Votes(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
 			})
 		}
-		if voted = voted || s.Role.Votes(); voted {
+		voted = voted || s.Role.Votes()
+		if voted {
 			w.note(s)
 		}
 	}

@@ -78,7 +78,8 @@ func (s scrape) clients() {
 
 	latency, count, buckets := s.Counters.CommitLatency, uint64(0), map[float64]uint64{}
 	for i, n := range latency.Counts {
-		if count += uint64(n); i < len(status.LatencyBounds) {
+		count += uint64(n)
+		if i < len(status.LatencyBounds) {
 			buckets[status.LatencyBounds[i].Seconds()] = count
 		}
 	}

@@ -23,7 +23,8 @@ func (q *queue[T]) put(item T) {
 	if q.shut {
 		return
 	}
-	if q.items = append(q.items, item); len(q.items) == 1 {
+	q.items = append(q.items, item)
+	if len(q.items) == 1 {
 		select {
 		case q.wake <- struct{}{}:
 		default:

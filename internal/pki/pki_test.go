@@ -112,7 +112,8 @@ func TestAuthorityIsReplacedWithoutRestart(t *testing.T) {
 	expect("before", newcomer.ClientConfig(), false)
 	copyFile(t, dir+"/ca.crt", dir+"/ca.crt", next+"/ca.crt")
 	copyFile(t, dir+"/replica-0.key", next+"/replica-0.key")
-	if expect("half replaced", oldClient, true); server.Reload() == nil {
+	expect("half replaced", oldClient, true)
+	if server.Reload() == nil {
 		t.Fatal("a key that doesn't match was not reported")
 	}
 	copyFile(t, dir+"/replica-0.crt", next+"/replica-0.crt")

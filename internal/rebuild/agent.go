@@ -258,7 +258,8 @@ func (a *Agent) survey() {
 			continue
 		}
 		p.probeAt = a.now + a.config.Survey
-		if m.Rate = 0; p.flow.busy() {
+		m.Rate = 0
+		if p.flow.busy() {
 			m.Rate = a.pace(p)
 		}
 		a.host.Send(p.slot, m.encode())

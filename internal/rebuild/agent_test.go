@@ -296,7 +296,8 @@ func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
 		primary := w.nodes[0].agent
 		primary.local.Leading = true
 		primary.state = storage.State{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, Settings: storage.Settings{CheckpointBytes: 100 << 20}}
-		if primary.heed(welcome); w.probes["asked for a checkpoint"] != c.want {
+		primary.heed(welcome)
+		if w.probes["asked for a checkpoint"] != c.want {
 			t.Errorf("%+v: it asked for %d", c, w.probes["asked for a checkpoint"])
 		}
 	}

@@ -77,7 +77,8 @@ func (c *checkpointCopy) wanted() (refs []blob.Ref) {
 	if c.next != noCheckpoint {
 		refs = append(refs, c.next.Manifest)
 	}
-	if refs = slices.Concat(refs, c.plan.Lasting, c.plan.Segments); c.final() {
+	refs = slices.Concat(refs, c.plan.Lasting, c.plan.Segments)
+	if c.final() {
 		refs = append(refs, c.plan.State...)
 	}
 	return refs
@@ -349,7 +350,8 @@ func (a *Agent) install() {
 	}
 	c.installing = true
 	a.host.Install(c.aim, func(err error) {
-		if c.installing = false; err != nil {
+		c.installing = false
+		if err != nil {
 			a.retry(err)
 			return
 		}

@@ -115,7 +115,8 @@ func (a *Agent) lease(from vsr.Slot, c storage.Checkpoint) {
 	d, b := &a.donor, &a.donor.borrowers[from]
 	if c == noCheckpoint || c.Base.Index > d.leased.Base.Index {
 		b.leaseUntil = 0
-		if a.releaseLease(); c == noCheckpoint || d.leased != noCheckpoint {
+		a.releaseLease()
+		if c == noCheckpoint || d.leased != noCheckpoint {
 			return
 		}
 		switch newest := a.state.Checkpoint; {

@@ -94,7 +94,8 @@ func (a *Agent) onPiece(p *peer, m pieceReply) {
 		return
 	}
 	if !m.Held {
-		if w.refusals[p.slot] = a.peers.retryAt(a.now); piece.by == p.slot {
+		w.refusals[p.slot] = a.peers.retryAt(a.now)
+		if piece.by == p.slot {
 			piece.claim = claim{}
 		}
 		return
@@ -163,7 +164,8 @@ func (a *Agent) onStored(p *peer, w *wish, number int, missing []int, whole bool
 			a.repairs = slices.Delete(a.repairs, i, i+1)
 		}
 	case number == tablePiece:
-		if w.open(missing); w.left < w.ref.Size {
+		w.open(missing)
+		if w.left < w.ref.Size {
 			a.host.Probe("rebuild: kept chunks that were on the disk")
 		}
 	default:

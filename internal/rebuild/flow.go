@@ -123,7 +123,8 @@ func (t ticket) before(u ticket) bool {
 // to have lengthened as well, that may be a queue of our own, which the floor kept
 // standing until it passed for distance. Asking for less than arrives drains it.
 func (f *flow) meter(now time.Duration, bytes int) {
-	if f.meterBytes += bytes; f.meterAt != 0 {
+	f.meterBytes += bytes
+	if f.meterAt != 0 {
 		if now-f.meterAt < meterTime {
 			return
 		}
@@ -152,7 +153,8 @@ func (f *flow) tick(now, timeout time.Duration) (stalled bool) {
 	// A request that was made when the rate was low must not keep that rate's deadline.
 	latest := f.deadline(now, timeout)
 	f.pending = slices.DeleteFunc(f.pending, func(r *request) bool {
-		if r.deadline = min(r.deadline, latest); now < r.deadline {
+		r.deadline = min(r.deadline, latest)
+		if now < r.deadline {
 			return false
 		}
 		f.bytes -= r.bytes

@@ -28,7 +28,8 @@ func (k *packer) pack(chunk []byte, rate int64) (data []byte, packed bool) {
 		k.skip--
 		return chunk, false
 	}
-	if data = s2.Encode(nil, chunk); float64(len(data)) < (1-leastSaving)*float64(len(chunk)) {
+	data = s2.Encode(nil, chunk)
+	if float64(len(data)) < (1-leastSaving)*float64(len(chunk)) {
 		return data, true
 	}
 	k.skip = untried

@@ -34,7 +34,8 @@ type progress struct {
 
 // mark notes the present phase. Repairs are not part of any rebuild's totals.
 func (p *progress) mark(now time.Duration, phase status.Phase) {
-	if p.rebuilding = phase != status.Idle && phase != status.Repair; !p.rebuilding {
+	p.rebuilding = phase != status.Idle && phase != status.Repair
+	if !p.rebuilding {
 		return
 	}
 	if now-p.activeAt > episodeGap {
@@ -44,7 +45,8 @@ func (p *progress) mark(now time.Duration, phase status.Phase) {
 }
 
 func (p *progress) received(now time.Duration, from vsr.Slot, bytes int) {
-	if p.periodBytes += int64(bytes); p.activeAt != 0 && now-p.activeAt < restTime {
+	p.periodBytes += int64(bytes)
+	if p.activeAt != 0 && now-p.activeAt < restTime {
 		p.byDonor[from] += int64(bytes)
 	}
 }
@@ -76,12 +78,14 @@ func (a *Agent) tickProgress() {
 	p.rate = (p.rate + float64(p.periodBytes)/elapsed.Seconds()) / 2
 	p.periodAt, p.periodBytes = a.now, 0
 	wanting := slices.ContainsFunc(a.peers.all, func(p *peer) bool { return p.flow.busy() })
-	if p.losing++; !p.rebuilding || !wanting || p.rate >= a.peers.live(a.now) {
+	p.losing++
+	if !p.rebuilding || !wanting || p.rate >= a.peers.live(a.now) {
 		p.losing = 0
 	}
 	least := a.peers.live(a.now) + float64(a.config.Floor)/2
 	waiting := slices.ContainsFunc(a.peers.all, func(p *peer) bool { return !p.flow.hasRoom() })
-	if p.crawling++; !p.rebuilding || !waiting || p.rate >= least {
+	p.crawling++
+	if !p.rebuilding || !waiting || p.rate >= least {
 		p.crawling = 0
 	}
 	capped := func(rate float64) bool { return a.config.Ceiling > 0 && float64(a.config.Ceiling) <= rate }

@@ -32,14 +32,16 @@ func (r *reserve) observe(now time.Duration, waiting bool, served int64, least f
 	if waiting {
 		r.waits++
 	}
-	if r.ticks++; r.ticks < reserveTicks {
+	r.ticks++
+	if r.ticks < reserveTicks {
 		return
 	}
 	seconds := (now - r.began).Seconds()
 	rate := float64(served-r.served) / seconds
 	switch {
 	case r.waits < saturatedTicks:
-		if r.rate = rate; rate == 0 {
+		r.rate = rate
+		if rate == 0 {
 			r.limit = 0
 		} else if rate > r.limit/2 {
 			r.limit *= 1 + reserveGrowth*(now-r.setAt).Seconds()*seconds

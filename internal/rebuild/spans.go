@@ -53,7 +53,8 @@ func (s *spans) first() vsr.Index {
 // skip gives up on the entries through i, which have come some other way.
 func (s *spans) skip(i vsr.Index) {
 	s.list = slices.DeleteFunc(s.list, func(r span) bool { return r.last <= i })
-	if s.next = max(s.next, i+1); len(s.list) > 0 && s.list[0].first <= i && s.list[0].entries == nil {
+	s.next = max(s.next, i+1)
+	if len(s.list) > 0 && s.list[0].first <= i && s.list[0].entries == nil {
 		if r := &s.list[0]; r.request == nil { // donors may have trimmed its start
 			r.first = i + 1
 		}
@@ -115,7 +116,8 @@ func (s *spans) guess(first, last vsr.Index) int {
 func (s *spans) split(i int, from vsr.Index) {
 	r := &s.list[i]
 	rest := span{first: from, last: r.last, bytes: s.guess(from, r.last), final: r.final}
-	if r.last, r.final = from-1, false; r.entries == nil {
+	r.last, r.final = from-1, false
+	if r.entries == nil {
 		r.bytes = s.guess(r.first, r.last)
 	}
 	s.list = slices.Insert(s.list, i+1, rest)

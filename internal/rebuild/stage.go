@@ -63,7 +63,8 @@ func (a *Agent) pushStage(r span) {
 	a.host.Go(work.Receive, func() func() {
 		err := spool.write(b.offset, r.entries)
 		return func() {
-			if a.storing -= b.bytes; err != nil {
+			a.storing -= b.bytes
+			if err != nil {
 				a.host.Fail(err)
 			}
 		}
@@ -87,7 +88,8 @@ func (a *Agent) readAhead() {
 	s := &a.pull.stage
 	for i, bytes := 0, 0; s.spooled > 0 && i < len(s.batches) && bytes < readAheadBytes; i++ {
 		b := s.batches[i]
-		if bytes += b.bytes; b.entries == nil && !b.loading {
+		bytes += b.bytes
+		if b.entries == nil && !b.loading {
 			a.load(s.spool, b)
 		}
 	}
@@ -109,7 +111,8 @@ func (a *Agent) load(spool *spool, b *batch) {
 			default:
 				b.entries = entries
 				s.inMemory += int64(b.bytes)
-				if s.spooled--; s.spooled == 0 {
+				s.spooled--
+				if s.spooled == 0 {
 					a.closeSpool()
 				}
 			}

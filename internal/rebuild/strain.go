@@ -39,7 +39,8 @@ func (s *strain) strained() bool { return s.slow >= strainPeriods }
 // observe takes the worst commit latency of one tick, or zero if there was none.
 func (s *strain) observe(latency time.Duration, copyingHard bool) {
 	s.worst[s.ticks] = latency
-	if s.ticks++; s.ticks < strainTicks {
+	s.ticks++
+	if s.ticks < strainTicks {
 		return
 	}
 	s.ticks = 0
@@ -67,7 +68,8 @@ func (s *strain) observe(latency time.Duration, copyingHard bool) {
 		s.spread += ((median - s.usual).Abs() - s.spread) / 16
 		s.usual += (median - s.usual) / 3
 	}
-	if s.slow++; !copyingHard || median <= s.usual+s.usual/10+strainAllowance+2*s.spread {
+	s.slow++
+	if !copyingHard || median <= s.usual+s.usual/10+strainAllowance+2*s.spread {
 		s.slow = 0
 	}
 }

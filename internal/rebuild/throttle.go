@@ -113,7 +113,8 @@ func (t *throttle) observe(now, trip time.Duration) {
 // and a yielding one is to lose any contest for a bottleneck.
 func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
 	if !t.full() {
-		if t.reviewAt = 0; hungry {
+		t.reviewAt = 0
+		if hungry {
 			t.rate *= 1 + t.growth(yielding)*elapsed.Seconds()
 		}
 		return
@@ -121,7 +122,8 @@ func (t *throttle) adjust(now, elapsed time.Duration, hungry, yielding bool) {
 	reaction := reactionTime + t.base()
 	if t.reviewAt == 0 {
 		t.rate = max(t.rate/(1+t.growth(yielding)*reaction.Seconds()), leastRate)
-		if t.reviewAt, t.reviewed = now, 0; t.sudden() {
+		t.reviewAt, t.reviewed = now, 0
+		if t.sudden() {
 			t.reviewAt += reactionTime
 		}
 	}

@@ -123,7 +123,8 @@ func (p *path) drive(donor *peer, delay time.Duration) (sent float64) {
 	if p.buffer > 0 && delay >= p.buffer {
 		sent = min(sent, p.capacity*step.Seconds()*donor.flow.throttle.rate/p.peers.rate())
 	}
-	if p.credit[slot] += sent; p.credit[slot] >= pathChunk {
+	p.credit[slot] += sent
+	if p.credit[slot] >= pathChunk {
 		t := p.asked[slot][0]
 		p.asked[slot], p.credit[slot] = p.asked[slot][1:], p.credit[slot]-pathChunk
 		p.arrives[arrival] = append(p.arrives[arrival], func() { donor.flow.answered(p.now, t, pathChunk, p.config.Timeout) })
@@ -233,7 +234,8 @@ func TestADonorThatNoCommitWaitsForDoesMostOfTheWorkUnlessItCrawls(t *testing.T)
 	p.bystanders[4] = true
 	p.run(5 * time.Second)
 	r := p.run(30 * time.Second)
-	if r.expect(t, 0.88, 2*time.Millisecond); r.bySlot[4] < 0.6 {
+	r.expect(t, 0.88, 2*time.Millisecond)
+	if r.bySlot[4] < 0.6 {
 		t.Errorf("the shares are %.2f", r.bySlot[:len(sites)])
 	}
 	p.limits[4] = gigabit / 10
@@ -272,7 +274,8 @@ func TestADonorKeepsPartOfASlowDiskForItself(t *testing.T) {
 	ticks, full := 6000, 0
 	for i := 1; i <= ticks; i++ {
 		asked := min(wanted, cmp.Or(r.limit, wanted))
-		if served += min(asked, disk) * tick.Seconds(); asked > disk {
+		served += min(asked, disk) * tick.Seconds()
+		if asked > disk {
 			full++
 		}
 		r.observe(time.Duration(i)*tick, asked > disk, int64(served), 1e6)
@@ -426,7 +429,8 @@ func TestANearDonorGetsTheWorkBackAfterABusySpell(t *testing.T) {
 			p.noise = nil
 			p.run(slowTime + 20*time.Second) // it gains a part each time that the link fills
 			r := p.run(10 * time.Second)
-			if r.expect(t, 0.88, 2*time.Millisecond); r.bySlot[2] < 0.85 {
+			r.expect(t, 0.88, 2*time.Millisecond)
+			if r.bySlot[2] < 0.85 {
 				t.Errorf("after %v with %v busy, the shares are %.2f", spell, busy, r.bySlot[:len(sites)])
 			}
 		}

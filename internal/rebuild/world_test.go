@@ -152,7 +152,8 @@ func (w *world) appendEntry() {
 func (w *world) invent(size int) blob.Ref {
 	var data []byte
 	for len(data) < size {
-		if data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64()); len(data)%64 == 0 {
+		data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64())
+		if len(data)%64 == 0 {
 			clear(data[len(data)-w.blank:])
 		}
 	}
@@ -299,14 +300,16 @@ func (n *node) Send(to vsr.Slot, parts ...[]byte) {
 			n.must(peer.agent.Receive(n.now, peer.local(), n.slot, payload))
 		}
 	}
-	if n.after(delay, deliver); n.rng.Float64() < n.loss {
+	n.after(delay, deliver)
+	if n.rng.Float64() < n.loss {
 		n.after(delay+time.Duration(n.rng.Int64N(int64(2*time.Second))), deliver)
 	}
 }
 
 func (n *node) SendBulk(to vsr.Slot, parts ...[]byte) {
 	data := bytes.Clone(parts[1])
-	if n.servedTo[to] += len(data); n.lying {
+	n.servedTo[to] += len(data)
+	if n.lying {
 		data[n.rng.IntN(len(data))]++
 	}
 	n.sentUntil[to] = max(n.sentUntil[to], int64(n.now))
@@ -342,7 +345,8 @@ func (n *node) Install(c storage.Checkpoint, done func(error)) {
 				n.Fatalf("slot %d installs without %v: %v", n.slot, ref, err)
 			}
 		}
-		if n.checkpoint, n.aim, n.blocked = c, noCheckpoint, false; n.commit < c.Base.Index {
+		n.checkpoint, n.aim, n.blocked = c, noCheckpoint, false
+		if n.commit < c.Base.Index {
 			n.first, n.commit = c.Base.Index+1, c.Base.Index
 		}
 		done(nil)

@@ -85,7 +85,8 @@ type sighting struct {
 
 func (r *Replica) tickCourtesy() {
 	c := &r.courtesy
-	if c.tick(r.now, r.applied() < r.state.Commit.Index); c.resting() && len(r.sequencer.queue) > 0 {
+	c.tick(r.now, r.applied() < r.state.Commit.Index)
+	if c.resting() && len(r.sequencer.queue) > 0 {
 		r.probe("writes wait while the primary rests")
 	}
 	var peers [vsr.MaxSlots]sighting
@@ -96,14 +97,16 @@ func (r *Replica) tickCourtesy() {
 			inReach++
 		}
 	}
-	if c.watch(r.now, peers, inReach < len(r.config.Sites)/2); r.now-c.reviewed < c.period {
+	c.watch(r.now, peers, inReach < len(r.config.Sites)/2)
+	if r.now-c.reviewed < c.period {
 		return
 	}
 	if !r.state.Leading || !r.state.Voter { // a roll call's caller has yet to serve anyone
 		clear(peers[:])
 	}
 	was := c.rest
-	switch c.review(r.now, r.Position(), peers, c.starved(r.unrest())); {
+	c.review(r.now, r.Position(), peers, c.starved(r.unrest()))
+	switch {
 	case c.rest > 0 && was == 0:
 		r.probe("primary leaves a straggler time to catch up")
 		r.record("leaving a replica time to catch up: writes may be slower or refused until it has")
@@ -140,7 +143,8 @@ func (c *courtesy) review(now time.Duration, position ledger.Position, peers [vs
 		s := &c.stragglers[slot]
 		theirs, lag := p.position-min(s.position, p.position), position-min(p.position, position)
 		// One that is level and still not voting has some other trouble.
-		if s.vain++; s.position != 0 && theirs > pace/3 && lag >= pace/4 {
+		s.vain++
+		if s.position != 0 && theirs > pace/3 && lag >= pace/4 {
 			s.vain = 0
 		}
 		switch {
@@ -171,7 +175,8 @@ func (c *courtesy) tick(now time.Duration, executing bool) {
 		c.spent[0] = 0
 	}
 	c.unrest += (min((elapsed-TickInterval).Abs(), TickInterval) - c.unrest) / 64
-	switch c.ticked = now; {
+	c.ticked = now
+	switch {
 	case c.rest == 0:
 		c.owed = 0
 	case executing:

@@ -36,7 +36,8 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		if now == c.hangsAt && now > 0 {
 			c.pace = 0
 		}
-		if theirs = min(theirs+c.pace, ours); theirs == ours && !c.neverSeated {
+		theirs = min(theirs+c.pace, ours)
+		if theirs == ours && !c.neverSeated {
 			caughtUp = now
 		}
 		peers := [vsr.MaxSlots]sighting{1: {seen: true, position: ledger.Position(theirs), votes: !c.neverSeated && (c.neverAway || now > 0)}}
@@ -44,10 +45,12 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		if alone {
 			clear(peers[:])
 		}
-		if courtesy.watch(now, peers, alone); c.watch != nil {
+		courtesy.watch(now, peers, alone)
+		if c.watch != nil {
 			c.watch(now, courtesy.owed > courtesy.credit()/2)
 		}
-		if courtesy.tick(now, executing); now-courtesy.reviewed >= courtesyPeriod {
+		courtesy.tick(now, executing)
+		if now-courtesy.reviewed >= courtesyPeriod {
 			courtesy.review(now, ledger.Position(ours), peers, c.starved)
 		}
 	}

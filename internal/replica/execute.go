@@ -60,7 +60,8 @@ func (r *Replica) preview() {
 	x := &r.executor
 	x.expected = max(min(x.expected, r.state.Head.Index), r.applied())
 	entries := r.protocol.Upcoming(x.expected, r.applied(), previewAhead)
-	if x.expected += vsr.Index(len(entries)); len(entries) == 0 || !r.store.Expect(entries) {
+	x.expected += vsr.Index(len(entries))
+	if len(entries) == 0 || !r.store.Expect(entries) {
 		return
 	}
 	r.env.Go(work.Preview, func() func() {
@@ -107,7 +108,8 @@ func (r *Replica) fetch() {
 			err = r.store.Preview()
 		}
 		return func() {
-			if x.fetching = false; x.jobs == 0 {
+			x.fetching = false
+			if x.jobs == 0 {
 				x.offered = r.applied()
 			}
 			switch {
@@ -141,7 +143,8 @@ func (r *Replica) startApply(entries []*vsr.Entry) {
 		}
 		state := r.store.State()
 		return func() {
-			if r.onExecuted(done, state); level { // the time of a full job is a queue's doing
+			r.onExecuted(done, state)
+			if level { // the time of a full job is a queue's doing
 				r.front.admission.executions.stop(queued, r.now)
 			}
 		}
@@ -241,7 +244,8 @@ func (r *Replica) install(c storage.Checkpoint, done func(error)) {
 		return func() {
 			r.readClock()
 			x.installing, x.blocked, x.waiting = false, false, false
-			if r.refreshStored(); err == nil {
+			r.refreshStored()
+			if err == nil {
 				r.protocol.Installed(c.Base)
 				r.divergence.installed()
 				r.executed(vsr.Point{Index: c.Base.Index}, nil)

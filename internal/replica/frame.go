@@ -168,7 +168,8 @@ func (m Beacon) append(b []byte) []byte {
 	b = wire.AppendBool(appendNumbers(b, uint64(m.Applied)), m.Backlogged)
 	b = m.Space.append(b)
 	b = appendNumbers(b, m.Revocations.SettingsVersion, m.Revocations.ListHash)
-	if b = wire.AppendBool(b, m.Rebuild != nil); m.Rebuild != nil {
+	b = wire.AppendBool(b, m.Rebuild != nil)
+	if m.Rebuild != nil {
 		b = appendProgress(b, m.Rebuild)
 	}
 	return b

@@ -49,7 +49,8 @@ func (p *peer) latestRoundTrip() time.Duration {
 func (p *peer) unrest() time.Duration {
 	trips := p.roundTrips
 	taken := trips[:min(p.samples, len(trips))]
-	if slices.Sort(taken); len(taken) == 0 {
+	slices.Sort(taken)
+	if len(taken) == 0 {
 		return 0
 	}
 	return taken[len(taken)/2] - taken[0]

@@ -67,7 +67,8 @@ func (r *Replica) renew(b *batch) {
 	for _, req := range b.requests {
 		if req.horizon == b.horizon {
 			req = *cmp.Or(req.whole, &req)
-			if req.horizon = min(r.Horizon(), req.latest); req.horizon <= b.horizon {
+			req.horizon = min(r.Horizon(), req.latest)
+			if req.horizon <= b.horizon {
 				r.refuse(req.count, ErrStale, req.done)
 				continue
 			}

@@ -31,7 +31,8 @@ type lag struct {
 
 func (r *Replica) tickLag() {
 	l, was := &r.lag, r.lag.chronic
-	if l.waited++; r.state.Durable >= l.entry || !r.ready() {
+	l.waited++
+	if r.state.Durable >= l.entry || !r.ready() {
 		l.entry, l.waited, l.uncommitted = r.state.Head.Index, 0, 0
 	}
 	if r.state.Commit.Index < l.entry || l.waited == 0 {
@@ -43,7 +44,8 @@ func (r *Replica) tickLag() {
 	} else {
 		l.debt = max(l.debt-TickInterval/lagForgiveness, 0)
 	}
-	switch l.chronic = l.debt == chronicLag || was && l.debt > 0; {
+	l.chronic = l.debt == chronicLag || was && l.debt > 0
+	switch {
 	case l.chronic && !was:
 		r.record("sending clients to other replicas: this one's disk is much slower than theirs")
 	case was && !l.chronic:

@@ -211,7 +211,8 @@ func (r *Replica) Close() error {
 // readClock brings the time up to date before an input is handled.
 func (r *Replica) readClock() {
 	last := r.now
-	if r.now = r.env.Now(); r.now-last > longPause*r.tuning.Election {
+	r.now = r.env.Now()
+	if r.now-last > longPause*r.tuning.Election {
 		r.wake()
 	}
 	r.clock.Advance(r.now, r.env.Wall().UnixNano())
@@ -302,7 +303,8 @@ func (r *Replica) writeLog(write *vsr.Write) {
 // so it is never tried again.
 func (r *Replica) then(what string, err error, next func()) func() {
 	return func() {
-		if r.readClock(); err != nil {
+		r.readClock()
+		if err != nil {
 			r.fail(fmt.Errorf("%s: %w", what, err))
 		} else {
 			next()

@@ -41,7 +41,8 @@ func (v *reserve) review(now, lag time.Duration, own, theirs ledger.Position, ov
 	perSecond := func(from, to ledger.Position) float64 {
 		return float64(to-min(from, to)) / (now - v.reviewed).Seconds()
 	}
-	if v.spell, v.fullPace = v.spell+1, max(v.fullPace, perSecond(v.own, own)); !overloaded {
+	v.spell, v.fullPace = v.spell+1, max(v.fullPace, perSecond(v.own, own))
+	if !overloaded {
 		v.spell, v.fullPace = 0, 0
 	}
 	latest, behind := perSecond(cmp.Or(v.theirs, theirs), theirs), float64(own-min(theirs, own))
@@ -68,7 +69,8 @@ func (v *reserve) spend(operations int) {
 func (r *Replica) tickReserve() {
 	v := &r.reserve
 	earned := v.pace * TickInterval.Seconds()
-	if v.credit = min(v.credit+earned, earned); v.waiting() {
+	v.credit = min(v.credit+earned, earned)
+	if v.waiting() {
 		r.probe("writes wait for the reserve")
 	}
 	if r.now-v.reviewed >= 2*r.tuning.Election {
@@ -88,7 +90,8 @@ func (r *Replica) reservePosition() ledger.Position {
 		}
 	}
 	needed := len(r.config.Sites) / 2
-	if slices.Sort(followers); len(followers) < needed+2 {
+	slices.Sort(followers)
+	if len(followers) < needed+2 {
 		return 0
 	}
 	return followers[len(followers)-1-needed]

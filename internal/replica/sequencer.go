@@ -105,7 +105,8 @@ func (r *Replica) sequence() {
 	if r.divergence.repairing() {
 		return
 	}
-	if s.pipeline.truncate(r.state.Head.Index); r.courtesy.resting() {
+	s.pipeline.truncate(r.state.Head.Index)
+	if r.courtesy.resting() {
 		s.pipeline.narrow() // so that work and rest alternate quickly
 		return
 	}
@@ -162,7 +163,8 @@ func (r *Replica) cut() bool {
 	}
 	entry := r.protocol.Propose(kind, parts...)
 	s.pipeline.push(proposedEntry{entry.Point, size, proposals})
-	if s.lastCut = r.now; kind == vsr.KindSettings {
+	s.lastCut = r.now
+	if kind == vsr.KindSettings {
 		s.settings = entry.Point
 	}
 	return true

@@ -25,7 +25,8 @@ type toil struct {
 // tickToil samples it, which costs execution nothing.
 func (r *Replica) tickToil() {
 	spent := min(r.now-r.toil.ticked, r.tuning.Election) // more is a pause
-	if r.toil.ticked = r.now; r.applied() < r.state.Commit.Index || r.store.Previewing() {
+	r.toil.ticked = r.now
+	if r.applied() < r.state.Commit.Index || r.store.Previewing() {
 		r.sequencer.pipeline.age(spent, r.tuning.Election)
 		r.boundReplay(spent)
 	}
@@ -35,7 +36,8 @@ func (r *Replica) tickToil() {
 // that. A restart takes as long to do it again, and nobody is served meanwhile.
 func (r *Replica) boundReplay(spent time.Duration) {
 	t, x := &r.toil, &r.executor
-	if t.sinceBookmark += spent; t.sinceBookmark > bookmarkToil {
+	t.sinceBookmark += spent
+	if t.sinceBookmark > bookmarkToil {
 		t.sinceBookmark = 0
 		r.store.Bookmark()
 	}

@@ -121,7 +121,8 @@ func (r *Replica) scrub() {
 	if r.now < r.front.strainedUntil { // like look-ups, it leaves the disk to writes
 		gap *= 1 + lookupRest
 	}
-	if u.nextScrub = r.now + gap; u.scrubFrom != 0 {
+	u.nextScrub = r.now + gap
+	if u.scrubFrom != 0 {
 		r.scrubLog()
 		return
 	}
@@ -129,7 +130,8 @@ func (r *Replica) scrub() {
 	r.env.Go(work.Scrub, func() func() {
 		wrapped, err := r.store.Scrub(step)
 		return r.then("scrub the store", err, func() {
-			if u.scrubbing = false; wrapped {
+			u.scrubbing = false
+			if wrapped {
 				u.scrubFrom = 1
 			}
 		})

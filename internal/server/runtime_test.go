@@ -56,7 +56,8 @@ func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 		for range 25 {
 			time.Sleep(time.Second)
-			if metrics.Read(samples); samples[1].Value.Uint64()-samples[0].Value.Uint64() > 3*minGarbageBytes/2 {
+			metrics.Read(samples)
+			if samples[1].Value.Uint64()-samples[0].Value.Uint64() > 3*minGarbageBytes/2 {
 				t.Fatalf("%d MiB may grow to %d", samples[0].Value.Uint64()>>20, samples[1].Value.Uint64()>>20)
 			}
 			for range 4 << 10 {

@@ -159,7 +159,8 @@ func TestThePeerPortAdmitsOnlyReplicas(t *testing.T) {
 			c.must(err)
 		}
 		answer, err := io.ReadAll(conn)
-		if conn.Close(); !strings.Contains(fmt.Sprintf("%s %v", answer, err), want) {
+		conn.Close()
+		if !strings.Contains(fmt.Sprintf("%s %v", answer, err), want) {
 			t.Errorf("got %q, %v; want %q", answer, err, want)
 		}
 	}

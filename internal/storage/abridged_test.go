@@ -44,7 +44,8 @@ func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 				check(t, lagging.Preview())
 			}
 			_, got, err := lagging.Apply(entries, true)
-			if check(t, err); !slices.EqualFunc(got, receipts, slices.Equal) {
+			check(t, err)
+			if !slices.EqualFunc(got, receipts, slices.Equal) {
 				t.Fatalf("seed %d: the lagging replica answered %v, and the other %v", seed, got, receipts)
 			}
 		}

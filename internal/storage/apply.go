@@ -45,7 +45,8 @@ func (s *Store) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]le
 			return done, out, err
 		}
 		count := s.execute()
-		if done += count; receipts {
+		done += count
+		if receipts {
 			out = s.group.appendReceipts(out, count)
 		}
 	}
@@ -58,7 +59,8 @@ func (s *Store) prepare(entries []*vsr.Entry) error {
 	g, v := &s.group, s.view.Load()
 	g.release()
 	g.accounts = s.machine.accounts.Directory()
-	if g.previews = s.previews.ready(g.previews, entries); len(g.previews) > 0 {
+	g.previews = s.previews.ready(g.previews, entries)
+	if len(g.previews) > 0 {
 		s.options.Probe("store: execution used a preview")
 		entries = entries[:len(g.previews)]
 	}
@@ -122,7 +124,8 @@ func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 
 // retry returns the receipt for an operation whose id was used before.
 func retry(op, first *ledger.Op, receipt ledger.Receipt) ledger.Receipt {
-	if receipt.Duplicate = op.Equal(first); !receipt.Duplicate {
+	receipt.Duplicate = op.Equal(first)
+	if !receipt.Duplicate {
 		receipt.Outcome = ledger.IDConflict
 	}
 	return receipt
@@ -149,7 +152,8 @@ func (s *Store) execute() (count int) {
 			s.seal()
 		}
 		// The segment that was open ended under the old settings.
-		if m.settings = settings; checkpointed {
+		m.settings = settings
+		if checkpointed {
 			s.beginCheckpoint()
 		} else if s.bookmarkWanted.Swap(false) {
 			s.beginBookmark()

@@ -49,13 +49,15 @@ func (n *bench) account() uint64 { return n.zipf.Uint64() * 2654435761 % benchAc
 func (n *bench) entry(size int, timed bool) *vsr.Entry {
 	ops, memo := make([]ledger.Op, size), make([]byte, 32)
 	for i := range ops {
-		if ops[i] = n.recent[n.rng.IntN(len(n.recent))]; ops[i].Kind != 0 && n.rng.IntN(100) == 0 {
+		ops[i] = n.recent[n.rng.IntN(len(n.recent))]
+		if ops[i].Kind != 0 && n.rng.IntN(100) == 0 {
 			continue
 		}
 		op := transfer(n.rng.Uint64N(10_000), n.account(), n.account())
 		binary.BigEndian.PutUint64(op.ID[:], n.rng.Uint64()&^0xf000)
 		binary.BigEndian.PutUint64(op.ID[8:], n.rng.Uint64()>>2|1<<63)
-		if n.count++; timed {
+		n.count++
+		if timed {
 			binary.BigEndian.PutUint64(op.ID[:], (1.8e12+n.count/1000)<<16|0x7000)
 		}
 		op.Memo = memo

@@ -113,7 +113,8 @@ func (s *Store) holdsSegments(b *checkpoint.Bookmark) bool {
 
 // startOver goes back to the checkpoint. Apply will load its accounts again.
 func (s *Store) startOver() (err error) {
-	if s.machine, s.flusher = newMachine(s.slabs), (flusher{}); s.shelf.newest != nil {
+	s.machine, s.flusher = newMachine(s.slabs), (flusher{})
+	if s.shelf.newest != nil {
 		s.machine, err = s.restore(s.shelf.newest)
 	}
 	return err

@@ -44,7 +44,8 @@ func runUntilCut(t *testing.T, s *Store, entries []*vsr.Entry) (safe vsr.Index) 
 	t.Helper()
 	var err error
 	for state := s.State(); err == nil; state = s.State() {
-		if safe = max(safe, state.Checkpoint.Base.Index); s.flusher.bookmark != nil {
+		safe = max(safe, state.Checkpoint.Base.Index)
+		if s.flusher.bookmark != nil {
 			safe = s.flusher.bookmark.Manifest.Base.Index
 		}
 		switch {
@@ -121,11 +122,13 @@ func TestNoPowerCutCostsABookmark(t *testing.T) {
 			fs.FailAfter(fuse, errPowerCut)
 			safe := runUntilCut(t, s, entries)
 			fs = fs.Crash(rng)
-			if s = restart(t, fs, reached); s.State().Applied.Index < safe {
+			s = restart(t, fs, reached)
+			if s.State().Applied.Index < safe {
 				t.Fatalf("cut at call %d: resumed at entry %d, though %d was safe", calls, s.State().Applied.Index, safe)
 			}
 		}
-		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+		runUntilCut(t, s, entries)
+		if s.State() != undisturbed.State() {
 			t.Fatalf("cut at call %d: ended as %+v", calls, s.State())
 		}
 		checkStoredSegments(t, s)
@@ -156,7 +159,8 @@ func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
 			return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-")
 		})
 		s = restart(t, fs, reached)
-		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+		runUntilCut(t, s, entries)
+		if s.State() != undisturbed.State() {
 			t.Fatalf("stopped at entry %d: ended as %+v", stop, s.State())
 		}
 	}
@@ -190,7 +194,8 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 			fs.FailAfter(rng.IntN(1<<rng.IntN(8)), errPowerCut)
 			runUntilCut(t, s, entries)
 			logged := s.State().Applied.Index - min(s.State().Applied.Index, vsr.Index(rng.IntN(2)*rng.IntN(30)))
-			if fs = fs.Clone(); rng.IntN(2) == 0 {
+			fs = fs.Clone()
+			if rng.IntN(2) == 0 {
 				fs = fs.Crash(rng)
 			}
 			if rng.IntN(8) == 0 {
@@ -201,7 +206,8 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 			s = open(t, fs, tiny)
 			check(t, s.Skip(func(p vsr.Point) bool { return p.Index <= logged }))
 		}
-		if runUntilCut(t, s, entries); s.State() != undisturbed.State() {
+		runUntilCut(t, s, entries)
+		if s.State() != undisturbed.State() {
 			t.Fatalf("seed %d: ended as %+v", seed, s.State())
 		}
 		checkStoredSegments(t, s)

@@ -54,7 +54,8 @@ func (b *backlog) pop() {
 }
 
 func (b *backlog) count(t task, sign int) {
-	if b.bytes += int64(sign * len(t.write)); t.checkpoint != nil {
+	b.bytes += int64(sign * len(t.write))
+	if t.checkpoint != nil {
 		b.checkpoints += sign
 	}
 }

@@ -26,7 +26,8 @@ func TestExecutionGoesOnWhileASlowDiskWritesACheckpoint(t *testing.T) {
 				waiting = log.operations(op)
 			}
 			done, _, err := s.Apply([]*vsr.Entry{waiting}, false)
-			if check(t, err); done == 0 {
+			check(t, err)
+			if done == 0 {
 				break
 			}
 		}

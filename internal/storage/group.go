@@ -49,7 +49,8 @@ type member struct {
 func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 	size := 0
 	for _, e := range entries {
-		if size += len(e.Encoded()); size > groupBytes && len(g.entries) > 0 {
+		size += len(e.Encoded())
+		if size > groupBytes && len(g.entries) > 0 {
 			break
 		}
 		if !e.Follows(after) {
@@ -62,7 +63,8 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 			g.dropLast() // it may name an account that this very group opens
 			break
 		}
-		if after = e.Point; e.Kind == vsr.KindFounding {
+		after = e.Point
+		if e.Kind == vsr.KindFounding {
 			break // what follows is prepared knowing the log's id
 		}
 	}

@@ -78,7 +78,8 @@ func applyAll(t testing.TB, s *Store, entries ...*vsr.Entry) (last []ledger.Rece
 	for len(entries) > 0 {
 		done, out, err := s.Apply(entries, true)
 		check(t, err)
-		if entries = entries[done:]; done > 0 {
+		entries = entries[done:]
+		if done > 0 {
 			last = out[done-1]
 		}
 		settle(t, s)

@@ -64,7 +64,8 @@ func (s *Store) Retains(p ledger.Position, entryBytes int64, by time.Duration) b
 func (v *view) first(r retention, moreBytes int64, at time.Duration) ledger.Position {
 	newer := v.sealedBytes + v.open.SealedSize() + moreBytes
 	for _, each := range v.sealed {
-		if newer -= each.Size; r.holds(newer, at-each.LastAge) {
+		newer -= each.Size
+		if r.holds(newer, at-each.LastAge) {
 			return each.First
 		}
 	}

@@ -345,7 +345,8 @@ func (r *trial) repair() error {
 }
 
 func (r *trial) aimAt(c Checkpoint) error {
-	if r.aim = c; c == (Checkpoint{}) {
+	r.aim = c
+	if c == (Checkpoint{}) {
 		return nil
 	}
 	r.given = max(r.given, r.truth.states[c.Base.Index].Oldest)
@@ -363,7 +364,8 @@ func (r *trial) copy(count int) error {
 	}
 	r.store.Forgo(plan.Oldest)
 	for _, ref := range slices.DeleteFunc(append(plan.Segments, plan.State...), r.store.Blobs().Has) {
-		if count--; count < 0 {
+		count--
+		if count < 0 {
 			return nil
 		}
 		if err := r.fetch(ref); err != nil {
@@ -393,7 +395,8 @@ func (r *trial) heal() {
 	final := r.truth.states[len(r.truth.entries)]
 	for round := 0; r.state().Applied != final.Applied; round++ {
 		err := r.apply()
-		if settle(r.t, r.store); round > 1000 || err != nil && !r.excused(err) {
+		settle(r.t, r.store)
+		if round > 1000 || err != nil && !r.excused(err) {
 			r.t.Fatalf("stuck: %v", err)
 		}
 		check(r.t, r.repair())

@@ -95,7 +95,8 @@ func (p *previews) begin() []*preview {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	first := p.begun
-	if p.running = first < len(p.queue); !p.running {
+	p.running = first < len(p.queue)
+	if !p.running {
 		return nil
 	}
 	done := make(chan struct{})
@@ -163,7 +164,8 @@ func (p *previews) ready(found []*preview, entries []*vsr.Entry) []*preview {
 		if each.entry.Point != entries[i].Point || i > 0 && !closed(each.done) {
 			return found[:i]
 		}
-		if <-each.done; !each.ok {
+		<-each.done
+		if !each.ok {
 			return found[:i]
 		}
 	}

@@ -71,7 +71,8 @@ func (s *Store) Records(from ledger.Position, maxBytes int) ([]ledger.Record, er
 func complete(stored []segment.Record, accounts ledger.Directory, maxBytes int) ([]ledger.Record, error) {
 	records := make([]ledger.Record, 0, len(stored))
 	for i := range stored {
-		if maxBytes -= recordBytes + len(stored[i].Op.Memo); maxBytes < 0 && i > 0 {
+		maxBytes -= recordBytes + len(stored[i].Op.Memo)
+		if maxBytes < 0 && i > 0 {
 			break
 		}
 		if err := stored[i].Complete(accounts); err != nil {

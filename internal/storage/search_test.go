@@ -45,10 +45,12 @@ func TestWrongGuessesChangeNoAnswer(t *testing.T) {
 		numbers, n := make([]uint64, 1+rng.IntN(600)), rng.Uint64N(held+300)
 		ids := make([]ledger.ID, len(numbers))
 		for i := range numbers {
-			if n++; rng.IntN(100) == 0 {
+			n++
+			if rng.IntN(100) == 0 {
 				n = rng.Uint64N(held + 300)
 			}
-			if numbers[i] = n; rng.IntN(30) == 0 {
+			numbers[i] = n
+			if rng.IntN(30) == 0 {
 				numbers[i] = rng.Uint64N(2 * held)
 			}
 			ids[i] = numbered(numbers[i])

@@ -118,7 +118,8 @@ func TestPowerCutAtEveryCall(t *testing.T) {
 			t.Fatalf("cut at call %d, with entry %d durable: %+v", calls, durable, state)
 		}
 		applyAll(t, s, entries...)
-		if settle(t, s); s.State() != undisturbed.State() {
+		settle(t, s)
+		if s.State() != undisturbed.State() {
 			t.Fatalf("cut at call %d: ended as %+v", calls, s.State())
 		}
 	}
@@ -136,7 +137,8 @@ func TestRotInTheNewestCheckpoint(t *testing.T) {
 	if got := fallen.State().Checkpoint; got != previous {
 		t.Errorf("resumed from %+v, want %+v", got, previous)
 	}
-	if applyAll(t, fallen, entries...); fallen.State() != want {
+	applyAll(t, fallen, entries...)
+	if fallen.State() != want {
 		t.Errorf("executing again gave %+v", fallen.State())
 	}
 
@@ -213,7 +215,8 @@ func TestAPinOutlastsNewerCheckpoints(t *testing.T) {
 	applyAll(t, s, entries[20:]...)
 	must(must(checkpoint.Read(s.blobs, c.Manifest)).ReadAccounts(s.blobs))
 	s.Unpin(c)
-	if settle(t, s); s.blobs.Has(c.Manifest) || s.Pin(c) {
+	settle(t, s)
+	if s.blobs.Has(c.Manifest) || s.Pin(c) {
 		t.Error("the checkpoint outlasted its pins")
 	}
 }
@@ -255,11 +258,13 @@ func TestOwnSegmentsStayUntilForgone(t *testing.T) {
 	c, own := donor.State().Checkpoint, s.shelf.newest.manifest.Segments[0].Ref
 	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	plan := must(s.Aim(c))
-	if settle(t, s); !s.blobs.Has(own) {
+	settle(t, s)
+	if !s.blobs.Has(own) {
 		t.Fatal("aiming was enough to delete a segment")
 	}
 	s.Forgo(plan.Oldest)
-	if settle(t, s); s.blobs.Has(own) || len(s.Damaged()) > 0 {
+	settle(t, s)
+	if s.blobs.Has(own) || len(s.Damaged()) > 0 {
 		t.Errorf("the segment is still held, or %v are missed", s.Damaged())
 	}
 }
@@ -289,7 +294,8 @@ func TestVerifyFindsRotAndForgery(t *testing.T) {
 	expect := func(fs vfs.FS, want string) {
 		t.Helper()
 		var text strings.Builder
-		if check(t, must(Verify(fs)).Print(&text)); !strings.Contains(text.String(), want) {
+		check(t, must(Verify(fs)).Print(&text))
+		if !strings.Contains(text.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &text)
 		}
 	}
@@ -334,7 +340,8 @@ func TestLanesRunSideBySide(t *testing.T) {
 	for ; len(entries) > 0 && !finished.Load(); runtime.Gosched() {
 		s.Expect(entries[:min(9, len(entries))])
 		done, _, err := s.Apply(entries[:min(3, len(entries))], false)
-		if entries = entries[done:]; err != nil {
+		entries = entries[done:]
+		if err != nil {
 			t.Error(err)
 			break
 		}
@@ -433,7 +440,8 @@ func TestALongHistoryIsSearchedSideBySide(t *testing.T) {
 	ops, next := make([]ledger.Op, 9000), uint64(2)
 	for next < minSharedHistory+9000 {
 		for i := range ops {
-			if ops[i] = transfer(next, 0, 1); next%8 == 0 {
+			ops[i] = transfer(next, 0, 1)
+			if next%8 == 0 {
 				ops[i] = opening(next)
 			}
 			next++
@@ -479,7 +487,8 @@ func TestASearchDoesNotKeepTheBlocksThatItRead(t *testing.T) {
 	}
 	before, held, found := live(), int64(0), 0
 	check(t, s.search(new(search), s.view.Load(), 1, ids, func(int, *segment.Record) {
-		if found++; found == 1 {
+		found++
+		if found == 1 {
 			held = live() - before
 		}
 	}))

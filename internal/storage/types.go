@@ -38,7 +38,8 @@ type Checkpoint struct {
 
 // Append encodes c.
 func (c Checkpoint) Append(b []byte) []byte {
-	if b = wire.AppendBool(b, c != Checkpoint{}); c == (Checkpoint{}) {
+	b = wire.AppendBool(b, c != Checkpoint{})
+	if c == (Checkpoint{}) {
 		return b
 	}
 	return binary.AppendVarint(c.Manifest.Append(c.Base.Append(b)), c.Bytes)

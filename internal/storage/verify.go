@@ -127,7 +127,8 @@ func (r *Report) verify(m *checkpoint.Manifest, blobs *blob.Store) error {
 			a.replayed = nil
 		}
 	}
-	if r.Records, r.Replayed = a.records, a.replayed != nil; r.Replayed {
+	r.Records, r.Replayed = a.records, a.replayed != nil
+	if r.Replayed {
 		if err := a.compare(); err != nil {
 			r.problem("%v", err)
 		}

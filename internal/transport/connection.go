@@ -226,7 +226,8 @@ func (c *connection) writeQueue() error {
 		_, _ = records.Write(p.data)
 		batch[i] = part{}
 		// A long batch on a slow link makes room as it goes.
-		if written += p.cost(); written >= corkBytes || i == len(batch)-1 {
+		written += p.cost()
+		if written >= corkBytes || i == len(batch)-1 {
 			c.mu.Lock()
 			c.queuedBytes, written = c.queuedBytes-written, 0
 			c.mu.Unlock()

@@ -40,14 +40,16 @@ func (t *Transport) keepDialled(p *peer, lane lane) {
 	for t.sleep(backOff, p.redial[lane]) {
 		backOff = min(max(2*backOff, firstBackOff), maxBackOff)
 		c, err := t.dial(p, lane, timeout)
-		if timeout = dialTimeout; err == nil {
+		timeout = dialTimeout
+		if err == nil {
 			note(levels.up, "connected to a peer", "lane", lane)
 			began := time.Now()
 			p.dialled[lane].Store(c)
 			err = t.serve(p, c)
 			p.dialled[lane].Store(nil)
 			note(levels.down, "lost the connection to a peer", "lane", lane, "error", err)
-			if failing = false; time.Since(began) > maxBackOff {
+			failing = false
+			if time.Since(began) > maxBackOff {
 				backOff = 0
 			}
 			continue
@@ -56,7 +58,8 @@ func (t *Transport) keepDialled(p *peer, lane lane) {
 			t.countConnections(p, 0)
 		}
 		if dns, ok := errors.AsType[*net.DNSError](err); ok {
-			if backOff = mistakeBackOff / 4; dns.IsTimeout {
+			backOff = mistakeBackOff / 4
+			if dns.IsTimeout {
 				timeout = resolveTimeout
 			}
 		}

@@ -154,7 +154,8 @@ func FuzzFrames(f *testing.F) {
 		rest := data
 		_ = readFrames(bytes.NewReader(data), func(frame []byte) {
 			var found bool
-			if _, rest, found = bytes.Cut(rest, append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...)); !found {
+			_, rest, found = bytes.Cut(rest, append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...))
+			if !found {
 				t.Fatalf("the frame %q was never sent", frame)
 			}
 		})

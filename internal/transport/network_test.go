@@ -123,7 +123,8 @@ func (n *network) carry(to, from net.Conn, direction int) {
 		if observe := n.onRead.Load(); observe != nil && direction == 0 {
 			(*observe)(size)
 		}
-		if dead = dead || n.losing[direction].Load(); err != nil {
+		dead = dead || n.losing[direction].Load()
+		if err != nil {
 			if !dead {
 				_ = to.Close()
 			}

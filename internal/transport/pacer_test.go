@@ -30,7 +30,8 @@ func TestThePaceIsKeptOnASaturatedMachine(t *testing.T) {
 		p.rate.Store(rate)
 		sleeps := 0
 		saturated := func() time.Duration {
-			if sleeps++; sleeps%4 == 0 {
+			sleeps++
+			if sleeps%4 == 0 {
 				return 40 * time.Millisecond
 			}
 			return 0

@@ -90,7 +90,8 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pending = append(s.pending, p...); s.corked && len(s.pending) < corkBytes {
+	s.pending = append(s.pending, p...)
+	if s.corked && len(s.pending) < corkBytes {
 		return len(p), nil
 	}
 	if err := s.flush(); err != nil {

@@ -155,7 +155,8 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	if e.Kind.SetsRoster() {
 		e.Roster = new(readRoster(r))
 	}
-	if e.Body = r.Take(r.Len()); r.Err() != nil {
+	e.Body = r.Take(r.Len())
+	if r.Err() != nil {
 		return nil, nil, fmt.Errorf("log entry %v has an unknown layout: %w", e.Point, wire.ErrUnknownFormat)
 	}
 	return e, b[size:], nil

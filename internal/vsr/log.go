@@ -147,7 +147,8 @@ func (w *window) truncate(last Index) {
 func (w *window) commit(through Index) {
 	for w.committed.Index < through {
 		e := w.at(w.committed.Index + 1)
-		if w.committed.Advance(e); e.Kind.SetsRoster() {
+		w.committed.Advance(e)
+		if e.Kind.SetsRoster() {
 			w.rosters = w.rosters[1:]
 		}
 	}

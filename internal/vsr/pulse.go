@@ -45,7 +45,8 @@ func (r *Replica) onPulseOK(from Sender, m PulseOK) {
 	}
 	r.probe("pulse stands in for a slow stream")
 	f := &r.lead.followers[from.Slot]
-	if f.heard = max(f.heard, m.Sent); from.Voter {
+	f.heard = max(f.heard, m.Sent)
+	if from.Voter {
 		f.ack.hear(from, m.Sent)
 	}
 }

@@ -93,7 +93,8 @@ func (s *Server) Submit(transfers []byte, _ *int64) error {
 // Leader names the leader, from 0.
 func (s *Server) Leader(_ []byte, leader *int64) error {
 	id, _, known, err := s.host.GetLeaderID(shard)
-	if *leader = int64(id) - 1; err == nil && !known {
+	*leader = int64(id) - 1
+	if err == nil && !known {
 		return errors.New("no leader")
 	}
 	return err

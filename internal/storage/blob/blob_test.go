@@ -122,7 +122,8 @@ func TestARepairFetchesOnlyBadChunksIntoANewFile(t *testing.T) {
 		}
 		must(s.ReadChunk(ref, rot.chunk))
 		old := make([]byte, 3)
-		if must(link.ReadAt(old, int64(rot.offset))); string(old) != "rot" {
+		must(link.ReadAt(old, int64(rot.offset)))
+		if string(old) != "rot" {
 			t.Error("the repair wrote to the old file")
 		}
 	}

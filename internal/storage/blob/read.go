@@ -154,7 +154,8 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 	s.mu.Lock()
 	if s.drops == drops { // or else this may be a file that has just been replaced
 		r.users.Add(1)
-		if s.readers = append(s.readers, r); len(s.readers) > maxReaders {
+		s.readers = append(s.readers, r)
+		if len(s.readers) > maxReaders {
 			evicted = s.readers[0]
 			s.readers = slices.Delete(s.readers, 0, 1)
 		}

@@ -55,7 +55,8 @@ func (s *summer) write(p []byte) {
 		room := s.chunkBytes - int(s.size%int64(s.chunkBytes))
 		n := min(room, len(p))
 		s.chunk.Write(p[:n])
-		if s.size, p = s.size+int64(n), p[n:]; n == room {
+		s.size, p = s.size+int64(n), p[n:]
+		if n == room {
 			s.table = s.chunk.Sum(s.table)
 			s.chunk.Reset()
 		}
@@ -96,7 +97,8 @@ func (r Ref) Append(b []byte) []byte {
 func ReadRef(r *wire.Reader) (ref Ref) {
 	r.Fill(ref.Hash[:])
 	size, chunkBytes := r.Uvarint(), r.Uvarint()
-	if r.Require(withinBounds(size, chunkBytes)); r.Err() != nil {
+	r.Require(withinBounds(size, chunkBytes))
+	if r.Err() != nil {
 		return Ref{}
 	}
 	ref.Size, ref.ChunkBytes = int64(size), int32(chunkBytes)

@@ -187,7 +187,8 @@ func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 func (s *Store) replaced(ref Ref, now condition) {
 	s.mu.Lock()
 	s.changes++
-	if s.held[ref] = now; now == absent {
+	s.held[ref] = now
+	if now == absent {
 		delete(s.held, ref)
 	}
 	s.mu.Unlock()

@@ -95,7 +95,8 @@ func (w *Writer) Write(p []byte) (int, error) {
 func (w *Writer) append(p []byte) error {
 	for len(p) > 0 {
 		n := min(len(p), cap(w.buffer)-len(w.buffer))
-		if w.buffer, p = append(w.buffer, p[:n]...), p[n:]; len(w.buffer) == cap(w.buffer) {
+		w.buffer, p = append(w.buffer, p[:n]...), p[n:]
+		if len(w.buffer) == cap(w.buffer) {
 			if err := w.flush(); err != nil {
 				return err
 			}

@@ -68,7 +68,8 @@ func (l *Loader) Finish(m *Manifest, blobs *blob.Store) (*ledger.Accounts, error
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.reset()
-	if l.follow(m); len(m.Parts) == 0 {
+	l.follow(m)
+	if len(m.Parts) == 0 {
 		return ledger.NewAccounts(), nil
 	}
 	// The readings' memory goes round: to touch it for the first time costs more than to fill it.
@@ -84,7 +85,8 @@ func (l *Loader) Finish(m *Manifest, blobs *blob.Store) (*ledger.Accounts, error
 			readings[started%len(readings)].start(blobs, m.Parts[started], started >= early)
 		}
 		r := &readings[i%len(readings)]
-		if r.done.Wait(); r.err == nil && i >= early {
+		r.done.Wait()
+		if r.err == nil && i >= early {
 			r.err = l.addTerms(m, r.terms)
 		}
 		if r.err == nil {

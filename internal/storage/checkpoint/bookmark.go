@@ -78,7 +78,8 @@ func decodeBookmark(data []byte) (b *Bookmark, ok bool) {
 
 // WriteAfter durably stores b, and spares the file of the last one, which may be nil.
 func (b *Bookmark) WriteAfter(last *Bookmark, fs vfs.FS) error {
-	if b.Slot = 0; last != nil {
+	b.Slot = 0
+	if last != nil {
 		b.Slot = 1 - last.Slot
 	}
 	file, err := fs.Create(bookmarkFiles[b.Slot], vfs.Cached)

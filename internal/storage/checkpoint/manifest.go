@@ -69,7 +69,8 @@ func (m *Manifest) State() []blob.Ref {
 	refs := make([]blob.Ref, 0, 2*len(m.Parts))
 	seen := make(map[blob.Ref]bool, len(m.Parts)) // two parts may have equal balances
 	for _, part := range m.Parts {
-		if refs = append(refs, part.Terms); !seen[part.Balances] {
+		refs = append(refs, part.Terms)
+		if !seen[part.Balances] {
 			refs, seen[part.Balances] = append(refs, part.Balances), true
 		}
 	}

@@ -28,7 +28,8 @@ func (w *Writer) More() bool { return w.written < w.Accounts.Len() }
 // again, and the terms of an earlier checkpoint's parts are not even encoded.
 func (w *Writer) WritePart(blobs *blob.Store, earlier []Part) (err error) {
 	part := Part{Accounts: min(w.partAccounts(), w.Accounts.Len()-w.written)}
-	if part.Terms = w.sameTerms(earlier, part.Accounts); !blobs.Has(part.Terms) {
+	part.Terms = w.sameTerms(earlier, part.Accounts)
+	if !blobs.Has(part.Terms) {
 		w.buffer = w.Accounts.AppendTerms(w.buffer[:0], w.written, part.Accounts)
 		if part.Terms, err = blobs.Put(w.buffer, w.ChunkBytes); err != nil {
 			return err

@@ -152,7 +152,8 @@ func (x *Index) balanceFilters(stepBytes int) (more bool, err error) {
 		}
 		return false, err
 	}
-	if l.done += len(piece); l.done == len(l.partial.bytes) {
+	l.done += len(piece)
+	if l.done == len(l.partial.bytes) {
 		x.mu.Lock()
 		*l.filter() = l.partial
 		x.mu.Unlock()

@@ -90,7 +90,8 @@ func (x *Index) surveyGates() {
 func (x *Index) narrowGates() (more bool, err error) {
 	x.mu.RLock()
 	none := x.redone.size() == 0
-	if x.mu.RUnlock(); none {
+	x.mu.RUnlock()
+	if none {
 		return false, nil
 	}
 	var narrowed []*gate
@@ -124,7 +125,8 @@ func (x *Index) dropGate() (more bool, err error) {
 		needed = tolerableBurden // merges are taking over, and the large ones need its memory
 	}
 	i := slices.IndexFunc(x.gates, func(g *gate) bool { return g.behind < needed && g != x.chores.gatework.gate })
-	if x.mu.RUnlock(); i < 0 {
+	x.mu.RUnlock()
+	if i < 0 {
 		return false, nil
 	}
 	x.mu.Lock()
@@ -138,7 +140,8 @@ func (x *Index) dropGate() (more bool, err error) {
 
 // replaceFile deletes the gate's last file. If a crash undoes that, the next Open does it.
 func (g *gate) replaceFile(d *disk, path string) error {
-	if path, g.path = g.path, path; path == "" {
+	path, g.path = g.path, path
+	if path == "" {
 		return nil
 	}
 	return d.fs.Remove(path)

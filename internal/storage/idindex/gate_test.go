@@ -89,7 +89,8 @@ func TestGatesOutliveARestartUnlessDamaged(t *testing.T) {
 	ids, sound := randomIDs(newRand(), history), memfs.New()
 	feed(t, open(t, sound, gatedOptions), 1, ids, gatedSegmentIDs)
 	x := open(t, sound.Clone().Crash(newRand()), gatedOptions)
-	if check(t, findAll(t, x, 1, ids)); asked(x) > crowdedBurden {
+	check(t, findAll(t, x, 1, ids))
+	if asked(x) > crowdedBurden {
 		t.Errorf("an id asks %d gates and runs", asked(x))
 	}
 	for _, g := range x.gates {
@@ -99,7 +100,8 @@ func TestGatesOutliveARestartUnlessDamaged(t *testing.T) {
 		clear(image[:len(image)/2]) // more than its parity can mend
 		check(t, vfs.WriteFileAtomic(fs, g.path, image))
 		harmed := open(t, fs, gatedOptions)
-		if check(t, findAll(t, harmed, 1, ids)); len(harmed.gates) != len(x.gates)-1 {
+		check(t, findAll(t, harmed, 1, ids))
+		if len(harmed.gates) != len(x.gates)-1 {
 			t.Errorf("%d of %d gates are left", len(harmed.gates), len(x.gates))
 		}
 	}
@@ -128,7 +130,8 @@ func TestMergesTakeOverWhenHistoryOutgrowsGates(t *testing.T) {
 		}
 	}
 	names, err := fs.List(directory)
-	if check(t, err); len(x.gates) > 0 || strings.Contains(strings.Join(names, ""), gateSuffix) {
+	check(t, err)
+	if len(x.gates) > 0 || strings.Contains(strings.Join(names, ""), gateSuffix) {
 		t.Errorf("%d gates are left, and the files %v", len(x.gates), names)
 	}
 	check(t, findAll(t, x, 1, ids[:history]))
@@ -141,7 +144,8 @@ func TestGatesAreWrittenAtThePaceOfIDs(t *testing.T) {
 	for at := 0; at < len(ids); at += batchIDs {
 		x.Add(uint64(at+1), ids[at:at+batchIDs])
 		before := x.counters.written.Load()
-		if settle(t, x); x.counters.written.Load()-before > batchIDs*creditPerID {
+		settle(t, x)
+		if x.counters.written.Load()-before > batchIDs*creditPerID {
 			t.Fatalf("the batch at %d set off %d bytes of writing", at, x.counters.written.Load()-before)
 		}
 		if (at+batchIDs)%gatedSegmentIDs == 0 {
@@ -162,7 +166,8 @@ func TestGatesExpireWithTheirRuns(t *testing.T) {
 	x := open(t, fs, gatedOptions)
 	feed(t, x, 1, ids, gatedSegmentIDs)
 	x.Expire(uint64(len(ids) + 1))
-	if settle(t, x); fs.Bytes() != 0 || len(x.gates) > 0 {
+	settle(t, x)
+	if fs.Bytes() != 0 || len(x.gates) > 0 {
 		t.Errorf("%d gates and %d bytes are left", len(x.gates), fs.Bytes())
 	}
 }
@@ -242,7 +247,8 @@ func TestGatesChangeBesideReaders(t *testing.T) {
 			racked[g] = true
 		}
 	}
-	if delete(racked, nil); len(racked) <= len(x.gates) {
+	delete(racked, nil)
+	if len(racked) <= len(x.gates) {
 		t.Errorf("%d gates were in the rack, and %d are left", len(racked), len(x.gates))
 	}
 }

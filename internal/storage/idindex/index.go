@@ -160,7 +160,8 @@ func (x *Index) tableFor(position uint64) *table {
 		}
 	}
 	t := x.spare
-	switch x.spare = nil; {
+	x.spare = nil
+	switch {
 	case t != nil:
 	case x.capacity*tableBytesPerID >= minMappedBytes:
 		return nil

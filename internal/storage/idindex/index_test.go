@@ -155,10 +155,12 @@ func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
 	} {
 		x, few := openUngated(t, memfs.New(), Options{BlockBytes: 256}), load.tolerable*segmentIDs
 		ids := generate(5*few+1, load.id)
-		if feed(t, x, 1, ids[:few], segmentIDs); len(x.runs) < load.tolerable {
+		feed(t, x, 1, ids[:few], segmentIDs)
+		if len(x.runs) < load.tolerable {
 			t.Errorf("%s: %d segments left %d runs", name, load.tolerable, len(x.runs))
 		}
-		if feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs); len(x.runs) > 2*load.tolerable {
+		feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs)
+		if len(x.runs) > 2*load.tolerable {
 			t.Errorf("%s: %d runs were left unmerged", name, len(x.runs))
 		}
 		if probes, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); probes > 2*tolerableBurden {
@@ -175,7 +177,8 @@ func TestOneRunTooManySetsOffOneMerge(t *testing.T) {
 		feed(t, x, n+1, generate(segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+n+uint64(i)) }), segmentIDs)
 	}
 	x.pacer.earn(segmentIDs)
-	if settle(t, x); len(x.chores.merges) > 1 {
+	settle(t, x)
+	if len(x.chores.merges) > 1 {
 		t.Errorf("%d merges began", len(x.chores.merges))
 	}
 }
@@ -281,7 +284,8 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		settle(t, x)
 	}
 	for old, young := 299, 300; old >= 0; old-- {
-		if add(old); old%3 == 0 {
+		add(old)
+		if old%3 == 0 {
 			add(young)
 			young++
 		}
@@ -298,7 +302,8 @@ func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	rng, next := newRand(), uint64(1)
 	for next < 2*tolerableBurden*segmentIDs {
 		x.Add(next, randomIDs(rng, batchIDs))
-		if next += batchIDs; next%segmentIDs == 1 {
+		next += batchIDs
+		if next%segmentIDs == 1 {
 			x.Seal()
 		}
 		before := x.counters.written.Load()
@@ -322,7 +327,8 @@ func TestAShortSegmentNeedsNoNewTable(t *testing.T) {
 		_, _ = x.prepareSpare()
 		x.Add(uint64(2+at), ids[at+1:at+segment])
 		x.Seal()
-		if at += segment; x.spare == nil && x.tables[len(x.tables)-1].sealed {
+		at += segment
+		if x.spare == nil && x.tables[len(x.tables)-1].sealed {
 			t.Fatalf("after %d ids, the next would have to wait for a table", at)
 		}
 	}
@@ -336,7 +342,8 @@ func TestAFullIndexDrainsWithoutFurtherIDs(t *testing.T) {
 		x.Add(next, randomIDs(rng, 4*minPacedIDs))
 		x.Seal()
 	}
-	if settle(t, x); x.Full() {
+	settle(t, x)
+	if x.Full() {
 		t.Error("Add would wait for Work, and Work for Add")
 	}
 }
@@ -399,7 +406,8 @@ func TestForeignRunsAreDiscarded(t *testing.T) {
 	}
 
 	x, err := Open(ours, [16]byte{9}, Options{})
-	if check(t, err); x.Covers(1, 1) || ours.Bytes() != 0 {
+	check(t, err)
+	if x.Covers(1, 1) || ours.Bytes() != 0 {
 		t.Error("another log's run was kept")
 	}
 }
@@ -448,7 +456,8 @@ func TestAllLanesAtOnce(t *testing.T) {
 			for first := copied; first < len(ids); first += 500 {
 				x.Add(uint64(first+1), ids[first:first+500])
 				report(findAll(t, x, uint64(first+1), ids[first:first+500]))
-				if added.Store(int64(first - copied)); first%(3*segmentIDs) == 0 {
+				added.Store(int64(first - copied))
+				if first%(3*segmentIDs) == 0 {
 					x.Seal()
 				}
 			}
@@ -486,13 +495,15 @@ func BenchmarkFindAndAdd(b *testing.B) {
 			x := open(b, memfs.New(), Options{})
 			step := func() {
 				for i := range batch {
-					if batch[i] = v4(rng); name == "ordered" {
+					batch[i] = v4(rng)
+					if name == "ordered" {
 						batch[i] = v7(rng, testEpoch+next/120)
 					}
 				}
 				check(b, x.Find(max(next, history)-history+1, next-1, batch, func(int, uint64) {}))
 				x.Add(next, batch)
-				if next += batchIDs; next%segmentIDs == 1 {
+				next += batchIDs
+				if next%segmentIDs == 1 {
 					x.Seal()
 					x.Expire(max(next, history) - history)
 				}

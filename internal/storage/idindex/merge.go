@@ -95,7 +95,8 @@ func (m *merger) take(head key) (entry, error) {
 	i := int(head &^ hashMask)
 	c := &m.cursors[i]
 	e := c.entries[0]
-	if c.entries = c.entries[1:]; len(c.entries) == 0 {
+	c.entries = c.entries[1:]
+	if len(c.entries) == 0 {
 		return e, m.load(i)
 	}
 	m.heads[i] = c.entries[0].hash | key(i)

@@ -154,7 +154,8 @@ func (m *model) extend() (sealed bool) {
 	for range 1 + m.rng.IntN(30) {
 		m.history = append(m.history, m.newID())
 	}
-	if sealed = m.rng.IntN(2) == 0; sealed {
+	sealed = m.rng.IntN(2) == 0
+	if sealed {
 		m.segments = append(m.segments, span{m.unsealedFrom(), uint64(len(m.history))})
 	}
 	return sealed
@@ -177,7 +178,8 @@ func (m *model) add() {
 		end = m.segments[i].end
 	}
 	m.index.Add(m.next, m.history[m.next:end])
-	if m.next = end; i >= 0 {
+	m.next = end
+	if i >= 0 {
 		m.index.Seal()
 	}
 }

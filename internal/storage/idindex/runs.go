@@ -27,7 +27,8 @@ func (x *Index) survey() {
 		r.latest = latest
 	}
 	for i, r := range slices.Backward(x.runs) {
-		if r.unbrokenTo = r.span.end; i+1 < len(x.runs) && x.runs[i+1].span.first <= r.span.end {
+		r.unbrokenTo = r.span.end
+		if i+1 < len(x.runs) && x.runs[i+1].span.first <= r.span.end {
 			r.unbrokenTo = x.runs[i+1].unbrokenTo
 		}
 	}
@@ -55,7 +56,8 @@ func since(runs []*run, t tick) []*run {
 func covered(s span, runs []*run, tables []*table) bool {
 	for s.first < s.end {
 		before := s.first
-		if runs = reaching(runs, s.first); len(runs) > 0 && runs[0].span.contains(s.first) {
+		runs = reaching(runs, s.first)
+		if len(runs) > 0 && runs[0].span.contains(s.first) {
 			s.first = runs[0].unbrokenTo
 		}
 		for _, t := range tables {

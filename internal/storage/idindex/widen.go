@@ -173,7 +173,8 @@ func (x *Index) firstForNewGate() (first *run) {
 		case first == nil:
 			first, burden = r, r.scatteredBurden()
 		default:
-			if burden += r.scatteredBurden(); burden >= gateBurden {
+			burden += r.scatteredBurden()
+			if burden >= gateBurden {
 				return first
 			}
 		}

@@ -80,7 +80,8 @@ func (x *Index) Work() error {
 func (x *Index) deleteRetired() (more bool, err error) {
 	x.mu.RLock() // even to wait for the whole lock holds up Add
 	none := len(x.retired) == 0
-	if x.mu.RUnlock(); none {
+	x.mu.RUnlock()
+	if none {
 		return false, nil
 	}
 	x.mu.Lock()
@@ -176,7 +177,8 @@ func (x *Index) mergeRuns() (more bool, err error) {
 	crowded := urgency > 1
 	switch {
 	case len(inputs) == 0 && len(c.merges) == 0:
-		if c.hurried = false; !c.flushWaits {
+		c.hurried = false
+		if !c.flushWaits {
 			x.pacer.rest()
 		}
 		return false, nil

@@ -167,7 +167,8 @@ func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.O
 	}
 	// The record fits, so only the length changes.
 	m.tail.bytes = m.tail.bytes[:len(b.coder.append(m.tail.bytes, op, parties, outcome, stamp))]
-	if m.Count++; m.Count%blockRecords == 0 {
+	m.Count++
+	if m.Count%blockRecords == 0 {
 		b.endBlock()
 	}
 	m.Size, m.LastAge = int64(m.tail.end()), age

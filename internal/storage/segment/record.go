@@ -52,7 +52,8 @@ type coder struct {
 
 func (c *coder) append(b []byte, op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, time int64) []byte {
 	tagAt := len(b)
-	if b = append(b, byte(outcome-1)); outcome == ledger.TooManyAccounts {
+	b = append(b, byte(outcome-1))
+	if outcome == ledger.TooManyAccounts {
 		b[tagAt] = tooManyAccounts
 	}
 	if time != c.time {
@@ -87,7 +88,8 @@ func (c *coder) decode(b []byte, r *Record) (rest []byte, ok bool) {
 		}
 		b, c.time = b[n:], c.time+delta
 	}
-	if r.Time, r.Outcome = c.time, ledger.Outcome(tag&outcomeMask+1); tag&tooManyAccounts != 0 {
+	r.Time, r.Outcome = c.time, ledger.Outcome(tag&outcomeMask+1)
+	if tag&tooManyAccounts != 0 {
 		r.Outcome = ledger.TooManyAccounts
 	}
 	if tag&compact != 0 {
@@ -115,7 +117,8 @@ func (c *coder) decodeCompact(b []byte, tag byte, r *Record) (rest []byte, ok bo
 		length > uint64(min(len(b), ledger.MaxMemoBytes)) {
 		return nil, false
 	}
-	if c.memoLength = int(length); length > 0 {
+	c.memoLength = int(length)
+	if length > 0 {
 		r.Op.Memo = b[:length:length]
 	}
 	return b[length:], true
@@ -137,10 +140,12 @@ func (s Span) decodeBlock(records []Record, block int, b []byte, from, to ledger
 	for position, end := first, min(first+blockRecords, to); position < end; position++ {
 		records = slices.Grow(records, 1)
 		r, ok := &records[:len(records)+1][len(records)], false
-		if b, ok = c.decode(b, r); !ok {
+		b, ok = c.decode(b, r)
+		if !ok {
 			return nil, ErrDamaged
 		}
-		if r.Position = position; position >= from {
+		r.Position = position
+		if position >= from {
 			records = records[:len(records)+1]
 		}
 	}

@@ -59,7 +59,8 @@ func (r *reaper) enqueue(d doomed) bool {
 	if len(r.queue) == maxReaping {
 		return false
 	}
-	if r.queue, r.bytes = append(r.queue, d), r.bytes+d.size; len(r.queue) == 1 {
+	r.queue, r.bytes = append(r.queue, d), r.bytes+d.size
+	if len(r.queue) == 1 {
 		go r.run(d)
 	}
 	return true
@@ -71,7 +72,8 @@ func (r *reaper) run(d doomed) {
 		r.gently(d.file.Close)
 		r.mu.Lock()
 		r.queue, r.bytes = r.queue[1:], r.bytes-d.size
-		if d = (doomed{}); len(r.queue) > 0 {
+		d = (doomed{})
+		if len(r.queue) > 0 {
 			d = r.queue[0]
 		}
 		r.mu.Unlock()

@@ -67,7 +67,8 @@ func benchmarkWrite(b *testing.B, disk vfs.FS, size int, files string) {
 		began := time.Now()
 		check(b, l.Write(vsr.Write{Entries: entries}))
 		took := time.Since(began)
-		if head = entries[0].Point; files != "appended" && l.Due() && len(wake) == 0 {
+		head = entries[0].Point
+		if files != "appended" && l.Due() && len(wake) == 0 {
 			wake <- struct{}{}
 		}
 		return took

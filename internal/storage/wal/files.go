@@ -177,7 +177,8 @@ func (l *Log) growSpare() (err error) {
 		if _, err := file.WriteAt(zeros()[:step], from); err != nil {
 			return err
 		}
-		if file.size = from + step; step == prewriteBytes {
+		file.size = from + step
+		if step == prewriteBytes {
 			return nil
 		}
 	}
@@ -215,7 +216,8 @@ func (l *Log) spareBytes() int64 {
 // cover. Files go whole, so [Open] may find some of those entries again.
 func (l *Log) Trim(through vsr.Index) error {
 	l.mu.Lock()
-	if through = min(through, l.next()-1); through >= l.first {
+	through = min(through, l.next()-1)
+	if through >= l.first {
 		n := through + 1 - l.first
 		l.first, l.before, l.places = through+1, l.places[n-1].hash, l.places[n:]
 	}

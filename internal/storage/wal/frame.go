@@ -67,7 +67,8 @@ func frames(data []byte, number uint64) iter.Seq2[frame, error] {
 		pattern := binary.LittleEndian.AppendUint64(nil, tag(number))
 		for at := 0; at < len(data); {
 			skip := bytes.Index(data[at:], pattern)
-			if at += skip; skip < 0 || len(data)-at < frameHeaderBytes+len(vsr.Hash{}) {
+			at += skip
+			if skip < 0 || len(data)-at < frameHeaderBytes+len(vsr.Hash{}) {
 				return
 			}
 			// The seal comes first: without it, the bytes may be part of a client's memo.

@@ -212,7 +212,8 @@ func baseOf(entries []*vsr.Entry) (base vsr.Base) {
 func (m *model) restart() error {
 	var found vsr.Disk
 	for err := errCrash; err != nil; {
-		if m.reboot(); m.rng.IntN(3) == 0 {
+		m.reboot()
+		if m.rng.IntN(3) == 0 {
 			m.disk.FailAfter(m.rng.IntN(40), errCrash)
 		}
 		if m.log, found, err = Open(m.disk, baseOf(m.checkpoint), m.options); errors.Is(err, errCrash) {

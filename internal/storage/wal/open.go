@@ -134,7 +134,8 @@ func (l *Log) list() error {
 		if err != nil {
 			return err
 		}
-		if l.numbered = max(l.numbered, number); number < l.control.state.firstFile {
+		l.numbered = max(l.numbered, number)
+		if number < l.control.state.firstFile {
 			l.retired = append(l.retired, file)
 		} else {
 			l.files = append(l.files, file)

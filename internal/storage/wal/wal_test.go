@@ -118,7 +118,8 @@ func TestTornPromiseLeavesTheOneBefore(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	for range 40_000 {
 		control, err := readControl(disk.Crash(rng))
-		if check(t, err); control.state.promise.View < 2 {
+		check(t, err)
+		if control.state.promise.View < 2 {
 			t.Fatalf("the view fell to %d", control.state.promise.View)
 		}
 	}
@@ -220,7 +221,8 @@ func TestWriteRefusesAndStaysFailed(t *testing.T) {
 		if err := l.Write(vsr.Write{Entries: bad}); err == nil || errors.Is(err, syscall.ENOSPC) != (name == "full disk") {
 			t.Errorf("%s: got %v", name, err)
 		}
-		if disk.SetCapacity(0); l.Write(vsr.Write{Entries: entries[1:]}) == nil || l.Last() != 1 {
+		disk.SetCapacity(0)
+		if l.Write(vsr.Write{Entries: entries[1:]}) == nil || l.Last() != 1 {
 			t.Errorf("%s: the log went on after a failure", name)
 		}
 	}
@@ -234,7 +236,8 @@ func TestSteadyWritesCostTwoCallsAndBoundedSpace(t *testing.T) {
 		prepare(t, l)
 		entries, calls, size := chain(head, 3, 1000), disk.Calls(), disk.Bytes()
 		check(t, l.Write(vsr.Write{Entries: entries}))
-		if head = entries[2].Point; disk.Calls() != calls+2 || disk.Bytes() != size {
+		head = entries[2].Point
+		if disk.Calls() != calls+2 || disk.Bytes() != size {
 			t.Fatalf("write %d made %d calls and took %d new bytes", i, disk.Calls()-calls, disk.Bytes()-size)
 		}
 		if i%window == 0 && i > 0 {
@@ -331,7 +334,8 @@ func TestLanesSideBySide(t *testing.T) {
 	check(t, errors.Join(err, l.Close()))
 
 	l, found := open(t, disk, baseOf(entries[:580]), 32<<10)
-	if check(t, l.Close()); found.Head() != entries[599].Point {
+	check(t, l.Close())
+	if found.Head() != entries[599].Point {
 		t.Fatalf("the log ends at %v", found.Head())
 	}
 }
@@ -356,7 +360,8 @@ func FuzzOpen(f *testing.F) {
 		}
 		more := chain(found.Head(), 1, 0)
 		check(t, l.Write(vsr.Write{Promise: found.Promise, Entries: more}))
-		if _, found = open(t, disk.Clone(), vsr.Base{}, 4096); found.Head() != more[0].Point {
+		_, found = open(t, disk.Clone(), vsr.Base{}, 4096)
+		if found.Head() != more[0].Point {
 			t.Fatalf("the log ends at %v", found.Head())
 		}
 	})

@@ -64,7 +64,8 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 			panic("the front door let in a malformed operation")
 		}
 		i, seen := l.byID[op.ID]
-		if seen = seen && i >= l.expired; !seen {
+		seen = seen && i >= l.expired
+		if !seen {
 			i, l.byID[op.ID] = len(l.records), len(l.records)
 			l.records = append(l.records, ledger.Record{Position: ledger.Position(i + 1), Time: int64(i/3) * 1e6, Outcome: ledger.Applied, Op: op})
 			l.balances[op.Debit] -= op.Amount

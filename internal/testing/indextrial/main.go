@@ -152,9 +152,11 @@ func (t *trial) serve(phase string, length time.Duration, rate float64, batch in
 		if err := t.execute(t.oldest, t.next, ids); err != nil {
 			return err
 		}
-		if t.next += uint64(batch); t.next-t.sealed >= segmentIDs {
+		t.next += uint64(batch)
+		if t.next-t.sealed >= segmentIDs {
 			t.index.Seal()
-			if t.sealed = t.next; t.retained > 0 {
+			t.sealed = t.next
+			if t.retained > 0 {
 				t.oldest = t.next - t.retained
 				t.index.Expire(t.oldest)
 			}

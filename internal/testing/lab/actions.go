@@ -114,7 +114,8 @@ func (d *deed) stop(m *member) error {
 	case <-d.ctx.Done():
 	case <-time.After(stopTimeout):
 	}
-	if d.halt(m); !m.life.command.ProcessState.Success() {
+	d.halt(m)
+	if !m.life.command.ProcessState.Success() {
 		return fmt.Errorf("it did not stop cleanly on SIGTERM: %v", m.life.command.ProcessState)
 	}
 	return nil
@@ -324,10 +325,12 @@ func (d *deed) restore() (err error) {
 		err = (&deed{lab: d.lab}).heal()
 	}
 	for _, m := range d.members {
-		if m.touched = false; m.twin != nil {
+		m.touched = false
+		if m.twin != nil {
 			d.end(m.twin)
 			var seated bool
-			if d.locked(func() { seated = m.role().Votes() }); !seated { // it may be about to yield to the twin
+			d.locked(func() { seated = m.role().Votes() })
+			if !seated { // it may be about to yield to the twin
 				d.halt(m)
 			}
 			d.locked(func() { m.twin = nil; d.noteHealth(m) })

@@ -61,7 +61,8 @@ func (p chaosPlan) episode() []Step {
 			fault, mayForget = p.forgetting(), mayForget-1
 		}
 		for j := range fault {
-			if fault[j].On = "previous"; j == 0 {
+			fault[j].On = "previous"
+			if j == 0 {
 				fault[j].On, fault[j].After = victim, p.upTo(time.Duration(i)*time.Second+1)
 			}
 		}

@@ -36,7 +36,8 @@ func (c *cluster) discard(dir string) error {
 	}
 	err = os.Rename(dir, filepath.Join(grave, "data"))
 	c.locked(func() {
-		if c.graves = append(c.graves, grave); len(c.graves) > 2 {
+		c.graves = append(c.graves, grave)
+		if len(c.graves) > 2 {
 			grave, c.graves = c.graves[0], c.graves[1:]
 			c.watchers.Go(func() { _ = os.RemoveAll(grave) }) // what is left goes with the workspace
 		}

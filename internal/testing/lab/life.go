@@ -49,7 +49,8 @@ func (l *life) rebuilding() bool { return l.rebuild != nil && l.voted.IsZero() }
 func (c *cluster) newLife(m *member, p *process) *life {
 	l := &life{process: p, member: m, twinned: m.twin != nil, started: time.Now(), copied: make([]int64, len(c.members))}
 	if m.blank {
-		if l.rebuild = m.life.rebuild; !m.life.rebuilding() || m.wipedAgain {
+		l.rebuild = m.life.rebuild
+		if !m.life.rebuilding() || m.wipedAgain {
 			l.rebuild = c.beginRebuild(m)
 		}
 		m.wipedAgain = false
@@ -155,7 +156,8 @@ func (c *cluster) observe(l *life, s status.Replica, asked time.Time) {
 		c.countCopied(l)
 	}
 	if s.Role.Votes() && l.voted.IsZero() {
-		if l.voted = time.Now(); l.rebuild != nil {
+		l.voted = time.Now()
+		if l.rebuild != nil {
 			l.rebuild.finish(l.voted)
 		}
 		if l == l.member.life && !l.doomed {

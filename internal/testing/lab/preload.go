@@ -107,7 +107,8 @@ func trimCache(cache string, room int64) {
 	}
 	slices.SortFunc(entries, func(a, b string) int { return used[b].Compare(used[a]) })
 	for _, entry := range entries {
-		if room -= diskBytes(entry); room < 0 || time.Since(used[entry]) > cacheAge {
+		room -= diskBytes(entry)
+		if room < 0 || time.Since(used[entry]) > cacheAge {
 			removeUnlessLocked(entry)
 		}
 	}

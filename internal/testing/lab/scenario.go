@@ -177,7 +177,8 @@ func override(tables map[string]any, setting string) error {
 				inner, path = list[number-1], path[1:]
 			}
 		}
-		if tables, ok = inner.(map[string]any); !ok {
+		tables, ok = inner.(map[string]any)
+		if !ok {
 			return fmt.Errorf("cannot set %s: there is no table at %s; lists count from 1, as in step.2.after", key, path[0])
 		}
 	}

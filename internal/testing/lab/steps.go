@@ -207,7 +207,8 @@ func (l *lab) take(ctx context.Context, step Step) error {
 	l.taken = append(l.taken, taken)
 	err := d.do()
 	l.taken[index].Detail = strings.Join(d.details, "; ")
-	if l.lastStep = time.Now(); step.Do != "" {
+	l.lastStep = time.Now()
+	if step.Do != "" {
 		l.lastAction = l.lastStep
 	}
 	if text := l.taken[index].String(); text != "" {
@@ -229,7 +230,8 @@ func (d *deed) resolve() (ok bool) {
 	if d.On == "" {
 		return true
 	}
-	if d.on, ok = d.pick(d.On); ok {
+	d.on, ok = d.pick(d.On)
+	if ok {
 		d.from, ok = d.pick(cmp.Or(d.From, "all"))
 	}
 	return ok

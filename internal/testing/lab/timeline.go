@@ -71,7 +71,8 @@ func (l *lab) takeMoment() moment {
 		if s := &m.life.status; m.running() {
 			g.lag = s.Commit - min(s.Applied, s.Commit)
 		}
-		if g.role = m.role(); m.life.rebuilding() {
+		g.role = m.role()
+		if m.life.rebuilding() {
 			g.copied = min(m.life.copiedShare(), 1)
 		}
 		for _, r := range l.rebuilds {

@@ -55,7 +55,8 @@ func (d *deed) climb() error {
 		achieved := float64(d.load.Progress().Acknowledged-before) / (to - from).Seconds()
 		d.report.Climb = append(d.report.Climb, Rung{from: from, to: to})
 		d.report.Capacity = max(d.report.Capacity, min(achieved, rate))
-		if shortfalls++; achieved > 0.9*rate {
+		shortfalls++
+		if achieved > 0.9*rate {
 			shortfalls = 0
 		}
 	}

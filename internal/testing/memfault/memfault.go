@@ -115,7 +115,8 @@ func row(pages reflect.Value, o ledger.Ordinal) reflect.Value {
 
 func field(v reflect.Value, path ...string) reflect.Value {
 	for _, name := range path {
-		if v = reflect.Indirect(v).FieldByName(name); !v.IsValid() {
+		v = reflect.Indirect(v).FieldByName(name)
+		if !v.IsValid() {
 			panic("memfault: there is no longer a field " + name)
 		}
 	}

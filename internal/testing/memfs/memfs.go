@@ -95,7 +95,8 @@ func (m *FS) Bytes() int64 {
 
 // count notes a call and returns its injected failure, if any.
 func (m *FS) count() error {
-	if m.calls++; m.calls > m.failAt {
+	m.calls++
+	if m.calls > m.failAt {
 		return m.failure
 	}
 	return nil
@@ -123,7 +124,8 @@ func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	if err := m.count(); err != nil {
 		return nil, err
 	}
-	if name = path.Clean(name); !slices.Contains(m.dirs, path.Dir(name)) {
+	name = path.Clean(name)
+	if !slices.Contains(m.dirs, path.Dir(name)) {
 		return nil, missing("create", name)
 	}
 	if old := m.names[name]; old != nil {
@@ -155,7 +157,8 @@ func (m *FS) Remove(name string) error {
 	if err := m.count(); err != nil {
 		return err
 	}
-	if name = path.Clean(name); m.names[name] == nil {
+	name = path.Clean(name)
+	if m.names[name] == nil {
 		return missing("remove", name)
 	}
 	m.change(nameChange{from: name, node: m.names[name]})
@@ -188,7 +191,8 @@ func (m *FS) List(dir string) ([]string, error) {
 	if err := m.count(); err != nil {
 		return nil, err
 	}
-	if dir = path.Clean(dir); !slices.Contains(m.dirs, dir) {
+	dir = path.Clean(dir)
+	if !slices.Contains(m.dirs, dir) {
 		return nil, missing("list", dir)
 	}
 	prefix := dir + "/"
@@ -231,7 +235,8 @@ func (m *FS) SyncDir(dir string) error {
 	if err := m.count(); err != nil {
 		return err
 	}
-	if dir = path.Clean(dir); !slices.Contains(m.dirs, dir) {
+	dir = path.Clean(dir)
+	if !slices.Contains(m.dirs, dir) {
 		return missing("sync", dir)
 	}
 	// A move between directories is atomic, so it takes along all that led to it.

@@ -185,7 +185,8 @@ func TestLimits(t *testing.T) {
 	if _, err := f.WriteAt(block, vfs.BlockSize); !errors.Is(err, syscall.ENOSPC) || m.Bytes() != vfs.BlockSize {
 		t.Errorf("a write to a full disk gave %v, with %d bytes used", err, m.Bytes())
 	}
-	if check(m.Remove("f")); m.Bytes() != 0 {
+	check(m.Remove("f"))
+	if m.Bytes() != 0 {
 		t.Errorf("%d bytes are still used", m.Bytes())
 	}
 }

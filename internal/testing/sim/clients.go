@@ -110,7 +110,8 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	if runs && !slices.ContainsFunc(o.open, func(r *request) bool { return !r.settled }) {
 		violate(exactlyOnce, "%v runs at position %d, after every attempt has had its receipt", op.ID, receipt.Position)
 	}
-	if o.receipts = append(o.receipts, receipt); len(o.receipts) > 1 && runs {
+	o.receipts = append(o.receipts, receipt)
+	if len(o.receipts) > 1 && runs {
 		w.probes["sim: id is used again after it expired"]++
 	}
 }
@@ -197,7 +198,8 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 
 func (o *operation) refusedBy(r *request) {
 	i := slices.Index(o.open, r)
-	if o.open = slices.Delete(o.open, i, i+1); len(o.open) == 0 && len(o.receipts) > 0 {
+	o.open = slices.Delete(o.open, i, i+1)
+	if len(o.open) == 0 && len(o.receipts) > 0 {
 		violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
 	}
 }
@@ -252,7 +254,8 @@ func (w *world) read(p *process, query replica.Query) *request {
 
 func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position) {
 	truth, a := w.oracle.truth, &r.answer
-	if w.traceRead(r); r.err != nil {
+	w.traceRead(r)
+	if r.err != nil {
 		if !refusal(r.err) && !errors.Is(r.err, storage.ErrDamaged) && !errors.Is(r.err, storage.ErrBusy) {
 			violate(soundness, "%v failed a read: %v", r.at, r.err)
 		}
@@ -321,7 +324,8 @@ func (w *world) newID() (id ledger.ID) {
 
 func (w *world) newAccount() *operation {
 	op := ledger.Op{Kind: ledger.OpenAccount, ID: w.newID(), Currency: ledger.Currency{'E', 'U', 'R'}}
-	if op.Overdraft = pick[int64](w.rand, 0, 500, ledger.Unlimited, ledger.Unlimited); w.chance(0.1) {
+	op.Overdraft = pick[int64](w.rand, 0, 500, ledger.Unlimited, ledger.Unlimited)
+	if w.chance(0.1) {
 		op.Currency = ledger.Currency{'U', 'S', 'D'}
 	}
 	w.clients.accounts = append(w.clients.accounts, op.ID)
@@ -344,7 +348,8 @@ func (w *world) newOperation() *operation {
 	case draw < 23:
 		op.ID = pick(w.rand, c.sent...).ID
 	}
-	if op.Amount = 1 + w.rand.Int64N(300); w.chance(0.03) {
+	op.Amount = 1 + w.rand.Int64N(300)
+	if w.chance(0.03) {
 		op.Amount = math.MaxInt64 - op.Amount
 	}
 	if w.chance(0.3) {

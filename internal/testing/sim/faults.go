@@ -264,7 +264,8 @@ func (w *world) rotDisk(t *task, m *machine) {
 	for range pick(w.rand, 1, 1, 2, 6) {
 		w.rot(m, pick(w.rand, "", "", "wal/", "blobs/", "index/"))
 	}
-	if t.sleep(w.aWhile()); w.chance(0.5) {
+	t.sleep(w.aWhile())
+	if w.chance(0.5) {
 		w.crash(t, m)
 	}
 }
@@ -343,7 +344,8 @@ func (w *world) fullDisk(t *task, m *machine) {
 	w.note("disk %d is nearly full", m.slot)
 	w.everFinite = true
 	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + 1 + w.rand.Int64N(8<<10))
-	if m.cramped = true; m.process != nil {
+	m.cramped = true
+	if m.process != nil {
 		m.process.cramped = true
 	}
 	t.sleep(w.aWhile())

@@ -155,7 +155,8 @@ func (w *world) demandRestart() {
 		if !w.mayForget(m.slot) || w.chance(0.5) {
 			continue
 		}
-		if stale |= only(m.slot); len(m.images) > 0 && w.chance(0.8) {
+		stale |= only(m.slot)
+		if len(m.images) > 0 && w.chance(0.8) {
 			w.restore(m, pick(w.rand, m.images...))
 			continue
 		}

@@ -33,7 +33,8 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 				}
 			}
 			follower.slowness[work.Log] = 0
-			if c.offer(crushCapacity/10, 9*time.Second); follower.process.replica.Status().Hampered {
+			c.offer(crushCapacity/10, 9*time.Second)
+			if follower.process.replica.Status().Hampered {
 				t.Error("it stays hampered")
 			}
 		})

@@ -32,7 +32,8 @@ type dawdling struct {
 // Go implements [work.Runner].
 func (p *process) Go(which work.Lane, job work.Job) {
 	l := &p.lanes[which]
-	if l.jobs = append(l.jobs, job); len(l.jobs) == 1 {
+	l.jobs = append(l.jobs, job)
+	if len(l.jobs) == 1 {
 		p.schedule(which)
 	}
 }
@@ -151,7 +152,8 @@ func (p *process) finish(which work.Lane, then func()) {
 	// Continuations keep their order, yet the next job may run before this one's does.
 	p.w.after(p.delay(which)/4, func() {
 		l := &p.lanes[which]
-		if l.jobs[0], l.jobs = nil, l.jobs[1:]; len(l.jobs) > 0 {
+		l.jobs[0], l.jobs = nil, l.jobs[1:]
+		if len(l.jobs) > 0 {
 			p.schedule(which)
 		}
 		if then != nil {
@@ -179,7 +181,8 @@ func (p *process) abandonJobs() {
 func (p *process) hang(which work.Lane) (free func()) {
 	p.lanes[which].hung++
 	return func() {
-		if p.lanes[which].hung--; p.lanes[which].hung == 0 {
+		p.lanes[which].hung--
+		if p.lanes[which].hung == 0 {
 			p.unhang(which)
 		}
 	}
@@ -187,7 +190,8 @@ func (p *process) hang(which work.Lane) (free func()) {
 
 func (p *process) unhang(which work.Lane) {
 	l := &p.lanes[which]
-	if l.hung = 0; l.idle {
+	l.hung = 0
+	if l.idle {
 		l.idle = false
 		p.schedule(which)
 	}

@@ -98,7 +98,8 @@ func (w *world) send(p *packet) {
 	}
 	for _, r := range net.rules {
 		if r.matches(p) {
-			if w.traceFrame(p, "held"); len(r.held) < heldFrames {
+			w.traceFrame(p, "held")
+			if len(r.held) < heldFrames {
 				r.held = append(r.held, p)
 			}
 			return
@@ -117,7 +118,8 @@ func (w *world) transit(link *link, p *packet) time.Duration {
 	case w.chance(w.net.straggle):
 		delay += w.span(20 * election)
 	case w.net.ordered && !p.apart:
-		if delay = max(delay, link.last-w.now); link.rate > 0 {
+		delay = max(delay, link.last-w.now)
+		if link.rate > 0 {
 			delay += time.Duration(len(p.frame)) * time.Second / time.Duration(link.rate)
 		}
 		link.last = w.now + delay
@@ -149,7 +151,8 @@ func (w *world) pumpBulk(p *process, to vsr.Slot) {
 	}
 	w.after(takes, func() {
 		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true, apart: true})
-		if line.queue = line.queue[1:]; len(line.queue) > 0 && !p.dead {
+		line.queue = line.queue[1:]
+		if len(line.queue) > 0 && !p.dead {
 			w.pumpBulk(p, to)
 		}
 	})
@@ -162,7 +165,8 @@ func (w *world) arrive(p *packet) {
 		if twin := w.twins[p.to]; twin != nil && w.net.links[p.from.slot][p.to].toTwin {
 			m = twin
 		}
-		if target = m.process; target == nil {
+		target = m.process
+		if target == nil {
 			return
 		}
 	}

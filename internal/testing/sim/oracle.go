@@ -100,7 +100,8 @@ func (w *world) overhear(packet *packet) {
 		}
 	case vsr.RollAnswer:
 		call := o.calls[m.Caller]
-		if call.answered |= only(p.slot); !m.History || m.Log != o.committed.Roster.Log {
+		call.answered |= only(p.slot)
+		if !m.History || m.Log != o.committed.Roster.Log {
 			call.blank |= only(p.slot)
 		}
 		o.calls[m.Caller] = call
@@ -183,7 +184,8 @@ func (w *world) checkElection(p *process, before vsr.State) {
 	if rival := o.primaries[state.View]; rival != 0 && rival != state.Incarnation && o.committed.Index > 0 {
 		violate(order, "%v leads view %d, which has had a primary before", p, state.View)
 	}
-	if o.primaries[state.View] = state.Incarnation; !state.Voter {
+	o.primaries[state.View] = state.Incarnation
+	if !state.Voter {
 		w.checkRoll(p, before.Head)
 		return
 	}
@@ -262,7 +264,8 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 			w.checkOverlap(p, fresh[0], &o.committed.Roster)
 		}
 		o.log = append(o.log, e)
-		if o.committed.Advance(e); e.Kind.SetsRoster() {
+		o.committed.Advance(e)
+		if e.Kind.SetsRoster() {
 			for _, seat := range e.Roster.Seats {
 				if seat != 0 && o.seats[seat] == 0 {
 					o.seats[seat] = e.Index
@@ -323,7 +326,8 @@ func (w *world) checkSeat(p *process) {
 func (w *world) checkStore(p *process) {
 	state, truth := p.replica.Store().State(), w.oracle.truth
 	if index := state.Applied.Index; index != p.applied {
-		if p.applied = index; index > w.oracle.committed.Index {
+		p.applied = index
+		if index > w.oracle.committed.Index {
 			violate(order, "%v executed %v, which is not committed", p, state.Applied.Point)
 		}
 		want := truth.after[index]
@@ -335,7 +339,8 @@ func (w *world) checkStore(p *process) {
 	}
 	if index := state.Checkpoint.Base.Index; index != p.checkpoint {
 		// A manifest lists the hashes of all the rest, so this compares every byte.
-		if p.checkpoint = index; state.Checkpoint != truth.after[index].Checkpoint {
+		p.checkpoint = index
+		if state.Checkpoint != truth.after[index].Checkpoint {
 			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
 		}
 		w.checkDetection(p, index)

@@ -201,7 +201,8 @@ func TestAStallOfEveryDiskIsNoOverload(t *testing.T) {
 			c.offer(rate, 3*time.Second)
 			fresh, count := c.next, 0
 			c.next = func() *operation {
-				if count++; count%retryEvery == 0 {
+				count++
+				if count%retryEvery == 0 {
 					return pick(c.rand, c.clients.sent[:1000]...)
 				}
 				return fresh()
@@ -293,7 +294,8 @@ func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
 	c.offer(0, time.Second)
 	whole, receipts := 0, 0
 	for _, r := range requests {
-		if receipts += len(r.receipts); len(r.receipts) == 16 {
+		receipts += len(r.receipts)
+		if len(r.receipts) == 16 {
 			whole++
 		}
 	}
@@ -361,7 +363,8 @@ func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
 	primary := c.primary()
 	checkpoint := func() vsr.Index { return primary.replica.Store().State().Checkpoint.Base.Index }
 	before := checkpoint()
-	if c.offer(20, 6*time.Second); checkpoint() != before {
+	c.offer(20, 6*time.Second)
+	if checkpoint() != before {
 		t.Error("there was a checkpoint while execution was quick")
 	}
 	for range 60 {

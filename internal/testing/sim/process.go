@@ -215,7 +215,8 @@ func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
 		if p.machine.lying && p.w.chance(0.5) {
 			frame[len(frame)-1-p.w.rand.IntN(len(parts[len(parts)-1]))] ^= 1 << p.w.rand.IntN(8)
 		}
-		if line.queue = append(line.queue, frame); len(line.queue) == 1 {
+		line.queue = append(line.queue, frame)
+		if len(line.queue) == 1 {
 			p.w.pumpBulk(p, to)
 		}
 	}
@@ -231,14 +232,16 @@ func (p *process) pause() (resume func()) {
 	p.w.note("%v is paused", p)
 	p.paused++
 	return func() {
-		if p.paused--; p.paused == 0 {
+		p.paused--
+		if p.paused == 0 {
 			p.resume()
 		}
 	}
 }
 
 func (p *process) resume() {
-	if p.paused = 0; !p.dead {
+	p.paused = 0
+	if !p.dead {
 		p.w.note("%v resumes", p)
 	}
 	p.resumedAt = p.w.now

@@ -20,7 +20,8 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	})
 	t.sleep(election)
 	w.kill(m, killed)
-	if w.start(m, 0); m.process != nil && w.chance(0.8) {
+	w.start(m, 0)
+	if m.process != nil && w.chance(0.8) {
 		m.process.offset += 10 * election // it seems to have waited long enough
 	}
 	t.await(15*election, func() bool { return a.victim != nil })
@@ -55,7 +56,8 @@ func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
 	for slot := range (others &^ images).each {
 		if m := w.machines[slot]; w.mayForget(slot) {
 			w.wipe(m)
-			if answer(slot); w.mayForget(slot) {
+			answer(slot)
+			if w.mayForget(slot) {
 				w.wipe(m)
 				w.reseat(t, slot)
 			}
@@ -91,7 +93,8 @@ func (w *world) halfVacancy(t *task, m *machine) {
 	t.sleep(w.span(2 * tick))
 	w.lift(muffle)
 	for _, other := range w.machines {
-		if w.kill(other, powerLost); other != m {
+		w.kill(other, powerLost)
+		if other != m {
 			w.start(other, 0)
 		}
 	}

@@ -65,7 +65,8 @@ func (w *world) execute(e *vsr.Entry) {
 	for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
 		var op ledger.Op
 		named, rest, err := ledger.DecodeLogged(body, &op)
-		if body = rest; err != nil || int(max(named.Debit, named.Credit)) > len(opened) {
+		body = rest
+		if err != nil || int(max(named.Debit, named.Credit)) > len(opened) {
 			violate(soundness, "the committed entry %v is malformed (%v), or names accounts %v of %d", e.Point, err, named, len(opened))
 		}
 		if named.Known() {

@@ -69,7 +69,8 @@ func (p *packets) due() instant {
 
 // take removes bytes from the front, no more than the first packet holds.
 func (p *packets) take(bytes int) {
-	if p.list[p.head].bytes -= bytes; p.list[p.head].bytes == 0 {
+	p.list[p.head].bytes -= bytes
+	if p.list[p.head].bytes == 0 {
 		p.head++
 	}
 }
@@ -105,7 +106,8 @@ func (f *flow) wantsBytes(at instant) bool {
 // move takes the packets through the stages as far as they can go by now.
 func (f *flow) move(at instant, random *rand.Rand) {
 	wasStalled := f.stalled
-	if f.stalled = f.held || f.path.cut.Load(); wasStalled && !f.stalled {
+	f.stalled = f.held || f.path.cut.Load()
+	if wasStalled && !f.stalled {
 		f.sending.again = max(f.sending.again, at)
 	}
 	for !f.stalled && f.sending.next() <= at {
@@ -169,7 +171,8 @@ func (r *ring) front(n int) (first, second []byte) {
 }
 
 func (r *ring) discard(n int) {
-	if r.size -= n; r.size == 0 {
+	r.size -= n
+	if r.size == 0 {
 		r.head = 0
 	} else {
 		r.head = (r.head + n) % len(r.bytes)

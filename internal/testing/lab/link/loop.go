@@ -88,7 +88,8 @@ func (l *loop) run() {
 			l.advance(l.waiting[0])
 		}
 		for len(l.requests) > 0 {
-			if (<-l.requests)(); l.stopping {
+			(<-l.requests)()
+			if l.stopping {
 				return
 			}
 		}

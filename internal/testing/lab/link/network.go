@@ -248,7 +248,8 @@ func (n *Network) Hold(node string) {
 func (n *Network) Release(node string) (bytes int64) {
 	n.eachFlow(func(f *flow) {
 		if f.held && f.path.From == node {
-			if f.held = false; f.to.open() && !f.to.in.drained {
+			f.held = false
+			if f.to.open() && !f.to.in.drained {
 				bytes += int64(f.buffer.len())
 			}
 		}

@@ -221,7 +221,8 @@ func BenchmarkGoTimer(b *testing.B) {
 
 func TestRunningOutOfDescriptorsIsReported(t *testing.T) {
 	b := newBench(t, Shape{})
-	if b.connect(); b.Stats().Starved {
+	b.connect()
+	if b.Stats().Starved {
 		t.Fatal("one connection starved it")
 	}
 	socket := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0))
