@@ -330,12 +330,12 @@ func TestOperatorsCalls(t *testing.T) {
 		w.machines[0].kill()
 		w.machines[2].freeze()
 		w.must(c.SetRetention(w.Context(), 2e12, 36*time.Hour))
-		if err := c.SetRebuildCeiling(w.Context(), 5e7); err == nil || strings.Count(err.Error(), "\n") != 1 {
+		if err := c.SetRebuildMaxRate(w.Context(), 5e7); err == nil || strings.Count(err.Error(), "\n") != 1 {
 			w.Errorf("got %v, want two replicas named", err)
 		}
 		reports := c.Status(w.Context())
 		if s := reports[1].Status; reports[0].Err == nil || reports[2].Err == nil ||
-			s.RetainBytes != 2e12 || s.RetainAge != 36*time.Hour || s.Rebuild.Ceiling != 5e7 {
+			s.RetainBytes != 2e12 || s.RetainAge != 36*time.Hour || s.Rebuild.MaxRate != 5e7 {
 			w.Errorf("got %+v, %+v", reports, s)
 		}
 		if _, err := c.Init(w.Context()); !errors.Is(err, client.ErrFounded) {

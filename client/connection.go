@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -24,7 +24,7 @@ const dialTimeout = 3 * time.Second
 type connection struct {
 	socket    net.Conn
 	stream    io.ReadWriter // the socket, through TLS if that is in use
-	reader    *exchange.Reader
+	reader    *streamcodec.Reader
 	roundTrip time.Duration // the shortest that a ping took
 	window    window
 }
@@ -32,18 +32,18 @@ type connection struct {
 // close never blocks, as closing through TLS might.
 func (conn *connection) close() { conn.socket.Close() }
 
-// dial opens an exchange and learns the replica's standing.
-func (c *Client) dial(ctx context.Context, r *replica, why trouble) (*connection, *pb.Standing, error) {
+// dial opens a batch stream and learns the replica's health.
+func (c *Client) dial(ctx context.Context, r *replica, why trouble) (*connection, *pb.Health, error) {
 	queue, now := r.dials[why], c.now()
 	if err := queue.enter(ctx, now.add(patience+r.backlog.leeway(now))); err != nil {
 		return nil, nil, err
 	}
-	conn, standing, err := c.greet(ctx, r.address)
+	conn, health, err := c.greet(ctx, r.address)
 	queue.leave(err == nil, err != nil && ctx.Err() == nil, c.now())
-	return conn, standing, err
+	return conn, health, err
 }
 
-func (c *Client) greet(ctx context.Context, address string) (*connection, *pb.Standing, error) {
+func (c *Client) greet(ctx context.Context, address string) (*connection, *pb.Health, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, secured, err := c.openSocket(ctx, address)
@@ -52,9 +52,9 @@ func (c *Client) greet(ctx context.Context, address string) (*connection, *pb.St
 	}
 	conn := &connection{socket: socket, stream: secured, roundTrip: dialTimeout}
 	stop := context.AfterFunc(ctx, conn.close)
-	var standing *pb.Standing
+	var health *pb.Health
 	if err = conn.upgrade(address); err == nil {
-		standing, err = conn.ping()
+		health, err = conn.ping()
 	}
 	if !stop() {
 		err = errors.New("no answer in time")
@@ -63,7 +63,7 @@ func (c *Client) greet(ctx context.Context, address string) (*connection, *pb.St
 		conn.close()
 		return nil, nil, dialError(address, err)
 	}
-	return conn, standing, nil
+	return conn, health, nil
 }
 
 // openSocket returns a socket, and the same through TLS if that is configured.
@@ -96,10 +96,10 @@ func dialError(address string, err error) error {
 	return fmt.Errorf("%s: %w", address, err)
 }
 
-// upgrade leaves HTTP for the exchange's own framing.
+// upgrade leaves HTTP for the batch stream's own framing.
 func (conn *connection) upgrade(address string) error {
 	if _, err := fmt.Fprintf(conn.stream, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
-		exchange.UpgradePath, address, exchange.UpgradeProtocol); err != nil {
+		streamcodec.UpgradePath, address, streamcodec.UpgradeProtocol); err != nil {
 		return err
 	}
 	// The replica says nothing more until it is spoken to, so no frame is lost
@@ -110,7 +110,7 @@ func (conn *connection) upgrade(address string) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {
-		conn.reader = exchange.NewReader(conn.stream, exchange.MaxResponseBytes)
+		conn.reader = streamcodec.NewReader(conn.stream, streamcodec.MaxResponseBytes)
 		return nil
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
@@ -122,34 +122,34 @@ func (conn *connection) upgrade(address string) error {
 }
 
 // ping makes a round trip on a connection that carries nothing else yet.
-func (conn *connection) ping() (*pb.Standing, error) {
-	frame := exchange.AppendFrame(nil, &pb.ExchangeRequest{Tag: pingTag, Verb: pb.Verb_VERB_PING})
+func (conn *connection) ping() (*pb.Health, error) {
+	frame := streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: pingTag, Verb: pb.Verb_VERB_PING})
 	start := time.Now()
 	if _, err := conn.stream.Write(frame); err != nil {
 		return nil, err
 	}
 	for {
-		var response pb.ExchangeResponse
+		var response pb.StreamResponse
 		if err := conn.reader.Read(&response); err != nil {
 			return nil, err
 		}
 		if response.GetTag() == pingTag {
 			conn.roundTrip, conn.window = min(conn.roundTrip, time.Since(start)), windowOf(&response)
-			return response.GetStanding(), nil
+			return response.GetHealth(), nil
 		}
 	}
 }
 
-// nextStanding waits for the replica to report a change. It asks as well, now and
+// nextHealth waits for the replica to report a change. It asks as well, now and
 // then, which finds out a connection that died without a word.
-func (conn *connection) nextStanding() (*pb.Standing, error) {
-	frame := exchange.AppendFrame(nil, &pb.ExchangeRequest{Tag: pingTag, Verb: pb.Verb_VERB_PING})
+func (conn *connection) nextHealth() (*pb.Health, error) {
+	frame := streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: pingTag, Verb: pb.Verb_VERB_PING})
 	ask := time.AfterFunc(time.Second, func() { conn.stream.Write(frame) }) //nolint:errcheck // the read fails too
 	defer ask.Stop()
 	giveUp := time.AfterFunc(time.Second+dialTimeout, conn.close)
 	defer giveUp.Stop()
-	var response pb.ExchangeResponse
+	var response pb.StreamResponse
 	err := conn.reader.Read(&response)
 	conn.window = windowOf(&response)
-	return response.GetStanding(), err
+	return response.GetHealth(), err
 }

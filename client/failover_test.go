@@ -44,7 +44,7 @@ func TestClientsSpreadOverTheNearestSiteAndReturnToIt(t *testing.T) {
 		if back := census(); back != home {
 			w.Fatalf("afterwards: %v, want %v", back, home)
 		}
-		w.machines[0].Set(apitest.Hampered)
+		w.machines[0].Set(apitest.Degraded)
 		if moved := census(); moved[1] != 40 {
 			w.Fatalf("with one replica's link slow: %v", moved)
 		}

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -21,8 +21,8 @@ type link struct {
 	*connection
 	replica *replica
 
-	flights map[uint64]*batch  // by tag
-	request pb.ExchangeRequest // scratch space
+	flights map[uint64]*batch // by tag
+	request pb.StreamRequest  // scratch space
 	lanes   int
 	wake    chan struct{} // closed when the link is dropped
 	writing bool          // the writer is awake, or has been woken
@@ -108,11 +108,11 @@ func (c *Client) writeRequests(l *link) {
 }
 
 // frameBuffers are one pool for all sizes, because a writer does not know how much is due until it has encoded that.
-var frameBuffers = sync.Pool{New: func() any { return new(exchange.Buffer) }}
+var frameBuffers = sync.Pool{New: func() any { return new(streamcodec.Buffer) }}
 
 // writeOnce sends what is due, if anything, and says whether the writer is to stay.
 func (c *Client) writeOnce(l *link) (wrote, stay bool) {
-	frames := frameBuffers.Get().(*exchange.Buffer)
+	frames := frameBuffers.Get().(*streamcodec.Buffer)
 	defer frameBuffers.Put(frames)
 	c.mu.Lock()
 	now := c.now()
@@ -140,7 +140,7 @@ func (c *Client) take(l *link, now instant, frames []byte) []byte {
 	frame := func(tag uint64, verb pb.Verb, payload []byte, horizon uint64) {
 		r := &l.request
 		r.Tag, r.Verb, r.Payload, r.LogId, r.Horizon = tag, verb, payload, c.logID, horizon
-		frames, r.Payload, r.Calls = exchange.AppendFrame(frames, r), nil, nil
+		frames, r.Payload, r.Calls = streamcodec.AppendFrame(frames, r), nil, nil
 	}
 	if l.pingDue {
 		l.pingDue = false
@@ -186,7 +186,7 @@ func (c *Client) launch(l *link, tag uint64, b *batch, now instant) {
 }
 
 func (c *Client) readAnswers(l *link) {
-	var response pb.ExchangeResponse
+	var response pb.StreamResponse
 	var decoded answer
 	for {
 		err := l.reader.Read(&response)
@@ -201,7 +201,7 @@ func (c *Client) readAnswers(l *link) {
 }
 
 // receive handles one message. An error condemns the link.
-func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer) error {
+func (c *Client) receive(l *link, response *pb.StreamResponse, decoded *answer) error {
 	c.mu.Lock()
 	now := c.now()
 	l.heard, l.challenged, l.window = now, 0, windowOf(response)
@@ -222,13 +222,13 @@ func (c *Client) receive(l *link, response *pb.ExchangeResponse, decoded *answer
 }
 
 // settle does the bookkeeping for a message, and returns the batch that it finishes, if any.
-func (c *Client) settle(l *link, response *pb.ExchangeResponse, decoded *answer, now instant) (*batch, error) {
+func (c *Client) settle(l *link, response *pb.StreamResponse, decoded *answer, now instant) (*batch, error) {
 	if l.dropped {
 		l.overhear(response)
 		return nil, nil
 	}
-	if standing := response.GetStanding(); standing != nil {
-		c.note(l, standing, now)
+	if health := response.GetHealth(); health != nil {
+		c.note(l, health, now)
 	}
 	b, f := l.flights[response.GetTag()], response.GetFailure()
 	switch {
@@ -283,19 +283,19 @@ func (c *Client) timeAnswer(l *link, b *batch, now instant) {
 }
 
 // note records what a replica says of itself.
-func (c *Client) note(l *link, standing *pb.Standing, now instant) {
-	ours := bytes.Equal(standing.GetLogId(), c.logID)
-	ready := ours && usable(standing)
-	l.away = !ours || standing.GetReadiness() != pb.Readiness_READINESS_WAITING
-	if r := l.replica; r.hampered != standing.GetHampered() {
-		c.reassess(r, r.distance, standing.GetHampered())
+func (c *Client) note(l *link, health *pb.Health, now instant) {
+	ours := bytes.Equal(health.GetLogId(), c.logID)
+	ready := ours && usable(health)
+	l.away = !ours || health.GetReadiness() != pb.Readiness_READINESS_WAITING
+	if r := l.replica; r.degraded != health.GetDegraded() {
+		c.reassess(r, r.distance, health.GetDegraded())
 	}
 	if ready == l.ready {
 		return
 	}
 	l.ready, l.failed, l.changed = ready, 0, now
 	if !ready && l != c.spare {
-		c.obstacle = notReady(l.replica.address, standing)
+		c.obstacle = notReady(l.replica.address, health)
 	}
 	c.hasten()
 	c.announce()
@@ -354,7 +354,7 @@ func (c *Client) drop(l *link) {
 }
 
 // overhear handles a message on a link that has been dropped.
-func (l *link) overhear(response *pb.ExchangeResponse) {
+func (l *link) overhear(response *pb.StreamResponse) {
 	if s := l.sequels[response.GetTag()]; s != nil {
 		s.hear(response)
 	}

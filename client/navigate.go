@@ -177,46 +177,46 @@ func (c *Client) court(ctx context.Context, r *replica, why trouble, won chan<- 
 
 // dialReady connects, and waits for the replica to say that it is ready.
 func (c *Client) dialReady(ctx context.Context, r *replica, why trouble, stumble func(error)) (*connection, error) {
-	conn, standing, err := c.dial(ctx, r, why)
+	conn, health, err := c.dial(ctx, r, why)
 	if err != nil {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, conn.close)
 	defer stop()
-	for ; err == nil; standing, err = conn.nextStanding() {
-		if err = c.checkLog(r.address, standing); err != nil {
+	for ; err == nil; health, err = conn.nextHealth() {
+		if err = c.checkLog(r.address, health); err != nil {
 			break
 		}
-		if usable(standing) && stop() {
+		if usable(health) && stop() {
 			return conn, nil
 		}
-		stumble(notReady(r.address, standing))
+		stumble(notReady(r.address, health))
 	}
 	conn.close()
 	return nil, err
 }
 
-func usable(standing *pb.Standing) bool {
-	return standing.GetReadiness() == pb.Readiness_READINESS_READY && len(standing.GetLogId()) > 0
+func usable(health *pb.Health) bool {
+	return health.GetReadiness() == pb.Readiness_READINESS_READY && len(health.GetLogId()) > 0
 }
 
-func notReady(address string, standing *pb.Standing) error {
+func notReady(address string, health *pb.Health) error {
 	why := " is recovering or stopping: see `ledgerlog status`"
 	switch {
-	case len(standing.GetLogId()) == 0:
+	case len(health.GetLogId()) == 0:
 		why = " knows of no log: if the cluster is new, run `ledgerlog init`"
-	case standing.GetReadiness() == pb.Readiness_READINESS_WAITING:
+	case health.GetReadiness() == pb.Readiness_READINESS_WAITING:
 		why = " hears no primary: see `ledgerlog status`"
 	}
 	return &remoteError{message: address + why}
 }
 
 // checkLog binds the client to the first log that it can use, and rejects all others.
-func (c *Client) checkLog(address string, standing *pb.Standing) error {
+func (c *Client) checkLog(address string, health *pb.Health) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	theirs := standing.GetLogId()
-	if len(c.logID) == 0 && usable(standing) {
+	theirs := health.GetLogId()
+	if len(c.logID) == 0 && usable(health) {
 		c.logID = theirs
 	}
 	if len(c.logID) == 0 || len(theirs) == 0 || bytes.Equal(theirs, c.logID) {

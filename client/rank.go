@@ -17,7 +17,7 @@ type replica struct {
 	place    int           // in the client's ranking
 	distance time.Duration // the shortest round trip seen, or unmeasured
 	echo     estimate      // how long it takes to answer a ping
-	hampered bool          // it has said that a neighbour would serve better
+	degraded bool          // it has said that a neighbour would serve better
 	excuse   error         // why it could not be used at the last try
 
 	// The client does not go back to a replica that has just failed it, and stays
@@ -82,7 +82,7 @@ func (r *replica) grudge(now instant) instant {
 }
 
 // rank orders replicas by site, nearest first, and within a site as given.
-// Hampered ones come last.
+// Degraded ones come last.
 func rank(replicas []*replica) (ranked []*replica) {
 	for rest := slices.Clone(replicas); len(rest) > 0; {
 		nearest := slices.MinFunc(rest, func(a, b *replica) int { return cmp.Compare(a.distance, b.distance) }).distance
@@ -94,8 +94,8 @@ func rank(replicas []*replica) (ranked []*replica) {
 			return near
 		})
 	}
-	hampered := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.hampered })
-	ranked = append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.hampered }), hampered...)
+	degraded := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.degraded })
+	ranked = append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.degraded }), degraded...)
 	return ranked
 }
 
@@ -133,11 +133,11 @@ func (c *Client) startSurveys() {
 // for a passing reason, but ever more rarely.
 func (c *Client) survey(r *replica, tried chan<- bool) {
 	for samples, why := 0, unlinked; c.life.Err() == nil; why = none {
-		distance, hampered, ok := c.measure(r, why)
+		distance, degraded, ok := c.measure(r, why)
 		if ok {
 			samples++
 			c.mu.Lock()
-			c.reassess(r, min(r.distance, distance), hampered)
+			c.reassess(r, min(r.distance, distance), degraded)
 			c.mu.Unlock()
 		}
 		if tried != nil {
@@ -149,17 +149,17 @@ func (c *Client) survey(r *replica, tried chan<- bool) {
 }
 
 // reassess records news of a replica, and looks for a better one if need be.
-func (c *Client) reassess(r *replica, distance time.Duration, hampered bool) {
-	r.distance, r.hampered = distance, hampered
+func (c *Client) reassess(r *replica, distance time.Duration, degraded bool) {
+	r.distance, r.degraded = distance, degraded
 	if c.rerank() && c.trouble == none {
 		c.rouse()
 	}
 }
 
-func (c *Client) measure(r *replica, why trouble) (distance time.Duration, hampered, ok bool) {
+func (c *Client) measure(r *replica, why trouble) (distance time.Duration, degraded, ok bool) {
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	defer cancel()
-	conn, standing, err := c.dial(ctx, r, why)
+	conn, health, err := c.dial(ctx, r, why)
 	if err != nil {
 		return 0, false, false
 	}
@@ -169,5 +169,5 @@ func (c *Client) measure(r *replica, why trouble) (distance time.Duration, hampe
 			return 0, false, false
 		}
 	}
-	return conn.roundTrip, standing.GetHampered(), true
+	return conn.roundTrip, health.GetDegraded(), true
 }

@@ -259,7 +259,7 @@ func TestOldGrudgesDoNotHideTheSoundReplicas(t *testing.T) {
 func TestAClientThatHasMadeNoCallFollowsTheNewsToo(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c := w.connected(client.Options{InOrder: true})
-		w.machines[0].Set(apitest.Hampered)
+		w.machines[0].Set(apitest.Degraded)
 		time.Sleep(time.Second)
 		if c.Address() != w.machines[1].address {
 			w.Errorf("it still uses %s", c.Address())

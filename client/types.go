@@ -7,15 +7,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 // Limits on one call.
 const (
-	MaxBatch      = exchange.MaxOps          // operations
-	MaxBatchBytes = exchange.MaxPayloadBytes // counting 64 bytes and the memo for each
-	MaxRead       = exchange.MaxIDs          // ids
+	MaxBatch      = streamcodec.MaxOps          // operations
+	MaxBatchBytes = streamcodec.MaxPayloadBytes // counting 64 bytes and the memo for each
+	MaxRead       = streamcodec.MaxIDs          // ids
 	MaxMemoBytes  = ledger.MaxMemoBytes
 )
 
@@ -69,12 +69,12 @@ func NewID() ID {
 // ParseID reads a UUID, or a name of 1 to 16 letters, digits and ".:_-", which
 // stands for its own bytes padded with zeros.
 func ParseID(text string) (ID, error) {
-	id, err := exchange.ParseID(text)
+	id, err := streamcodec.ParseID(text)
 	return ID(id), err
 }
 
 // String returns what [ParseID] reads.
-func (id ID) String() string { return exchange.FormatID(ledger.ID(id)) }
+func (id ID) String() string { return streamcodec.FormatID(ledger.ID(id)) }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }

@@ -78,8 +78,8 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} neither serves nor copies."
 
-      - alert: LedgerlogRebuildOutrun
-        expr: avg_over_time(ledgerlog_rebuild_outrun[5m]) > 0.5
+      - alert: LedgerlogRebuildFallingBehind
+        expr: avg_over_time(ledgerlog_rebuild_falling_behind[5m]) > 0.5
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -52,7 +52,7 @@ tests:
       - { series: 'ledgerlog_commit_latency_seconds_bucket{cluster="c",le="0.5"}', values: 0+1000x20 }
       - { series: 'ledgerlog_commit_latency_seconds_bucket{cluster="c",le="+Inf"}', values: 0+1000x20 }
       - { series: 'ledgerlog_view_changes_total{cluster="c"}', values: 0+1x20 }
-      - { series: 'ledgerlog_rebuild_outrun{cluster="c",slot="1"}', values: 1x20 }
+      - { series: 'ledgerlog_rebuild_falling_behind{cluster="c",slot="1"}', values: 1x20 }
     promql_expr_test:
       - <<: *firing
         exp_samples:
@@ -60,7 +60,7 @@ tests:
           - { labels: '{alertname="LedgerlogWritesFailing"}', value: 1 }
           - { labels: '{alertname="LedgerlogSlowCommits"}', value: 1 }
           - { labels: '{alertname="LedgerlogPrimaryFlapping"}', value: 1 }
-          - { labels: '{alertname="LedgerlogRebuildOutrun"}', value: 1 }
+          - { labels: '{alertname="LedgerlogRebuildFallingBehind"}', value: 1 }
 
   - name: corrupt memory
     interval: 1m

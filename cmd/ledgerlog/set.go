@@ -18,7 +18,7 @@ import (
 type setVerb struct {
 	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. A retry is recognised only while its first operation is kept."`
 	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 66 bytes of every replica's memory."`
-	RebuildCeiling ceilingVerb   `cmd:"" help:"Limit the rate of rebuilding, on each replica until it restarts."`
+	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 
 // Both limits are required, so that changing one never silently lifts the other.
@@ -94,24 +94,24 @@ func (v *accountsVerb) Run(ctx context.Context) error {
 	return nil
 }
 
-type ceilingVerb struct {
+type maxRateVerb struct {
 	Rate config.Size `arg:"" help:"Bytes a second, such as 50MB; 0 for no limit."`
 	target
 }
 
-func (v *ceilingVerb) Run(ctx context.Context) error {
+func (v *maxRateVerb) Run(ctx context.Context) error {
 	c, err := v.connect(pki.RoleAdmin)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if err := c.SetRebuildCeiling(ctx, int64(v.Rate)); err != nil {
-		return fmt.Errorf("the ceiling is set on every replica but these:\n%w", err)
+	if err := c.SetRebuildMaxRate(ctx, int64(v.Rate)); err != nil {
+		return fmt.Errorf("the maximum rate is set on every replica but these:\n%w", err)
 	}
 	if v.Rate == 0 {
-		fmt.Println("Rebuilds now have no ceiling.")
+		fmt.Println("Rebuilds now have no maximum rate.")
 	} else {
-		fmt.Printf("Each replica now serves, or fetches, at most %v a second for rebuilds, until it restarts.\nTo make that last, set rebuild.ceiling in the configuration.\n", v.Rate)
+		fmt.Printf("Each replica now serves, or fetches, at most %v a second for rebuilds, until it restarts.\nTo make that last, set rebuild.max_rate in the configuration.\n", v.Rate)
 	}
 	return nil
 }

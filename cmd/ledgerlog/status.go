@@ -197,7 +197,7 @@ func showProgress(r *status.Rebuild) string {
 	total := max(r.BytesDone+r.BytesLeft, 1)
 	done := min(max(float64(r.BytesDone)/float64(total), 0), 1)
 	filled, outlook := int(done*width), ""
-	if r.Outrun {
+	if r.FallingBehind {
 		outlook = ", not gaining"
 	} else if r.TimeLeft > 0 {
 		outlook = fmt.Sprintf(", %v left", max(r.TimeLeft.Round(time.Second), time.Second))

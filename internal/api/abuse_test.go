@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/abuse"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -46,7 +46,7 @@ func (d *door) attack(attack abuse.Attack, config *tls.Config, connections int) 
 
 func (d *door) expectService() {
 	d.Helper()
-	answer := d.ask(d.bareWith(d.credentials("write")), &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
+	answer := d.ask(d.bareWith(d.credentials("write")), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
 	if answer.GetFailure() != nil {
 		d.Error(answer)
 	}
@@ -150,11 +150,11 @@ func TestASmallAnswerIsNotChargedForAnotherClientsLargeBuffer(t *testing.T) {
 	observe := func() { most.Store(max(most.Load(), held.Load())) }
 	onWrite.Store(&observe)
 	page, _ := d.replica.Tail(t.Context(), 1, 0)
-	ids := []byte(strings.Repeat(string(page[0].Op.ID[:]), exchange.MaxIDs/2))
+	ids := []byte(strings.Repeat(string(page[0].Op.ID[:]), streamcodec.MaxIDs/2))
 	for range 50 {
-		d.ask(reader, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: ids})
+		d.ask(reader, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: ids})
 		d.eventually("the large answer was given back", func() bool { return held.Load() == 0 })
-		d.ask(writer, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
+		d.ask(writer, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
 	}
 	if most.Load() == 0 || most.Load() > 16<<10 {
 		t.Errorf("one receipt was charged %d bytes", most.Load())

@@ -44,7 +44,7 @@ func overHTTP(procedure string) attempt {
 func overStream(verb pb.Verb, payload []byte) attempt {
 	return func(d *door, config *tls.Config) error {
 		stream := d.stream(config)
-		_ = stream.Send(&pb.ExchangeRequest{Tag: 1, Verb: verb, Payload: payload}) // Receive has the reason
+		_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: verb, Payload: payload}) // Receive has the reason
 		response, err := stream.Receive()
 		if f := response.GetFailure(); f != nil {
 			return errors.New(f.GetMessage())
@@ -102,7 +102,7 @@ var attempts = map[pki.Role]map[string]attempt{
 		"json settings":  overHTTP("/ledgerlog.v1.AdminService/GetSettings"),
 		"json revoke":    overHTTP("/ledgerlog.v1.AdminService/Revoke"),
 		"json unrevoke":  overHTTP("/ledgerlog.v1.AdminService/Unrevoke"),
-		"json ceiling":   overHTTP("/ledgerlog.v1.AdminService/SetRebuildCeiling"),
+		"json ceiling":   overHTTP("/ledgerlog.v1.AdminService/SetRebuildMaxRate"),
 		"client retention": overClient(func(ctx context.Context, c *client.Client) error {
 			return c.SetRetention(ctx, 0, 0)
 		}),

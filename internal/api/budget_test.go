@@ -12,8 +12,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -74,15 +74,15 @@ func unreadTails(d *door, config *tls.Config) {
 }
 
 func unreadAnswers(d *door, config *tls.Config) {
-	stream := rpc.NewLedgerServiceClient(d.h2(config), "https://"+d.address, connect.WithGRPC()).Exchange(d.Context())
+	stream := rpc.NewLedgerServiceClient(d.h2(config), "https://"+d.address, connect.WithGRPC()).Stream(d.Context())
 	page, _ := d.replica.Tail(d.Context(), 1, 0)
-	_ = stream.Send(&pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(page[0].Op.ID[:], exchange.MaxIDs/2)})
+	_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(page[0].Op.ID[:], streamcodec.MaxIDs/2)})
 	stream.ResponseHeader()
 }
 
 var hoards = map[string]hoard{
 	"unfinished frames":   func(d *door, config *tls.Config) { _, _ = d.bareWith(config).Write(unfinished) },
-	"unfinished messages": unfinishedCall(service+"Exchange", "application/grpc"),
+	"unfinished messages": unfinishedCall(service+"Stream", "application/grpc"),
 	"unfinished bodies":   unfinishedCall(service+"Submit", "application/json"),
 	"unread answers":      unreadAnswers,
 	"unread tails":        unreadTails,
@@ -99,14 +99,14 @@ func TestAHoarderIsBoundedAndCostsOthersNothing(t *testing.T) {
 			// One bystander has another certificate, and is slow to send a large request.
 			// The other has the hoarder's, and is prompt.
 			stranger, twin := d.bareWith(d.credentials("admin")), d.bareWith(d.credentials("write"))
-			large := exchange.AppendFrame(nil, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(900, ledger.MaxMemoBytes)})
+			large := streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(900, ledger.MaxMemoBytes)})
 			_, err := stranger.Write(large[:len(large)-1])
 			d.must(err)
 
 			before := liveHeap()
 			for range hoarded >> 20 {
 				hoard(d, d.credentials("write"))
-				if answer := d.ask(twin, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}); answer.GetFailure() != nil {
+				if answer := d.ask(twin, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}); answer.GetFailure() != nil {
 					t.Fatal(answer)
 				}
 			}
@@ -129,8 +129,8 @@ func TestIdleStreamsCountToo(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true, MaxHeldBytes: 4 << 20})
 	streams := d.grpc(nil)
 	for range 200 {
-		stream := streams.Exchange(t.Context())
-		_ = stream.Send(&pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_PING})
+		stream := streams.Stream(t.Context())
+		_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING})
 		if _, err := stream.Receive(); err != nil {
 			return
 		}
@@ -149,7 +149,7 @@ func TestWhatIsDoneWithIsGivenBack(t *testing.T) {
 					pb.Verb_VERB_SUBMIT: ops, pb.Verb_VERB_LOOKUPS: bytes.Repeat(ops[1:17], 50), pb.Verb_VERB_PROBE: nil, pb.Verb_VERB_READ_LOG: {0},
 				} {
 					d.replica.Log.Commit(ops) // so that a page is never waited for
-					if answer := d.ask(e, &pb.ExchangeRequest{Tag: 1, Verb: verb, Payload: payload}); answer.GetFailure() != nil {
+					if answer := d.ask(e, &pb.StreamRequest{Tag: 1, Verb: verb, Payload: payload}); answer.GetFailure() != nil {
 						t.Fatal(answer)
 					}
 				}

@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -19,18 +19,18 @@ import (
 // may use it at the same time.
 type carrier interface {
 	// receive returns false at the end, with the client's mistake if it was one.
-	receive(*pb.ExchangeRequest) (mistake *pb.Failure, ok bool)
+	receive(*pb.StreamRequest) (mistake *pb.Failure, ok bool)
 	// send may hold a message back, unless it is the last for now.
-	send(response *pb.ExchangeResponse, last bool) error
+	send(response *pb.StreamResponse, last bool) error
 	// abort makes the other two return. It never blocks.
 	abort()
 }
 
-// upgrade takes a connection away from HTTP, to carry an exchange.
+// upgrade takes a connection away from HTTP, to carry a batch stream.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != exchange.UpgradeProtocol {
-		w.Header().Set("Upgrade", exchange.UpgradeProtocol)
-		http.Error(w, "this release speaks "+exchange.UpgradeProtocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
+	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != streamcodec.UpgradeProtocol {
+		w.Header().Set("Upgrade", streamcodec.UpgradeProtocol)
+		http.Error(w, "this release speaks "+streamcodec.UpgradeProtocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
 	if f := lineOf(r).socket.takeSeat(); f != nil {
@@ -45,8 +45,8 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	conn.(*plainConn).leaveHTTP()
-	bare := &bareCarrier{conn: conn, socket: lineOf(r).socket, reader: exchange.NewReader(conn, exchange.MaxRequestBytes)}
-	greeting := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + exchange.UpgradeProtocol + "\r\n\r\n"
+	bare := &bareCarrier{conn: conn, socket: lineOf(r).socket, reader: streamcodec.NewReader(conn, streamcodec.MaxRequestBytes)}
+	greeting := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamcodec.UpgradeProtocol + "\r\n\r\n"
 	early := buffered.Reader.Buffered() > 0
 	if early {
 		greeting = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\nwait for the upgrade before sending frames\n"
@@ -72,12 +72,12 @@ const envelopeBytes = 64
 type bareCarrier struct {
 	conn   net.Conn
 	socket *guest // beneath TLS, whose Close may block
-	reader *exchange.Reader
+	reader *streamcodec.Reader
 	tab    *tab
-	unsent *exchange.Buffer // nil between writes
+	unsent *streamcodec.Buffer // nil between writes
 }
 
-func (c *bareCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
+func (c *bareCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
 	if err == nil && request.GetVerb() != pb.Verb_VERB_PING {
 		c.socket.queueUp()
@@ -86,18 +86,18 @@ func (c *bareCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
 }
 
 func mistakeIn(err error) *pb.Failure {
-	if mistake, ok := errors.AsType[*exchange.FrameError](err); ok {
+	if mistake, ok := errors.AsType[*streamcodec.FrameError](err); ok {
 		return failf(pb.Reason_REASON_INVALID, "%v", mistake)
 	}
 	return nil
 }
 
-func (c *bareCarrier) send(response *pb.ExchangeResponse, last bool) error {
+func (c *bareCarrier) send(response *pb.StreamResponse, last bool) error {
 	if c.unsent == nil {
-		c.unsent = exchange.NewBuffer(0)
+		c.unsent = streamcodec.NewBuffer(0)
 	}
 	c.unsent.Grow(len(response.GetPayload()) + envelopeBytes)
-	c.unsent.Bytes = exchange.AppendFrame(c.unsent.Bytes, response)
+	c.unsent.Bytes = streamcodec.AppendFrame(c.unsent.Bytes, response)
 	if !last && len(c.unsent.Bytes) < 256<<10 {
 		return nil
 	}
@@ -111,10 +111,10 @@ func (c *bareCarrier) send(response *pb.ExchangeResponse, last bool) error {
 
 func (c *bareCarrier) abort() { c.socket.Close() }
 
-// Exchange carries a session over gRPC.
-func (s ledgerService) Exchange(ctx context.Context, stream *connect.BidiStream[pb.ExchangeRequest, pb.ExchangeResponse]) error {
+// Stream carries a session over gRPC.
+func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
 	caller := callerOf(ctx)
-	carrier := &streamCarrier{caller: caller, stream: stream, reader: exchange.NewReader(caller.body, maxMessageBytes)}
+	carrier := &streamCarrier{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
 	carrier.reader.Meter = caller.tab
 	s.serve(carrier, caller.role, caller.tab)
 	return carrier.err
@@ -122,12 +122,12 @@ func (s ledgerService) Exchange(ctx context.Context, stream *connect.BidiStream[
 
 type streamCarrier struct {
 	*caller
-	stream *connect.BidiStream[pb.ExchangeRequest, pb.ExchangeResponse]
-	reader *exchange.Reader
+	stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
+	reader *streamcodec.Reader
 	err    error
 }
 
-func (c *streamCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool) {
+func (c *streamCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Next(func(frame []byte) error {
 		c.message.Reset(frame)
 		defer c.message.Reset(nil)
@@ -139,7 +139,7 @@ func (c *streamCarrier) receive(request *pb.ExchangeRequest) (*pb.Failure, bool)
 	return mistakeIn(err), err == nil
 }
 
-func (c *streamCarrier) send(response *pb.ExchangeResponse, _ bool) error {
+func (c *streamCarrier) send(response *pb.StreamResponse, _ bool) error {
 	return c.stream.Send(response)
 }
 

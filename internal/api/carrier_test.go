@@ -37,7 +37,7 @@ func (instant) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 type way func(d *door, config *tls.Config, batch int) func() error
 
 func exchanging(e exchanger, batch int) func() error {
-	request := &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(batch, 32)}
+	request := &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(batch, 32)}
 	return func() error {
 		if err := e.Send(request); err != nil {
 			return err

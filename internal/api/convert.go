@@ -8,15 +8,15 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // encodeOps validates a batch and joins its operations.
 func encodeOps(operations []*pb.Operation) (joined []byte, err error) {
-	if n := len(operations); n == 0 || n > exchange.MaxOps {
-		return nil, fmt.Errorf("a batch takes 1 to %d operations, not %d", exchange.MaxOps, n)
+	if n := len(operations); n == 0 || n > streamcodec.MaxOps {
+		return nil, fmt.Errorf("a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, n)
 	}
 	for i, operation := range operations {
 		op, err := parseOp(operation)
@@ -31,8 +31,8 @@ func encodeOps(operations []*pb.Operation) (joined []byte, err error) {
 		}
 		joined = op.Append(joined)
 	}
-	if len(joined) > exchange.MaxPayloadBytes {
-		return nil, fmt.Errorf("the batch has %d bytes: split it into batches of %d at most", len(joined), exchange.MaxPayloadBytes)
+	if len(joined) > streamcodec.MaxPayloadBytes {
+		return nil, fmt.Errorf("the batch has %d bytes: split it into batches of %d at most", len(joined), streamcodec.MaxPayloadBytes)
 	}
 	return joined, nil
 }
@@ -62,7 +62,7 @@ func parseOp(operation *pb.Operation) (op ledger.Op, err error) {
 }
 
 func parseID(id *ledger.ID, field, text string) (err error) {
-	if *id, err = exchange.ParseID(text); err != nil {
+	if *id, err = streamcodec.ParseID(text); err != nil {
 		return fmt.Errorf("%s: %w", field, err)
 	}
 	return nil
@@ -80,7 +80,7 @@ func showAccount(a *ledger.Account) *pb.Account {
 	if a == nil {
 		return nil
 	}
-	return &pb.Account{Id: exchange.FormatID(a.ID), Currency: a.Currency.String(), Overdraft: a.Overdraft, Balance: a.Balance}
+	return &pb.Account{Id: streamcodec.FormatID(a.ID), Currency: a.Currency.String(), Overdraft: a.Overdraft, Balance: a.Balance}
 }
 
 func showRecord(r *ledger.Record) *pb.Record {
@@ -99,11 +99,11 @@ func showRecords(records []ledger.Record) []*pb.Record {
 }
 
 func showOp(op *ledger.Op) *pb.Operation {
-	id := exchange.FormatID(op.ID)
+	id := streamcodec.FormatID(op.ID)
 	if op.Kind == ledger.OpenAccount {
 		return openAccountOperation(&pb.OpenAccountRequest{Id: id, Currency: op.Currency.String(), Overdraft: op.Overdraft})
 	}
-	transfer := &pb.TransferRequest{Id: id, Debit: exchange.FormatID(op.Debit), Credit: exchange.FormatID(op.Credit), Amount: op.Amount}
+	transfer := &pb.TransferRequest{Id: id, Debit: streamcodec.FormatID(op.Debit), Credit: streamcodec.FormatID(op.Credit), Amount: op.Amount}
 	switch {
 	case !utf8.Valid(op.Memo):
 		transfer.Note = &pb.TransferRequest_MemoBytes{MemoBytes: op.Memo}

@@ -16,13 +16,13 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 func alive(e exchanger) bool {
-	_ = e.Send(&pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_PING}) // Receive fails too
+	_ = e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING}) // Receive fails too
 	_, err := e.Receive()
 	return err == nil
 }
@@ -42,7 +42,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
 	defer conn.Close()
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", exchange.UpgradePath, exchange.UpgradeProtocol)
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", streamcodec.UpgradePath, streamcodec.UpgradeProtocol)
 	if text, _ := io.ReadAll(conn); !strings.Contains(string(text), "clients.max_connections") {
 		t.Errorf("got %q", text)
 	}

@@ -16,9 +16,9 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
@@ -106,7 +106,7 @@ func (d *door) post(procedure, body string) (status int, answer string) {
 // A bare is an upgraded connection, driven by hand.
 type bare struct {
 	net.Conn
-	reader *exchange.Reader
+	reader *streamcodec.Reader
 }
 
 func (d *door) bare() bare { return d.bareWith(nil) }
@@ -118,34 +118,34 @@ func (d *door) bareWith(config *tls.Config) bare {
 		conn = tls.Client(conn, config)
 	}
 	d.Cleanup(func() { conn.Close() })
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", exchange.UpgradePath, exchange.UpgradeProtocol)
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", streamcodec.UpgradePath, streamcodec.UpgradeProtocol)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	d.must(err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		d.Fatal(response.Status)
 	}
-	return bare{conn, exchange.NewReader(conn, exchange.MaxResponseBytes)}
+	return bare{conn, streamcodec.NewReader(conn, streamcodec.MaxResponseBytes)}
 }
 
-func (b bare) Send(request *pb.ExchangeRequest) error {
-	_, err := b.Write(exchange.AppendFrame(nil, request))
+func (b bare) Send(request *pb.StreamRequest) error {
+	_, err := b.Write(streamcodec.AppendFrame(nil, request))
 	return err
 }
 
-func (b bare) Receive() (*pb.ExchangeResponse, error) {
-	response := new(pb.ExchangeResponse)
+func (b bare) Receive() (*pb.StreamResponse, error) {
+	response := new(pb.StreamResponse)
 	return response, b.reader.Read(response)
 }
 
-// An exchanger is either carrier of the exchange.
+// An exchanger is either carrier of the batch stream.
 type exchanger interface {
-	Send(*pb.ExchangeRequest) error
-	Receive() (*pb.ExchangeResponse, error)
+	Send(*pb.StreamRequest) error
+	Receive() (*pb.StreamResponse, error)
 }
 
 func (d *door) stream(config *tls.Config) exchanger {
-	stream := d.grpc(config).Exchange(context.Background())
+	stream := d.grpc(config).Stream(context.Background())
 	d.Cleanup(func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 	return stream
 }
@@ -155,7 +155,7 @@ var carriers = map[string]func(*door) exchanger{
 	"grpc": func(d *door) exchanger { return d.stream(nil) },
 }
 
-func (d *door) ask(e exchanger, request *pb.ExchangeRequest) *pb.ExchangeResponse {
+func (d *door) ask(e exchanger, request *pb.StreamRequest) *pb.StreamResponse {
 	d.Helper()
 	d.must(e.Send(request))
 	response, err := e.Receive()

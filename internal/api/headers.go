@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // stay counted after a write, since they may begin the next request. Lines of a request's body
 // count too, which overcharges a body with very many lines while that request is under way.
 type headerMeter struct {
-	meter exchange.Meter
+	meter streamcodec.Meter
 
 	mu            sync.Mutex
 	lines         int
@@ -52,7 +52,7 @@ func (m *headerMeter) setLines(lines int) {
 }
 
 // adjust takes bytes from a meter, or gives them back if they are negative.
-func adjust(meter exchange.Meter, bytes int) {
+func adjust(meter streamcodec.Meter, bytes int) {
 	switch {
 	case bytes > 0:
 		meter.Take(bytes) // if that cuts the client off, its next read fails

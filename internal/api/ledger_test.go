@@ -155,8 +155,8 @@ func TestReadersThatTakeNothingAreBounded(t *testing.T) {
 	if status := readLog(); status != http.StatusTooManyRequests {
 		t.Errorf("one more page got status %d", status)
 	}
-	if page := d.ask(d.bare(), &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_READ_LOG, Payload: []byte{1}}); page.GetFailure() != nil {
-		t.Errorf("the exchange's readers suffered too: %v", page.GetFailure())
+	if page := d.ask(d.bare(), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_READ_LOG, Payload: []byte{1}}); page.GetFailure() != nil {
+		t.Errorf("the batch stream's readers suffered too: %v", page.GetFailure())
 	}
 	leave()
 	d.eventually("their places were free again", func() bool { return readLog() == http.StatusOK })

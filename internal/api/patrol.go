@@ -13,11 +13,11 @@ import (
 // stuckLimit is how long a client may leave its answers unread.
 const stuckLimit = 30 * time.Second
 
-// patrol tells clients when the replica's standing changes, and removes those
+// patrol tells clients when the replica's health changes, and removes those
 // that have stopped reading. Doing both from here costs the hot path nothing: it
 // sets no deadlines and starts no timers.
 func (s *Server) patrol() {
-	often, seldom := time.NewTicker(standingPeriod), time.NewTicker(time.Second)
+	often, seldom := time.NewTicker(healthPeriod), time.NewTicker(time.Second)
 	defer often.Stop()
 	defer seldom.Stop()
 	for {
@@ -33,8 +33,8 @@ func (s *Server) patrol() {
 	}
 }
 
-// refresh brings the standing up to date, and announces it if it has changed.
-func (s *Server) refresh() *pb.Standing {
+// refresh brings the health up to date, and announces it if it has changed.
+func (s *Server) refresh() *pb.Health {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report, id := s.backend.Status(), s.backend.LogID()
@@ -42,7 +42,7 @@ func (s *Server) refresh() *pb.Standing {
 	if id != (vsr.LogID{}) {
 		logID = id[:]
 	}
-	readiness := pb.Readiness_READINESS_AWAY
+	readiness := pb.Readiness_READINESS_UNAVAILABLE
 	switch {
 	case s.leaving.Err() != nil:
 	case report.Ready:
@@ -50,15 +50,15 @@ func (s *Server) refresh() *pb.Standing {
 	case report.Role.Votes():
 		readiness = pb.Readiness_READINESS_WAITING
 	}
-	if old := s.standing.Load(); old.GetReadiness() == readiness && old.GetHampered() == report.Hampered && bytes.Equal(old.GetLogId(), logID) {
+	if old := s.health.Load(); old.GetReadiness() == readiness && old.GetDegraded() == report.Degraded && bytes.Equal(old.GetLogId(), logID) {
 		return old
 	}
-	standing := &pb.Standing{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot), Hampered: report.Hampered}
-	s.standing.Store(standing)
+	health := &pb.Health{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot), Degraded: report.Degraded}
+	s.health.Store(health)
 	for session := range s.sessions {
 		session.announce()
 	}
-	return standing
+	return health
 }
 
 func (s *Server) evictStuck() {

@@ -6,7 +6,7 @@ import (
 	"net"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 // maxRecordBytes is the largest TLS record, with room for a few changes of keys before it.
@@ -22,7 +22,7 @@ type plainConn struct {
 	tls      *tls.ConnectionState // nil without TLS
 
 	// meter is charged for what net/http holds. It is nil for a connection without credentials.
-	meter exchange.Meter
+	meter streamcodec.Meter
 	// protocol is nil until the first bytes show which it is. The server writes nothing before that.
 	protocol     protocolMeter
 	prefaceBytes int // of HTTP/2's preface that have arrived

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -46,7 +46,7 @@ type session struct {
 	spare     []reply
 	held      int
 	writing   bool
-	announced bool // a change of standing is in the outbox
+	announced bool // a change of health is in the outbox
 	dead      bool // the carrier must not be used any more
 	rounds    int  // of the patrol, since the writer last advanced
 }
@@ -74,7 +74,7 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 	if !s.enlist(session) {
 		return
 	}
-	var request pb.ExchangeRequest
+	var request pb.StreamRequest
 	for {
 		if failure, ok := carrier.receive(&request); !ok {
 			if failure != nil {
@@ -87,7 +87,7 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 	}
 }
 
-func (s *session) handle(request *pb.ExchangeRequest) {
+func (s *session) handle(request *pb.StreamRequest) {
 	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
 	payload := request.GetPayload()
 	r.failure = s.check(request)
@@ -111,12 +111,12 @@ func (s *session) handle(request *pb.ExchangeRequest) {
 	}
 }
 
-func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
-	ours, theirs := s.server.standing.Load().GetLogId(), request.GetLogId()
+func (s *session) check(request *pb.StreamRequest) *pb.Failure {
+	ours, theirs := s.server.health.Load().GetLogId(), request.GetLogId()
 	writes := request.GetVerb() == pb.Verb_VERB_SUBMIT || request.GetVerb() == pb.Verb_VERB_PROBE
 	switch {
-	case len(request.GetPayload())+len(request.GetCalls()) > exchange.MaxPayloadBytes:
-		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", exchange.MaxPayloadBytes)
+	case len(request.GetPayload())+len(request.GetCalls()) > streamcodec.MaxPayloadBytes:
+		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", streamcodec.MaxPayloadBytes)
 	case writes && !s.role.Allows(pki.RoleWrite):
 		return needs(pki.RoleWrite, s.role)
 	case request.GetVerb() == pb.Verb_VERB_PING, len(theirs) == 0, bytes.Equal(ours, theirs):
@@ -131,10 +131,10 @@ func (s *session) check(request *pb.ExchangeRequest) *pb.Failure {
 func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
 	count, err := ledger.CountOps(w.Ops)
 	if err != nil {
-		return failf(pb.Reason_REASON_INVALID, "%v: see exchange.proto for the format", err)
+		return failf(pb.Reason_REASON_INVALID, "%v: see stream.proto for the format", err)
 	}
-	if count == 0 || count > exchange.MaxOps {
-		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", exchange.MaxOps, count)
+	if count == 0 || count > streamcodec.MaxOps {
+		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, count)
 	}
 	w.Count = count
 	s.commit(tag, w)
@@ -152,8 +152,8 @@ func (s *session) commit(tag uint64, w replica.Write) {
 func (s *session) read(tag uint64, verb pb.Verb, payload []byte) *pb.Failure {
 	const idBytes = len(ledger.ID{})
 	count := len(payload) / idBytes
-	if count == 0 || count > exchange.MaxIDs || len(payload)%idBytes != 0 {
-		return failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", exchange.MaxIDs, idBytes, len(payload))
+	if count == 0 || count > streamcodec.MaxIDs || len(payload)%idBytes != 0 {
+		return failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", streamcodec.MaxIDs, idBytes, len(payload))
 	}
 	ids := make([]ledger.ID, count)
 	for i := range ids {
@@ -233,7 +233,7 @@ func (s *session) postLocked(r reply) {
 	}
 }
 
-// announce sends the replica's standing, as it will be at the time of sending.
+// announce sends the replica's health, as it will be at the time of sending.
 func (s *session) announce() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -267,10 +267,10 @@ func (s *session) write() {
 	s.settled.Broadcast()
 }
 
-var responses = sync.Pool{New: func() any { return new(pb.ExchangeResponse) }}
+var responses = sync.Pool{New: func() any { return new(pb.StreamResponse) }}
 
 func (s *session) send(replies []reply) (cost int, err error) {
-	response, scratch := responses.Get().(*pb.ExchangeResponse), exchange.NewBuffer(0)
+	response, scratch := responses.Get().(*pb.StreamResponse), streamcodec.NewBuffer(0)
 	taken := 0
 	defer func() {
 		s.tab.Give(taken)
@@ -306,17 +306,17 @@ func (r *reply) payloadBytes() int {
 }
 
 // encode fills in out, whose payload then lies in scratch.
-func (s *session) encode(out *pb.ExchangeResponse, scratch *exchange.Buffer, r *reply) {
+func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r *reply) {
 	scratch.Bytes = scratch.Bytes[:0]
 	scratch.Grow(r.payloadBytes())
 	horizon, last := s.server.backend.Window()
-	out.Tag, out.Failure, out.Standing = r.tag, r.failure, nil
+	out.Tag, out.Failure, out.Health = r.tag, r.failure, nil
 	out.Horizon, out.Position = uint64(horizon), uint64(last)
-	list := exchange.Packer{Bytes: scratch.Bytes}
+	list := streamcodec.Packer{Bytes: scratch.Bytes}
 	switch {
 	case r.failure != nil:
 	case r.verb == pb.Verb_VERB_PING:
-		out.Standing = s.server.standing.Load()
+		out.Health = s.server.health.Load()
 	case r.verb == pb.Verb_VERB_SUBMIT:
 		out.Failure = writeFailure(r.err)
 		for _, receipt := range r.receipts {
@@ -340,7 +340,7 @@ func (s *session) encode(out *pb.ExchangeResponse, scratch *exchange.Buffer, r *
 		}
 	}
 	if reason := out.GetFailure().GetReason(); reason == pb.Reason_REASON_NOT_READY || reason == pb.Reason_REASON_WRONG_LOG {
-		out.Standing = s.server.refresh() // so that the client knows whether to wait or to move
+		out.Health = s.server.refresh() // so that the client knows whether to wait or to move
 	}
 	out.Payload, scratch.Bytes = list.Bytes, list.Bytes
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -31,8 +31,8 @@ func TestAnswersOvertakeEachOther(t *testing.T) {
 	onEachCarrier(t, func(d *door, connect func() exchanger) {
 		e := connect()
 		d.replica.Set(apitest.Hung)
-		d.must(e.Send(&pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(2, 0)}))
-		if pong := d.ask(e, &pb.ExchangeRequest{Tag: 2, Verb: pb.Verb_VERB_PING}); pong.GetTag() != 2 {
+		d.must(e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(2, 0)}))
+		if pong := d.ask(e, &pb.StreamRequest{Tag: 2, Verb: pb.Verb_VERB_PING}); pong.GetTag() != 2 {
 			d.Fatalf("got %v", pong)
 		}
 		d.replica.Set(apitest.Sound)
@@ -40,7 +40,7 @@ func TestAnswersOvertakeEachOther(t *testing.T) {
 			d.Fatalf("got %v, %v", answer, err)
 		}
 		d.replica.Set(apitest.Recovering)
-		if news, err := e.Receive(); err != nil || news.GetTag() != 0 || news.GetStanding().GetReadiness() != pb.Readiness_READINESS_AWAY {
+		if news, err := e.Receive(); err != nil || news.GetTag() != 0 || news.GetHealth().GetReadiness() != pb.Readiness_READINESS_UNAVAILABLE {
 			d.Fatalf("got %v, %v", news, err)
 		}
 	})
@@ -49,12 +49,12 @@ func TestAnswersOvertakeEachOther(t *testing.T) {
 func TestABadRequestSpoilsNothing(t *testing.T) {
 	onEachCarrier(t, func(d *door, connect func() exchanger) {
 		e, good := connect(), transfers(2, 8)
-		for words, request := range map[string]*pb.ExchangeRequest{
+		for words, request := range map[string]*pb.StreamRequest{
 			"verb 99":               {Verb: 99},
 			"operations, not 0":     {Verb: pb.Verb_VERB_SUBMIT},
-			"not 8193":              {Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(exchange.MaxOps+1, 0)},
+			"not 8193":              {Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(streamcodec.MaxOps+1, 0)},
 			"operation 1":           {Verb: pb.Verb_VERB_SUBMIT, Payload: good[:len(good)-1]},
-			"smaller batches":       {Verb: pb.Verb_VERB_SUBMIT, Payload: make([]byte, exchange.MaxPayloadBytes+1)},
+			"smaller batches":       {Verb: pb.Verb_VERB_SUBMIT, Payload: make([]byte, streamcodec.MaxPayloadBytes+1)},
 			"holds log":             {Verb: pb.Verb_VERB_SUBMIT, Payload: good, LogId: []byte("another")},
 			"not 17 bytes":          {Verb: pb.Verb_VERB_BALANCES, Payload: make([]byte, 17)},
 			"not 16400 bytes":       {Verb: pb.Verb_VERB_LOOKUPS, Payload: make([]byte, 16400)},
@@ -68,7 +68,7 @@ func TestABadRequestSpoilsNothing(t *testing.T) {
 		if requests, _ := d.replica.Seen(); requests != 0 {
 			d.Errorf("%d reached the replica", requests)
 		}
-		if answer := d.ask(e, &pb.ExchangeRequest{Tag: 8, Verb: pb.Verb_VERB_SUBMIT, Payload: good}); answer.GetFailure() != nil {
+		if answer := d.ask(e, &pb.StreamRequest{Tag: 8, Verb: pb.Verb_VERB_SUBMIT, Payload: good}); answer.GetFailure() != nil {
 			d.Errorf("got %v", answer)
 		}
 	})
@@ -96,7 +96,7 @@ func TestClientsThatNeverReadAreCutOffAndDelayNobody(t *testing.T) {
 		const stuck = 12
 		op := transfers(1, ledger.MaxMemoBytes)
 		d.replica.Log.Commit(op)
-		request := &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(op[1:17], exchange.MaxIDs)}
+		request := &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(op[1:17], streamcodec.MaxIDs)}
 		var cutOff atomic.Int64
 		for range stuck {
 			e := connect()
@@ -119,8 +119,8 @@ func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 	onEachCarrier(t, func(d *door, connect func() exchanger) {
 		e := connect()
 		d.replica.Set(apitest.Hung)
-		d.must(e.Send(&pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}))
-		d.ask(e, &pb.ExchangeRequest{Tag: 2, Verb: pb.Verb_VERB_PING})
+		d.must(e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}))
+		d.ask(e, &pb.StreamRequest{Tag: 2, Verb: pb.Verb_VERB_PING})
 		ctx, cancel := context.WithCancel(d.Context())
 		defer cancel()
 		go d.server.Close(ctx)
@@ -135,13 +135,13 @@ func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 	})
 }
 
-// FuzzExchange sends any bytes down an upgraded connection. The stand-in replica
+// FuzzStream sends any bytes down an upgraded connection. The stand-in replica
 // panics if a malformed operation reaches it.
-func FuzzExchange(f *testing.F) {
+func FuzzStream(f *testing.F) {
 	d := open(f, api.Options{Plaintext: true})
 	d.replica.Log.Commit(transfers(3, 0))
 	for verb, payload := range [][]byte{nil, nil, transfers(2, 3), make([]byte, 32), make([]byte, 16), {1}} {
-		f.Add(exchange.AppendFrame(nil, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb(verb), Payload: payload}))
+		f.Add(streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: 1, Verb: pb.Verb(verb), Payload: payload}))
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		e := (&door{TB: t, address: d.address}).bare()

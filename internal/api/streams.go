@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 // What net/http holds for an HTTP/2 connection, in bytes.
@@ -38,7 +38,7 @@ const (
 // such as malformed ones, are answered without any handler of ours. So the meter follows the
 // frames in both directions. It only counts: it changes no byte, and enforces no rule of HTTP/2.
 type streamMeter struct {
-	meter exchange.Meter
+	meter streamcodec.Meter
 
 	mu           sync.Mutex
 	in, out      frameScanner

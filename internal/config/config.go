@@ -82,8 +82,8 @@ type Storage struct {
 
 // Rebuild bounds the rate of copying, in bytes a second.
 type Rebuild struct {
-	Ceiling     Size `toml:"ceiling,omitempty"`
-	Floor       Size `toml:"floor,omitempty"`
+	MaxRate     Size `toml:"max_rate,omitempty"`
+	MinRate     Size `toml:"min_rate,omitempty"`
 	Unthrottled bool `toml:"unthrottled,omitempty"` // ignore the effect on commit latency
 }
 

@@ -31,7 +31,7 @@ segment_size = 1048576
 retain_size = "1.5 TB"
 retain_age = "36h"
 [rebuild]
-ceiling = "64MiB"
+max_rate = "64MiB"
 [debug]
 pprof = "localhost:0"
 log_level = "warn"
@@ -47,7 +47,7 @@ func TestLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	if c.Log != (Log{SegmentSize: 1 << 20, RetainSize: 15e11, RetainAge: Duration{36 * time.Hour}}) ||
-		c.Rebuild.Ceiling != 64<<20 || c.Debug.LogLevel != slog.LevelWarn || c.Certs != filepath.Join(filepath.Dir(path), "certs") {
+		c.Rebuild.MaxRate != 64<<20 || c.Debug.LogLevel != slog.LevelWarn || c.Certs != filepath.Join(filepath.Dir(path), "certs") {
 		t.Errorf("got %+v", c)
 	}
 	if err := c.Save(path); err != nil {
@@ -61,20 +61,20 @@ func TestLoad(t *testing.T) {
 func TestAMistakeComesWithItsKeyAndRemedy(t *testing.T) {
 	edit := func(old, new string) string { return strings.Replace(tuned, old, new, 1) }
 	for text, want := range map[string][]string{
-		"":                                          {"cluster: name", "certs: name", "3, 5 or 7"},
-		edit("retain_size", "retain"):               {"line 17", `"log.retain"`, "retain_size, retain_age"},
-		edit("site", "zone"):                        {`"replica.zone"`, "site, peer, client"},
-		edit("[rebuild]", "[rebild]"):               {`"rebild"`, "storage, rebuild"},
-		edit(`"1.5 TB"`, "2"):                       {"retain_size", "has no unit"},
-		edit("1.5 TB", "lots"):                      {"retain_size", `such as "64MiB"`},
-		edit("1048576", "-1"):                       {"segment_size", `such as "64MiB"`},
-		edit(`"36h"`, "36"):                         {"retain_age", `such as "250ms"`},
-		edit("192.0.2.3:7410", "0.0.0.0:7410"):      {"replica[2].peer", "at which others reach it"},
-		edit("192.0.2.3:7410", "192.0.2.3"):         {"replica[2].peer", "host and port"},
-		edit("3:7410", "3:7400"):                    {"replica[2].client", "also replica[2].peer"},
-		edit("localhost:0", ":6060"):                {"debug.pprof", "loopback"},
-		edit("ceiling", "floor = \"1GB\"\nceiling"): {"rebuild.floor", "lower it"},
-		minimal + "[clients]\nplaintext = 'yes'":    {"clients.plaintext", `"anywhere"`},
+		"":                                               {"cluster: name", "certs: name", "3, 5 or 7"},
+		edit("retain_size", "retain"):                    {"line 17", `"log.retain"`, "retain_size, retain_age"},
+		edit("site", "zone"):                             {`"replica.zone"`, "site, peer, client"},
+		edit("[rebuild]", "[rebild]"):                    {`"rebild"`, "storage, rebuild"},
+		edit(`"1.5 TB"`, "2"):                            {"retain_size", "has no unit"},
+		edit("1.5 TB", "lots"):                           {"retain_size", `such as "64MiB"`},
+		edit("1048576", "-1"):                            {"segment_size", `such as "64MiB"`},
+		edit(`"36h"`, "36"):                              {"retain_age", `such as "250ms"`},
+		edit("192.0.2.3:7410", "0.0.0.0:7410"):           {"replica[2].peer", "at which others reach it"},
+		edit("192.0.2.3:7410", "192.0.2.3"):              {"replica[2].peer", "host and port"},
+		edit("3:7410", "3:7400"):                         {"replica[2].client", "also replica[2].peer"},
+		edit("localhost:0", ":6060"):                     {"debug.pprof", "loopback"},
+		edit("max_rate", "min_rate = \"1GB\"\nmax_rate"): {"rebuild.min_rate", "lower it"},
+		minimal + "[clients]\nplaintext = 'yes'":         {"clients.plaintext", `"anywhere"`},
 	} {
 		_, err := Parse([]byte(text))
 		for _, words := range want {

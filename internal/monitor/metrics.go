@@ -124,7 +124,7 @@ func (s scrape) disk() {
 func (s scrape) rebuild() {
 	r := &s.Rebuild
 	s.gauge("rebuild_active", "Whether this replica is copying from its peers.", truth(r.Active()))
-	s.gauge("rebuild_outrun", "Whether the log grows faster than the copy advances.", truth(r.Outrun))
+	s.gauge("rebuild_falling_behind", "Whether the log grows faster than the copy advances.", truth(r.FallingBehind))
 	s.gauge("rebuild_remaining_bytes", "What is left to copy.", float64(r.BytesLeft))
 	s.gauge("rebuild_remaining_seconds", "How long that should take; 0 if unknown.", r.TimeLeft.Seconds())
 	s.counter("rebuild_served_bytes_total", "Sent to replicas that were copying.", r.BytesServed)

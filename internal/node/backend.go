@@ -118,9 +118,9 @@ func (n *Node) Configure(ctx context.Context, settings storage.Settings) error {
 	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })
 }
 
-// SetRebuildCeiling limits bulk copying at this replica; zero lifts the limit.
-func (n *Node) SetRebuildCeiling(bytesPerSecond int64) {
-	n.loop.put(func() { n.replica.SetRebuildCeiling(bytesPerSecond) })
+// SetRebuildMaxRate limits bulk copying at this replica; zero lifts the limit.
+func (n *Node) SetRebuildMaxRate(bytesPerSecond int64) {
+	n.loop.put(func() { n.replica.SetRebuildMaxRate(bytesPerSecond) })
 }
 
 // await starts something on the loop, and waits for it to finish.

@@ -107,11 +107,11 @@ type Config struct {
 	Self  vsr.Slot
 	Sites []string // by slot
 
-	// Ceiling bounds, in bytes a second, what this replica fetches and what it
+	// MaxRate bounds, in bytes a second, what this replica fetches and what it
 	// serves. By default there is none. It overrides Floor.
-	Ceiling int64
-	// Floor is the least by which the throttle lets a copy outpace the live log.
-	Floor int64
+	MaxRate int64
+	// MinRate is the least by which the throttle lets a copy outpace the live log.
+	MinRate int64
 	// Unthrottled turns the throttle off, but for the ceiling.
 	Unthrottled bool
 
@@ -128,7 +128,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Floor = cmp.Or(c.Floor, 4<<20)
+	c.MinRate = cmp.Or(c.MinRate, 4<<20)
 	c.Timeout = cmp.Or(c.Timeout, 250*time.Millisecond)
 	c.Survey = cmp.Or(c.Survey, 100*time.Millisecond)
 	c.StageMemoryBytes = cmp.Or(c.StageMemoryBytes, 64<<20)
@@ -222,8 +222,8 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 	return nil
 }
 
-// SetCeiling changes Config.Ceiling, also for a copy that is under way.
-func (a *Agent) SetCeiling(bytesPerSecond int64) { a.config.Ceiling = max(bytesPerSecond, 0) }
+// SetMaxRate changes Config.Ceiling, also for a copy that is under way.
+func (a *Agent) SetMaxRate(bytesPerSecond int64) { a.config.MaxRate = max(bytesPerSecond, 0) }
 
 // Busy reports whether a checkpoint or its segments are being copied.
 func (a *Agent) Busy() bool { return a.copy.active() }
@@ -268,7 +268,7 @@ func (a *Agent) survey() {
 
 // pace returns the rate at which p is asked to send, or zero for no limit.
 func (a *Agent) pace(p *peer) int64 {
-	if a.config.Unthrottled && a.config.Ceiling == 0 {
+	if a.config.Unthrottled && a.config.MaxRate == 0 {
 		return 0
 	}
 	return int64(max(p.flow.throttle.rate, 1))

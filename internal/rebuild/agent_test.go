@@ -79,7 +79,7 @@ func TestAReplicaGainsOnTheLogThoughEveryMachineIsSaturated(t *testing.T) {
 	n.down = true
 	w.runFor(20 * time.Second)
 	n.down, n.behind, w.saturation = false, true, 100*time.Millisecond
-	n.agent.SetCeiling(100_000) // twice the log's rate
+	n.agent.SetMaxRate(100_000) // twice the log's rate
 	n.rejoin(25 * time.Second)
 }
 
@@ -92,7 +92,7 @@ func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
 		from := n.commit
 		w.runFor(60 * time.Second)
 		n.down, n.behind, w.saturation = false, true, 100*time.Millisecond
-		n.agent.config.Floor = Config{}.withDefaults().Floor
+		n.agent.config.MinRate = Config{}.withDefaults().MinRate
 		n.rejoin(2 * time.Minute)
 		n.receivedAtMost(sizeOf(w.entries[from:n.commit]) * 11 / 10)
 	}
@@ -123,7 +123,7 @@ func TestALinkSlowerThanTheLogIsReportedAndOutlasted(t *testing.T) {
 	w.linkRate = 30_000
 	n := w.nodes[2]
 	n.wipe()
-	w.runUntil("report", 30*time.Second, func() bool { return n.agent.Progress().Outrun })
+	w.runUntil("report", 30*time.Second, func() bool { return n.agent.Progress().FallingBehind })
 	w.linkRate = usual.linkRate
 	n.rejoin(30 * time.Second)
 }
@@ -176,14 +176,14 @@ func TestTheCeilingBindsAtEitherEndAndCanBeLifted(t *testing.T) {
 		n := w.nodes[3]
 		n.wipe()
 		for _, slot := range capped {
-			w.nodes[slot].agent.SetCeiling(120_000 / int64(len(capped)))
+			w.nodes[slot].agent.SetMaxRate(120_000 / int64(len(capped)))
 		}
 		w.runFor(5 * time.Second)
 		if done := n.agent.Progress().BytesDone; done > 5*120_000 || done < 5*60_000 {
 			t.Errorf("with slots %v capped, %d bytes came in 5 s", capped, done)
 		}
 		for _, slot := range capped {
-			w.nodes[slot].agent.SetCeiling(0)
+			w.nodes[slot].agent.SetMaxRate(0)
 		}
 		n.rejoin(8 * time.Second)
 	}

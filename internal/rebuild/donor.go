@@ -59,7 +59,7 @@ func (a *Agent) tickDonor() {
 	d.strain.observe(a.local.CommitLatency, a.Pressing())
 	// The least limit lets this donor alone gain on the log, whatever made reads slow.
 	reading := slices.ContainsFunc(d.borrowers[:], func(b borrower) bool { return b.reads > 0 })
-	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.Floor))
+	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.MinRate))
 	if elapsed := a.now - d.liveAt; elapsed >= liveTime {
 		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
 		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
@@ -164,7 +164,7 @@ func (a *Agent) ceilingFor(to vsr.Slot) int64 {
 			sharers++
 		}
 	}
-	return (lowest(a.config.Ceiling, int64(a.donor.reserve.limit)) + sharers - 1) / sharers
+	return (lowest(a.config.MaxRate, int64(a.donor.reserve.limit)) + sharers - 1) / sharers
 }
 
 // lowest returns the stricter of two limits, where zero is none.

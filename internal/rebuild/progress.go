@@ -82,13 +82,13 @@ func (a *Agent) tickProgress() {
 	if !p.rebuilding || !wanting || p.rate >= a.peers.live(a.now) {
 		p.losing = 0
 	}
-	least := a.peers.live(a.now) + float64(a.config.Floor)/2
+	least := a.peers.live(a.now) + float64(a.config.MinRate)/2
 	waiting := slices.ContainsFunc(a.peers.all, func(p *peer) bool { return !p.flow.hasRoom() })
 	p.crawling++
 	if !p.rebuilding || !waiting || p.rate >= least {
 		p.crawling = 0
 	}
-	capped := func(rate float64) bool { return a.config.Ceiling > 0 && float64(a.config.Ceiling) <= rate }
+	capped := func(rate float64) bool { return a.config.MaxRate > 0 && float64(a.config.MaxRate) <= rate }
 	if p.losing >= outrunPeriods && !capped(a.peers.live(a.now)) || p.crawling >= outrunPeriods && !capped(least) {
 		a.host.Probe("rebuild: asked the primary, as the followers were too slow")
 		a.peers.draftedUntil = a.now + draftTime
@@ -124,7 +124,7 @@ func (a *Agent) Progress() status.Rebuild {
 	p := &a.progress
 	r := status.Rebuild{
 		Phase: a.phase(), BytesByDonor: slices.Clone(p.byDonor[:len(a.config.Sites)]),
-		Ceiling: a.config.Ceiling, BytesServed: a.donor.served, Repaired: p.repaired,
+		MaxRate: a.config.MaxRate, BytesServed: a.donor.served, Repaired: p.repaired,
 	}
 	for _, bytes := range r.BytesByDonor {
 		r.BytesDone += bytes
@@ -132,10 +132,10 @@ func (a *Agent) Progress() status.Rebuild {
 	if r.Phase == status.Idle {
 		return r
 	}
-	r.BytesLeft, r.BytesPerSecond, r.Outrun = a.bytesLeft(), int64(p.rate), p.losing >= outrunPeriods
+	r.BytesLeft, r.BytesPerSecond, r.FallingBehind = a.bytesLeft(), int64(p.rate), p.losing >= outrunPeriods
 	// While it roams, a copy gains at its full rate if retention takes away as much
 	// as the log adds. Assuming that it doesn't errs on the late side.
-	if gain := p.rate - a.peers.live(a.now); gain > 1 && !r.Outrun {
+	if gain := p.rate - a.peers.live(a.now); gain > 1 && !r.FallingBehind {
 		r.TimeLeft = time.Duration(min(float64(r.BytesLeft)/gain, 1e9) * float64(time.Second))
 	}
 	return r

@@ -51,7 +51,7 @@ var oneWay = []time.Duration{10 * step, 10 * step, step, 0, 60 * step}
 
 func newPath(capacity float64, donors ...vsr.Slot) *path {
 	p := &path{capacity: capacity, live: capacity / 10, limits: map[vsr.Slot]float64{}, now: time.Second}
-	p.config = Config{Self: 3, Sites: sites, Floor: int64(capacity / 30)}.withDefaults()
+	p.config = Config{Self: 3, Sites: sites, MinRate: int64(capacity / 30)}.withDefaults()
 	p.peers, p.rng, p.arrives = newPeers(p.config), rand.New(rand.NewPCG(1, 2)), map[time.Duration][]func(){}
 	p.peers.setSurveying(p.now, true)
 	for _, slot := range donors {
@@ -248,7 +248,7 @@ func TestStrainSlowsACopyToItsFloorAndNoFurther(t *testing.T) {
 	p.run(5 * time.Second)
 	p.strained = true
 	p.run(5 * time.Second)
-	floor := (p.live + float64(p.config.Floor)) / gigabit
+	floor := (p.live + float64(p.config.MinRate)) / gigabit
 	if r := p.run(5 * time.Second); r.use < 0.98*floor || r.use > 1.05*floor {
 		t.Errorf("it used %.3f of the link, want %.3f", r.use, floor)
 	}
@@ -333,7 +333,7 @@ func TestACopyAtItsFloorGainsWhatThePrimaryGivesUp(t *testing.T) {
 	p := newPath(gigabit, 1, 4)
 	p.strained = true
 	p.run(10 * time.Second)
-	floor := (p.live + float64(p.config.Floor)) / gigabit
+	floor := (p.live + float64(p.config.MinRate)) / gigabit
 	p.live, p.resting = p.live/4, true
 	if r := p.run(10 * time.Second); r.use < 0.9*floor {
 		t.Errorf("it used %.3f of the link, and before that %.3f", r.use, floor)

@@ -212,7 +212,7 @@ func (n *node) restart() {
 	n.blobs, err = blob.Open(n.fs)
 	n.must(err)
 	n.life, n.down, n.behind, n.pinned = n.life+1, false, true, noCheckpoint
-	n.agent = New(Config{Self: n.slot, Sites: sites, Floor: 10 << 10, StageMemoryBytes: 16 << 10}, n, n, n)
+	n.agent = New(Config{Self: n.slot, Sites: sites, MinRate: 10 << 10, StageMemoryBytes: 16 << 10}, n, n, n)
 }
 
 func (n *node) local() Local {

@@ -198,7 +198,7 @@ func readMarks(r *wire.Reader) Marks {
 }
 
 func appendProgress(b []byte, p *status.Rebuild) []byte {
-	b = wire.AppendBool(wire.AppendBytes(b, []byte(p.Phase)), p.Outrun)
+	b = wire.AppendBool(wire.AppendBytes(b, []byte(p.Phase)), p.FallingBehind)
 	b = appendNumbers(b, uint64(p.BytesDone), uint64(p.BytesLeft), uint64(p.BytesPerSecond), uint64(p.TimeLeft), uint64(len(p.BytesByDonor)))
 	for _, bytes := range p.BytesByDonor {
 		b = appendNumbers(b, uint64(bytes))
@@ -207,7 +207,7 @@ func appendProgress(b []byte, p *status.Rebuild) []byte {
 }
 
 func readProgress(r *wire.Reader) *status.Rebuild {
-	p := &status.Rebuild{Phase: status.Phase(r.Bytes()), Outrun: r.Bool()}
+	p := &status.Rebuild{Phase: status.Phase(r.Bytes()), FallingBehind: r.Bool()}
 	p.BytesDone, p.BytesLeft, p.BytesPerSecond = int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 	p.TimeLeft = time.Duration(r.Uvarint())
 	donors := r.Count(1)

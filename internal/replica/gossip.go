@@ -162,9 +162,9 @@ func (r *Replica) certainReach() time.Duration { return max(r.reach()-2*r.unrest
 // clearlyNearer needs a wide margin, so that leadership doesn't chase noise.
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
 
-// hampered reports whether clients would do much better at another replica: at any, if
+// degraded reports whether clients would do much better at another replica: at any, if
 // this one's disk lags, or at the one next door, if its link is slow.
-func (r *Replica) hampered() bool {
+func (r *Replica) degraded() bool {
 	if r.lag.chronic {
 		return r.ready()
 	}

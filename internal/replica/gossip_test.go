@@ -13,7 +13,7 @@ func TestABusyProcessorIsNotTakenForDistance(t *testing.T) {
 	for _, test := range []struct {
 		name     string
 		trip     func(i time.Duration) time.Duration
-		hampered bool
+		degraded bool
 	}{
 		{"far", func(i time.Duration) time.Duration { return 20*time.Millisecond + i*50*time.Microsecond }, true},
 		{"busy", func(i time.Duration) time.Duration { return 20*time.Millisecond + i*4*time.Millisecond }, false},
@@ -25,8 +25,8 @@ func TestABusyProcessorIsNotTakenForDistance(t *testing.T) {
 				r.onBeacon(slot, Beacon{Echo: r.now - test.trip(i), Role: status.Follower, Eligible: true, Reach: neighbour}, true)
 			}
 		}
-		if r.hampered() != test.hampered || clearlyNearer(neighbour, r.certainReach()) != test.hampered {
-			t.Errorf("%s: hampered is %v, with a certain reach of %v", test.name, r.hampered(), r.certainReach())
+		if r.degraded() != test.degraded || clearlyNearer(neighbour, r.certainReach()) != test.degraded {
+			t.Errorf("%s: degraded is %v, with a certain reach of %v", test.name, r.degraded(), r.certainReach())
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 // lag tells whether this replica's disk keeps falling behind a quorum's.
 //
 // Its clients' writes don't wait for that disk, but their reads do. A client can't tell
-// that from a slow cluster without asking elsewhere, so the replica says that it is hampered.
+// that from a slow cluster without asking elsewhere, so the replica says that it is degraded.
 // The log is written with or without clients, so the sign outlasts their leaving. And
 // where all disks are slow, so are commits, and none is late.
 type lag struct {

@@ -347,8 +347,8 @@ func (r *Replica) Stopped() bool {
 		len(r.screen.queue) == 0 && len(r.front.batches) == 0 && len(r.readers.waiting) == 0
 }
 
-// SetRebuildCeiling limits bulk copying at this end; zero lifts the limit.
-func (r *Replica) SetRebuildCeiling(bytesPerSecond int64) { r.agent.SetCeiling(bytesPerSecond) }
+// SetRebuildMaxRate limits bulk copying at this end; zero lifts the limit.
+func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(bytesPerSecond) }
 
 // Store returns the store, whose read methods may be called from any goroutine.
 func (r *Replica) Store() *storage.Store { return r.store }

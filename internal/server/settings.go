@@ -44,7 +44,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		},
 		ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
 		Rebuild: rebuild.Config{
-			Ceiling: int64(c.Rebuild.Ceiling), Floor: int64(c.Rebuild.Floor), Unthrottled: c.Rebuild.Unthrottled,
+			MaxRate: int64(c.Rebuild.MaxRate), MinRate: int64(c.Rebuild.MinRate), Unthrottled: c.Rebuild.Unthrottled,
 		},
 	}
 }

@@ -88,5 +88,5 @@ func TestABlankReplicaTakesNoOrders(t *testing.T) {
 	c.start(0)
 	admin := c.watcher(c.holding(c.config.Certs, "admin"))
 	admin.await("/livez", "^200")
-	admin.call("SetRebuildCeiling", `{"bytesPerSecond": 1}`, "^503 .*which certificates are revoked")
+	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 1}`, "^503 .*which certificates are revoked")
 }

@@ -60,7 +60,7 @@ func TestAssess(t *testing.T) {
 			return r
 		}, 4, 1, "host4 belongs to cluster test with log other"},
 		{"a peer's copy is outrun", "PFRFF", func(r []Report) []Report {
-			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, Outrun: true}
+			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, FallingBehind: true}
 			return r[:1]
 		}, 4, 1, "Replica 2 copies more slowly"},
 		{"stalled", "EE---", func(r []Report) []Report {

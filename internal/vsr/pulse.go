@@ -16,7 +16,7 @@ const pulsesFor = 25
 // Urgent reports whether a message should not wait behind data.
 func Urgent(m Message) bool {
 	switch m.(type) {
-	case Pulse, PulseOK, Poll, Report, StartViewChange, DoViewChange, RollCall, RollAnswer:
+	case Keepalive, KeepaliveOK, Poll, Report, StartViewChange, DoViewChange, RollCall, RollAnswer:
 		return true
 	}
 	return false
@@ -29,17 +29,17 @@ func (r *Replica) Congested(slot Slot) bool {
 
 func (r *Replica) sendPulse(slot Slot) {
 	if r.Congested(slot) && r.now-r.lead.followers[slot].streamed < pulsesFor*r.tuning.Election {
-		r.send(slot, Pulse{View: r.promise.View, Sent: r.now})
+		r.send(slot, Keepalive{View: r.promise.View, Sent: r.now})
 	}
 }
 
-func (r *Replica) onPulse(from Sender, m Pulse) {
+func (r *Replica) onPulse(from Sender, m Keepalive) {
 	if r.hearPrimary(from, m.View) {
-		r.send(from.Slot, PulseOK(m))
+		r.send(from.Slot, KeepaliveOK(m))
 	}
 }
 
-func (r *Replica) onPulseOK(from Sender, m PulseOK) {
+func (r *Replica) onPulseOK(from Sender, m KeepaliveOK) {
 	if r.lead == nil || m.View != r.promise.View || from.Incarnation != r.lead.followers[from.Slot].process {
 		return
 	}

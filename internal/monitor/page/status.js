@@ -157,7 +157,7 @@ function rebuild(m, members) {
   return make("section.card",
     make("h2", `Replica ${m.slot} is ${r.phase === "repair" ? "repairing" : "rebuilding"}`, make("span.quiet", doing[r.phase])),
     make("p.figures", figure(`${Math.floor(100 * r.bytes_done / total)}%`, `of ${bytes(total)}`), figure(bytes(r.bytes_per_second), "a second"),
-      r.outrun ? figure("not gaining", "on the log") : r.time_left_ns > 0 && figure(duration(r.time_left_ns), "left")),
+      r.falling_behind ? figure("not gaining", "on the log") : r.time_left_ns > 0 && figure(duration(r.time_left_ns), "left")),
     bar, donors);
 }
 

@@ -177,7 +177,7 @@ const (
 	OutOfSpace
 	Forgetful // it commits, and reports that the outcome is unknown
 	Hung      // it holds requests until its mood changes, and then acts on them
-	Hampered  // it is sound, but says that its link is slow
+	Degraded  // it is sound, but says that its link is slow
 	Lagging   // it is sound for writes, and hung for reads
 	Picky     // it refuses every call that holds a retry, if it may do that alone
 )
@@ -221,7 +221,7 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mood {
-	case Sound, Hampered, Lagging, Picky:
+	case Sound, Degraded, Lagging, Picky:
 		request(nil)
 	case Recovering, Adrift, Sulking:
 		request(replica.ErrNotReady)
@@ -300,14 +300,14 @@ func (r *Replica) Status() status.Replica {
 	defer r.mu.Unlock()
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
-	report.Rebuild.Ceiling = r.ceiling
+	report.Rebuild.MaxRate = r.ceiling
 	switch r.mood {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false
 	case Adrift:
 		report.Role, report.Ready = status.Electing, false
-	case Hampered:
-		report.Hampered = true
+	case Degraded:
+		report.Degraded = true
 	default:
 	}
 	return report
@@ -328,8 +328,8 @@ func (r *Replica) Found(context.Context, storage.Settings) (vsr.LogID, error) {
 	return vsr.LogID{}, replica.ErrFounded
 }
 
-// SetRebuildCeiling implements api.Backend.
-func (r *Replica) SetRebuildCeiling(bytesPerSecond int64) {
+// SetRebuildMaxRate implements api.Backend.
+func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ceiling = bytesPerSecond

@@ -78,7 +78,7 @@ func init() { // chaos takes steps, so the table refers to itself
 
 		"load":      {first: (*deed).changeLoad},
 		"climb":     {first: (*deed).climb},
-		"ceiling":   {first: (*deed).setCeiling},
+		"max-rate":  {first: (*deed).setMaxRate},
 		"retention": {first: (*deed).setRetention},
 		"restore":   {first: (*deed).restore},
 		"chaos":     {needs: emulator | faultyDisk | volatileDisk, first: (*deed).chaos},
@@ -303,7 +303,7 @@ func (d *deed) dropClients() error {
 	return nil
 }
 
-func (d *deed) setCeiling() error {
+func (d *deed) setMaxRate() error {
 	var addresses []string
 	for _, m := range d.members {
 		if m.running() {
@@ -315,7 +315,7 @@ func (d *deed) setCeiling() error {
 		return err
 	}
 	defer operator.Close()
-	return operator.SetRebuildCeiling(d.ctx, int64(d.Bandwidth))
+	return operator.SetRebuildMaxRate(d.ctx, int64(d.Bandwidth))
 }
 
 // restore undoes every fault that is in force, and starts whoever is down. It

@@ -53,11 +53,11 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 }
 
 func TestAScenarioExtendsAnotherAndTakesOverrides(t *testing.T) {
-	s := mustRead(t, "rebuild-far-site", "load.rate=5", "step.2.after=7s", "seed=9", "replica.rebuild.ceiling=10MB")
+	s := mustRead(t, "rebuild-far-site", "load.rate=5", "step.2.after=7s", "seed=9", "replica.rebuild.max_rate=10MB")
 	if s.Names["victim"] != "one follower far-site" || s.Preload.Size != 4e9 || s.shape("south", "east").Bandwidth != 125e6 {
 		t.Errorf("the three files gave %+v", s)
 	}
-	if s.Load.Rate != 5 || s.Load.Zipf != 1.1 || s.Steps[1].After.Duration != 7*time.Second || s.Load.Seed != 9 || s.Replica.Rebuild.Ceiling != 10e6 {
+	if s.Load.Rate != 5 || s.Load.Zipf != 1.1 || s.Steps[1].After.Duration != 7*time.Second || s.Load.Seed != 9 || s.Replica.Rebuild.MaxRate != 10e6 {
 		t.Errorf("the overrides gave %+v", s)
 	}
 	if near, far := s.quorumRoundTrip(0), s.quorumRoundTrip(4); near != 2*time.Millisecond || far != 12*time.Millisecond {

@@ -365,7 +365,7 @@ func (w *world) meddle(_ *task, m *machine) {
 		w.sendSettingsChange(p, w.newSettingsChange(w.editSettings))
 	case 2:
 		ceiling := pick[int64](w.rand, 0, 16<<10, 64<<10)
-		p.input(func() { p.replica.SetRebuildCeiling(ceiling) })
+		p.input(func() { p.replica.SetRebuildMaxRate(ceiling) })
 	default:
 		successor := pick(w.rand, w.machines...).slot
 		p.input(func() { p.replica.Protocol().HandOver(successor, "meddling") })

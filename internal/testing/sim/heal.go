@@ -88,7 +88,7 @@ func (w *world) cure(m *machine) {
 		if p.paused > 0 {
 			p.resume()
 		}
-		p.input(func() { p.replica.SetRebuildCeiling(0) })
+		p.input(func() { p.replica.SetRebuildMaxRate(0) })
 	}
 	w.start(m, 0)
 }

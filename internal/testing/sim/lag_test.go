@@ -13,7 +13,7 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 	const slow = 300 * time.Millisecond
 	for name, test := range map[string]struct {
 		strike   func(c *crush, follower *machine)
-		hampered bool
+		degraded bool
 	}{
 		"slow disk":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow }, true},
 		"less slow":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow / 5 }, true},
@@ -28,14 +28,14 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 			test.strike(c, follower)
 			c.offer(crushCapacity/10, 3*time.Second)
 			for _, m := range c.machines {
-				if got := m.process.replica.Status().Hampered; got != (test.hampered && m == follower) {
-					t.Errorf("replica %d: hampered is %v", m.slot, got)
+				if got := m.process.replica.Status().Degraded; got != (test.degraded && m == follower) {
+					t.Errorf("replica %d: degraded is %v", m.slot, got)
 				}
 			}
 			follower.slowness[work.Log] = 0
 			c.offer(crushCapacity/10, 9*time.Second)
-			if follower.process.replica.Status().Hampered {
-				t.Error("it stays hampered")
+			if follower.process.replica.Status().Degraded {
+				t.Error("it stays degraded")
 			}
 		})
 	}

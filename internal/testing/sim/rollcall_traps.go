@@ -16,7 +16,7 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
 	silence := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
-		return kind == "Prepare" || kind == "Pulse" || kind == "StartViewChange"
+		return kind == "Prepare" || kind == "Keepalive" || kind == "StartViewChange"
 	})
 	t.sleep(election)
 	w.kill(m, killed)
@@ -30,7 +30,7 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	if caller := a.victim; caller != nil {
 		deaf := w.intercept(func(p *packet) bool {
 			kind := kindOf(p.message)
-			return p.to == caller.slot && (kind == "Prepare" || kind == "Pulse" || kind == "Poll")
+			return p.to == caller.slot && (kind == "Prepare" || kind == "Keepalive" || kind == "Poll")
 		})
 		w.answerInTurn(t, caller, calls)
 		w.lift(deaf)

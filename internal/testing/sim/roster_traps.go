@@ -112,7 +112,7 @@ func (w *world) forceElection(t *task, including slotSet) {
 	mend := w.isolate(quorum)
 	heartbeats := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
-		return kind == "Prepare" || kind == "Pulse"
+		return kind == "Prepare" || kind == "Keepalive"
 	})
 	t.sleep(4 * election)
 	w.lift(heartbeats)

@@ -728,7 +728,7 @@ func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
-type SetRebuildCeilingRequest struct {
+type SetRebuildMaxRateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero is no limit.
 	BytesPerSecond int64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
@@ -736,20 +736,20 @@ type SetRebuildCeilingRequest struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *SetRebuildCeilingRequest) Reset() {
-	*x = SetRebuildCeilingRequest{}
+func (x *SetRebuildMaxRateRequest) Reset() {
+	*x = SetRebuildMaxRateRequest{}
 	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetRebuildCeilingRequest) String() string {
+func (x *SetRebuildMaxRateRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetRebuildCeilingRequest) ProtoMessage() {}
+func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
-func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
+func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -761,38 +761,38 @@ func (x *SetRebuildCeilingRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetRebuildCeilingRequest.ProtoReflect.Descriptor instead.
-func (*SetRebuildCeilingRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
+func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *SetRebuildCeilingRequest) GetBytesPerSecond() int64 {
+func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
 	if x != nil {
 		return x.BytesPerSecond
 	}
 	return 0
 }
 
-type SetRebuildCeilingResponse struct {
+type SetRebuildMaxRateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SetRebuildCeilingResponse) Reset() {
-	*x = SetRebuildCeilingResponse{}
+func (x *SetRebuildMaxRateResponse) Reset() {
+	*x = SetRebuildMaxRateResponse{}
 	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SetRebuildCeilingResponse) String() string {
+func (x *SetRebuildMaxRateResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SetRebuildCeilingResponse) ProtoMessage() {}
+func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
-func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
+func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -804,8 +804,8 @@ func (x *SetRebuildCeilingResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SetRebuildCeilingResponse.ProtoReflect.Descriptor instead.
-func (*SetRebuildCeilingResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
+func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
@@ -853,9 +853,9 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x12\n" +
 	"\x10UnrevokeResponse\"D\n" +
-	"\x18SetRebuildCeilingRequest\x12(\n" +
+	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildCeilingResponse2\x99\x05\n" +
+	"\x19SetRebuildMaxRateResponse2\x99\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12R\n" +
@@ -864,7 +864,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12d\n" +
-	"\x11SetRebuildCeiling\x12&.ledgerlog.v1.SetRebuildCeilingRequest\x1a'.ledgerlog.v1.SetRebuildCeilingResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x11SetRebuildMaxRate\x12&.ledgerlog.v1.SetRebuildMaxRateRequest\x1a'.ledgerlog.v1.SetRebuildMaxRateResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_admin_proto_rawDescOnce sync.Once
@@ -895,8 +895,8 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*RevokeResponse)(nil),            // 12: ledgerlog.v1.RevokeResponse
 	(*UnrevokeRequest)(nil),           // 13: ledgerlog.v1.UnrevokeRequest
 	(*UnrevokeResponse)(nil),          // 14: ledgerlog.v1.UnrevokeResponse
-	(*SetRebuildCeilingRequest)(nil),  // 15: ledgerlog.v1.SetRebuildCeilingRequest
-	(*SetRebuildCeilingResponse)(nil), // 16: ledgerlog.v1.SetRebuildCeilingResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 15: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 16: ledgerlog.v1.SetRebuildMaxRateResponse
 	(*structpb.Struct)(nil),           // 17: google.protobuf.Struct
 	(*durationpb.Duration)(nil),       // 18: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),     // 19: google.protobuf.Timestamp
@@ -915,7 +915,7 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	9,  // 10: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
 	11, // 11: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
 	13, // 12: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	15, // 13: ledgerlog.v1.AdminService.SetRebuildCeiling:input_type -> ledgerlog.v1.SetRebuildCeilingRequest
+	15, // 13: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
 	1,  // 14: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
 	3,  // 15: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
 	5,  // 16: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
@@ -923,7 +923,7 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	10, // 18: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
 	12, // 19: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
 	14, // 20: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	16, // 21: ledgerlog.v1.AdminService.SetRebuildCeiling:output_type -> ledgerlog.v1.SetRebuildCeilingResponse
+	16, // 21: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
 	14, // [14:22] is the sub-list for method output_type
 	6,  // [6:14] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name

@@ -1150,7 +1150,7 @@ var File_ledgerlog_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x19ledgerlog/v1/ledger.proto\x12\fledgerlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1bledgerlog/v1/exchange.proto\"^\n" +
+	"\x19ledgerlog/v1/ledger.proto\x12\fledgerlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19ledgerlog/v1/stream.proto\"^\n" +
 	"\x12OpenAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x1c\n" +
@@ -1224,7 +1224,7 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\x16OUTCOME_ACCOUNT_EXISTS\x10\b\x12\x17\n" +
 	"\x13OUTCOME_ID_CONFLICT\x10\t\x12\x1d\n" +
 	"\x19OUTCOME_TOO_MANY_ACCOUNTS\x10\n" +
-	"2\xe1\x04\n" +
+	"2\xdb\x04\n" +
 	"\rLedgerService\x12R\n" +
 	"\vOpenAccount\x12 .ledgerlog.v1.OpenAccountRequest\x1a!.ledgerlog.v1.OpenAccountResponse\x12I\n" +
 	"\bTransfer\x12\x1d.ledgerlog.v1.TransferRequest\x1a\x1e.ledgerlog.v1.TransferResponse\x12C\n" +
@@ -1233,8 +1233,8 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"GetBalance\x12\x1f.ledgerlog.v1.GetBalanceRequest\x1a .ledgerlog.v1.GetBalanceResponse\x12C\n" +
 	"\x06Lookup\x12\x1b.ledgerlog.v1.LookupRequest\x1a\x1c.ledgerlog.v1.LookupResponse\x12F\n" +
 	"\aReadLog\x12\x1c.ledgerlog.v1.ReadLogRequest\x1a\x1d.ledgerlog.v1.ReadLogResponse\x12?\n" +
-	"\x04Tail\x12\x19.ledgerlog.v1.TailRequest\x1a\x1a.ledgerlog.v1.TailResponse0\x01\x12M\n" +
-	"\bExchange\x12\x1d.ledgerlog.v1.ExchangeRequest\x1a\x1e.ledgerlog.v1.ExchangeResponse(\x010\x01B?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x04Tail\x12\x19.ledgerlog.v1.TailRequest\x1a\x1a.ledgerlog.v1.TailResponse0\x01\x12G\n" +
+	"\x06Stream\x12\x1b.ledgerlog.v1.StreamRequest\x1a\x1c.ledgerlog.v1.StreamResponse(\x010\x01B?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_ledger_proto_rawDescOnce sync.Once
@@ -1271,8 +1271,8 @@ var file_ledgerlog_v1_ledger_proto_goTypes = []any{
 	(*TailRequest)(nil),           // 17: ledgerlog.v1.TailRequest
 	(*TailResponse)(nil),          // 18: ledgerlog.v1.TailResponse
 	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*ExchangeRequest)(nil),       // 20: ledgerlog.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),      // 21: ledgerlog.v1.ExchangeResponse
+	(*StreamRequest)(nil),         // 20: ledgerlog.v1.StreamRequest
+	(*StreamResponse)(nil),        // 21: ledgerlog.v1.StreamResponse
 }
 var file_ledgerlog_v1_ledger_proto_depIdxs = []int32{
 	8,  // 0: ledgerlog.v1.OpenAccountResponse.receipt:type_name -> ledgerlog.v1.Receipt
@@ -1297,7 +1297,7 @@ var file_ledgerlog_v1_ledger_proto_depIdxs = []int32{
 	13, // 19: ledgerlog.v1.LedgerService.Lookup:input_type -> ledgerlog.v1.LookupRequest
 	15, // 20: ledgerlog.v1.LedgerService.ReadLog:input_type -> ledgerlog.v1.ReadLogRequest
 	17, // 21: ledgerlog.v1.LedgerService.Tail:input_type -> ledgerlog.v1.TailRequest
-	20, // 22: ledgerlog.v1.LedgerService.Exchange:input_type -> ledgerlog.v1.ExchangeRequest
+	20, // 22: ledgerlog.v1.LedgerService.Stream:input_type -> ledgerlog.v1.StreamRequest
 	2,  // 23: ledgerlog.v1.LedgerService.OpenAccount:output_type -> ledgerlog.v1.OpenAccountResponse
 	4,  // 24: ledgerlog.v1.LedgerService.Transfer:output_type -> ledgerlog.v1.TransferResponse
 	7,  // 25: ledgerlog.v1.LedgerService.Submit:output_type -> ledgerlog.v1.SubmitResponse
@@ -1305,7 +1305,7 @@ var file_ledgerlog_v1_ledger_proto_depIdxs = []int32{
 	14, // 27: ledgerlog.v1.LedgerService.Lookup:output_type -> ledgerlog.v1.LookupResponse
 	16, // 28: ledgerlog.v1.LedgerService.ReadLog:output_type -> ledgerlog.v1.ReadLogResponse
 	18, // 29: ledgerlog.v1.LedgerService.Tail:output_type -> ledgerlog.v1.TailResponse
-	21, // 30: ledgerlog.v1.LedgerService.Exchange:output_type -> ledgerlog.v1.ExchangeResponse
+	21, // 30: ledgerlog.v1.LedgerService.Stream:output_type -> ledgerlog.v1.StreamResponse
 	23, // [23:31] is the sub-list for method output_type
 	15, // [15:23] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1318,7 +1318,7 @@ func file_ledgerlog_v1_ledger_proto_init() {
 	if File_ledgerlog_v1_ledger_proto != nil {
 		return
 	}
-	file_ledgerlog_v1_exchange_proto_init()
+	file_ledgerlog_v1_stream_proto_init()
 	file_ledgerlog_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*TransferRequest_Memo)(nil),
 		(*TransferRequest_MemoBytes)(nil),

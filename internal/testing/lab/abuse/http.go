@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/ledgerlog/ledgerlog/internal/exchange"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -39,14 +39,14 @@ func unsentBody(conn net.Conn) {
 
 // largeField sends one ping with a field of a mebibyte, and is then idle.
 func largeField(conn net.Conn) {
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", exchange.UpgradePath, exchange.UpgradeProtocol)
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", streamcodec.UpgradePath, streamcodec.UpgradeProtocol)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if err != nil {
 		return
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusSwitchingProtocols {
-		write(conn, exchange.AppendFrame(nil, &pb.ExchangeRequest{Tag: 1, Verb: pb.Verb_VERB_PING, LogId: make([]byte, 1<<20)}))
+		write(conn, streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING, LogId: make([]byte, 1<<20)}))
 		_, _ = conn.Read(make([]byte, 1))
 	}
 }

@@ -52,9 +52,9 @@ const (
 	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
 	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
 	AdminServiceUnrevokeProcedure = "/ledgerlog.v1.AdminService/Unrevoke"
-	// AdminServiceSetRebuildCeilingProcedure is the fully-qualified name of the AdminService's
-	// SetRebuildCeiling RPC.
-	AdminServiceSetRebuildCeilingProcedure = "/ledgerlog.v1.AdminService/SetRebuildCeiling"
+	// AdminServiceSetRebuildMaxRateProcedure is the fully-qualified name of the AdminService's
+	// SetRebuildMaxRate RPC.
+	AdminServiceSetRebuildMaxRateProcedure = "/ledgerlog.v1.AdminService/SetRebuildMaxRate"
 )
 
 // AdminServiceClient is a client for the ledgerlog.v1.AdminService service.
@@ -75,7 +75,7 @@ type AdminServiceClient interface {
 	// Takes a holder off the list of revocations. Its old certificates are good again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
-	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
+	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the ledgerlog.v1.AdminService service. By default,
@@ -131,10 +131,10 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 			connect.WithClientOptions(opts...),
 		),
-		setRebuildCeiling: connect.NewClient[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse](
+		setRebuildMaxRate: connect.NewClient[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse](
 			httpClient,
-			baseURL+AdminServiceSetRebuildCeilingProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("SetRebuildCeiling")),
+			baseURL+AdminServiceSetRebuildMaxRateProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetRebuildMaxRate")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -149,7 +149,7 @@ type adminServiceClient struct {
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
-	setRebuildCeiling *connect.Client[v1.SetRebuildCeilingRequest, v1.SetRebuildCeilingResponse]
+	setRebuildMaxRate *connect.Client[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse]
 }
 
 // GetStatus calls ledgerlog.v1.AdminService.GetStatus.
@@ -187,9 +187,9 @@ func (c *adminServiceClient) Unrevoke(ctx context.Context, req *connect.Request[
 	return c.unrevoke.CallUnary(ctx, req)
 }
 
-// SetRebuildCeiling calls ledgerlog.v1.AdminService.SetRebuildCeiling.
-func (c *adminServiceClient) SetRebuildCeiling(ctx context.Context, req *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error) {
-	return c.setRebuildCeiling.CallUnary(ctx, req)
+// SetRebuildMaxRate calls ledgerlog.v1.AdminService.SetRebuildMaxRate.
+func (c *adminServiceClient) SetRebuildMaxRate(ctx context.Context, req *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {
+	return c.setRebuildMaxRate.CallUnary(ctx, req)
 }
 
 // AdminServiceHandler is an implementation of the ledgerlog.v1.AdminService service.
@@ -210,7 +210,7 @@ type AdminServiceHandler interface {
 	// Takes a holder off the list of revocations. Its old certificates are good again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
 	// Changes this replica's limit on the rate of rebuilding, until it restarts.
-	SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error)
+	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -262,10 +262,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceSetRebuildCeilingHandler := connect.NewUnaryHandler(
-		AdminServiceSetRebuildCeilingProcedure,
-		svc.SetRebuildCeiling,
-		connect.WithSchema(adminServiceMethods.ByName("SetRebuildCeiling")),
+	adminServiceSetRebuildMaxRateHandler := connect.NewUnaryHandler(
+		AdminServiceSetRebuildMaxRateProcedure,
+		svc.SetRebuildMaxRate,
+		connect.WithSchema(adminServiceMethods.ByName("SetRebuildMaxRate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/ledgerlog.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -284,8 +284,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRevokeHandler.ServeHTTP(w, r)
 		case AdminServiceUnrevokeProcedure:
 			adminServiceUnrevokeHandler.ServeHTTP(w, r)
-		case AdminServiceSetRebuildCeilingProcedure:
-			adminServiceSetRebuildCeilingHandler.ServeHTTP(w, r)
+		case AdminServiceSetRebuildMaxRateProcedure:
+			adminServiceSetRebuildMaxRateHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -323,6 +323,6 @@ func (UnimplementedAdminServiceHandler) Unrevoke(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Unrevoke is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) SetRebuildCeiling(context.Context, *connect.Request[v1.SetRebuildCeilingRequest]) (*connect.Response[v1.SetRebuildCeilingResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRebuildCeiling is not implemented"))
+func (UnimplementedAdminServiceHandler) SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRebuildMaxRate is not implemented"))
 }

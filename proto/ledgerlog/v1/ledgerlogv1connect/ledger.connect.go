@@ -63,8 +63,8 @@ const (
 	LedgerServiceReadLogProcedure = "/ledgerlog.v1.LedgerService/ReadLog"
 	// LedgerServiceTailProcedure is the fully-qualified name of the LedgerService's Tail RPC.
 	LedgerServiceTailProcedure = "/ledgerlog.v1.LedgerService/Tail"
-	// LedgerServiceExchangeProcedure is the fully-qualified name of the LedgerService's Exchange RPC.
-	LedgerServiceExchangeProcedure = "/ledgerlog.v1.LedgerService/Exchange"
+	// LedgerServiceStreamProcedure is the fully-qualified name of the LedgerService's Stream RPC.
+	LedgerServiceStreamProcedure = "/ledgerlog.v1.LedgerService/Stream"
 )
 
 // LedgerServiceClient is a client for the ledgerlog.v1.LedgerService service.
@@ -86,8 +86,8 @@ type LedgerServiceClient interface {
 	// Streams committed history without end and without gaps. To resume, at any
 	// replica, ask for the position after the last one received.
 	Tail(context.Context, *connect.Request[v1.TailRequest]) (*connect.ServerStreamForClient[v1.TailResponse], error)
-	// All of the above, packed, for high rates. See exchange.proto.
-	Exchange(context.Context) *connect.BidiStreamForClient[v1.ExchangeRequest, v1.ExchangeResponse]
+	// All of the above, packed, for high rates. See stream.proto.
+	Stream(context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse]
 }
 
 // NewLedgerServiceClient constructs a client for the ledgerlog.v1.LedgerService service. By
@@ -143,10 +143,10 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Tail")),
 			connect.WithClientOptions(opts...),
 		),
-		exchange: connect.NewClient[v1.ExchangeRequest, v1.ExchangeResponse](
+		stream: connect.NewClient[v1.StreamRequest, v1.StreamResponse](
 			httpClient,
-			baseURL+LedgerServiceExchangeProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("Exchange")),
+			baseURL+LedgerServiceStreamProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Stream")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -161,7 +161,7 @@ type ledgerServiceClient struct {
 	lookup      *connect.Client[v1.LookupRequest, v1.LookupResponse]
 	readLog     *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
 	tail        *connect.Client[v1.TailRequest, v1.TailResponse]
-	exchange    *connect.Client[v1.ExchangeRequest, v1.ExchangeResponse]
+	stream      *connect.Client[v1.StreamRequest, v1.StreamResponse]
 }
 
 // OpenAccount calls ledgerlog.v1.LedgerService.OpenAccount.
@@ -199,9 +199,9 @@ func (c *ledgerServiceClient) Tail(ctx context.Context, req *connect.Request[v1.
 	return c.tail.CallServerStream(ctx, req)
 }
 
-// Exchange calls ledgerlog.v1.LedgerService.Exchange.
-func (c *ledgerServiceClient) Exchange(ctx context.Context) *connect.BidiStreamForClient[v1.ExchangeRequest, v1.ExchangeResponse] {
-	return c.exchange.CallBidiStream(ctx)
+// Stream calls ledgerlog.v1.LedgerService.Stream.
+func (c *ledgerServiceClient) Stream(ctx context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse] {
+	return c.stream.CallBidiStream(ctx)
 }
 
 // LedgerServiceHandler is an implementation of the ledgerlog.v1.LedgerService service.
@@ -223,8 +223,8 @@ type LedgerServiceHandler interface {
 	// Streams committed history without end and without gaps. To resume, at any
 	// replica, ask for the position after the last one received.
 	Tail(context.Context, *connect.Request[v1.TailRequest], *connect.ServerStream[v1.TailResponse]) error
-	// All of the above, packed, for high rates. See exchange.proto.
-	Exchange(context.Context, *connect.BidiStream[v1.ExchangeRequest, v1.ExchangeResponse]) error
+	// All of the above, packed, for high rates. See stream.proto.
+	Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -276,10 +276,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Tail")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerServiceExchangeHandler := connect.NewBidiStreamHandler(
-		LedgerServiceExchangeProcedure,
-		svc.Exchange,
-		connect.WithSchema(ledgerServiceMethods.ByName("Exchange")),
+	ledgerServiceStreamHandler := connect.NewBidiStreamHandler(
+		LedgerServiceStreamProcedure,
+		svc.Stream,
+		connect.WithSchema(ledgerServiceMethods.ByName("Stream")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/ledgerlog.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -298,8 +298,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReadLogHandler.ServeHTTP(w, r)
 		case LedgerServiceTailProcedure:
 			ledgerServiceTailHandler.ServeHTTP(w, r)
-		case LedgerServiceExchangeProcedure:
-			ledgerServiceExchangeHandler.ServeHTTP(w, r)
+		case LedgerServiceStreamProcedure:
+			ledgerServiceStreamHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -337,6 +337,6 @@ func (UnimplementedLedgerServiceHandler) Tail(context.Context, *connect.Request[
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Tail is not implemented"))
 }
 
-func (UnimplementedLedgerServiceHandler) Exchange(context.Context, *connect.BidiStream[v1.ExchangeRequest, v1.ExchangeResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Exchange is not implemented"))
+func (UnimplementedLedgerServiceHandler) Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Stream is not implemented"))
 }

@@ -1,7 +1,7 @@
-// Package exchange is what the Go client and a replica share of the fast path:
+// Package streamcodec is what the Go client and a replica share of the fast path:
 // its limits, its framing and its packed lists. The formats are specified in
-// proto/ledgerlog/v1/exchange.proto.
-package exchange
+// proto/ledgerlog/v1/stream.proto.
+package streamcodec
 
 import (
 	"bufio"
@@ -26,11 +26,11 @@ const (
 )
 
 // A client that asks, in HTTP/1.1, to upgrade a GET of UpgradePath to
-// UpgradeProtocol then sends and receives the exchange's messages on the bare
+// UpgradeProtocol then sends and receives the batch stream's messages on the bare
 // connection. They are framed as in gRPC: a zero, a 32-bit big-endian length and
 // the message.
 const (
-	UpgradePath     = "/exchange"
+	UpgradePath     = "/stream"
 	UpgradeProtocol = "ledgerlog/1"
 
 	headerBytes = 5
@@ -41,7 +41,7 @@ func AppendFrame(b []byte, message proto.Message) []byte {
 	start := len(b)
 	b, err := proto.MarshalOptions{}.MarshalAppend(append(b, 0, 0, 0, 0, 0), message)
 	if err != nil {
-		panic(fmt.Sprintf("exchange: cannot encode our own message: %v", err))
+		panic(fmt.Sprintf("streamcodec: cannot encode our own message: %v", err))
 	}
 	binary.BigEndian.PutUint32(b[start+1:], uint32(len(b)-start-headerBytes))
 	return b
@@ -136,7 +136,7 @@ func (r *Reader) readLarge(total int, use func([]byte) error) error {
 
 func decode(frame []byte, message proto.Message) error {
 	if err := proto.Unmarshal(frame[headerBytes:], message); err != nil {
-		return &FrameError{"a frame does not hold a message of the exchange: " + err.Error()}
+		return &FrameError{"a frame does not hold a message of the batch stream: " + err.Error()}
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package exchange
+package streamcodec
 
 import (
 	"bytes"
@@ -99,13 +99,13 @@ func FuzzUnpack(f *testing.F) {
 
 func TestFramesOfEverySize(t *testing.T) {
 	var stream []byte
-	var sent []*pb.ExchangeRequest
+	var sent []*pb.StreamRequest
 	for _, size := range []int{0, 4080, 4086, 4087, 4088, 4089, 1, MaxPayloadBytes, 70_000, 2} {
-		message := &pb.ExchangeRequest{Payload: bytes.Repeat([]byte{byte(size)}, size)}
+		message := &pb.StreamRequest{Payload: bytes.Repeat([]byte{byte(size)}, size)}
 		sent, stream = append(sent, message), AppendFrame(stream, message)
 	}
 	reader := NewReader(iotest.HalfReader(bytes.NewReader(stream)), MaxRequestBytes)
-	received := make([]pb.ExchangeRequest, len(sent)+1)
+	received := make([]pb.StreamRequest, len(sent)+1)
 	for i := range received {
 		if err := reader.Read(&received[i]); errors.Is(err, io.EOF) != (i == len(sent)) {
 			t.Fatalf("message %d: %v", i, err)
@@ -119,11 +119,11 @@ func TestFramesOfEverySize(t *testing.T) {
 }
 
 func FuzzReader(f *testing.F) {
-	f.Add(AppendFrame(nil, &pb.ExchangeResponse{Tag: 1, Payload: make([]byte, 5000), Standing: &pb.Standing{Slot: 2}}))
+	f.Add(AppendFrame(nil, &pb.StreamResponse{Tag: 1, Payload: make([]byte, 5000), Health: &pb.Health{Slot: 2}}))
 	f.Add([]byte("\x00\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reader := NewReader(bytes.NewReader(b), MaxResponseBytes)
-		for frames := 1; reader.Read(new(pb.ExchangeResponse)) == nil; frames++ {
+		for frames := 1; reader.Read(new(pb.StreamResponse)) == nil; frames++ {
 			if frames*headerBytes > len(b) {
 				t.Fatal("it read more frames than there are")
 			}

@@ -1,4 +1,4 @@
-// The exchange: one stream that carries batches of writes and reads, answered in
+// The batch stream: one stream that carries batches of writes and reads, answered in
 // any order. Its lists are packed into bytes, so that neither side does work for
 // each operation beyond reading it.
 //
@@ -14,8 +14,8 @@
 // In a list, a receipt's position and time are differences from those of the
 // receipt before it, and the first one's are from zero.
 //
-// The stream is LedgerService.Exchange in gRPC. The Go client saves the cost of
-// HTTP/2: it sends `GET /exchange` with `Upgrade: ledgerlog/1` in HTTP/1.1, waits
+// The stream is LedgerService.Stream in gRPC. The Go client saves the cost of
+// HTTP/2: it sends `GET /stream` with `Upgrade: ledgerlog/1` in HTTP/1.1, waits
 // for the 101, and then exchanges the same messages on the bare connection, each
 // behind a zero byte and its length in 32 big-endian bits.
 
@@ -23,7 +23,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: ledgerlog/v1/exchange.proto
+// source: ledgerlog/v1/stream.proto
 
 package ledgerlogv1
 
@@ -46,7 +46,7 @@ type Verb int32
 
 const (
 	Verb_VERB_UNSPECIFIED Verb = 0
-	// No payload. Answered at once, with the replica's standing.
+	// No payload. Answered at once, with the replica's health.
 	Verb_VERB_PING Verb = 1
 	// Up to 8,192 operations, answered with as many receipts.
 	Verb_VERB_SUBMIT Verb = 2
@@ -94,11 +94,11 @@ func (x Verb) String() string {
 }
 
 func (Verb) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledgerlog_v1_exchange_proto_enumTypes[0].Descriptor()
+	return file_ledgerlog_v1_stream_proto_enumTypes[0].Descriptor()
 }
 
 func (Verb) Type() protoreflect.EnumType {
-	return &file_ledgerlog_v1_exchange_proto_enumTypes[0]
+	return &file_ledgerlog_v1_stream_proto_enumTypes[0]
 }
 
 func (x Verb) Number() protoreflect.EnumNumber {
@@ -107,7 +107,7 @@ func (x Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verb.Descriptor instead.
 func (Verb) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{0}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{0}
 }
 
 type Readiness int32
@@ -118,7 +118,7 @@ const (
 	// It hears no primary. In an election no replica does, so wait a moment.
 	Readiness_READINESS_WAITING Readiness = 2
 	// It is blank, recovering or about to stop. Use another.
-	Readiness_READINESS_AWAY Readiness = 3
+	Readiness_READINESS_UNAVAILABLE Readiness = 3
 )
 
 // Enum value maps for Readiness.
@@ -127,13 +127,13 @@ var (
 		0: "READINESS_UNSPECIFIED",
 		1: "READINESS_READY",
 		2: "READINESS_WAITING",
-		3: "READINESS_AWAY",
+		3: "READINESS_UNAVAILABLE",
 	}
 	Readiness_value = map[string]int32{
 		"READINESS_UNSPECIFIED": 0,
 		"READINESS_READY":       1,
 		"READINESS_WAITING":     2,
-		"READINESS_AWAY":        3,
+		"READINESS_UNAVAILABLE": 3,
 	}
 )
 
@@ -148,11 +148,11 @@ func (x Readiness) String() string {
 }
 
 func (Readiness) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledgerlog_v1_exchange_proto_enumTypes[1].Descriptor()
+	return file_ledgerlog_v1_stream_proto_enumTypes[1].Descriptor()
 }
 
 func (Readiness) Type() protoreflect.EnumType {
-	return &file_ledgerlog_v1_exchange_proto_enumTypes[1]
+	return &file_ledgerlog_v1_stream_proto_enumTypes[1]
 }
 
 func (x Readiness) Number() protoreflect.EnumNumber {
@@ -161,7 +161,7 @@ func (x Readiness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Readiness.Descriptor instead.
 func (Readiness) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{1}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{1}
 }
 
 type Reason int32
@@ -242,11 +242,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledgerlog_v1_exchange_proto_enumTypes[2].Descriptor()
+	return file_ledgerlog_v1_stream_proto_enumTypes[2].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_ledgerlog_v1_exchange_proto_enumTypes[2]
+	return &file_ledgerlog_v1_stream_proto_enumTypes[2]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -255,10 +255,10 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{2}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{2}
 }
 
-type ExchangeRequest struct {
+type StreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Returned in the answer. Not zero.
 	Tag  uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -285,21 +285,21 @@ type ExchangeRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExchangeRequest) Reset() {
-	*x = ExchangeRequest{}
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[0]
+func (x *StreamRequest) Reset() {
+	*x = StreamRequest{}
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExchangeRequest) String() string {
+func (x *StreamRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExchangeRequest) ProtoMessage() {}
+func (*StreamRequest) ProtoMessage() {}
 
-func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[0]
+func (x *StreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,84 +310,84 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
-func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
+func (*StreamRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ExchangeRequest) GetTag() uint64 {
+func (x *StreamRequest) GetTag() uint64 {
 	if x != nil {
 		return x.Tag
 	}
 	return 0
 }
 
-func (x *ExchangeRequest) GetVerb() Verb {
+func (x *StreamRequest) GetVerb() Verb {
 	if x != nil {
 		return x.Verb
 	}
 	return Verb_VERB_UNSPECIFIED
 }
 
-func (x *ExchangeRequest) GetPayload() []byte {
+func (x *StreamRequest) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
 	}
 	return nil
 }
 
-func (x *ExchangeRequest) GetLogId() []byte {
+func (x *StreamRequest) GetLogId() []byte {
 	if x != nil {
 		return x.LogId
 	}
 	return nil
 }
 
-func (x *ExchangeRequest) GetHorizon() uint64 {
+func (x *StreamRequest) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
 	}
 	return 0
 }
 
-func (x *ExchangeRequest) GetCalls() []byte {
+func (x *StreamRequest) GetCalls() []byte {
 	if x != nil {
 		return x.Calls
 	}
 	return nil
 }
 
-type ExchangeResponse struct {
+type StreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero if the replica speaks unasked, to say that its standing has changed.
+	// Zero if the replica speaks unasked, to say that its health has changed.
 	Tag     uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The position at which balances or look-ups were read. In other answers, one
 	// that has been committed lately.
-	Position uint64    `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Failure  *Failure  `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	Standing *Standing `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
+	Position uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Failure  *Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Health   *Health  `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	// The first position of the duplicate window. Every answer has it.
 	Horizon       uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExchangeResponse) Reset() {
-	*x = ExchangeResponse{}
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[1]
+func (x *StreamResponse) Reset() {
+	*x = StreamResponse{}
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExchangeResponse) String() string {
+func (x *StreamResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExchangeResponse) ProtoMessage() {}
+func (*StreamResponse) ProtoMessage() {}
 
-func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[1]
+func (x *StreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,47 +398,47 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
-func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
+func (*StreamResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ExchangeResponse) GetTag() uint64 {
+func (x *StreamResponse) GetTag() uint64 {
 	if x != nil {
 		return x.Tag
 	}
 	return 0
 }
 
-func (x *ExchangeResponse) GetPayload() []byte {
+func (x *StreamResponse) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
 	}
 	return nil
 }
 
-func (x *ExchangeResponse) GetPosition() uint64 {
+func (x *StreamResponse) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *ExchangeResponse) GetFailure() *Failure {
+func (x *StreamResponse) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
 	}
 	return nil
 }
 
-func (x *ExchangeResponse) GetStanding() *Standing {
+func (x *StreamResponse) GetHealth() *Health {
 	if x != nil {
-		return x.Standing
+		return x.Health
 	}
 	return nil
 }
 
-func (x *ExchangeResponse) GetHorizon() uint64 {
+func (x *StreamResponse) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
 	}
@@ -446,33 +446,33 @@ func (x *ExchangeResponse) GetHorizon() uint64 {
 }
 
 // Whether a replica is of use to clients.
-type Standing struct {
+type Health struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Readiness Readiness              `protobuf:"varint,1,opt,name=readiness,proto3,enum=ledgerlog.v1.Readiness" json:"readiness,omitempty"`
 	// Names one founding of the cluster. Empty until the replica knows it.
 	LogId []byte `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	Slot  uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// It serves, but its link or its disk is much slower than others'.
-	Hampered      bool `protobuf:"varint,4,opt,name=hampered,proto3" json:"hampered,omitempty"`
+	Degraded      bool `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standing) Reset() {
-	*x = Standing{}
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[2]
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standing) String() string {
+func (x *Health) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standing) ProtoMessage() {}
+func (*Health) ProtoMessage() {}
 
-func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[2]
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,35 +483,35 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Standing) GetReadiness() Readiness {
+func (x *Health) GetReadiness() Readiness {
 	if x != nil {
 		return x.Readiness
 	}
 	return Readiness_READINESS_UNSPECIFIED
 }
 
-func (x *Standing) GetLogId() []byte {
+func (x *Health) GetLogId() []byte {
 	if x != nil {
 		return x.LogId
 	}
 	return nil
 }
 
-func (x *Standing) GetSlot() uint32 {
+func (x *Health) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *Standing) GetHampered() bool {
+func (x *Health) GetDegraded() bool {
 	if x != nil {
-		return x.Hampered
+		return x.Degraded
 	}
 	return false
 }
@@ -531,7 +531,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[3]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +543,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_exchange_proto_msgTypes[3]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +556,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_exchange_proto_rawDescGZIP(), []int{3}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Failure) GetReason() Reason {
@@ -587,30 +587,30 @@ func (x *Failure) GetSlot() uint32 {
 	return 0
 }
 
-var File_ledgerlog_v1_exchange_proto protoreflect.FileDescriptor
+var File_ledgerlog_v1_stream_proto protoreflect.FileDescriptor
 
-const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
+const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1bledgerlog/v1/exchange.proto\x12\fledgerlog.v1\"\xac\x01\n" +
-	"\x0fExchangeRequest\x12\x10\n" +
+	"\x19ledgerlog/v1/stream.proto\x12\fledgerlog.v1\"\xaa\x01\n" +
+	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x12.ledgerlog.v1.VerbR\x04verb\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\fR\x05logId\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x14\n" +
-	"\x05calls\x18\x06 \x01(\fR\x05calls\"\xd9\x01\n" +
-	"\x10ExchangeResponse\x12\x10\n" +
+	"\x05calls\x18\x06 \x01(\fR\x05calls\"\xd1\x01\n" +
+	"\x0eStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
-	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x122\n" +
-	"\bstanding\x18\x05 \x01(\v2\x16.ledgerlog.v1.StandingR\bstanding\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\x88\x01\n" +
-	"\bStanding\x125\n" +
+	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x12,\n" +
+	"\x06health\x18\x05 \x01(\v2\x14.ledgerlog.v1.HealthR\x06health\x12\x18\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\x86\x01\n" +
+	"\x06Health\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1a\n" +
-	"\bhampered\x18\x04 \x01(\bR\bhampered\"}\n" +
+	"\bdegraded\x18\x04 \x01(\bR\bdegraded\"}\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
@@ -624,12 +624,12 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\fVERB_LOOKUPS\x10\x04\x12\x11\n" +
 	"\rVERB_READ_LOG\x10\x05\x12\x0e\n" +
 	"\n" +
-	"VERB_PROBE\x10\x06*f\n" +
+	"VERB_PROBE\x10\x06*m\n" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +
-	"\x11READINESS_WAITING\x10\x02\x12\x12\n" +
-	"\x0eREADINESS_AWAY\x10\x03*\xe5\x02\n" +
+	"\x11READINESS_WAITING\x10\x02\x12\x19\n" +
+	"\x15READINESS_UNAVAILABLE\x10\x03*\xe5\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -649,33 +649,33 @@ const file_ledgerlog_v1_exchange_proto_rawDesc = "" +
 	"\x12REASON_UNCONFIRMED\x10\x0eB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
-	file_ledgerlog_v1_exchange_proto_rawDescOnce sync.Once
-	file_ledgerlog_v1_exchange_proto_rawDescData []byte
+	file_ledgerlog_v1_stream_proto_rawDescOnce sync.Once
+	file_ledgerlog_v1_stream_proto_rawDescData []byte
 )
 
-func file_ledgerlog_v1_exchange_proto_rawDescGZIP() []byte {
-	file_ledgerlog_v1_exchange_proto_rawDescOnce.Do(func() {
-		file_ledgerlog_v1_exchange_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_exchange_proto_rawDesc), len(file_ledgerlog_v1_exchange_proto_rawDesc)))
+func file_ledgerlog_v1_stream_proto_rawDescGZIP() []byte {
+	file_ledgerlog_v1_stream_proto_rawDescOnce.Do(func() {
+		file_ledgerlog_v1_stream_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_stream_proto_rawDesc), len(file_ledgerlog_v1_stream_proto_rawDesc)))
 	})
-	return file_ledgerlog_v1_exchange_proto_rawDescData
+	return file_ledgerlog_v1_stream_proto_rawDescData
 }
 
-var file_ledgerlog_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerlog_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_ledgerlog_v1_exchange_proto_goTypes = []any{
-	(Verb)(0),                // 0: ledgerlog.v1.Verb
-	(Readiness)(0),           // 1: ledgerlog.v1.Readiness
-	(Reason)(0),              // 2: ledgerlog.v1.Reason
-	(*ExchangeRequest)(nil),  // 3: ledgerlog.v1.ExchangeRequest
-	(*ExchangeResponse)(nil), // 4: ledgerlog.v1.ExchangeResponse
-	(*Standing)(nil),         // 5: ledgerlog.v1.Standing
-	(*Failure)(nil),          // 6: ledgerlog.v1.Failure
+var file_ledgerlog_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ledgerlog_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ledgerlog_v1_stream_proto_goTypes = []any{
+	(Verb)(0),              // 0: ledgerlog.v1.Verb
+	(Readiness)(0),         // 1: ledgerlog.v1.Readiness
+	(Reason)(0),            // 2: ledgerlog.v1.Reason
+	(*StreamRequest)(nil),  // 3: ledgerlog.v1.StreamRequest
+	(*StreamResponse)(nil), // 4: ledgerlog.v1.StreamResponse
+	(*Health)(nil),         // 5: ledgerlog.v1.Health
+	(*Failure)(nil),        // 6: ledgerlog.v1.Failure
 }
-var file_ledgerlog_v1_exchange_proto_depIdxs = []int32{
-	0, // 0: ledgerlog.v1.ExchangeRequest.verb:type_name -> ledgerlog.v1.Verb
-	6, // 1: ledgerlog.v1.ExchangeResponse.failure:type_name -> ledgerlog.v1.Failure
-	5, // 2: ledgerlog.v1.ExchangeResponse.standing:type_name -> ledgerlog.v1.Standing
-	1, // 3: ledgerlog.v1.Standing.readiness:type_name -> ledgerlog.v1.Readiness
+var file_ledgerlog_v1_stream_proto_depIdxs = []int32{
+	0, // 0: ledgerlog.v1.StreamRequest.verb:type_name -> ledgerlog.v1.Verb
+	6, // 1: ledgerlog.v1.StreamResponse.failure:type_name -> ledgerlog.v1.Failure
+	5, // 2: ledgerlog.v1.StreamResponse.health:type_name -> ledgerlog.v1.Health
+	1, // 3: ledgerlog.v1.Health.readiness:type_name -> ledgerlog.v1.Readiness
 	2, // 4: ledgerlog.v1.Failure.reason:type_name -> ledgerlog.v1.Reason
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
@@ -684,27 +684,27 @@ var file_ledgerlog_v1_exchange_proto_depIdxs = []int32{
 	0, // [0:5] is the sub-list for field type_name
 }
 
-func init() { file_ledgerlog_v1_exchange_proto_init() }
-func file_ledgerlog_v1_exchange_proto_init() {
-	if File_ledgerlog_v1_exchange_proto != nil {
+func init() { file_ledgerlog_v1_stream_proto_init() }
+func file_ledgerlog_v1_stream_proto_init() {
+	if File_ledgerlog_v1_stream_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_exchange_proto_rawDesc), len(file_ledgerlog_v1_exchange_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_stream_proto_rawDesc), len(file_ledgerlog_v1_stream_proto_rawDesc)),
 			NumEnums:      3,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_ledgerlog_v1_exchange_proto_goTypes,
-		DependencyIndexes: file_ledgerlog_v1_exchange_proto_depIdxs,
-		EnumInfos:         file_ledgerlog_v1_exchange_proto_enumTypes,
-		MessageInfos:      file_ledgerlog_v1_exchange_proto_msgTypes,
+		GoTypes:           file_ledgerlog_v1_stream_proto_goTypes,
+		DependencyIndexes: file_ledgerlog_v1_stream_proto_depIdxs,
+		EnumInfos:         file_ledgerlog_v1_stream_proto_enumTypes,
+		MessageInfos:      file_ledgerlog_v1_stream_proto_msgTypes,
 	}.Build()
-	File_ledgerlog_v1_exchange_proto = out.File
-	file_ledgerlog_v1_exchange_proto_goTypes = nil
-	file_ledgerlog_v1_exchange_proto_depIdxs = nil
+	File_ledgerlog_v1_stream_proto = out.File
+	file_ledgerlog_v1_stream_proto_goTypes = nil
+	file_ledgerlog_v1_stream_proto_depIdxs = nil
 }
