@@ -16,12 +16,12 @@ import (
 // Clients never see this form, and may not send it.
 const abridgedTransfer = 3
 
-// AbridgedBytes is about how much shorter that makes a transfer.
-const AbridgedBytes = 26
+// ShortFormSavingBytes is about how much shorter that makes a transfer.
+const ShortFormSavingBytes = 26
 
-// Abridge returns valid, joined operations as the log should have them. It abridges
+// Shorten returns valid, joined operations as the log should have them. It abridges
 // the transfers for which this directory has a route.
-func (d Directory) Abridge(b []byte) []byte {
+func (d Directory) Shorten(b []byte) []byte {
 	var (
 		ops    [Stride]Op
 		routes [Stride]Route
@@ -53,7 +53,7 @@ func (op *Op) appendLogged(b []byte, p Parties) []byte {
 }
 
 // DecodeLogged is [DecodeOp] for the log. If the operation is abridged, it returns
-// the parties that it names, and leaves their ids zero: see [Directory.Spell].
+// the parties that it names, and leaves their ids zero: see [Directory.Expand].
 func DecodeLogged(b []byte, op *Op) (named Parties, rest []byte, err error) {
 	if len(b) < MinOpBytes || b[0] != abridgedTransfer {
 		rest, err = DecodeOp(b, op)
@@ -73,10 +73,10 @@ func DecodeLogged(b []byte, op *Op) (named Parties, rest []byte, err error) {
 // Holds reports whether the parties, if any are named, are in this directory.
 func (d Directory) Holds(p Parties) bool { return int(max(p.Debit, p.Credit)) <= d.count }
 
-// Spell gives an abridged transfer its accounts' ids. Only a broken replica names
+// Expand gives an abridged transfer its accounts' ids. Only a broken replica names
 // an account that was not open before the entry. That leaves the zero id, which is
 // nobody's, so that such an entry moves no money and stops no replica.
-func (d Directory) Spell(op *Op, named Parties) {
+func (d Directory) Expand(op *Op, named Parties) {
 	if named.Known() && d.Holds(named) {
 		op.Debit, op.Credit = d.ID(named.Debit), d.ID(named.Credit)
 	}

@@ -9,11 +9,11 @@ func TestOnlyTheLogTakesAbridgedTransfers(t *testing.T) {
 	d, want := populated(300).Directory(), transfer(2, 299, 5)
 	want.ID = ID{1}
 	full := want.Append(nil)
-	short := d.Abridge(full)
+	short := d.Shorten(full)
 	var op Op
 	named, _, err := DecodeLogged(short, &op)
-	d.Spell(&op, named)
-	if err != nil || !op.Equal(want) || len(short) > len(full)-AbridgedBytes {
+	d.Expand(&op, named)
+	if err != nil || !op.Equal(want) || len(short) > len(full)-ShortFormSavingBytes {
 		t.Errorf("%d bytes became %d, and then %+v (%v)", len(full), len(short), op, err)
 	}
 	if count, _ := CountLogged(append(short, full...)); count != 2 {

@@ -53,7 +53,7 @@ func touchedBlock[T any](count int) []T {
 	s := block[T](count)
 	bytes := bytesOf(s)
 	workers := workersFor(len(bytes) > maxBlockBytes)
-	work.SideBySide(workers, workers, func(worker, _ int) {
+	work.Parallel(workers, workers, func(worker, _ int) {
 		for at := len(bytes) / workers * worker; at < len(bytes)/workers*(worker+1); at += 4 << 10 {
 			bytes[at] = 0
 		}

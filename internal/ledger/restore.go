@@ -73,10 +73,10 @@ func (r *Restorer) index(workers int) error {
 	var errs [maxWorkers]error
 	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
 		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
-		work.SideBySide(workers, workers, func(worker, _ int) {
+		work.Parallel(workers, workers, func(worker, _ int) {
 			sorted[worker] = d.sortOut(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
 		})
-		work.SideBySide(workers, workers, func(worker, _ int) {
+		work.Parallel(workers, workers, func(worker, _ int) {
 			for from := 0; from < workers && errs[worker] == nil; from++ {
 				errs[worker] = d.enter(sorted[from][worker])
 			}

@@ -42,8 +42,8 @@ func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 		done(nil, replica.ErrOverloaded)
 		return
 	}
-	suspects := n.replica.Store().Suspects(w.Ops)
-	w.Ops = n.replica.Store().Abridge(w.Ops)
+	suspects := n.replica.Store().PossibleDuplicates(w.Ops)
+	w.Ops = n.replica.Store().Shorten(w.Ops)
 	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, suspects, done) }); err != nil {
 		done(nil, err)
 	}

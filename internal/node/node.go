@@ -163,12 +163,12 @@ func (n *Node) tick() {
 func (n *Node) endTurn() bool {
 	if n.tickDue {
 		if count := n.turnedAway.Swap(0); count > 0 {
-			n.replica.TurnedAway(int(count))
+			n.replica.CountOverloadRefusals(int(count))
 		}
 		n.replica.Tick()
 		n.ticks++
 	}
-	n.replica.Flush()
+	n.replica.Step()
 	n.revoker.follow(n.replica.Store())
 	n.full.Store(n.replica.Full())
 	if n.tickDue && n.ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {

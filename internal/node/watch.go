@@ -14,7 +14,7 @@ const (
 
 // tasks names the lanes that a write waits for.
 var tasks = map[work.Lane]string{
-	work.Log: "writing the log", work.Apply: "executing", work.Preview: "searching for retries", work.Screen: "reading for old retries",
+	work.Log: "writing the log", work.Apply: "executing", work.Prefetch: "searching for retries", work.Precheck: "reading for old retries",
 }
 
 // A watch logs a lane's long jobs. A pause that is too short for an election would

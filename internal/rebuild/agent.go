@@ -63,10 +63,10 @@ type Store interface {
 	Damaged() []blob.Ref
 	Pin(storage.Checkpoint) bool
 	Unpin(storage.Checkpoint)
-	Aim(storage.Checkpoint) (storage.Plan, error)
-	Forgo(before ledger.Position)
-	IndexCopied(storage.Fresh) (waiting int, err error)
-	Abandon()
+	BeginInstall(storage.Checkpoint) (storage.Plan, error)
+	ReleaseBefore(before ledger.Position)
+	IndexCopied(storage.InMemorySegments) (waiting int, err error)
+	AbortInstall()
 }
 
 // A Log is the part of the write-ahead log that an Agent uses.
@@ -88,14 +88,14 @@ type Local struct {
 	Room    bool // Learn can take more
 	Leading bool
 	// DiskFull says that there is no space to copy anything but a manifest.
-	DiskFull      bool
-	DiskFreeBytes int64
-	Resting       bool // it takes fewer writes so that a replica can catch up
+	DiskFull         bool
+	DiskFreeBytes    int64
+	CatchUpThrottled bool // it takes fewer writes so that a replica can catch up
 	// Diverged says that its state is being repaired. All that it offers is confirmed or
 	// committed, and so is sound, but peers are to ask it only for what nobody else has.
 	Diverged bool
-	// Bystander says that the replica is so far from the primary that commits go without it.
-	Bystander bool
+	// OutsideQuorum says that the replica is so far from the primary that commits go without it.
+	OutsideQuorum bool
 	// LiveBytes counts the bytes of all entries appended.
 	LiveBytes int64
 	// CommitLatency is the worst since the last tick, or zero if none was seen.
@@ -117,8 +117,8 @@ type Config struct {
 
 	// Timeout is the shortest wait before a request is taken for lost.
 	Timeout time.Duration
-	// Survey is how often peers are asked what they hold, while anything is needed.
-	Survey time.Duration
+	// PollInterval is how often peers are asked what they hold, while anything is needed.
+	PollInterval time.Duration
 	// StageMemoryBytes is how much pulled log may wait in memory, and StageBytes
 	// how much on disk, for a checkpoint to be installed.
 	StageMemoryBytes, StageBytes int64
@@ -130,7 +130,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.MinRate = cmp.Or(c.MinRate, 4<<20)
 	c.Timeout = cmp.Or(c.Timeout, 250*time.Millisecond)
-	c.Survey = cmp.Or(c.Survey, 100*time.Millisecond)
+	c.PollInterval = cmp.Or(c.PollInterval, 100*time.Millisecond)
 	c.StageMemoryBytes = cmp.Or(c.StageMemoryBytes, 64<<20)
 	c.StageBytes = cmp.Or(c.StageBytes, 64<<30)
 	return c
@@ -228,8 +228,8 @@ func (a *Agent) SetMaxRate(bytesPerSecond int64) { a.config.MaxRate = max(bytesP
 // Busy reports whether a checkpoint or its segments are being copied.
 func (a *Agent) Busy() bool { return a.copy.active() }
 
-// Pressing reports whether this replica, or a peer, is copying as fast as it is let.
-func (a *Agent) Pressing() bool { return a.now < a.donor.hardUntil || a.copyingHard() }
+// CopyingAtSpeed reports whether this replica, or a peer, is copying as fast as it is let.
+func (a *Agent) CopyingAtSpeed() bool { return a.now < a.donor.hardUntil || a.copyingHard() }
 
 // Close closes the Agent's files. No job may be running, or run later.
 func (a *Agent) Close() {
@@ -257,7 +257,7 @@ func (a *Agent) survey() {
 		if !p.flow.busy() && a.now < p.probeAt {
 			continue
 		}
-		p.probeAt = a.now + a.config.Survey
+		p.probeAt = a.now + a.config.PollInterval
 		m.Rate = 0
 		if p.flow.busy() {
 			m.Rate = a.pace(p)

@@ -43,7 +43,7 @@ type checkpointCopy struct {
 	held      int  // so many of the plan's segments, from the newest, are known to be held
 	unindexed bool // a segment may have arrived since the last indexing job began
 	waiting   int  // how many had, when the last one that ended began
-	fresh     storage.Fresh
+	fresh     storage.InMemorySegments
 
 	// The jobs that are under way.
 	planning, indexing, installing bool
@@ -77,7 +77,7 @@ func (c *checkpointCopy) wanted() (refs []blob.Ref) {
 	if c.next != noCheckpoint {
 		refs = append(refs, c.next.Manifest)
 	}
-	refs = slices.Concat(refs, c.plan.Lasting, c.plan.Segments)
+	refs = slices.Concat(refs, c.plan.Shared, c.plan.Segments)
 	if c.final() {
 		refs = append(refs, c.plan.State...)
 	}
@@ -117,14 +117,14 @@ func (a *Agent) steerCopy() {
 		if best := a.peers.newest(a.now, a.usefulBeyond()); best != noCheckpoint && a.needsCheckpoint() {
 			a.choose(best, false)
 		} else if a.local.Blocked && len(a.repairs) == 0 && a.nothingToCopy() {
-			a.store.Abandon() // an earlier process's aim, which hides the segments that it deleted
+			a.store.AbortInstall() // an earlier process's aim, which hides the segments that it deleted
 		}
 		return
 	}
 	if c.target().Base.Index <= a.usefulBeyond() || a.nothingToCopy() && a.slippedAway() {
 		a.host.Probe("rebuild: the log overtook a copy")
 		a.endCopy()
-		a.host.Go(work.Receive, func() func() { a.store.Abandon(); return nil })
+		a.host.Go(work.Receive, func() func() { a.store.AbortInstall(); return nil })
 		return
 	}
 	for !c.hasSegments() && a.blobs.Has(c.plan.Segments[c.held]) {
@@ -178,7 +178,7 @@ func (a *Agent) makeRoom() {
 		if c.spareBefore > a.state.Oldest && a.state.Position > 0 {
 			a.host.Probe("rebuild: gave up expired segments")
 		}
-		a.store.Forgo(c.spareBefore)
+		a.store.ReleaseBefore(c.spareBefore)
 		c.spareAt = 0
 	}
 }
@@ -205,7 +205,7 @@ func (a *Agent) urge() urge {
 		(c.settled || float64(a.wishes.left()) < a.progress.rate*checkpointTime.Seconds()) {
 		c.urgedAt, c.urgedPast = a.now, c.aim.Base.Index
 	}
-	if c.urgedAt != 0 && a.now-c.urgedAt < 3*a.config.Survey {
+	if c.urgedAt != 0 && a.now-c.urgedAt < 3*a.config.PollInterval {
 		return welcome
 	}
 	return noUrge
@@ -258,7 +258,7 @@ func (a *Agent) plan() {
 	c, next := &a.copy, a.copy.next
 	c.planning = true
 	a.host.Go(work.Receive, func() func() {
-		plan, err := a.store.Aim(next)
+		plan, err := a.store.BeginInstall(next)
 		return func() {
 			c.planning = false
 			if err != nil {
@@ -309,7 +309,7 @@ func (c *checkpointCopy) arrived(w *wish) {
 	c.unindexed = true
 	if contents := w.contents(); contents != nil && len(c.fresh) < maxKeptBlobs && slices.Contains(c.plan.Segments, w.ref) {
 		if c.fresh == nil {
-			c.fresh = storage.Fresh{}
+			c.fresh = storage.InMemorySegments{}
 		}
 		c.fresh[w.ref] = contents
 	}

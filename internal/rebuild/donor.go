@@ -56,7 +56,7 @@ type borrower struct {
 
 func (a *Agent) tickDonor() {
 	d := &a.donor
-	d.strain.observe(a.local.CommitLatency, a.Pressing())
+	d.strain.observe(a.local.CommitLatency, a.CopyingAtSpeed())
 	// The least limit lets this donor alone gain on the log, whatever made reads slow.
 	reading := slices.ContainsFunc(d.borrowers[:], func(b borrower) bool { return b.reads > 0 })
 	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.MinRate))
@@ -87,7 +87,7 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	d := &a.donor
 	d.probedUntil = a.now + freshTimeouts*a.config.Timeout
 	if m.Hard {
-		d.hardUntil = a.now + 3*a.config.Survey
+		d.hardUntil = a.now + 3*a.config.PollInterval
 	}
 	if m.Rate > 0 {
 		a.setPace(from, m.Rate)
@@ -98,8 +98,8 @@ func (a *Agent) onProbe(from vsr.Slot, m probe) {
 	a.host.Send(from, offer{
 		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
 		Live: d.live, Ceiling: a.ceilingFor(from),
-		Leading: a.local.Leading, Copying: a.copy.active() || a.local.Diverged, Strained: d.strain.strained(), Resting: a.local.Resting,
-		Bystander: a.local.Bystander,
+		Leading: a.local.Leading, Copying: a.copy.active() || a.local.Diverged, Strained: d.strain.strained(), Resting: a.local.CatchUpThrottled,
+		Bystander: a.local.OutsideQuorum,
 	}.encode())
 }
 

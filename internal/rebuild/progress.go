@@ -104,7 +104,7 @@ func (a *Agent) bytesLeft() int64 {
 		left += c.next.Bytes
 	case !c.final():
 		for _, ref := range c.plan.State {
-			if !a.blobs.Has(ref) && !slices.Contains(c.plan.Lasting, ref) {
+			if !a.blobs.Has(ref) && !slices.Contains(c.plan.Shared, ref) {
 				left += ref.Size
 			}
 		}

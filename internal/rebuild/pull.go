@@ -98,7 +98,7 @@ func (a *Agent) learn() {
 	idle := l.stage.empty() && len(l.spans.list) == 0 && a.now >= l.caughtUpAt &&
 		a.peers.surveyed(a.now) && !a.peers.offersEntry(a.now, l.spans.next)
 	if caughtUp || idle && l.spans.exhausted(a.now, &a.peers) {
-		l.caughtUpAt = a.now + a.config.Survey/4
+		l.caughtUpAt = a.now + a.config.PollInterval/4
 		a.host.CaughtUp()
 	}
 }

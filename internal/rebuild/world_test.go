@@ -218,7 +218,7 @@ func (n *node) restart() {
 func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Commit: n.commit, Stored: n.commit, Behind: n.behind, Blocked: n.blocked, Room: true,
-		Leading: n.leading, Resting: n.resting, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+		Leading: n.leading, CatchUpThrottled: n.resting, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 	}
 }
 
@@ -374,7 +374,7 @@ func (n *node) Pin(c storage.Checkpoint) bool {
 	return c == n.checkpoint
 }
 
-func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
+func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 	if !n.blobs.Has(c.Manifest) {
 		return storage.Plan{}, blob.ErrMissing
 	}
@@ -383,14 +383,14 @@ func (n *node) Aim(c storage.Checkpoint) (storage.Plan, error) {
 	return n.plans[c.Manifest], nil
 }
 
-func (n *node) Blobs() *blob.Store       { return n.blobs }
-func (n *node) Unpin(storage.Checkpoint) { n.pinned = noCheckpoint }
-func (n *node) Forgo(ledger.Position)    {}
-func (n *node) Abandon()                 { n.aim = noCheckpoint }
-func (n *node) First() vsr.Index         { return n.first }
-func (n *node) Last() vsr.Index          { return n.commit }
+func (n *node) Blobs() *blob.Store            { return n.blobs }
+func (n *node) Unpin(storage.Checkpoint)      { n.pinned = noCheckpoint }
+func (n *node) ReleaseBefore(ledger.Position) {}
+func (n *node) AbortInstall()                 { n.aim = noCheckpoint }
+func (n *node) First() vsr.Index              { return n.first }
+func (n *node) Last() vsr.Index               { return n.commit }
 
-func (n *node) IndexCopied(fresh storage.Fresh) (int, error) {
+func (n *node) IndexCopied(fresh storage.InMemorySegments) (int, error) {
 	for ref, contents := range fresh {
 		if data, _ := io.ReadAll(contents); blob.Sum(data, int(ref.ChunkBytes)) != ref {
 			n.Errorf("what was kept in memory is not %v", ref)

@@ -150,7 +150,7 @@ func (r *Replica) tickDivergence() {
 		r.verifyAccounts()
 	}
 	if d.hashes.confirmed.Index >= d.accounts.index && !d.repairing() {
-		r.store.VouchForAccounts(d.accounts.count)
+		r.store.ConfirmAccounts(d.accounts.count)
 		d.accounts = accountCount{stored.Applied.Index, stored.Accounts}
 	}
 	// A corrupt schedule may have put a checkpoint where the right state has none.

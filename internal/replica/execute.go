@@ -61,11 +61,11 @@ func (r *Replica) preview() {
 	x.expected = max(min(x.expected, r.state.Head.Index), r.applied())
 	entries := r.protocol.Upcoming(x.expected, r.applied(), previewAhead)
 	x.expected += vsr.Index(len(entries))
-	if len(entries) == 0 || !r.store.Expect(entries) {
+	if len(entries) == 0 || !r.store.QueuePrefetch(entries) {
 		return
 	}
-	r.env.Go(work.Preview, func() func() {
-		if err := r.store.Preview(); err != nil {
+	r.env.Go(work.Prefetch, func() func() {
+		if err := r.store.Prefetch(); err != nil {
 			return r.then("search for retries", err, nil)
 		}
 		return nil
@@ -101,11 +101,11 @@ func (r *Replica) fetch() {
 	x := &r.executor
 	from, through := x.offered+1, r.state.Stored
 	x.fetching = true
-	r.env.Go(work.Preview, func() func() {
+	r.env.Go(work.Prefetch, func() func() {
 		entries, err := r.log.Read(from, replayBytes)
 		entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through })
-		if err == nil && r.store.Expect(entries) {
-			err = r.store.Preview()
+		if err == nil && r.store.QueuePrefetch(entries) {
+			err = r.store.Prefetch()
 		}
 		return func() {
 			x.fetching = false
@@ -203,7 +203,7 @@ func (r *Replica) tickExecutor() {
 	if lag == 0 {
 		x.progressed, x.blocked = r.now, false
 	}
-	r.protocol.SetFit(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy() && !r.space.gauge.Full())
+	r.protocol.SetReadyToVote(lag <= closeEnough && !x.blocked && !x.installing && x.stored.Damaged == 0 && !r.agent.Busy() && !r.space.gauge.Full())
 	r.yieldIfStuck()
 }
 

@@ -31,10 +31,10 @@ func (h host) frame(parts [][]byte) [][]byte {
 func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
-		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, Resting: r.courtesy.rest > 0,
+		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, CatchUpThrottled: r.courtesy.rest > 0,
 		Behind: s.Behind, Room: s.UnwrittenBytes < backlogBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.repairing(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
-		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency, Bystander: r.gossip.bystander,
+		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency, OutsideQuorum: r.gossip.bystander,
 	}
 }

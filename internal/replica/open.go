@@ -24,7 +24,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 		r.repairs.Record("wal", fmt.Sprintf("the log is torn or damaged; the %d entries after the damage will be fetched from peers", lost))
 	}
 	// Execution can run ahead of this disk's log, but a restart must not.
-	if err := r.store.Skip(func(p vsr.Point) bool { return p.Index <= disk.Base.Index && r.log.Has(p) }); err != nil {
+	if err := r.store.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= disk.Base.Index && r.log.Has(p) }); err != nil {
 		return disk, fmt.Errorf("open the store: %w", err)
 	}
 	return disk, nil
@@ -32,12 +32,12 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 
 // openStore loads a checkpoint, which keeps processors busy, and meanwhile reads the
 // log after it, which keeps the disk busy.
-func (r *Replica) openStore() (finding *wal.Finding, err error) {
+func (r *Replica) openStore() (finding *wal.ScanResult, err error) {
 	var guess vsr.Base
 	options := r.config.Store
 	options.Probe, options.AwaitConfirmation = r.probe, true
-	options.Meanwhile = func(base vsr.Base) error {
-		guess, finding = base, wal.Survey(r.config.FS, base)
+	options.OnCheckpointChosen = func(base vsr.Base) error {
+		guess, finding = base, wal.Scan(r.config.FS, base)
 		return finding.Err()
 	}
 	r.store, err = storage.Open(r.config.FS, options)
@@ -46,7 +46,7 @@ func (r *Replica) openStore() (finding *wal.Finding, err error) {
 		finding = nil
 	}
 	if finding == nil && err == nil {
-		finding = wal.Survey(r.config.FS, r.store.State().Applied)
+		finding = wal.Scan(r.config.FS, r.store.State().Applied)
 	}
 	return finding, err
 }

@@ -84,7 +84,7 @@ type Config struct {
 }
 
 // A Replica is one process's whole state. All its methods belong to one loop,
-// which calls [Replica.Flush] after any others and after a job's continuation.
+// which calls [Replica.Step] after any others and after a job's continuation.
 type Replica struct {
 	config Config
 	tuning vsr.Tuning
@@ -256,9 +256,9 @@ func (r *Replica) PeerUp(slot vsr.Slot) {
 	}
 }
 
-// Flush acts on everything that has happened since the last call. Handling
+// Step acts on everything that has happened since the last call. Handling
 // several inputs before each call is what makes batches grow with load.
-func (r *Replica) Flush() {
+func (r *Replica) Step() {
 	if r.Err() != nil {
 		return
 	}

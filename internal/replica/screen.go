@@ -43,7 +43,7 @@ type screen struct {
 }
 
 type suspect struct {
-	*storage.Suspect
+	*storage.PossibleDuplicate
 	request *screened
 	last    bool // of its request
 }
@@ -60,7 +60,7 @@ func (s *screen) full(wait time.Duration) bool {
 	return len(s.queue) > maxSuspects || time.Duration(len(s.queue)/passSuspects)*s.took > wait
 }
 
-func (s *screen) add(request *screened, suspects []storage.Suspect) {
+func (s *screen) add(request *screened, suspects []storage.PossibleDuplicate) {
 	s.bytes += len(request.ops)
 	for i := range suspects {
 		s.queue = append(s.queue, suspect{&suspects[i], request, i == len(suspects)-1})
@@ -79,8 +79,8 @@ func (r *Replica) recall() {
 	}
 	s.running, s.began = true, r.now
 	epoch := r.divergence.epoch.current()
-	r.env.Go(work.Screen, func() func() {
-		receipts, err := r.store.Recall(ops)
+	r.env.Go(work.Precheck, func() func() {
+		receipts, err := r.store.LookupReceipts(ops)
 		return func() {
 			if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrBusy) {
 				r.fail(fmt.Errorf("search for old retries: %w", err))

@@ -141,7 +141,7 @@ func (r *Replica) cut() bool {
 			break
 		}
 		if !r.willRetain(p.Horizon) {
-			if !r.store.Doomed(p.Horizon) {
+			if !r.store.WillExpire(p.Horizon) {
 				break // execution will tell
 			}
 			s.queued, stale = s.queued-len(p.Body), append(stale, p)

@@ -26,7 +26,7 @@ type toil struct {
 func (r *Replica) tickToil() {
 	spent := min(r.now-r.toil.ticked, r.tuning.Election) // more is a pause
 	r.toil.ticked = r.now
-	if r.applied() < r.state.Commit.Index || r.store.Previewing() {
+	if r.applied() < r.state.Commit.Index || r.store.Prefetching() {
 		r.sequencer.pipeline.age(spent, r.tuning.Election)
 		r.boundReplay(spent)
 	}

@@ -112,7 +112,7 @@ func (r *Replica) step(lane work.Lane, c *chore, what string, do func() error) {
 // hard, the disk's spare time goes to that, which checks all that it reads anyway.
 func (r *Replica) scrub() {
 	u := &r.upkeep
-	if u.scrubbing || r.now < u.nextScrub || r.agent.Busy() || r.agent.Pressing() {
+	if u.scrubbing || r.now < u.nextScrub || r.agent.Busy() || r.agent.CopyingAtSpeed() {
 		return
 	}
 	// Steps begin at ticks, so a high rate needs longer ones.

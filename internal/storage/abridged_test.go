@@ -31,7 +31,7 @@ func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 					ops[i] = load.next()
 					body = ops[i].Append(body)
 				}
-				e := log.next(vsr.KindOperations, front.Abridge(body))
+				e := log.next(vsr.KindOperations, front.Shorten(body))
 				got := applyAll(t, front, e)
 				for i, op := range ops {
 					if receipt := want.submit(op, e.Time, 1); got[i] != receipt {
@@ -40,8 +40,8 @@ func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 				}
 				entries, receipts = append(entries, e), append(receipts, got)
 			}
-			if rng.IntN(2) == 0 && lagging.Expect(entries) {
-				check(t, lagging.Preview())
+			if rng.IntN(2) == 0 && lagging.QueuePrefetch(entries) {
+				check(t, lagging.Prefetch())
 			}
 			_, got, err := lagging.Apply(entries, true)
 			check(t, err)
@@ -60,9 +60,9 @@ func TestAPreviewDoesNotJudgeARetryWhoseAccountItLacks(t *testing.T) {
 	entries := []*vsr.Entry{log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), early), log.operations(opening(1))}
 	applyAll(t, front, entries...)
 	applyAll(t, lagging, entries[:2]...)
-	entries = append(entries[2:], log.next(vsr.KindOperations, front.Abridge(early.Append(nil))))
-	lagging.Expect(entries)
-	check(t, lagging.Preview())
+	entries = append(entries[2:], log.next(vsr.KindOperations, front.Shorten(early.Append(nil))))
+	lagging.QueuePrefetch(entries)
+	check(t, lagging.Prefetch())
 	if got := applyAll(t, lagging, entries...)[0]; !got.Duplicate || got.Outcome != ledger.UnknownCreditAccount {
 		t.Errorf("the retry got %+v", got)
 	}
@@ -74,7 +74,7 @@ func TestAnOrdinalThatNamesNobodyMovesNoMoney(t *testing.T) {
 	applyAll(t, broken, other.next(vsr.KindFounding, DefaultSettings().Encode()), other.operations(opening(0), opening(1)))
 	op, second := transfer(9, 0, 1), opening(1)
 	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0)),
-		log.next(vsr.KindOperations, append(second.Append(nil), broken.Abridge(op.Append(nil))...)))
+		log.next(vsr.KindOperations, append(second.Append(nil), broken.Shorten(op.Append(nil))...)))
 	if record := must(s.Records(3, 0))[0]; record.Op.ID != op.ID || record.Outcome == ledger.Applied {
 		t.Errorf("history has %+v", record)
 	}

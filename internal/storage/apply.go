@@ -114,7 +114,7 @@ func (s *Store) examine(g *group, v *view, from ledger.Position) error {
 		return settle(0)
 	}
 	var errs [maxShares]error
-	work.SideBySide(shares, shares, func(_, share int) { errs[share] = settle(share) })
+	work.Parallel(shares, shares, func(_, share int) { errs[share] = settle(share) })
 	// A failing disk matters more to the caller than what it can wait out.
 	if i := slices.IndexFunc(errs[:], isFatal); i >= 0 {
 		return errs[i]

@@ -67,7 +67,7 @@ func (n *bench) entry(size int, timed bool) *vsr.Entry {
 	for i := range ops {
 		body = ops[i].Append(body)
 	}
-	return n.log.next(vsr.KindOperations, n.Abridge(body))
+	return n.log.next(vsr.KindOperations, n.Shorten(body))
 }
 
 // BenchmarkApply reports the time that each lane spends on an operation; ns/op is
@@ -102,8 +102,8 @@ func (n *bench) run(b *testing.B, entries []*vsr.Entry, spent *[3]time.Duration)
 		spent[lane], last = spent[lane]+now.Sub(last), now
 	}
 	for i := range entries {
-		n.Expect(entries[i:min(i+3, len(entries))])
-		if err := n.Preview(); err != nil {
+		n.QueuePrefetch(entries[i:min(i+3, len(entries))])
+		if err := n.Prefetch(); err != nil {
 			b.Fatal(err)
 		}
 		lap(0)

@@ -79,9 +79,9 @@ func (s *Store) redirectBookmark(ended *sealed) error {
 	return s.replaceBookmark(&b)
 }
 
-// Skip moves a store that has just been opened to its last bookmark that the log
+// SkipToBookmark moves a store that has just been opened to its last bookmark that the log
 // vouches for, if there is one and all that it needs is sound.
-func (s *Store) Skip(committed func(vsr.Point) bool) error {
+func (s *Store) SkipToBookmark(committed func(vsr.Point) bool) error {
 	found, err := checkpoint.Bookmarks(s.fs, s.options.Repairs)
 	if err != nil || s.machine.lacking != nil {
 		return err

@@ -34,7 +34,7 @@ func restart(t *testing.T, fs *memfs.FS, reached map[string]int) *Store {
 	options := tiny
 	options.Probe = func(name string) { reached[name]++ }
 	s := open(t, fs, options)
-	check(t, s.Skip(func(vsr.Point) bool { return true }))
+	check(t, s.SkipToBookmark(func(vsr.Point) bool { return true }))
 	return s
 }
 
@@ -174,7 +174,7 @@ func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
 	s := restart(t, fs, map[string]int{})
 	last := runUntilCut(t, s, mixedLog(30))
 	s = open(t, fs.Clone(), tiny)
-	check(t, s.Skip(func(p vsr.Point) bool { return p.Index < last }))
+	check(t, s.SkipToBookmark(func(p vsr.Point) bool { return p.Index < last }))
 	if at := s.State().Applied.Index; at == 0 || at >= last {
 		t.Errorf("the log ends before the bookmark at entry %d, and the store resumed at %d", last, at)
 	}
@@ -204,7 +204,7 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 				})
 			}
 			s = open(t, fs, tiny)
-			check(t, s.Skip(func(p vsr.Point) bool { return p.Index <= logged }))
+			check(t, s.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= logged }))
 		}
 		runUntilCut(t, s, entries)
 		if s.State() != undisturbed.State() {

@@ -30,9 +30,9 @@ func (s *Store) Confirm(index vsr.Index) {
 	}
 }
 
-// VouchForAccounts says that another replica has opened the same first count accounts.
-// [Store.Abridge] uses only their ordinals, since every replica would execute a wrong one.
-func (s *Store) VouchForAccounts(count int64) { s.vouchedAccounts.Store(count) }
+// ConfirmAccounts says that another replica has opened the same first count accounts.
+// [Store.Shorten] uses only their ordinals, since every replica would execute a wrong one.
+func (s *Store) ConfirmAccounts(count int64) { s.vouchedAccounts.Store(count) }
 
 // lastWritten returns the newest checkpoint, whether it is confirmed or not. It may be nil.
 func (h *shelf) lastWritten() *kept {

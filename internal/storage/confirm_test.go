@@ -87,12 +87,12 @@ func TestOnlyConfirmedAccountsAreAbridged(t *testing.T) {
 	var log chain
 	s := open(t, memfs.New(), confirming())
 	applyAll(t, s, log.next(vsr.KindFounding, smallSegments()), log.operations(opening(0), opening(1), opening(2)))
-	s.VouchForAccounts(2)
+	s.ConfirmAccounts(2)
 	confirmed, unconfirmed := transfer(3, 0, 1), transfer(4, 0, 2)
-	if whole := confirmed.Append(nil); bytes.Equal(s.Abridge(whole), whole) {
+	if whole := confirmed.Append(nil); bytes.Equal(s.Shorten(whole), whole) {
 		t.Error("a transfer between confirmed accounts was not abridged")
 	}
-	if whole := unconfirmed.Append(nil); !bytes.Equal(s.Abridge(whole), whole) {
+	if whole := unconfirmed.Append(nil); !bytes.Equal(s.Shorten(whole), whole) {
 		t.Error("a transfer was abridged with an ordinal that no peer has confirmed")
 	}
 }

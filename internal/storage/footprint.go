@@ -70,8 +70,8 @@ func (s *Store) LimitMerges(bytes int64) {
 	}
 }
 
-// Unabridge decodes operations that [Store.Abridge] returned.
-func (s *Store) Unabridge(abridged []byte) ([]ledger.Op, error) {
+// Expand decodes operations that [Store.Shorten] returned.
+func (s *Store) Expand(abridged []byte) ([]ledger.Op, error) {
 	accounts := s.view.Load().accounts
 	var ops []ledger.Op
 	for len(abridged) > 0 {
@@ -80,7 +80,7 @@ func (s *Store) Unabridge(abridged []byte) ([]ledger.Op, error) {
 		if err != nil {
 			return nil, err
 		}
-		accounts.Spell(&op, named)
+		accounts.Expand(&op, named)
 		ops, abridged = append(ops, op), rest
 	}
 	return ops, nil

@@ -86,7 +86,7 @@ func (g *group) dropLast() {
 // spelled returns an operation with its accounts' ids. Each costs a cache miss, and
 // few operations need them.
 func (g *group) spelled(i int) *ledger.Op {
-	g.accounts.Spell(&g.ops[i], g.named[i])
+	g.accounts.Expand(&g.ops[i], g.named[i])
 	return &g.ops[i]
 }
 

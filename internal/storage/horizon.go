@@ -40,8 +40,8 @@ func (s *Store) Horizon(age time.Duration) ledger.Position {
 // Last returns the last position executed.
 func (s *Store) Last() ledger.Position { return s.view.Load().last() }
 
-// Doomed reports whether a position has expired, or only awaits a checkpoint to.
-func (s *Store) Doomed(p ledger.Position) bool {
+// WillExpire reports whether a position has expired, or only awaits a checkpoint to.
+func (s *Store) WillExpire(p ledger.Position) bool {
 	v := s.view.Load()
 	return p < v.first(v.settings.kept(), 0, v.applied.Age)
 }

@@ -104,7 +104,7 @@ func (m *machine) advance(e *vsr.Entry, abridged int) {
 	m.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
 	// A small entry still takes a whole block of the log that a checkpoint frees, and
 	// an abridged transfer is as much for a restart to do again as any other.
-	m.entryBytes += max(int64(len(e.Encoded())+abridged*ledger.AbridgedBytes), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
+	m.entryBytes += max(int64(len(e.Encoded())+abridged*ledger.ShortFormSavingBytes), min(vfs.BlockSize, m.settings.CheckpointBytes/vfs.BlockSize))
 	m.hashSchedule()
 }
 

@@ -185,7 +185,7 @@ func (r *trial) step() error {
 	case draw < 45:
 		r.expect()
 	case draw < 55:
-		return r.store.Preview()
+		return r.store.Prefetch()
 	case draw < 110:
 		return r.store.Flush()
 	case draw < 140:
@@ -204,7 +204,7 @@ func (r *trial) step() error {
 	case draw == 192 && r.rng.IntN(4) == 0:
 		return r.aimAt(r.truth.states[min(int(r.state().Applied.Index)+r.rng.IntN(30), len(r.truth.entries))].Checkpoint)
 	case draw == 193 && r.rng.IntN(4) == 0:
-		r.store.Abandon()
+		r.store.AbortInstall()
 		r.aim = Checkpoint{}
 	case draw > 193 && r.aim != (Checkpoint{}):
 		return r.copy(r.rng.IntN(20))
@@ -241,17 +241,17 @@ func (r *trial) restart() {
 		r.t.Fatalf("the checkpoint at %d was durable, but the store resumed at %d", r.durable, index)
 	}
 	logged := vsr.Index(1 + r.rng.IntN(2*len(r.truth.entries)))
-	check(r.t, r.store.Skip(func(p vsr.Point) bool { return p.Index <= logged }))
+	check(r.t, r.store.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= logged }))
 }
 
 // expect announces entries that are to come, or one that a view change will undo.
 func (r *trial) expect() {
 	applied := r.state().Applied
 	if r.rng.IntN(8) == 0 {
-		r.store.Expect([]*vsr.Entry{(&chain{head: applied}).operations(r.truth.sent[r.rng.IntN(len(r.truth.sent))])})
+		r.store.QueuePrefetch([]*vsr.Entry{(&chain{head: applied}).operations(r.truth.sent[r.rng.IntN(len(r.truth.sent))])})
 	}
 	ahead := r.truth.entries[applied.Index:]
-	r.store.Expect(ahead[:min(len(ahead), r.rng.IntN(40))])
+	r.store.QueuePrefetch(ahead[:min(len(ahead), r.rng.IntN(40))])
 }
 
 func (r *trial) apply() error {
@@ -358,11 +358,11 @@ func (r *trial) copy(count int) error {
 	if err := r.fetch(r.aim.Manifest); err != nil {
 		return err
 	}
-	plan, err := r.store.Aim(r.aim)
+	plan, err := r.store.BeginInstall(r.aim)
 	if err != nil {
 		return err
 	}
-	r.store.Forgo(plan.Oldest)
+	r.store.ReleaseBefore(plan.Oldest)
 	for _, ref := range slices.DeleteFunc(append(plan.Segments, plan.State...), r.store.Blobs().Has) {
 		count--
 		if count < 0 {
@@ -391,7 +391,7 @@ func (r *trial) copy(count int) error {
 // heal ends the faults and demands that the store reaches the end of the log,
 // with all its history and no file to spare.
 func (r *trial) heal() {
-	r.store.Abandon()
+	r.store.AbortInstall()
 	final := r.truth.states[len(r.truth.entries)]
 	for round := 0; r.state().Applied != final.Applied; round++ {
 		err := r.apply()

@@ -50,10 +50,10 @@ type previews struct {
 	group group // Preview's working memory
 }
 
-// Expect tells the store of entries that it will probably be asked to execute.
+// QueuePrefetch tells the store of entries that it will probably be asked to execute.
 // They need not be committed. It never blocks, and reports whether the caller
 // should now have Preview run.
-func (s *Store) Expect(entries []*vsr.Entry) (start bool) {
+func (s *Store) QueuePrefetch(entries []*vsr.Entry) (start bool) {
 	p := &s.previews
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -68,15 +68,15 @@ func (s *Store) Expect(entries []*vsr.Entry) (start bool) {
 	return start
 }
 
-// Previewing reports whether Preview has work in hand.
-func (s *Store) Previewing() bool {
+// Prefetching reports whether Preview has work in hand.
+func (s *Store) Prefetching() bool {
 	s.previews.mu.Lock()
 	defer s.previews.mu.Unlock()
 	return s.previews.running
 }
 
-// Preview searches history for the ids of expected entries, until none is left.
-func (s *Store) Preview() error {
+// Prefetch searches history for the ids of expected entries, until none is left.
+func (s *Store) Prefetch() error {
 	for {
 		pass := s.previews.begin()
 		if len(pass) == 0 {

@@ -6,17 +6,17 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// A Suspect is an operation that may be a retry of one that only the disk remembers.
-type Suspect struct {
+// A PossibleDuplicate is an operation that may be a retry of one that only the disk remembers.
+type PossibleDuplicate struct {
 	Op    ledger.Op
 	Place int // among its request's operations
 }
 
 var idBuffers = sync.Pool{New: func() any { return new([][16]byte) }}
 
-// Suspects returns, in order, those of some valid operations whose execution would
+// PossibleDuplicates returns, in order, those of some valid operations whose execution would
 // wait for the disk. It looks only at memory, and is only a hint.
-func (s *Store) Suspects(ops []byte) (suspects []Suspect) {
+func (s *Store) PossibleDuplicates(ops []byte) (suspects []PossibleDuplicate) {
 	index := s.index.get()
 	if index == nil {
 		return nil
@@ -27,32 +27,32 @@ func (s *Store) Suspects(ops []byte) (suspects []Suspect) {
 	for _, op := range ledger.Split(ops) {
 		*buffer = append(*buffer, ledger.IDOf(op))
 	}
-	places := index.Suspects(*buffer)
+	places := index.PossiblyOnDisk(*buffer)
 	if len(places) == 0 {
 		return nil
 	}
-	suspects = make([]Suspect, 0, len(places))
+	suspects = make([]PossibleDuplicate, 0, len(places))
 	for place, op := range ledger.Split(ops) {
 		if n := len(suspects); n < len(places) && places[n] == place {
-			suspects = append(suspects, Suspect{Place: place})
+			suspects = append(suspects, PossibleDuplicate{Place: place})
 			_, _ = ledger.DecodeOp(op, &suspects[n].Op) // Split has just done the same
 		}
 	}
 	return suspects
 }
 
-// Abridge returns valid operations in the shorter form that the log takes.
-func (s *Store) Abridge(ops []byte) []byte {
+// Shorten returns valid operations in the shorter form that the log takes.
+func (s *Store) Shorten(ops []byte) []byte {
 	accounts := s.view.Load().accounts
 	if s.options.AwaitConfirmation {
 		accounts = accounts.Prefix(int(s.vouchedAccounts.Load()))
 	}
-	return accounts.Abridge(ops)
+	return accounts.Shorten(ops)
 }
 
-// Recall returns the receipt that history gives each operation as a retry, or a
+// LookupReceipts returns the receipt that history gives each operation as a retry, or a
 // zero one where it lacks the id. Its errors are those of [Store.Lookup].
-func (s *Store) Recall(ops []*ledger.Op) ([]ledger.Receipt, error) {
+func (s *Store) LookupReceipts(ops []*ledger.Op) ([]ledger.Receipt, error) {
 	ids := make([]ledger.ID, len(ops))
 	for i, op := range ops {
 		ids[i] = op.ID

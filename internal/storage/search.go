@@ -172,7 +172,7 @@ func (s *Store) readCandidates(memory *search, v *view) {
 		s.readCandidate(v, c)
 	}
 	if len(memory.slow) > 0 {
-		work.SideBySide(maxReaders, len(memory.slow), func(_, i int) { s.readCandidate(v, memory.slow[i]) })
+		work.Parallel(maxReaders, len(memory.slow), func(_, i int) { s.readCandidate(v, memory.slow[i]) })
 	}
 }
 

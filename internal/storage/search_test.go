@@ -75,8 +75,8 @@ func TestAReplayIsNotPreviewedAgainstARunThatIsAheadOfIt(t *testing.T) {
 	}
 	check(t, s.index.get().AddSegment(first, ids))
 	entry, before := log.operations(ops...), s.index.get().Stats().Reads
-	s.Expect([]*vsr.Entry{entry})
-	check(t, s.Preview())
+	s.QueuePrefetch([]*vsr.Entry{entry})
+	check(t, s.Prefetch())
 	if reads := s.index.get().Stats().Reads - before; reads > 0 {
 		t.Errorf("the preview took %d reads", reads)
 	}

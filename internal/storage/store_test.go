@@ -231,7 +231,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 		}
 	}
 	fetch(c.Manifest)
-	plan := must(s.Aim(c))
+	plan := must(s.BeginInstall(c))
 	fetch(plan.Segments...)
 
 	s = open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), tiny)
@@ -257,12 +257,12 @@ func TestOwnSegmentsStayUntilForgone(t *testing.T) {
 	applyAll(t, s, entries[:20]...)
 	c, own := donor.State().Checkpoint, s.shelf.newest.manifest.Segments[0].Ref
 	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
-	plan := must(s.Aim(c))
+	plan := must(s.BeginInstall(c))
 	settle(t, s)
 	if !s.blobs.Has(own) {
 		t.Fatal("aiming was enough to delete a segment")
 	}
-	s.Forgo(plan.Oldest)
+	s.ReleaseBefore(plan.Oldest)
 	settle(t, s)
 	if s.blobs.Has(own) || len(s.Damaged()) > 0 {
 		t.Errorf("the segment is still held, or %v are missed", s.Damaged())
@@ -323,7 +323,7 @@ func TestLanesRunSideBySide(t *testing.T) {
 	var finished atomic.Bool
 	var lanes sync.WaitGroup
 	for _, step := range []func() error{
-		s.Flush, s.Compact, s.Preview,
+		s.Flush, s.Compact, s.Prefetch,
 		func() error { _, err := s.Scrub(1000); return err },
 		func() error { return readBeside(s) },
 		func() error { return readBeside(s) },
@@ -338,7 +338,7 @@ func TestLanesRunSideBySide(t *testing.T) {
 		})
 	}
 	for ; len(entries) > 0 && !finished.Load(); runtime.Gosched() {
-		s.Expect(entries[:min(9, len(entries))])
+		s.QueuePrefetch(entries[:min(9, len(entries))])
 		done, _, err := s.Apply(entries[:min(3, len(entries))], false)
 		entries = entries[done:]
 		if err != nil {
@@ -528,7 +528,7 @@ func TestLargeSegmentsAreIndexedSeveralAtATime(t *testing.T) {
 	applyAll(t, donor, payments(&chain{}, Settings{SegmentBytes: minSharedBytes, CheckpointBytes: entries * 4096, ChunkBytes: 1 << 16}, entries+10)...)
 	c := donor.State().Checkpoint
 	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
-	plan := must(s.Aim(c))
+	plan := must(s.BeginInstall(c))
 	for _, ref := range slices.Concat(plan.Segments, plan.State) {
 		must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 	}

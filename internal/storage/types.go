@@ -59,7 +59,7 @@ func ReadCheckpoint(r *wire.Reader) Checkpoint {
 type Plan struct {
 	Segments []blob.Ref // newest first
 	State    []blob.Ref
-	Lasting  []blob.Ref      // of the state, what later checkpoints will share
+	Shared   []blob.Ref      // of the state, what later checkpoints will share
 	Oldest   ledger.Position // the first that it retains
 }
 

@@ -1,7 +1,7 @@
 package vsr
 
-// A Promise is what a replica stores beside its log.
-type Promise struct {
+// A HardState is what a replica stores beside its log.
+type HardState struct {
 	// View is the highest view that the replica has entered. It never falls.
 	View View
 	// History says that this disk has been seated since it was last blank.
@@ -11,7 +11,7 @@ type Promise struct {
 // A Write is a change that the replica needs made durable. Its parts take
 // effect in the order of its fields, and a crash may keep any prefix of them.
 type Write struct {
-	Promise Promise
+	HardState HardState
 	// Reset, if set, discards the log, which goes on after this point. A durable
 	// checkpoint already covers everything up to it.
 	Reset *Point
@@ -22,7 +22,7 @@ type Write struct {
 
 // A Disk is what a starting process finds. The zero Disk is a blank one.
 type Disk struct {
-	Promise
+	HardState
 	Base Base     // the prefix that the log itself shows to be committed
 	Tail []*Entry // the entries after it
 }

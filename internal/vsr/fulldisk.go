@@ -17,7 +17,7 @@ func (r *Replica) SetDiskFull(full bool) {
 // could keep a primary in office that can commit nothing, not even another replica's seat.
 // It waits until all that it holds is durable, so that the step is exactly a restart.
 func (r *Replica) tickFullDisk() {
-	durable := r.write == nil && r.stored == r.promise && r.log.durable == r.log.head().Index
+	durable := r.write == nil && r.stored == r.hardState && r.log.durable == r.log.head().Index
 	if r.diskFull && r.voter && durable && r.now-r.diskFullSince > r.tuning.Stall {
 		r.probe("voter with a full disk gives up its vote")
 		r.reincarnate()

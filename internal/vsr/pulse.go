@@ -29,7 +29,7 @@ func (r *Replica) Congested(slot Slot) bool {
 
 func (r *Replica) sendPulse(slot Slot) {
 	if r.Congested(slot) && r.now-r.lead.followers[slot].streamed < pulsesFor*r.tuning.Election {
-		r.send(slot, Keepalive{View: r.promise.View, Sent: r.now})
+		r.send(slot, Keepalive{View: r.hardState.View, Sent: r.now})
 	}
 }
 
@@ -40,7 +40,7 @@ func (r *Replica) onPulse(from Sender, m Keepalive) {
 }
 
 func (r *Replica) onPulseOK(from Sender, m KeepaliveOK) {
-	if r.lead == nil || m.View != r.promise.View || from.Incarnation != r.lead.followers[from.Slot].process {
+	if r.lead == nil || m.View != r.hardState.View || from.Incarnation != r.lead.followers[from.Slot].process {
 		return
 	}
 	r.probe("pulse stands in for a slow stream")

@@ -48,14 +48,14 @@ func (r *Replica) startRead() {
 	if s.wanted <= s.answered || !r.voter || !r.inTouch() {
 		return
 	}
-	if s.asked > s.answered && s.askedIn == r.promise.View && r.now-s.askedAt < r.tuning.Heartbeat {
+	if s.asked > s.answered && s.askedIn == r.hardState.View && r.now-s.askedAt < r.tuning.Heartbeat {
 		return
 	}
-	s.asked, s.askedAt, s.askedIn = s.asked+1, r.now, r.promise.View
+	s.asked, s.askedAt, s.askedIn = s.asked+1, r.now, r.hardState.View
 	if request := (ReadRequest{Ticket: s.asked}); r.lead != nil {
 		r.onReadRequest(r.Self(), request)
 	} else {
-		r.send(r.owner(r.promise.View), request)
+		r.send(r.owner(r.hardState.View), request)
 	}
 }
 

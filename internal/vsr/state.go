@@ -5,7 +5,7 @@ import "time"
 // A State is a replica as its host sees it.
 type State struct {
 	Sender
-	Promise
+	HardState
 	Head    Point
 	Durable Index
 	Commit  Point
@@ -13,10 +13,10 @@ type State struct {
 	Roster  Roster // the latest in its log
 
 	// InTouch says that it is, or hears, a working primary.
-	InTouch bool
-	Primary Slot
-	Leader  Incarnation // the primary's, once heard
-	Leading bool
+	InTouch            bool
+	Primary            Slot
+	PrimaryIncarnation Incarnation // the primary's, once heard
+	Leading            bool
 	// Resigned is why it last left that office, unless it was deposed.
 	Resigned string
 	// RollCall says that it has called or answered a roll call, or a founding,
@@ -45,10 +45,10 @@ func (r *Replica) State() State {
 		stored = 0 // the disk still holds a log that was given up
 	}
 	return State{
-		Stored: stored, Leader: leader,
-		Sender: r.Self(), Promise: r.promise,
+		Stored: stored, PrimaryIncarnation: leader,
+		Sender: r.Self(), HardState: r.hardState,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
-		InTouch: r.inTouch(), Primary: r.owner(r.promise.View), Leading: r.lead != nil, Resigned: r.resigned,
+		InTouch: r.inTouch(), Primary: r.owner(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
 		Behind:           r.recovery.pulling && r.recovery.admitted && r.lead == nil && r.call == nil,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.since > 2*r.tuning.Election,

@@ -11,7 +11,7 @@ func TestEveryPieceIsDoneOnce(t *testing.T) {
 	for workers := range 6 {
 		for pieces := range 12 {
 			done := make([][]int, max(workers, 1))
-			SideBySide(workers, pieces, func(worker, piece int) { done[worker] = append(done[worker], piece) })
+			Parallel(workers, pieces, func(worker, piece int) { done[worker] = append(done[worker], piece) })
 			all := slices.Sorted(slices.Values(slices.Concat(done...)))
 			if len(all) != pieces || len(slices.Compact(all)) != pieces {
 				t.Errorf("%d workers did %d pieces as %v", workers, pieces, done)
@@ -25,7 +25,7 @@ func TestWorkersLetOthersHaveTheOnlyProcessor(t *testing.T) {
 	const workers, pieces = 8, 8000
 	var done, doneByHeartbeat atomic.Int64
 	doneByHeartbeat.Store(pieces)
-	SideBySide(workers, pieces, func(_, _ int) {
+	Parallel(workers, pieces, func(_, _ int) {
 		if done.Add(1) == 1 {
 			go func() {
 				runtime.Gosched() // to the back of the queue, where the network's goroutines are put

@@ -12,19 +12,19 @@ type Lane uint8
 
 // The lanes of a replica.
 const (
-	Log     Lane = iota // writes and syncs the log
-	Apply               // executes committed entries
-	Preview             // looks for the ids of entries that have yet to commit
-	Screen              // reads for the old retries among new requests
-	Read                // answers balance reads
-	Lookup              // answers look-ups by id, which may touch the disk
-	Flush               // writes segments and checkpoints
-	Compact             // writes and merges the id index
-	Scrub               // rereads stored data in search of rot
-	Serve               // reads bulk data for a peer, and verifies what comes from one
-	Receive             // stores bulk data from a peer
-	Index               // indexes the ids of copied segments
-	Space               // measures free space
+	Log      Lane = iota // writes and syncs the log
+	Apply                // executes committed entries
+	Prefetch             // looks for the ids of entries that have yet to commit
+	Precheck             // reads for the old retries among new requests
+	Read                 // answers balance reads
+	Lookup               // answers look-ups by id, which may touch the disk
+	Flush                // writes segments and checkpoints
+	Compact              // writes and merges the id index
+	Scrub                // rereads stored data in search of rot
+	Serve                // reads bulk data for a peer, and verifies what comes from one
+	Receive              // stores bulk data from a peer
+	Index                // indexes the ids of copied segments
+	Space                // measures free space
 
 	Lanes // the number of lanes
 )

@@ -94,9 +94,9 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	return nil
 }
 
-// Suspects returns, in order, the places of the ids for which Find would read the disk.
+// PossiblyOnDisk returns, in order, the places of the ids for which Find would read the disk.
 // It may run beside Close.
-func (x *Index) Suspects(ids [][16]byte) (places []int) {
+func (x *Index) PossiblyOnDisk(ids [][16]byte) (places []int) {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
@@ -233,7 +233,7 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 			readers++
 		}
 	}
-	work.SideBySide(min(readers, maxReaders), len(s.reads), func(reader, i int) {
+	work.Parallel(min(readers, maxReaders), len(s.reads), func(reader, i int) {
 		if len(s.pages[reader]) != x.disk.blockBytes {
 			s.pages[reader] = buffer(x.disk.blockBytes)
 		}

@@ -41,7 +41,7 @@ func TestModel(t *testing.T) {
 
 // A state is all that a log stands for. It keeps even the trimmed entries.
 type state struct {
-	promise vsr.Promise
+	promise vsr.HardState
 	entries []*vsr.Entry
 }
 
@@ -131,20 +131,20 @@ func (m *model) grow(entries []*vsr.Entry, n int) []*vsr.Entry {
 
 // write adds entries after the first keep, and sometimes changes the promise.
 func (m *model) write(reset []*vsr.Entry, keep int) error {
-	w := vsr.Write{Promise: m.promise}
+	w := vsr.Write{HardState: m.promise}
 	if m.rng.IntN(5) == 0 {
-		w.Promise = vsr.Promise{View: m.promise.View + 1, History: m.rng.IntN(2) == 0}
+		w.HardState = vsr.HardState{View: m.promise.View + 1, History: m.rng.IntN(2) == 0}
 	}
-	m.maybe = []state{{w.Promise, m.entries}}
+	m.maybe = []state{{w.HardState, m.entries}}
 	kept := m.entries
 	if reset != nil {
 		w.Reset, kept = new(state{entries: reset}.head()), reset
-		m.maybe = append(m.maybe, state{w.Promise, reset})
+		m.maybe = append(m.maybe, state{w.HardState, reset})
 	}
 	next := m.grow(kept[:keep], m.rng.IntN(5))
 	w.Entries = next[keep:]
 	for i, e := range w.Entries {
-		m.maybe, m.written[e.Hash] = append(m.maybe, state{w.Promise, next[:keep+i+1]}), true
+		m.maybe, m.written[e.Hash] = append(m.maybe, state{w.HardState, next[:keep+i+1]}), true
 	}
 	if err := m.log.Write(w); err != nil {
 		return err
@@ -236,7 +236,7 @@ func (m *model) restart() error {
 
 // adopt checks that what a restart found is something that it may find.
 func (m *model) adopt(found vsr.Disk) error {
-	got := state{found.Promise, slices.Clone(m.checkpoint)}
+	got := state{found.HardState, slices.Clone(m.checkpoint)}
 	for got.head().Index < m.log.Last() {
 		entries, err := m.log.Read(got.head().Index+1, 1<<20)
 		if err != nil || !entries[0].Follows(got.head()) {
@@ -278,8 +278,8 @@ func (m *model) checkDurable() error {
 	disk := m.disk.Crash(m.rng)
 	disk.Rot(m.rng, func(name string) bool { return name == controlName })
 	_, found, err := Open(disk, baseOf(m.checkpoint), m.options)
-	if err != nil || found.Head() != m.head() || found.Promise != m.promise {
-		return fmt.Errorf("Open gave %v with %+v, and after a power cut %v with %+v: %w", m.head(), m.promise, found.Head(), found.Promise, err)
+	if err != nil || found.Head() != m.head() || found.HardState != m.promise {
+		return fmt.Errorf("Open gave %v with %+v, and after a power cut %v with %+v: %w", m.head(), m.promise, found.Head(), found.HardState, err)
 	}
 	return nil
 }

@@ -22,35 +22,35 @@ import (
 // copy of the promise is intact, the disk has no history, and its view is that
 // of its last entry.
 func Open(disk vfs.FS, base vsr.Base, options Options) (*Log, vsr.Disk, error) {
-	return Survey(disk, base).Open(options)
+	return Scan(disk, base).Open(options)
 }
 
-// A Finding is the half of [Open] that only reads, and so can be done on a guess at
+// A ScanResult is the half of [Open] that only reads, and so can be done on a guess at
 // the base. It must end with Open or Discard.
-type Finding struct {
+type ScanResult struct {
 	log   *Log
 	found *replay
 	err   error
 }
 
-// Survey reads and verifies the log that continues base.
-func Survey(disk vfs.FS, base vsr.Base) *Finding {
+// Scan reads and verifies the log that continues base.
+func Scan(disk vfs.FS, base vsr.Base) *ScanResult {
 	l, found, err := load(disk, base)
-	return &Finding{l, found, err}
+	return &ScanResult{l, found, err}
 }
 
 // Err returns why the log cannot be opened, if the survey has shown that it cannot.
-func (f *Finding) Err() error { return f.err }
+func (f *ScanResult) Err() error { return f.err }
 
 // Discard closes the files, unchanged.
-func (f *Finding) Discard() {
+func (f *ScanResult) Discard() {
 	if f.err == nil {
 		_ = f.log.Close() // nothing was written
 	}
 }
 
 // Open does the rest of [Open].
-func (f *Finding) Open(options Options) (*Log, vsr.Disk, error) {
+func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 	l, found := f.log, f.found
 	if f.err != nil {
 		return nil, vsr.Disk{}, f.err
@@ -110,7 +110,7 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	covered, before := found.covered()
 	l.first, l.before = base.Index+1-vsr.Index(len(covered)), before
 	l.places, l.stranded = append(covered, found.places...), found.stranded
-	found.disk.Promise = control.state.promise
+	found.disk.HardState = control.state.promise
 	if control.copies == 0 {
 		found.disk.View = found.disk.Head().View
 	}
@@ -152,7 +152,7 @@ func (l *Log) settle(found *replay) error {
 		return err
 	}
 	state := l.control.state
-	state.promise = found.disk.Promise
+	state.promise = found.disk.HardState
 	keep := 0
 	if len(l.places) > 0 {
 		last := l.places[len(l.places)-1]

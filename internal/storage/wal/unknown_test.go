@@ -24,7 +24,7 @@ func expectUnknownFormat(t *testing.T, disk *memfs.FS, name string) {
 	before, err := vfs.ReadFile(disk, name)
 	check(t, err)
 	if _, found, err := Open(disk, vsr.Base{}, Options{}); !errors.Is(err, wire.ErrUnknownFormat) {
-		t.Errorf("Open gave %v, and a log that ends at %v with %+v", err, found.Head(), found.Promise)
+		t.Errorf("Open gave %v, and a log that ends at %v with %+v", err, found.Head(), found.HardState)
 	}
 	if _, err := Inspect(disk, vsr.Base{}); !errors.Is(err, wire.ErrUnknownFormat) {
 		t.Errorf("Inspect gave %v", err)
@@ -50,7 +50,7 @@ func TestAnEntryOfAnUnknownKindIsNotDamage(t *testing.T) {
 func TestAPromiseInAnUnknownFormatIsNotDamage(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 7, History: true}}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 7, History: true}}))
 
 	// A later release stores the next version, with more fields than this one has.
 	block := vfs.Aligned(vfs.BlockSize)

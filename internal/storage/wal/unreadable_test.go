@@ -19,10 +19,10 @@ func TestAnUnreadableBlockCostsWhatACorruptOneDoes(t *testing.T) {
 	l, _ := open(t, disk, vsr.Base{}, 4*vfs.BlockSize)
 	entries := chain(vsr.Point{View: 1}, 12, 3000)
 	for i := 0; i < len(entries); i += 2 {
-		check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 1, History: true}, Entries: entries[i : i+2]}))
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, History: true}, Entries: entries[i : i+2]}))
 	}
 	replacement := chain(vsr.Point{Index: 11, View: 2, Hash: entries[10].Hash}, 3, 3000)
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 2, History: true}, Entries: replacement}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 2, History: true}, Entries: replacement}))
 
 	files := map[string]int64{controlName: controlBlocks * vfs.BlockSize}
 	for _, file := range l.files {
@@ -76,7 +76,7 @@ func TestAPromiseThatBecomesReadableAgainDoesNotUndoALaterOne(t *testing.T) {
 			disk := memfs.New()
 			l, _ := open(t, disk, vsr.Base{}, 0)
 			for view := range views {
-				check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: view + 1}}))
+				check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: view + 1}}))
 			}
 			for block := range controlBlocks {
 				if badBlocks>>block&1 == 1 {
@@ -84,7 +84,7 @@ func TestAPromiseThatBecomesReadableAgainDoesNotUndoALaterOne(t *testing.T) {
 				}
 			}
 			l, _ = open(t, repair.UnreadableAsCorrupt(disk, nil), vsr.Base{}, 0)
-			check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 100}}))
+			check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 100}}))
 			disk.MakeAllReadable()
 			if _, found := open(t, disk, vsr.Base{}, 0); found.View != 100 {
 				t.Errorf("after blocks %04b were unreadable, the promise went back to view %d", badBlocks, found.View)

@@ -132,7 +132,7 @@ func (l *Log) Write(w vsr.Write) error {
 
 func (l *Log) write(w vsr.Write) error {
 	state := l.control.state
-	state.promise = w.Promise
+	state.promise = w.HardState
 	if w.Reset != nil {
 		state.firstFile = max(state.firstFile, l.lastFile()+1)
 	}

@@ -111,10 +111,10 @@ func eachCut(disk *memfs.FS, samples int, act func(vfs.FS) error, examine func(v
 func TestTornPromiseLeavesTheOneBefore(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 1}}))
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 2}}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 2}}))
 	l.control.file = unsynced{l.control.file}
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 3}}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 3}}))
 	rng := rand.New(rand.NewPCG(1, 0))
 	for range 40_000 {
 		control, err := readControl(disk.Crash(rng))
@@ -200,9 +200,9 @@ func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
 func TestLostPromiseMeansNoHistory(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 9, History: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 9, History: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
 	check(t, disk.Remove(controlName))
-	if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.Promise != (vsr.Promise{View: 7}) || len(found.Tail) != 1 {
+	if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.HardState != (vsr.HardState{View: 7}) || len(found.Tail) != 1 {
 		t.Fatalf("found %+v", found)
 	}
 }
@@ -285,7 +285,7 @@ func TestInspectChangesNothing(t *testing.T) {
 		t.Fatalf("a blank disk gave %+v, %v", report, err)
 	}
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{Promise: vsr.Promise{View: 1}, Entries: entries}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: entries}))
 	flip(t, disk, l.current.name, l.places[2].offset)
 	for range 2 {
 		if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Disk.Head().Index != 2 || report.Stranded != 2 || report.PromiseCopies != 2 {
@@ -345,7 +345,7 @@ func TestLanesSideBySide(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	disk := memfs.New()
 	l, _ := open(f, disk, vsr.Base{}, 0)
-	check(f, l.Write(vsr.Write{Promise: vsr.Promise{View: 3}, Entries: chain(vsr.Point{}, 3, 9)}))
+	check(f, l.Write(vsr.Write{HardState: vsr.HardState{View: 3}, Entries: chain(vsr.Point{}, 3, 9)}))
 	name := l.current.name
 	log, _ := vfs.ReadFile(disk, name)
 	control, _ := vfs.ReadFile(disk, controlName)
@@ -359,7 +359,7 @@ func FuzzOpen(f *testing.F) {
 			t.Fatalf("read %d entries of %v: %v", len(got), found.Head(), err)
 		}
 		more := chain(found.Head(), 1, 0)
-		check(t, l.Write(vsr.Write{Promise: found.Promise, Entries: more}))
+		check(t, l.Write(vsr.Write{HardState: found.HardState, Entries: more}))
 		_, found = open(t, disk.Clone(), vsr.Base{}, 4096)
 		if found.Head() != more[0].Point {
 			t.Fatalf("the log ends at %v", found.Head())

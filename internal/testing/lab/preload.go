@@ -158,7 +158,7 @@ func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
 	if err != nil {
 		return p, err
 	}
-	err = log.Write(vsr.Write{Promise: vsr.Promise{View: state.Applied.View, History: true}})
+	err = log.Write(vsr.Write{HardState: vsr.HardState{View: state.Applied.View, History: true}})
 	p = Preloaded{uint64(state.Position), state.RetainedBytes, state.Checkpoint.Bytes - state.RetainedBytes}
 	return p, errors.Join(err, log.Close())
 }

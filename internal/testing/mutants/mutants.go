@@ -7,7 +7,7 @@ var mutants = []mutant{
 	{name: "blank-replica-votes", patches: []patch{
 		countBySlot,
 		{"vsr/quorum.go", `if !s.Voter {`, `if false {`},
-		{"vsr/viewchange.go", `if !r.voter || m.View < r.promise.View`, `if m.View < r.promise.View`},
+		{"vsr/viewchange.go", `if !r.voter || m.View < r.hardState.View`, `if m.View < r.hardState.View`},
 	}},
 	{name: "votes-counted-by-slot", patches: []patch{countBySlot}},
 	{name: "recovering-replica-acks", patches: []patch{
@@ -18,12 +18,12 @@ var mutants = []mutant{
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation, r.recovery.offered = seat, true }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.History { r.incarnation, r.recovery.offered = seat, true }
 			return r`},
 	}},
 	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.promise.History { r.incarnation = seat }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.History { r.incarnation = seat }
 			return r`},
 	}},
 	{name: "reseats-an-unaware-voter", patches: []patch{{"vsr/seats.go", ` && r.knowsRoster(f):`, `:`}}},
@@ -179,7 +179,7 @@ var mutants = []mutant{
 	{name: "bookmark-outruns-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
 	{name: "second-unwritten-checkpoint", stalls: true, patches: []patch{{"replica/checkpoint.go", `if r.checkpointUnderWay() {`, `if false {`}}},
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
-	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.promise.View {`, `if false {`}}},
+	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Seats[slot] == 0 || holds`, `holds`}}},
 	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.fit && !holds(r.slot)`, `!holds(r.slot)`}}},

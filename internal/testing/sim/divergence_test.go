@@ -64,7 +64,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1")
 	p := s.process("1")
-	p.hang(work.Screen)
+	p.hang(work.Precheck)
 	p.flipInMachine("settings.MaxAccounts", 0) // so this replica alone declines to open x
 	s.playLines("hold marks Beacon all -> 1", "write x at 0")
 	s.runUntil(patience, func() bool { return p.replica.Store().Last() == 2 })
@@ -73,16 +73,16 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	var receipts []ledger.Receipt
 	var err error
 	p.input(func() {
-		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []storage.Suspect{{Op: op}},
+		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []storage.PossibleDuplicate{{Op: op}},
 			func(r []ledger.Receipt, e error) { receipts, err = r, e })
 	})
-	s.runUntil(patience, func() bool { return len(p.lanes[work.Screen].jobs) > 0 })
-	p.runHungJob(work.Screen)
+	s.runUntil(patience, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
+	p.runHungJob(work.Precheck)
 	// A retry waits for half an election timeout. The simulator's is shorter than a repair, and a real one need not be.
 	began := reflect.ValueOf(p.replica).Elem().FieldByName("screen").FieldByName("began")
 	*(*time.Duration)(began.Addr().UnsafePointer()) += patience
 	s.playLines("lift marks", "expect probe diverged replica is repaired")
-	p.unhang(work.Screen)
+	p.unhang(work.Precheck)
 	s.playLines("wait 2")
 	if err != nil || len(receipts) != 1 || receipts[0].Outcome == ledger.TooManyAccounts {
 		t.Fatalf("the retry was answered with %+v, %v", receipts, err)

@@ -52,7 +52,7 @@ func (w *world) appendFutureEntry(fs *memfs.FS) {
 	must(err)
 	log, found, err := wal.Open(fs, stored.Checkpoint.Base, w.plan.replica.Log)
 	must(err)
-	write, head := vsr.Write{Promise: found.Promise}, found.Head()
+	write, head := vsr.Write{HardState: found.HardState}, found.Head()
 	for _, kind := range pick(w.rand, []vsr.Kind{futureKind}, []vsr.Kind{futureKind, vsr.KindNoop}) {
 		e := vsr.Entry{Point: vsr.Point{Index: head.Index + 1, View: head.View}, Parent: head.Hash, Kind: kind}.Seal()
 		write.Entries, head = append(write.Entries, e), e.Point

@@ -23,7 +23,10 @@ func (w *world) found(p *process) *request {
 			w.end(r, err, func() {
 				if err != nil {
 					w.note("init at %v fails: %v", p, err)
-				} else if w.note("init at %v succeeds", p); id != w.oracle.committed.Roster.Log {
+					return
+				}
+				w.note("init at %v succeeds", p)
+				if id != w.oracle.committed.Roster.Log {
 					violate(durability, "init at %v founded log %v, and the committed log is %v", p, id, w.oracle.committed.Roster.Log)
 				}
 			})

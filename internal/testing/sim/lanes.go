@@ -78,12 +78,12 @@ func (p *process) work(which work.Lane) {
 // Only one thing runs here, so it would wait for ever: if the simulator hangs,
 // this is missing a case.
 func (p *process) wouldBlock(which work.Lane) bool {
-	return p.dawdling.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Preview].cancel != nil
+	return p.dawdling.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Prefetch].cancel != nil
 }
 
 func (p *process) mayDawdle(which work.Lane) bool {
 	// The id index is opened under a lock too, before the first position.
-	return p.replica.Position() > 0 && (which != work.Preview || p.lanes[work.Apply].cancel == nil)
+	return p.replica.Position() > 0 && (which != work.Prefetch || p.lanes[work.Apply].cancel == nil)
 }
 
 // takesLock reports whether a lane's job may take the store's lock on writing.

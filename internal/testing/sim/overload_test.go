@@ -209,7 +209,7 @@ func TestAStallOfEveryDiskIsNoOverload(t *testing.T) {
 			}
 			for _, m := range c.machines {
 				c.after(800*time.Millisecond, m.process.hang(work.Log))
-				c.after(800*time.Millisecond, m.process.hang(work.Screen))
+				c.after(800*time.Millisecond, m.process.hang(work.Precheck))
 			}
 			if g := c.offer(rate, time.Second); g.lost() > 0 || g.slowest < 750*time.Millisecond {
 				t.Errorf("%+v", g)
@@ -262,7 +262,7 @@ func TestNobodyWaitsForReplicasThatAreFarTooSlow(t *testing.T) {
 
 func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 	c := newCrush(func(p *plan) {
-		p.settings.SegmentBytes, p.jobTime[work.Screen] = 4<<10, 40*time.Millisecond
+		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*time.Millisecond
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
 	c.next = func() *operation { return c.transfer(0) }
@@ -276,7 +276,7 @@ func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 
 func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
 	c := newCrush(func(p *plan) {
-		p.settings.SegmentBytes, p.jobTime[work.Screen] = 4<<10, 40*time.Millisecond
+		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*time.Millisecond
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
 	c.next = func() *operation { return c.transfer(0) }
@@ -379,7 +379,7 @@ func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
 }
 
 func TestARestartExecutesLittleHoweverSlowExecutionWas(t *testing.T) {
-	for name, lane := range map[string]work.Lane{"execution": work.Apply, "previews": work.Preview} {
+	for name, lane := range map[string]work.Lane{"execution": work.Apply, "previews": work.Prefetch} {
 		c := newCrush(func(*plan) {})
 		m := c.machines[(c.primary().slot+1)%3]
 		m.slowness[lane] = 20 * time.Millisecond

@@ -57,7 +57,7 @@ func steadyPlan(slots int) plan {
 			},
 			Log:                 wal.Options{FileBytes: 32 << 10},
 			Store:               storage.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
-			Rebuild:             rebuild.Config{Timeout: election / 2, Survey: election / 4},
+			Rebuild:             rebuild.Config{Timeout: election / 2, PollInterval: election / 4},
 			ScrubBytesPerSecond: 4 << 20, ScrubPause: 5 * election, VerifyInterval: 20 * election,
 			SpaceMarginBytes: spaceMarginBytes,
 		},

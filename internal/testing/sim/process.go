@@ -165,9 +165,12 @@ func (p *process) input(do func()) {
 		do()
 		if !p.w.chance(p.w.plan.batching) {
 			p.flush()
-		} else if p.w.observe(p); !p.dirty {
-			p.dirty = true
-			p.w.after(p.w.span(tick/10), func() { p.input(func() { p.dirty = false }) })
+		} else {
+			p.w.observe(p)
+			if !p.dirty {
+				p.dirty = true
+				p.w.after(p.w.span(tick/10), func() { p.input(func() { p.dirty = false }) })
+			}
 		}
 	}
 }
@@ -175,7 +178,7 @@ func (p *process) input(do func()) {
 func (p *process) flush() {
 	p.w.observe(p)
 	if p.replica.Err() == nil {
-		p.replica.Flush()
+		p.replica.Step()
 		p.w.observe(p)
 	}
 	if p.blown() {

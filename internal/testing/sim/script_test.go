@@ -382,7 +382,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 		case "hang":
 			p.hang(work.Log)
 		case "hang-reads":
-			p.hang(work.Screen)
+			p.hang(work.Precheck)
 		case "hang-upkeep":
 			p.hang(work.Flush)
 		case "unhang-upkeep":
