@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -85,10 +86,10 @@ type sample struct {
 	valid   bool
 }
 
-// New returns the clock of one of so many replicas. A peer that has been silent for
+// New returns the clock of one member of a cluster. A peer that has been silent for
 // longer than expiry no longer counts.
-func New(replicas int, expiry time.Duration) *Clock {
-	faults := replicas / 2
+func New(members vsr.Membership, expiry time.Duration) *Clock {
+	replicas, faults := members.Slots, members.Faults()
 	return &Clock{
 		faults: faults, expiry: expiry, peers: make([]peer, replicas), outdated: true,
 		stopwatch: stopwatch{witnesses: faults, limit: expiry, credits: make([]time.Duration, replicas)},

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
@@ -36,7 +38,7 @@ func newCluster(replicas int) *cluster {
 	c := &cluster{}
 	for slot := range replicas {
 		c.machines = append(c.machines, &machine{
-			Clock: New(replicas, expiry), up: true, monotonic: time.Duration(slot) * time.Hour, wall: dawn, monotonicRate: 1, wallRate: 1,
+			Clock: New(vsr.Membership{Slots: replicas}, expiry), up: true, monotonic: time.Duration(slot) * time.Hour, wall: dawn, monotonicRate: 1, wallRate: 1,
 		})
 	}
 	return c
@@ -182,7 +184,7 @@ func TestSkewNamesTheWrongClock(t *testing.T) {
 
 // BenchmarkMessage is the work for each message at 20,000 messages a second.
 func BenchmarkMessage(b *testing.B) {
-	c := New(5, expiry)
+	c := New(vsr.Membership{Slots: 5}, expiry)
 	for i := 0; b.Loop(); i++ {
 		now := time.Duration(i) * 50 * time.Microsecond
 		c.Advance(now, dawn+int64(now))

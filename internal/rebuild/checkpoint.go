@@ -174,7 +174,7 @@ func (a *Agent) makeRoom() {
 	if c.spareAt == 0 {
 		c.spareBefore, c.spareAt = c.plan.Oldest, c.aim.Base.Index
 	}
-	if c.spareAt != 0 && a.peers.reached(a.now, c.spareAt) > len(a.config.Sites)/2 {
+	if c.spareAt != 0 && a.peers.reached(a.now, c.spareAt) >= (vsr.Membership{Slots: len(a.config.Sites)}).Quorum() {
 		if c.spareBefore > a.state.Oldest && a.state.Position > 0 {
 			a.host.Probe("rebuild: gave up expired segments")
 		}

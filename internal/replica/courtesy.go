@@ -97,7 +97,7 @@ func (r *Replica) tickCourtesy() {
 			inReach++
 		}
 	}
-	c.watch(r.now, peers, inReach < len(r.config.Sites)/2)
+	c.watch(r.now, peers, inReach < r.config.membership().Faults())
 	if r.now-c.reviewed < c.period {
 		return
 	}

@@ -118,7 +118,7 @@ func (r *Replica) reachBy(roundTrip func(*peer) time.Duration) time.Duration {
 			trips = append(trips, roundTrip(p))
 		}
 	}
-	if needed := len(r.config.Sites) / 2; len(trips) >= needed {
+	if needed := r.config.membership().Faults(); len(trips) >= needed {
 		slices.Sort(trips)
 		return trips[needed-1]
 	}
@@ -136,7 +136,7 @@ func (r *Replica) unrest() time.Duration {
 			unrests = append(unrests, p.unrest())
 		}
 	}
-	if needed := len(r.config.Sites) / 2; len(unrests) >= needed {
+	if needed := r.config.membership().Faults(); len(unrests) >= needed {
 		slices.Sort(unrests)
 		return unrests[needed-1]
 	}

@@ -83,6 +83,8 @@ type Config struct {
 	VerifyInterval time.Duration
 }
 
+func (c *Config) membership() vsr.Membership { return vsr.Membership{Slots: len(c.Sites)} }
+
 // A Replica is one process's whole state. All its methods belong to one loop,
 // which calls [Replica.Step] after any others and after a job's continuation.
 type Replica struct {
@@ -168,7 +170,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
-	r.clock = clock.New(len(config.Sites), 2*r.tuning.Election)
+	r.clock = clock.New(config.membership(), 2*r.tuning.Election)
 	r.serviceTime.maxWait = r.tuning.Election
 	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
 	r.front.session = config.Rand.Uint64()

@@ -89,7 +89,7 @@ func (r *Replica) reservePosition() ledger.Position {
 			followers = append(followers, p.Position)
 		}
 	}
-	needed := len(r.config.Sites) / 2
+	needed := r.config.membership().Faults()
 	slices.Sort(followers)
 	if len(followers) < needed+2 {
 		return 0

@@ -23,7 +23,7 @@ func cluster(letters string) []Report {
 		if p.Reachable {
 			report.Replica = &Replica{
 				Cluster: "test", LogID: "log", Slot: p.Slot, Role: p.Role, Position: p.Position, History: true,
-				Ready: p.Role == Primary || p.Role == Follower, Primary: strings.IndexByte(letters, 'P'), Peers: slices.Clone(peers),
+				Ready: p.Role == Primary || p.Role == Follower, Primary: strings.IndexByte(letters, 'P'), Peers: slices.Clone(peers), Quorum: len(peers)/2 + 1,
 			}
 		} else {
 			report.Error = report.Address + ": refused"

@@ -28,8 +28,18 @@ func (s Sender) voice() voice {
 // said, however late it arrives, is worth nothing.
 func (r Roster) counts(v voice) bool { return r.Has(v.slot, v.incarnation) }
 
-// quorum is f+1 of the 2f+1 slots. It does not shrink when slots are vacant.
-func (r *Replica) quorum() int { return r.slots/2 + 1 }
+// A Membership is the set of slots that make up a cluster: 2f+1 of them, numbered
+// from 0. All quorum arithmetic is here, and other packages ask a Membership for it.
+type Membership struct{ Slots int }
+
+// Faults returns f, the number of replicas that may fail. That is also how many
+// peers a replica needs, besides itself, to make a quorum.
+func (m Membership) Faults() int { return m.Slots / 2 }
+
+// Quorum returns f+1. A quorum does not shrink when seats are vacant.
+func (m Membership) Quorum() int { return m.Faults() + 1 }
+
+func (r *Replica) quorum() int { return Membership{r.slots}.Quorum() }
 
 // quorumOf reports whether a quorum agrees, by the latest roster in this
 // replica's log. agrees returns who in a slot does, or the zero voice.

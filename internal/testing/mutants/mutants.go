@@ -191,7 +191,7 @@ var mutants = []mutant{
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
-	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `> len(a.config.Sites)/2 {`, `> 0 {`}}},
+	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `>= (vsr.Membership{Slots: len(a.config.Sites)}).Quorum() {`, `> 0 {`}}},
 	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
 		{"replica/courtesy.go", "\t\tc.owed = 0\n", ""}, {"replica/courtesy.go", `max(c.owed-elapsed, 0)`, `max(c.owed, 0)`},
 	}},
