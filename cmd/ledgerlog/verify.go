@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 type verifyVerb struct {
@@ -11,7 +11,7 @@ type verifyVerb struct {
 }
 
 func (v *verifyVerb) Run() error {
-	problems, err := examine(v.Dir, storage.Verify)
+	problems, err := examine(v.Dir, statemachine.Verify)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -37,7 +37,7 @@ func (s adminService) GetSettings(ctx context.Context, _ *connect.Request[pb.Get
 func (s adminService) SetRetention(ctx context.Context, r *connect.Request[pb.SetRetentionRequest]) (*connect.Response[pb.SetRetentionResponse], error) {
 	size, age := r.Msg.GetRetainBytes(), r.Msg.GetRetainAge().AsDuration()
 	change := fmt.Sprintf("retain %d bytes and %v", size, age)
-	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *storage.Settings) error {
+	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *statemachine.Settings) error {
 		next.RetainBytes, next.RetainAge = size, age
 		if err := next.Validate(); err != nil {
 			return invalid(err)
@@ -59,7 +59,7 @@ func (s adminService) SetRetention(ctx context.Context, r *connect.Request[pb.Se
 	return respond(&pb.SetRetentionResponse{}, nil)
 }
 
-func unconfirmed(impact storage.RetentionImpact) error {
+func unconfirmed(impact statemachine.RetentionImpact) error {
 	return rpcError(failf(pb.Reason_REASON_UNCONFIRMED,
 		"this shortens the duplicate window, and needs confirmation: of the %d operations held (%.1f MB), %d (%.1f MB) would be deleted at once, "+
 			"and the rest sooner than before; a retry of a deleted operation is executed again",
@@ -71,7 +71,7 @@ func (s adminService) SetMaxAccounts(ctx context.Context, r *connect.Request[pb.
 	if limit == 0 {
 		return nil, invalid(errors.New("there is always a limit on accounts: give one that every replica has the memory for"))
 	}
-	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), fmt.Sprintf("allow %d accounts", limit), func(next *storage.Settings) error {
+	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), fmt.Sprintf("allow %d accounts", limit), func(next *statemachine.Settings) error {
 		next.MaxAccounts = limit
 		if err := next.Validate(); err != nil {
 			return invalid(err)
@@ -88,7 +88,7 @@ func (s adminService) SetMaxAccounts(ctx context.Context, r *connect.Request[pb.
 // compare-and-set. If that version has been replaced, it only reports whether this same
 // change replaced it. The description of the change is its idempotency key, so it must
 // hold every value that edit sets.
-func (s adminService) changeSettings(ctx context.Context, base uint64, description string, edit func(next *storage.Settings) error) error {
+func (s adminService) changeSettings(ctx context.Context, base uint64, description string, edit func(next *statemachine.Settings) error) error {
 	current, err := s.backend.Settings(ctx)
 	if err != nil {
 		return rpcError(readFailure(err))
@@ -96,7 +96,7 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 	if base == 0 || base > current.Version {
 		return invalid(fmt.Errorf("settings_version is %d: give the version that GetSettings returns, which is now %d", base, current.Version))
 	}
-	id := storage.ChangeID(xxh3.HashString(description))
+	id := statemachine.ChangeID(xxh3.HashString(description))
 	if base < current.Version {
 		return changeError(current.Outcome(base, id))
 	}
@@ -116,7 +116,7 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 }
 
 // checkCaller returns an error if the settings revoke the certificate of whoever made a call.
-func checkCaller(ctx context.Context, settings storage.Settings) error {
+func checkCaller(ctx context.Context, settings statemachine.Settings) error {
 	connection := callerOf(ctx).tls
 	if connection == nil {
 		return nil
@@ -128,7 +128,7 @@ func changeError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, storage.ErrSettingsConflict):
+	case errors.Is(err, statemachine.ErrSettingsConflict):
 		return rpcError(failf(pb.Reason_REASON_SETTINGS_CONFLICT, "%v", err))
 	}
 	return rpcError(writeFailure(err))

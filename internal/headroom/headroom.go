@@ -21,8 +21,8 @@ package headroom
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
@@ -40,7 +40,7 @@ func EntryCost(entries, bytes int64) int64 {
 
 // Needs are what a replica may have to write without any new operation.
 type Needs struct {
-	storage.Footprint
+	statemachine.Footprint
 	// LogBytes is the log between two checkpoints. Replicas trim their logs at different
 	// moments, so their disks differ by about this much.
 	LogBytes int64

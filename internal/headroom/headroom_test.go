@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 var someNeeds = []Needs{
 	{MarginBytes: 8},
-	{MarginBytes: 8, LogFileBytes: 32, LogBytes: 256, Footprint: storage.Footprint{UnwrittenBytes: 20, CheckpointBytes: 100, SegmentBytes: 64}},
-	{MarginBytes: 64, Footprint: storage.Footprint{MergeBytes: 1000}},
+	{MarginBytes: 8, LogFileBytes: 32, LogBytes: 256, Footprint: statemachine.Footprint{UnwrittenBytes: 20, CheckpointBytes: 100, SegmentBytes: 64}},
+	{MarginBytes: 64, Footprint: statemachine.Footprint{MergeBytes: 1000}},
 }
 
 // settle returns a disk with so many usable bytes, once its ballast has been adjusted.

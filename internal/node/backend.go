@@ -5,8 +5,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -97,13 +97,13 @@ func (n *Node) Window() (horizon, last ledger.Position) {
 }
 
 // Store returns [replica.Replica.Store].
-func (n *Node) Store() *storage.Store { return n.replica.Store() }
+func (n *Node) Store() *statemachine.Machine { return n.replica.Store() }
 
 // LogID returns the id of the log, or zero until it is known.
 func (n *Node) LogID() vsr.LogID { return n.published.Load().log }
 
 // Found founds the cluster.
-func (n *Node) Found(ctx context.Context, settings storage.Settings) (vsr.LogID, error) {
+func (n *Node) Found(ctx context.Context, settings statemachine.Settings) (vsr.LogID, error) {
 	err := n.await(ctx, func(done func(error)) {
 		n.replica.Found(settings, func(_ vsr.LogID, err error) {
 			n.publish()
@@ -114,7 +114,7 @@ func (n *Node) Found(ctx context.Context, settings storage.Settings) (vsr.LogID,
 }
 
 // Configure is [replica.Replica.Configure].
-func (n *Node) Configure(ctx context.Context, settings storage.Settings) error {
+func (n *Node) Configure(ctx context.Context, settings statemachine.Settings) error {
 	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })
 }
 
@@ -140,22 +140,22 @@ func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 }
 
 // Settings is [replica.Replica.ReadSettings].
-func (n *Node) Settings(ctx context.Context) (storage.Settings, error) {
-	read := make(chan storage.Settings, 1)
+func (n *Node) Settings(ctx context.Context) (statemachine.Settings, error) {
+	read := make(chan statemachine.Settings, 1)
 	err := n.await(ctx, func(done func(error)) {
-		n.replica.ReadSettings(func(settings storage.Settings, err error) {
+		n.replica.ReadSettings(func(settings statemachine.Settings, err error) {
 			read <- settings
 			done(err)
 		})
 	})
 	if err != nil {
-		return storage.Settings{}, err
+		return statemachine.Settings{}, err
 	}
 	return <-read, nil
 }
 
 // RetentionImpact is [replica.Replica.RetentionImpact].
-func (n *Node) RetentionImpact(next storage.Settings) storage.RetentionImpact {
+func (n *Node) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	defer crashOnPanic()
 	return n.replica.RetentionImpact(next)
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/node"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -51,7 +51,7 @@ func newCluster(t *testing.T) *cluster {
 	for slot, listener := range listeners {
 		c.nodes = append(c.nodes, c.start(slot, c.disks[slot], listener))
 	}
-	settings := storage.DefaultSettings()
+	settings := statemachine.DefaultSettings()
 	settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes = 4<<10, 8<<10, 4<<10
 	c.eventually("the founding", func() bool {
 		_, err := c.nodes[0].Found(t.Context(), settings)

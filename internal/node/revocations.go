@@ -5,21 +5,21 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 // A revoker passes the log's list of revocations to the credentials that guard both ports.
 type revoker struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
-	enforced    storage.Revocations
+	enforced    statemachine.Revocations
 	version     atomic.Uint64 // of the settings that hold the enforced list; 0 until there are any
 }
 
 // follow puts the store's list into force, if it has changed. It runs after each turn of
 // the loop, before the node says that it is ready. It never goes back to an older list, even
 // if the store does while it is repaired.
-func (r *revoker) follow(store *storage.Store) {
+func (r *revoker) follow(store *statemachine.Machine) {
 	list, version := store.Revocations()
 	if version <= r.version.Load() {
 		return

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
@@ -56,9 +57,9 @@ type Host interface {
 	Probe(name string)
 }
 
-// A Store is the part of [storage.Store] that an Agent uses.
+// A Store is the part of [statemachine.Machine] that an Agent uses.
 type Store interface {
-	State() storage.State
+	State() statemachine.State
 	Blobs() *blob.Store
 	Damaged() []blob.Ref
 	Pin(storage.Checkpoint) bool
@@ -148,7 +149,7 @@ type Agent struct {
 	// As of the latest call.
 	now   time.Duration
 	local Local
-	state storage.State
+	state statemachine.State
 
 	peers     peers
 	wishes    wishlist

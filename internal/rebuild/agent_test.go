@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -295,7 +295,7 @@ func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
 		w := newWorld(t, 1, usual, 50)
 		primary := w.nodes[0].agent
 		primary.local.Leading = true
-		primary.state = storage.State{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, Settings: storage.Settings{CheckpointBytes: 100 << 20}}
+		primary.state = statemachine.State{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, Settings: statemachine.Settings{CheckpointBytes: 100 << 20}}
 		primary.heed(welcome)
 		if w.probes["asked for a checkpoint"] != c.want {
 			t.Errorf("%+v: it asked for %d", c, w.probes["asked for a checkpoint"])

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -353,8 +354,8 @@ func (n *node) Install(c storage.Checkpoint, done func(error)) {
 	})
 }
 
-func (n *node) State() storage.State {
-	return storage.State{Applied: n.checkpoint.Base, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())}
+func (n *node) State() statemachine.State {
+	return statemachine.State{Applied: n.checkpoint.Base, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())}
 }
 
 func (n *node) Damaged() []blob.Ref {

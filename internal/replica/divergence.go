@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -82,7 +83,7 @@ func (d *divergence) hear(slot vsr.Slot, m Beacon) {
 }
 
 // announce puts this replica's marks in a beacon.
-func (d *divergence) announce(m *Beacon, stored *storage.State) {
+func (d *divergence) announce(m *Beacon, stored *statemachine.State) {
 	if d.discarding() {
 		return
 	}
@@ -109,7 +110,7 @@ func (d *divergence) disputeIsOverdue(now, election time.Duration) bool {
 }
 
 // compareState acts on the store's checksums and on the peers' marks.
-func (r *Replica) compareState(stored *storage.State) {
+func (r *Replica) compareState(stored *statemachine.State) {
 	d := &r.divergence
 	if d.discarding() || r.executor.installing {
 		return

@@ -24,7 +24,7 @@ func (e *repairEpoch) current() uint64 { return e.number.Load() }
 // soundSince reports whether no repair has been under way since a reader noted a number.
 func (e *repairEpoch) soundSince(noted uint64) bool { return noted%2 == 0 && e.current() == noted }
 
-// Records is [storage.Store.Records], but returns [ErrNotReady] if a repair of the state overlaps
+// Records is [statemachine.Machine.Records], but returns [ErrNotReady] if a repair of the state overlaps
 // the call. It may read the disk, so it must be called from outside the loop.
 func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	epoch := r.divergence.epoch.current()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -27,7 +28,7 @@ const (
 
 // executor feeds committed entries to the store.
 type executor struct {
-	stored     storage.State // as of the last job or tick
+	stored     statemachine.State // as of the last job or tick
 	jobs       int
 	offered    vsr.Index // the last entry in a job
 	expected   vsr.Index // and the last that is to be previewed
@@ -152,7 +153,7 @@ func (r *Replica) startApply(entries []*vsr.Entry) {
 }
 
 // apply runs on the Apply lane. It pauses at each mark to note the state hash.
-func apply(store *storage.Store, entries []*vsr.Entry, wantReceipts bool) (x execution) {
+func apply(store *statemachine.Machine, entries []*vsr.Entry, wantReceipts bool) (x execution) {
 	for rest := entries; len(rest) > 0 && !x.short; {
 		toMark := int(markInterval - (rest[0].Index-1)%markInterval)
 		run := rest[:min(len(rest), toMark)]
@@ -169,7 +170,7 @@ func apply(store *storage.Store, entries []*vsr.Entry, wantReceipts bool) (x exe
 	return x
 }
 
-func (r *Replica) onExecuted(done execution, state storage.State) {
+func (r *Replica) onExecuted(done execution, state statemachine.State) {
 	r.readClock()
 	x := &r.executor
 	x.jobs--

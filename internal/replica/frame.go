@@ -8,8 +8,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -120,7 +120,7 @@ func readForward(r *wire.Reader) Forward {
 	case vsr.KindOperations:
 		m.Count, err = ledger.CountLogged(m.Body)
 	case vsr.KindSettings:
-		_, err = storage.DecodeSettings(m.Body)
+		_, err = statemachine.DecodeSettings(m.Body)
 	default:
 		r.Require(m.Kind == vsr.KindCheckpoint && len(m.Body) == 0)
 	}

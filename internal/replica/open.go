@@ -3,7 +3,7 @@ package replica
 import (
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -40,7 +40,7 @@ func (r *Replica) openStore() (finding *wal.ScanResult, err error) {
 		guess, finding = base, wal.Scan(r.config.FS, base)
 		return finding.Err()
 	}
-	r.store, err = storage.Open(r.config.FS, options)
+	r.store, err = statemachine.Open(r.config.FS, options)
 	if finding != nil && (err != nil || r.store.State().Applied != guess) {
 		finding.Discard()
 		finding = nil

@@ -28,8 +28,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -67,7 +67,7 @@ type Config struct {
 
 	Protocol vsr.Tuning
 	Log      wal.Options
-	Store    storage.Options
+	Store    statemachine.Options
 	Rebuild  rebuild.Config // but for Self and Sites
 
 	// ScrubBytesPerSecond is how fast stored data is reread in search of rot, and
@@ -97,7 +97,7 @@ type Replica struct {
 	repairs  *repair.Recorder
 	claim    io.Closer
 	log      *wal.Log
-	store    *storage.Store
+	store    *statemachine.Machine
 	protocol *vsr.Replica
 	agent    *rebuild.Agent
 	clock    *clock.Clock
@@ -321,7 +321,7 @@ func (r *Replica) fail(err error) { r.err = cmp.Or(r.err, err) }
 func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }
 
 // Found founds the cluster, and calls done when it has or cannot.
-func (r *Replica) Found(settings storage.Settings, done func(vsr.LogID, error)) {
+func (r *Replica) Found(settings statemachine.Settings, done func(vsr.LogID, error)) {
 	if err := settings.Validate(); err != nil {
 		done(vsr.LogID{}, err)
 		return
@@ -353,7 +353,7 @@ func (r *Replica) Stopped() bool {
 func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(bytesPerSecond) }
 
 // Store returns the store, whose read methods may be called from any goroutine.
-func (r *Replica) Store() *storage.Store { return r.store }
+func (r *Replica) Store() *statemachine.Machine { return r.store }
 
 // Protocol returns the protocol's state machine, for inspection.
 func (r *Replica) Protocol() *vsr.Replica { return r.protocol }

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -13,7 +13,7 @@ type RevocationDigest struct {
 	ListHash        uint64
 }
 
-func digestRevocations(s *storage.Settings) RevocationDigest {
+func digestRevocations(s *statemachine.Settings) RevocationDigest {
 	return RevocationDigest{s.Version, s.Revoked.Hash()}
 }
 
@@ -32,7 +32,7 @@ type revocationLag struct {
 }
 
 // hear takes in a peer's digest as of an entry. A deadline that is already running is not put off.
-func (l *revocationLag) hear(peer RevocationDigest, asOf vsr.Index, own *storage.State, deadline time.Duration) {
+func (l *revocationLag) hear(peer RevocationDigest, asOf vsr.Index, own *statemachine.State, deadline time.Duration) {
 	if l.waiting(own) || peer.SettingsVersion <= own.Settings.Version {
 		return
 	}
@@ -41,12 +41,12 @@ func (l *revocationLag) hear(peer RevocationDigest, asOf vsr.Index, own *storage
 	}
 }
 
-func (l *revocationLag) waiting(own *storage.State) bool {
+func (l *revocationLag) waiting(own *statemachine.State) bool {
 	return own.Settings.Version < l.awaitedVersion && own.Applied.Index < l.awaitedIndex
 }
 
 // overdue reports whether the replica must refuse clients until it has executed more.
-func (l *revocationLag) overdue(own *storage.State, now time.Duration) bool {
+func (l *revocationLag) overdue(own *statemachine.State, now time.Duration) bool {
 	return l.waiting(own) && now >= l.deadline
 }
 

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 func TestACorruptSettingsVersionIsAwaitedOnlyAsFarAsItsSenderHadExecuted(t *testing.T) {
-	var own storage.State
+	var own statemachine.State
 	own.Settings.Version, own.Applied.Index = 3, 90
 	corrupt := RevocationDigest{SettingsVersion: 1 << 40, ListHash: own.Settings.Revoked.Hash() + 1}
 

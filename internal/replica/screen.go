@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -43,7 +44,7 @@ type screen struct {
 }
 
 type suspect struct {
-	*storage.PossibleDuplicate
+	*statemachine.PossibleDuplicate
 	request *screened
 	last    bool // of its request
 }
@@ -60,7 +61,7 @@ func (s *screen) full(wait time.Duration) bool {
 	return len(s.queue) > maxSuspects || time.Duration(len(s.queue)/passSuspects)*s.took > wait
 }
 
-func (s *screen) add(request *screened, suspects []storage.PossibleDuplicate) {
+func (s *screen) add(request *screened, suspects []statemachine.PossibleDuplicate) {
 	s.bytes += len(request.ops)
 	for i := range suspects {
 		s.queue = append(s.queue, suspect{&suspects[i], request, i == len(suspects)-1})

@@ -4,20 +4,20 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // ReadSettings calls done with settings that include every change committed before the call.
-func (r *Replica) ReadSettings(done func(storage.Settings, error)) {
+func (r *Replica) ReadSettings(done func(statemachine.Settings, error)) {
 	r.Read(Query{}, func(_ Answer, err error) { done(r.store.State().Settings, err) })
 }
 
-// Configure commits a change of settings, which [storage.Settings.Successor] began.
+// Configure commits a change of settings, which [statemachine.Settings.Successor] began.
 //
 // It calls done with nil if the change has taken effect, by this call or an earlier one.
-// The other answers are those of [storage.Settings.Outcome], a refusal, or [ErrUnknown].
-func (r *Replica) Configure(next storage.Settings, done func(error)) {
+// The other answers are those of [statemachine.Settings.Outcome], a refusal, or [ErrUnknown].
+func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 	if err := next.Validate(); err != nil {
 		done(err)
 		return
@@ -32,7 +32,7 @@ func (r *Replica) Configure(next storage.Settings, done func(error)) {
 			return
 		}
 		// The entry has committed, but only the settings show whether it took effect.
-		r.ReadSettings(func(current storage.Settings, err error) {
+		r.ReadSettings(func(current statemachine.Settings, err error) {
 			if err != nil {
 				done(ErrUnknown)
 				return
@@ -42,9 +42,9 @@ func (r *Replica) Configure(next storage.Settings, done func(error)) {
 	}))
 }
 
-// RetentionImpact is [storage.Store.RetentionImpact] as of now. It may read the disk, so it
+// RetentionImpact is [statemachine.Machine.RetentionImpact] as of now. It may read the disk, so it
 // must be called from outside the loop.
-func (r *Replica) RetentionImpact(next storage.Settings) storage.RetentionImpact {
+func (r *Replica) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	epoch := r.divergence.epoch.current()
 	impact := r.store.RetentionImpact(next, time.Duration(r.horizon.logAge.Load()))
 	if !r.divergence.epoch.soundSince(epoch) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 // An old retry costs the disk as much as a hundred new transfers, and in a storm nearly every
@@ -35,7 +35,7 @@ func (c Calls) around(place, count int) (from, to int) {
 // It sheds nothing if the screen is due a turn, so that any retry gets through in the end.
 // Nor if much would go: then the calls are large, or the index is short of filters, and
 // the reads are the price of new transfers.
-func (r *Replica) shed(req request, calls Calls, suspects []storage.PossibleDuplicate) (rest request, ok bool) {
+func (r *Replica) shed(req request, calls Calls, suspects []statemachine.PossibleDuplicate) (rest request, ok bool) {
 	s := &r.screen
 	if len(calls) == 0 {
 		return req, false

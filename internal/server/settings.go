@@ -8,15 +8,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // foundingSettings returns what `init` would write into the log.
-func foundingSettings(c *config.Cluster) (storage.Settings, error) {
-	s := storage.DefaultSettings()
+func foundingSettings(c *config.Cluster) (statemachine.Settings, error) {
+	s := statemachine.DefaultSettings()
 	s.SegmentBytes = cmp.Or(int64(c.Log.SegmentSize), s.SegmentBytes)
 	s.CheckpointBytes = cmp.Or(int64(c.Log.CheckpointInterval), s.CheckpointBytes)
 	s.ChunkBytes = cmp.Or(int64(c.Log.ChunkSize), s.ChunkBytes)
@@ -38,7 +38,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
 		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
-		Store: storage.Options{
+		Store: statemachine.Options{
 			MemoryBytes: int64(c.Storage.Memory),
 			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},
 		},

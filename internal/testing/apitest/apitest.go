@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -35,7 +36,7 @@ func Certificates(t testing.TB, cluster string) (string, *pki.Credentials) {
 
 // A Log commits each id once. It applies every transfer, whatever the balances.
 type Log struct {
-	settings atomic.Pointer[storage.Settings] // nil until they are changed
+	settings atomic.Pointer[statemachine.Settings] // nil until they are changed
 
 	id vsr.LogID
 
@@ -324,7 +325,7 @@ func (r *Replica) Window() (horizon, last ledger.Position) {
 func (r *Replica) LogID() vsr.LogID { return r.Log.id }
 
 // Found implements api.Backend.
-func (r *Replica) Found(context.Context, storage.Settings) (vsr.LogID, error) {
+func (r *Replica) Found(context.Context, statemachine.Settings) (vsr.LogID, error) {
 	return vsr.LogID{}, replica.ErrFounded
 }
 

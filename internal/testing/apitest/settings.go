@@ -4,20 +4,20 @@ import (
 	"context"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
-func (l *Log) currentSettings() storage.Settings {
+func (l *Log) currentSettings() statemachine.Settings {
 	if changed := l.settings.Load(); changed != nil {
 		return *changed
 	}
-	founded := storage.DefaultSettings()
+	founded := statemachine.DefaultSettings()
 	founded.Version = 1
 	return founded
 }
 
 // Settings implements api.Backend.
-func (r *Replica) Settings(context.Context) (storage.Settings, error) {
+func (r *Replica) Settings(context.Context) (statemachine.Settings, error) {
 	return r.Log.currentSettings(), nil
 }
 
@@ -25,7 +25,7 @@ func (r *Replica) Settings(context.Context) (storage.Settings, error) {
 func (r *Replica) SettingsUnknown() bool { return false }
 
 // Configure implements api.Backend.
-func (r *Replica) Configure(_ context.Context, next storage.Settings) error {
+func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error {
 	r.mu.Lock()
 	mood := r.mood
 	r.mu.Unlock()
@@ -44,6 +44,6 @@ func (r *Replica) Configure(_ context.Context, next storage.Settings) error {
 }
 
 // RetentionImpact implements api.Backend. No history expires because of the settings.
-func (r *Replica) RetentionImpact(storage.Settings) storage.RetentionImpact {
-	return storage.RetentionImpact{}
+func (r *Replica) RetentionImpact(statemachine.Settings) statemachine.RetentionImpact {
+	return statemachine.RetentionImpact{}
 }

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
@@ -38,7 +38,9 @@ func (c *cluster) comparableEntry(l *life, s *status.Replica) uint64 {
 }
 
 // A memoryService runs in the replica's process.
-type memoryService struct{ store atomic.Pointer[storage.Store] }
+type memoryService struct {
+	store atomic.Pointer[statemachine.Machine]
+}
 
 func (s *memoryService) CorruptMemory(order MemoryOrder, _ *bool) error {
 	store := s.store.Load()

@@ -18,7 +18,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -49,7 +49,7 @@ type recipe struct {
 	Shape       history.Shape
 	Slots       int
 	Bytes       int64
-	Settings    storage.Settings
+	Settings    statemachine.Settings
 	IndexMemory int64
 	Format      string
 }
@@ -119,7 +119,7 @@ func trimCache(cache string, room int64) {
 func formatFingerprint(ctx context.Context, dir string) (string, error) {
 	tiny := recipe{
 		Shape: history.Shape{Accounts: 2000, Zipf: 1.1, RandomIDs: 0.3, CounterIDs: 0.3, Sessions: 7, MemoBytes: 5},
-		Slots: 3, Bytes: 1 << 19, Settings: storage.Settings{SegmentBytes: 1 << 18, CheckpointBytes: 1 << 30, ChunkBytes: 1 << 16},
+		Slots: 3, Bytes: 1 << 19, Settings: statemachine.Settings{SegmentBytes: 1 << 18, CheckpointBytes: 1 << 30, ChunkBytes: 1 << 16},
 	}
 	if _, err := tiny.make(ctx, dir); err != nil {
 		return "", fmt.Errorf("preloading: %w", err)
@@ -144,7 +144,7 @@ func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
 	if err != nil {
 		return p, err
 	}
-	store, err := storage.Open(disk, storage.Options{Index: idindex.Options{MemoryBytes: r.IndexMemory}})
+	store, err := statemachine.Open(disk, statemachine.Options{Index: idindex.Options{MemoryBytes: r.IndexMemory}})
 	if err != nil {
 		return p, err
 	}
@@ -236,13 +236,13 @@ func encode(script *history.Script, first, count uint64) []byte {
 // A filler plays the part of a replica's lanes around a store.
 type filler struct {
 	ctx   context.Context
-	store *storage.Store
+	store *statemachine.Machine
 	last  vsr.Point
 	done  chan struct{}
 	lanes chan error
 }
 
-func startFiller(ctx context.Context, store *storage.Store) *filler {
+func startFiller(ctx context.Context, store *statemachine.Machine) *filler {
 	ctx, fail := context.WithCancelCause(ctx)
 	f := &filler{ctx: ctx, store: store, done: make(chan struct{}), lanes: make(chan error, 2)}
 	lane := func(due func() bool, step func() error) {

@@ -29,7 +29,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/load"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
@@ -366,9 +366,9 @@ func (l *lab) cleanUp(report *Report) (err error) {
 }
 
 // settings returns what `init` would write into the log.
-func (s *Scenario) settings() storage.Settings {
-	log, defaults := s.Replica.Log, storage.DefaultSettings()
-	return storage.Settings{
+func (s *Scenario) settings() statemachine.Settings {
+	log, defaults := s.Replica.Log, statemachine.DefaultSettings()
+	return statemachine.Settings{
 		SegmentBytes:    cmp.Or(int64(log.SegmentSize), defaults.SegmentBytes),
 		CheckpointBytes: cmp.Or(int64(log.CheckpointInterval), defaults.CheckpointBytes),
 		ChunkBytes:      cmp.Or(int64(log.ChunkSize), defaults.ChunkBytes),

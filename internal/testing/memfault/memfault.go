@@ -14,7 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 // A Target is a part of the state.
@@ -37,7 +37,7 @@ const (
 var Targets = []Target{Balance, Terms, Table, Record, Hash, Schedule, Money}
 
 // Corrupt changes a target, and returns an error if the store has no such thing at the moment.
-func Corrupt(store *storage.Store, target Target, random *rand.Rand) error {
+func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) error {
 	root := reflect.ValueOf(store)
 	executing := pointer[sync.RWMutex](field(root, "executing"))
 	executing.Lock()

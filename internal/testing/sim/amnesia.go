@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -74,7 +74,7 @@ func (d *disk) rotten() bool {
 			return true
 		}
 	}
-	if report, err := storage.Verify(fs); err != nil || len(report.Problems) > 0 {
+	if report, err := statemachine.Verify(fs); err != nil || len(report.Problems) > 0 {
 		return true
 	}
 	d.rots = nil

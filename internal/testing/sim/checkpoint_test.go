@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -25,7 +25,7 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 		}, 1},
 		"slow execution after a change of settings": {func(c *crush) {
 			slowExecution(c)
-			c.sendSettingsChange(c.primary(), c.newSettingsChange(func(*storage.Settings) {}))
+			c.sendSettingsChange(c.primary(), c.newSettingsChange(func(*statemachine.Settings) {}))
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -186,7 +186,7 @@ func (w *world) checkTimes(e *vsr.Entry) {
 
 // checkExpiry checks that what has just expired was outside the duplicate window and its
 // grace: by size, or by the true time for which the cluster has been in service since.
-func (w *world) checkExpiry(e *vsr.Entry, state storage.State) {
+func (w *world) checkExpiry(e *vsr.Entry, state statemachine.State) {
 	o, t, s := &w.oracle.times, w.oracle.truth, state.Settings
 	if s.RetainBytes != 0 && state.RetainedBytes >= s.RetainBytes {
 		return

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -73,7 +73,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	var receipts []ledger.Receipt
 	var err error
 	p.input(func() {
-		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []storage.PossibleDuplicate{{Op: op}},
+		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []statemachine.PossibleDuplicate{{Op: op}},
 			func(r []ledger.Receipt, e error) { receipts, err = r, e })
 	})
 	s.runUntil(patience, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })

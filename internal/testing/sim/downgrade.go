@@ -9,7 +9,7 @@ import (
 	"path"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -48,7 +48,7 @@ func (w *world) downgrade(_ *task, m *machine) {
 // appendFutureEntry ends a stopped replica's log with an entry of an unknown kind,
 // which may have an ordinary entry after it.
 func (w *world) appendFutureEntry(fs *memfs.FS) {
-	stored, err := storage.Inspect(fs)
+	stored, err := statemachine.Inspect(fs)
 	must(err)
 	log, found, err := wal.Open(fs, stored.Checkpoint.Base, w.plan.replica.Log)
 	must(err)

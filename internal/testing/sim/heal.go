@@ -6,7 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -239,7 +239,7 @@ func (w *world) demandRecovery() {
 	for _, m := range w.machines {
 		// A check of the disk, behind the replica's back, leaves rot to the scrubber.
 		w.demand("all rot is repaired", func() bool {
-			report, err := storage.Verify(m.disk.contents())
+			report, err := statemachine.Verify(m.disk.contents())
 			return err == nil && len(report.Problems) == 0
 		})
 		w.demand("every replica serves its whole history", func() bool { return m.process != nil && w.servesHistory(m.process) })

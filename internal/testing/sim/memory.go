@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -137,7 +137,7 @@ func (w *world) demandRepair() {
 	// The other faults show at the next checkpoint. After that, no answer is excused.
 	after := w.oracle.committed.Index
 	w.demand("a checkpoint is made", w.persist(0, func(p *process) *request {
-		r, change := w.begin(p), w.newSettingsChange(func(*storage.Settings) {})
+		r, change := w.begin(p), w.newSettingsChange(func(*statemachine.Settings) {})
 		p.input(func() { p.replica.Configure(change.next, func(err error) { w.end(r, err, func() {}) }) })
 		return r
 	}))

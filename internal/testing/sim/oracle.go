@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -355,7 +356,7 @@ func (w *world) checkStore(p *process) {
 // that is said to be durable. The log before it may now be trimmed.
 func (w *world) checkCheckpoint(p *process, c storage.Checkpoint) {
 	w.probes["sim: checkpoint checked against the disk"]++
-	report, err := storage.Verify(p.fs.Crash(w.oracle.rand))
+	report, err := statemachine.Verify(p.fs.Crash(w.oracle.rand))
 	// A copy of a later checkpoint deletes the segments that it expires, and they
 	// stay deleted if the copy is given up.
 	for _, segment := range report.Segments {

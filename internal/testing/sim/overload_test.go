@@ -11,7 +11,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -44,7 +44,7 @@ const (
 func newCrush(change func(*plan)) *crush {
 	p := steadyPlan(3)
 	p.auditing, p.replica = 0, replica.Config{Cluster: "sim", Sites: p.replica.Sites}
-	p.settings = storage.Settings{SegmentBytes: 1 << 20, CheckpointBytes: 1 << 30, ChunkBytes: 64 << 10}
+	p.settings = statemachine.Settings{SegmentBytes: 1 << 20, CheckpointBytes: 1 << 30, ChunkBytes: 64 << 10}
 	change(&p)
 	c := &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}
 	c.next = func() *operation { return c.transfer(1024) }

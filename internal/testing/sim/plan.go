@@ -8,7 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -22,7 +22,7 @@ import (
 type plan struct {
 	slots    int
 	replica  replica.Config
-	settings storage.Settings
+	settings statemachine.Settings
 
 	weather  weather
 	jobTime  [work.Lanes]time.Duration // the mean
@@ -49,14 +49,14 @@ func steadyPlan(slots int) plan {
 	p := plan{
 		slots: slots, steady: true, auditing: 1, batch: 1,
 		weather:  weather{latency: time.Millisecond / 2, ordered: true},
-		settings: storage.Settings{SegmentBytes: 512, CheckpointBytes: 16 << 10, ChunkBytes: 256},
+		settings: statemachine.Settings{SegmentBytes: 512, CheckpointBytes: 16 << 10, ChunkBytes: 256},
 		replica: replica.Config{
 			Cluster: "sim", Sites: make([]string, slots),
 			Protocol: vsr.Tuning{
 				Heartbeat: election / 4, Election: election, Stall: 4 * election, Vacate: 100 * election, Taken: 10 * election,
 			},
 			Log:                 wal.Options{FileBytes: 32 << 10},
-			Store:               storage.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
+			Store:               statemachine.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
 			Rebuild:             rebuild.Config{Timeout: election / 2, PollInterval: election / 4},
 			ScrubBytesPerSecond: 4 << 20, ScrubPause: 5 * election, VerifyInterval: 20 * election,
 			SpaceMarginBytes: spaceMarginBytes,
@@ -117,13 +117,13 @@ func (p *plan) drawSizes(r *rand.Rand) {
 // makeRoomForDrafts has segments outgrow a writer's buffer, so that processes die with one
 // half written, and their successors take it up.
 func (p *plan) makeRoomForDrafts(r *rand.Rand) {
-	p.settings = storage.Settings{SegmentBytes: 24 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 512, RetainBytes: pick[int64](r, 0, 32<<10)}
+	p.settings = statemachine.Settings{SegmentBytes: 24 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 512, RetainBytes: pick[int64](r, 0, 32<<10)}
 	p.memoBytes, p.requestGap, p.batch, p.weather.bulkRate = 800, tick, 8, 0
 	p.faults, p.faultGap = append(p.faults[:2], crashes...), min(p.faultGap, 2*election)
 }
 
-func drawSettings(r *rand.Rand) storage.Settings {
-	s := storage.Settings{
+func drawSettings(r *rand.Rand) statemachine.Settings {
+	s := statemachine.Settings{
 		SegmentBytes: pick[int64](r, 128, 512, 1<<10), CheckpointBytes: pick[int64](r, 1<<10, 2<<10, 4<<10, 16<<10),
 		ChunkBytes:  pick[int64](r, 128, 256, 4<<10),
 		RetainBytes: pick[int64](r, 0, 256, 1<<10, 1<<10, 4<<10), RetainAge: pick(r, 0, 0, 0, 5*election),

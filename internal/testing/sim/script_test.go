@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -308,7 +308,7 @@ func (s *script) networkCommand(verb string, words []string) bool {
 
 // aiming reports whether a slot holds the manifest of a checkpoint that it is copying.
 func (s *script) aiming(slot vsr.Slot) bool {
-	report, err := storage.Inspect(s.machines[slot].disk.contents())
+	report, err := statemachine.Inspect(s.machines[slot].disk.contents())
 	return err == nil && report.Copying != 0
 }
 
@@ -342,7 +342,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 				s.makeUnreadable(m, words[0])
 			}
 		case "rot-history":
-			report, err := storage.Inspect(m.disk.fs.Clone())
+			report, err := statemachine.Inspect(m.disk.fs.Clone())
 			must(err)
 			for _, segment := range report.Segments {
 				for range s.number(words[0]) {

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A settingsChange is one command of an operator's, however many copies of it are sent.
 type settingsChange struct {
-	base, next storage.Settings
+	base, next statemachine.Settings
 	applied    bool // a copy has taken effect in the committed log
 	rejected   bool // its operator was told that no copy ever would
 }
@@ -20,18 +20,18 @@ type settingsChange struct {
 type settingsChanges []*settingsChange
 
 // committedSettings returns the settings at the end of the committed log.
-func (w *world) committedSettings() storage.Settings {
+func (w *world) committedSettings() statemachine.Settings {
 	after := w.oracle.truth.after
 	return after[len(after)-1].Settings
 }
 
 // newSettingsChange edits the settings that are in force now. It returns nil before founding.
-func (w *world) newSettingsChange(edit func(next *storage.Settings)) *settingsChange {
+func (w *world) newSettingsChange(edit func(next *statemachine.Settings)) *settingsChange {
 	base := w.committedSettings()
 	if base.Version == 0 {
 		return nil
 	}
-	c := &settingsChange{base: base, next: base.Successor(storage.ChangeID(len(w.settingsChanges) + 1))}
+	c := &settingsChange{base: base, next: base.Successor(statemachine.ChangeID(len(w.settingsChanges) + 1))}
 	edit(&c.next)
 	w.settingsChanges = append(w.settingsChanges, c)
 	return c
@@ -52,7 +52,7 @@ func (w *world) sendSettingsChange(p *process, c *settingsChange) {
 }
 
 func (w *world) checkSettingsAnswer(c *settingsChange, err error) {
-	if errors.Is(err, storage.ErrSettingsConflict) {
+	if errors.Is(err, statemachine.ErrSettingsConflict) {
 		w.probes["sim: change of settings is told of a conflict"]++
 		c.rejected = true
 	}
@@ -66,8 +66,8 @@ func (w *world) checkSettingsAnswer(c *settingsChange, err error) {
 
 // executeSettings checks what a committed settings entry did. A change must take effect if
 // the settings that its operator edited are still in force, and otherwise do nothing.
-func (w *world) executeSettings(e *vsr.Entry, before, after storage.Settings) {
-	proposed, err := storage.DecodeSettings(e.Body)
+func (w *world) executeSettings(e *vsr.Entry, before, after statemachine.Settings) {
+	proposed, err := statemachine.DecodeSettings(e.Body)
 	must(err)
 	_, id := proposed.Change()
 	c, want := w.settingsChanges[id-1], before
@@ -85,7 +85,7 @@ func (w *world) executeSettings(e *vsr.Entry, before, after storage.Settings) {
 }
 
 // editSettings makes one of the changes that an operator can.
-func (w *world) editSettings(next *storage.Settings) {
+func (w *world) editSettings(next *statemachine.Settings) {
 	switch w.rand.IntN(4) {
 	case 0:
 		next.MaxAccounts = int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))
@@ -98,11 +98,11 @@ func (w *world) editSettings(next *storage.Settings) {
 	}
 }
 
-func revoke(next *storage.Settings, name string) {
+func revoke(next *statemachine.Settings, name string) {
 	cutoffs := next.Revoked.Cutoffs()
 	cutoffs[name] = time.Unix(int64(next.Version), 0)
 	var err error
-	next.Revoked, err = storage.NewRevocations(cutoffs)
+	next.Revoked, err = statemachine.NewRevocations(cutoffs)
 	must(err)
 }
 

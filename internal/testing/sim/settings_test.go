@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -24,13 +24,13 @@ func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
 		return r.err
 	}
 
-	c.sendSettingsChange(primary, c.newSettingsChange(func(next *storage.Settings) { next.MaxAccounts = 1000 }))
+	c.sendSettingsChange(primary, c.newSettingsChange(func(next *statemachine.Settings) { next.MaxAccounts = 1000 }))
 	c.runFor(time.Second)
 	if err := write(); err != nil {
 		t.Fatalf("after a change that revokes nothing, a write got %v", err)
 	}
 
-	c.sendSettingsChange(primary, c.newSettingsChange(func(next *storage.Settings) { revoke(next, "shop") }))
+	c.sendSettingsChange(primary, c.newSettingsChange(func(next *statemachine.Settings) { revoke(next, "shop") }))
 	c.runFor(time.Second)
 	if err := write(); !errors.Is(err, replica.ErrNotReady) {
 		t.Errorf("a replica that does not know of a revocation answered a write with %v", err)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
 // spaceMarginBytes is a replica's margin of free space, at the simulator's scale. Each write
@@ -77,7 +77,7 @@ func (w *world) shortDisks(t *task, m *machine) {
 // refuse writes, go on with all else, and take writes again once retention is lowered.
 func (w *world) demandFullDisks() {
 	w.note("the disks are of finite size, and nothing expires")
-	w.demand("retention is lifted", w.configuring(func(s *storage.Settings) {
+	w.demand("retention is lifted", w.configuring(func(s *statemachine.Settings) {
 		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, s.RetainAge = 64<<10, 64<<10, 4<<10, 0, 0
 	}))
 	w.fillDisks(3 * spaceMarginBytes)
@@ -167,7 +167,7 @@ func (w *world) checkStatusWithoutSpace(p *process) {
 
 // configuring returns a function that changes the settings again and again, until the
 // primary's are as an edit wants them.
-func (w *world) configuring(edit func(*storage.Settings)) (done func() bool) {
+func (w *world) configuring(edit func(*statemachine.Settings)) (done func() bool) {
 	var next time.Duration
 	return func() bool {
 		p := w.primary()
@@ -185,6 +185,6 @@ func (w *world) configuring(edit func(*storage.Settings)) (done func() bool) {
 	}
 }
 
-func retaining(bytes int64) func(*storage.Settings) {
-	return func(s *storage.Settings) { s.RetainBytes = bytes }
+func retaining(bytes int64) func(*statemachine.Settings) {
+	return func(s *statemachine.Settings) { s.RetainBytes = bytes }
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
 const (
@@ -30,7 +30,7 @@ func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
 	t.Parallel()
 	p := steadyPlan(5)
 	p.auditing, p.marking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
-	p.settings = storage.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
+	p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
 	c := &finiteCluster{crush: &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
 	c.next, c.tended = func() *operation { return c.transfer(1024) }, true
 	for _, m := range c.machines {
@@ -279,7 +279,7 @@ func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
 // A restart from a bookmark writes a segment again, if that segment has been sealed since.
 func TestARestartFromABookmarkWaitsForSpace(t *testing.T) {
 	c := newFiniteCluster(t, 0)
-	c.demand("segments are large", c.configuring(func(s *storage.Settings) {
+	c.demand("segments are large", c.configuring(func(s *statemachine.Settings) {
 		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes = mebibyte, 8*mebibyte, 4<<10
 	}))
 	m := c.machines[(c.primary().slot+1)%5]

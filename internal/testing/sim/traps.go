@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -108,7 +108,7 @@ func (w *world) compact(t *task, checkpoints int) {
 			continue
 		}
 		r := w.write(p, w.newOperation(), w.newOperation(), w.newOperation())
-		w.sendSettingsChange(p, w.newSettingsChange(func(*storage.Settings) {}))
+		w.sendSettingsChange(p, w.newSettingsChange(func(*statemachine.Settings) {}))
 		t.await(election, func() bool { return r.ended })
 	}
 }

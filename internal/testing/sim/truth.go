@@ -4,7 +4,7 @@ import (
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -16,14 +16,14 @@ import (
 // where retention falls.
 type truth struct {
 	*model
-	witness *storage.Store
-	after   []storage.State // the witness's, by entry
+	witness *statemachine.Machine
+	after   []statemachine.State // the witness's, by entry
 }
 
 func newTruth() *truth {
-	witness, err := storage.Open(memfs.New(), storage.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
+	witness, err := statemachine.Open(memfs.New(), statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
 	must(err)
-	return &truth{model: newModel(), witness: witness, after: []storage.State{witness.State()}}
+	return &truth{model: newModel(), witness: witness, after: []statemachine.State{witness.State()}}
 }
 
 func must(err error) {

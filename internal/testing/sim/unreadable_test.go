@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -17,7 +17,7 @@ import (
 func newBusyCluster(t *testing.T) *world {
 	p := steadyPlan(3)
 	p.auditing, p.marking = 0, 1
-	p.settings = storage.Settings{SegmentBytes: 2 << 10, CheckpointBytes: 3 << 10, ChunkBytes: 1 << 10}
+	p.settings = statemachine.Settings{SegmentBytes: 2 << 10, CheckpointBytes: 3 << 10, ChunkBytes: 1 << 10}
 	p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes, p.replica.Store.Index.MemoryBytes = 1, 1, 4<<10
 	p.replica.Log.FileBytes = 16 << 10
 	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)
