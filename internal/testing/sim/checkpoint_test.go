@@ -20,7 +20,7 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 		"corrupt log": {func(c *crush) {
 			c.offer(100, time.Second)
 			for range 20 {
-				c.rot(c.machines[1], "wal/0")
+				c.corruptSector(c.machines[1], "wal/0")
 			}
 		}, 1},
 		"slow execution after a change of settings": {func(c *crush) {

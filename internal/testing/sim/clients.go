@@ -102,7 +102,7 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	if len(o.open) == 0 {
 		violate(exactlyOnce, "%v is committed, yet it was never sent, or refused each time", op.ID)
 	}
-	oldest := w.oracle.truth.oldest()
+	oldest := w.oracle.reference.oldest()
 	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon == 0 || r.horizon >= oldest }) {
 		violate(exactlyOnce, "%v runs with history from %d on, which is past the horizon of every attempt", op.ID, oldest)
 	}
@@ -122,7 +122,7 @@ func (w *world) write(p *process, ops ...*operation) *request {
 }
 
 func (w *world) writeWithin(horizon ledger.Position, calls replica.Calls, p *process, ops ...*operation) *request {
-	r, oldest := w.begin(p), w.oracle.truth.oldest()
+	r, oldest := w.begin(p), w.oracle.reference.oldest()
 	r.horizon, r.calls = horizon, calls
 	var body []byte
 	for _, o := range ops {
@@ -167,7 +167,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 		// Corrupt memory excuses a wrong receipt, but not a lost write.
 		for i, o := range ops {
 			hasID := func(record ledger.Record) bool { return record.Op.ID == o.ID }
-			if r.receipts[i] != (ledger.Receipt{}) && len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.truth.records, hasID) {
+			if r.receipts[i] != (ledger.Receipt{}) && len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.reference.records, hasID) {
 				violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
 			}
 		}
@@ -179,7 +179,7 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 		switch o := ops[i]; {
 		case receipt.Position < oldest:
 			violate(order, "%v answered %v with %+v, which had expired before the request began", r.at, o.ID, receipt)
-		case !slices.Contains(o.receipts, receipt) && w.oracle.truth.recalls(&o.Op, receipt, oldest):
+		case !slices.Contains(o.receipts, receipt) && w.oracle.reference.isRetryReceipt(&o.Op, receipt, oldest):
 			w.probes["sim: retry answered without the log"]++
 		case len(o.receipts) == 0:
 			violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
@@ -232,7 +232,7 @@ func (w *world) checkBatchOrder(r *request, ops []*operation) {
 		for earlier, o := range ops[:later] {
 			// If it was sent twice, an id that expired between the two is new the second time.
 			at := r.receipts[earlier].Position
-			if resent := receipt.Duplicate && w.oracle.truth.lookup(o.ID, 0, at-1) != nil; at >= receipt.Position && !resent {
+			if resent := receipt.Duplicate && w.oracle.reference.lookup(o.ID, 0, at-1) != nil; at >= receipt.Position && !resent {
 				violate(order, "%v put %v at position %d, and %v, which follows it in a batch, at %d", r.at, o.ID, at, ops[later].ID, receipt.Position)
 			}
 		}
@@ -242,7 +242,7 @@ func (w *world) checkBatchOrder(r *request, ops []*operation) {
 // read demands more than P2 does: that the answer reflect all that was committed
 // when the read began, acknowledged or not.
 func (w *world) read(p *process, query replica.Query) *request {
-	r, floor := w.begin(p), w.oracle.truth.position()
+	r, floor := w.begin(p), w.oracle.reference.position()
 	p.input(func() {
 		p.replica.Read(query, func(answer replica.Answer, err error) {
 			r.answer = answer
@@ -253,7 +253,7 @@ func (w *world) read(p *process, query replica.Query) *request {
 }
 
 func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position) {
-	truth, a := w.oracle.truth, &r.answer
+	truth, a := w.oracle.reference, &r.answer
 	w.traceRead(r)
 	if r.err != nil {
 		if !refusal(r.err) && !errors.Is(r.err, storage.ErrDamaged) && !errors.Is(r.err, storage.ErrBusy) {
@@ -289,7 +289,7 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 
 // tail reads history as a tailing client would, and returns the next position.
 func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledger.Position, err error) {
-	store, truth := p.replica.Store(), w.oracle.truth
+	store, truth := p.replica.Store(), w.oracle.reference
 	records, err := store.Records(from, maxBytes)
 	if p.corruption.wrong { // a real tail also stops once its replica is not ready
 		return from + ledger.Position(len(records)), nil
@@ -364,7 +364,7 @@ func (w *world) newOperation() *operation {
 // load keeps requests coming.
 func (w *world) load(t *task) {
 	for {
-		t.sleep(w.around(w.plan.requestGap))
+		t.sleep(w.exponential(w.plan.requestGap))
 		p := pick(w.rand, w.machines...).process
 		if twin := pick(w.rand, w.twins[:w.plan.slots]...); twin != nil {
 			p = twin.process
@@ -377,7 +377,7 @@ func (w *world) load(t *task) {
 
 // anyHorizon returns none, the last that was heard, or the boldest that a client could name.
 func (w *world) anyHorizon(draw int) ledger.Position {
-	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.truth.oldest()}[draw%4]
+	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
 }
 
 // anyCalls returns none, or calls of one operation, or of up to three.
@@ -401,9 +401,9 @@ func (w *world) anyRequest(p *process) {
 	case draw < 95:
 		w.read(p, replica.Query{Operations: []ledger.ID{pick(w.rand, c.sent...).ID, c.sent[len(c.sent)-1].ID}})
 	default:
-		from := ledger.Position(1 + w.rand.Uint64N(uint64(w.oracle.truth.position())+1))
+		from := ledger.Position(1 + w.rand.Uint64N(uint64(w.oracle.reference.position())+1))
 		p.input(func() {
-			if _, err := w.tail(p, from, 512); err != nil && !errors.Is(err, storage.ErrDamaged) && !p.blown() {
+			if _, err := w.tail(p, from, 512); err != nil && !errors.Is(err, storage.ErrDamaged) && !p.crashed() {
 				violate(soundness, "%v failed to read its history: %v", p, err)
 			}
 		})

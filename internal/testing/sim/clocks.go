@@ -48,7 +48,7 @@ func (w *world) raceTimer(t *task, m *machine, length time.Duration) {
 }
 
 func (w *world) drawJump() time.Duration {
-	return w.span(pick(w.rand, election, 20*election, time.Hour, 365*24*time.Hour))
+	return w.upTo(pick(w.rand, election, 20*election, time.Hour, 365*24*time.Hour))
 }
 
 // clockJump moves a wall clock either way, or a monotonic one forward. It keeps to no
@@ -70,7 +70,7 @@ func (w *world) wrongClocks(t *task, m *machine) {
 		victims |= only(m.slot)
 		victims |= w.some(w.plan.slots/2-victims.size(), w.everyone()&^victims)
 	}
-	jump, length, racing := w.drawJump(), 2*w.aWhile(), w.chance(0.25)
+	jump, length, racing := w.drawJump(), 2*w.faultDuration(), w.chance(0.25)
 	wrong := pick(w.rand, wallClock{offset: jump}, wallClock{offset: jump}, wallClock{offset: -jump}, wallClock{drift: -1}, wallClock{drift: 100})
 	w.note("the clocks of %v go wrong: %+v, racing %t", victims, wrong, racing)
 	for slot := range victims.each {
@@ -89,7 +89,7 @@ func (w *world) wrongClocks(t *task, m *machine) {
 func (w *world) allClocksJump(t *task, _ *machine) {
 	jump := w.drawJump()
 	w.setWalls(w.everyone(), wallClock{offset: pick(w.rand, jump, jump, -jump)})
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	w.setWalls(w.everyone(), wallClock{})
 }
 
@@ -107,7 +107,7 @@ const timeSlack = 2 * election
 // A timeOracle holds the log's times and its retention against true time, which no
 // replica knows. It takes nothing from the stamps that it judges.
 type timeOracle struct {
-	births map[entryID]birth
+	appended map[entryID]appendTime
 
 	service   time.Duration // the true time for which some primary has been running
 	servedAt  time.Duration // when a primary last ran
@@ -122,11 +122,11 @@ type entryID struct {
 	index vsr.Index
 }
 
-// A birth is when an entry was appended.
-type birth struct {
-	at      time.Duration // in true time
-	service time.Duration
-	waking  bool // its primary had just been paused, and may have been reading old messages
+// A appendTime is when an entry was appended.
+type appendTime struct {
+	at          time.Duration // in true time
+	service     time.Duration
+	justResumed bool // its primary had just been paused, and may have been reading old messages
 }
 
 // wrong returns the slots that count against the fault budget for clocks.
@@ -142,18 +142,20 @@ func (w *world) countService(p *process) {
 	}
 }
 
-// noteBirths dates the entries that a process is the first to hold.
-func (w *world) noteBirths(p *process, before vsr.State) {
+// noteAppends dates the entries that a process is the first to hold.
+func (w *world) noteAppends(p *process, before vsr.State) {
 	o, head := &w.oracle.times, p.state.Head
 	for id := (entryID{head.View, head.Index}); id.index > before.Commit.Index; id.index-- {
-		if _, known := o.births[id]; known {
+		if _, known := o.appended[id]; known {
 			return
 		}
-		o.births[id] = birth{at: w.now, service: o.service, waking: p.resumedAt != 0 && w.now-p.resumedAt < timeSlack}
+		o.appended[id] = appendTime{at: w.now, service: o.service, justResumed: p.resumedAt != 0 && w.now-p.resumedAt < timeSlack}
 	}
 }
 
-func (w *world) birthOf(e *vsr.Entry) birth { return w.oracle.times.births[entryID{e.View, e.Index}] }
+func (w *world) appendTimeOf(e *vsr.Entry) appendTime {
+	return w.oracle.times.appended[entryID{e.View, e.Index}]
+}
 
 // checkTimes checks that a committed entry's operations are dated correctly, as long as no
 // more than f replicas have had wrong clocks.
@@ -165,7 +167,7 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	if e.Kind != vsr.KindOperations {
 		return
 	}
-	born := w.birthOf(e)
+	born := w.appendTimeOf(e)
 	lead, allowed := time.Unix(0, e.Time).Sub(epoch)-born.at, clock.MaxLead+time.Millisecond
 	if o.fastTimers != 0 {
 		allowed += timeSlack
@@ -176,7 +178,7 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	// In a bare quorum, one clock that is behind can't be told from f that are ahead, unless
 	// the monotonic clocks have been running since more replicas were there.
 	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
-	if o.wrong().size() <= f && !ambiguous && !born.waking && -lead > 2*timeSlack {
+	if o.wrong().size() <= f && !ambiguous && !born.justResumed && -lead > 2*timeSlack {
 		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
 	}
 	if o.wrong() != 0 && o.wrong().size() <= f {
@@ -187,13 +189,13 @@ func (w *world) checkTimes(e *vsr.Entry) {
 // checkExpiry checks that what has just expired was outside the duplicate window and its
 // grace: by size, or by the true time for which the cluster has been in service since.
 func (w *world) checkExpiry(e *vsr.Entry, state statemachine.State) {
-	o, t, s := &w.oracle.times, w.oracle.truth, state.Settings
+	o, t, s := &w.oracle.times, w.oracle.reference, state.Settings
 	if s.RetainBytes != 0 && state.RetainedBytes >= s.RetainBytes {
 		return
 	}
 	newest := state.Oldest - 1
 	index := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position >= newest })
-	age := w.birthOf(e).service - w.birthOf(w.oracle.log[index-1]).service
+	age := w.appendTimeOf(e).service - w.appendTimeOf(w.oracle.log[index-1]).service
 	owed := s.RetainAge + s.RetainAge/8 - tick
 	if o.fastTimers != 0 {
 		owed -= timeSlack

@@ -28,8 +28,8 @@ func (p *process) flipInMachine(path string, bit int) {
 		v = v.FieldByName(name)
 	}
 	*(*uint64)(v.Addr().UnsafePointer()) ^= 1 << bit
-	p.corruption = corruption{undetected: true, wrong: true}
-	p.disk.everCorrupted, p.w.everCorrupted = true, true
+	p.corruption = memoryCorruption{undetected: true, wrong: true}
+	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
 }
 
 // runHungJob lets the first job of a hung lane read the store now. Its result waits for the lane.
@@ -50,7 +50,7 @@ func TestLookupThatSpansARepairIsRefused(t *testing.T) {
 		p.replica.Read(replica.Query{Operations: []ledger.ID{s.writes["w"].ID}}, func(a replica.Answer, e error) { answer, err = a, e })
 	})
 	s.playLines("wait 1", "corrupt 1 balance")
-	s.runUntil(patience, func() bool { return p.replica.Store().Last() == 0 })
+	s.runUntil(livenessTimeout, func() bool { return p.replica.Store().Last() == 0 })
 	p.runHungJob(work.Lookup)
 	s.playLines("expect ready 1")
 	p.unhang(work.Lookup)
@@ -67,7 +67,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	p.hang(work.Precheck)
 	p.flipInMachine("settings.MaxAccounts", 0) // so this replica alone declines to open x
 	s.playLines("hold marks Beacon all -> 1", "write x at 0")
-	s.runUntil(patience, func() bool { return p.replica.Store().Last() == 2 })
+	s.runUntil(livenessTimeout, func() bool { return p.replica.Store().Last() == 2 })
 	s.runFor(election / 2)
 	op := s.writes["x"].Op
 	var receipts []ledger.Receipt
@@ -76,11 +76,11 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []statemachine.PossibleDuplicate{{Op: op}},
 			func(r []ledger.Receipt, e error) { receipts, err = r, e })
 	})
-	s.runUntil(patience, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
+	s.runUntil(livenessTimeout, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
 	p.runHungJob(work.Precheck)
 	// A retry waits for half an election timeout. The simulator's is shorter than a repair, and a real one need not be.
 	began := reflect.ValueOf(p.replica).Elem().FieldByName("screen").FieldByName("began")
-	*(*time.Duration)(began.Addr().UnsafePointer()) += patience
+	*(*time.Duration)(began.Addr().UnsafePointer()) += livenessTimeout
 	s.playLines("lift marks", "expect probe diverged replica is repaired")
 	p.unhang(work.Precheck)
 	s.playLines("wait 2")
@@ -95,7 +95,7 @@ func TestReadersOutsideTheLoopDistrustARolledBackStore(t *testing.T) {
 	r := s.process("1").replica
 	next := r.Store().State().Settings
 	next.RetainAge = time.Millisecond
-	s.runUntil(patience, func() bool { return r.Store().Last() == 0 })
+	s.runUntil(livenessTimeout, func() bool { return r.Store().Last() == 0 })
 	if records, err := r.Records(1, 0); !errors.Is(err, replica.ErrNotReady) {
 		t.Errorf("a page of the log was answered with %v, %v", records, err)
 	}

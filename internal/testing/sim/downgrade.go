@@ -24,7 +24,7 @@ const futureKind = vsr.Kind(math.MaxUint8)
 // and starts this release on the copy. It must refuse to start, and change no file.
 // The cluster itself is not disturbed.
 func (w *world) downgrade(_ *task, m *machine) {
-	if m.process == nil || m.process.replica == nil || m.disk.everRotten {
+	if m.process == nil || m.process.replica == nil || m.disk.everDamaged {
 		return
 	}
 	w.note("a copy of disk %d is written by a later release, and opened by this one", m.slot)

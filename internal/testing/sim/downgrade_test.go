@@ -27,7 +27,7 @@ func TestAnUnknownKindFromAPeerStopsTheReplica(t *testing.T) {
 				}
 				return false
 			})
-			violation := s.attempt(func() {
+			violation := s.catchViolation(func() {
 				for line := range strings.SplitSeq(c.after, ";") {
 					words := strings.Fields(line)
 					s.command(words[0], words[1:])

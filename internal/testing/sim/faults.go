@@ -24,22 +24,22 @@ var crashes = []*fault{
 
 var faults = append(crashes, []*fault{
 	{"rolling stop", (*world).gracefulStop},
-	{"pause", (*world).freeze},
+	{"pause", (*world).pauseProcess},
 	{"partition", (*world).partition},
 	{"one-way cut", (*world).oneWayCut},
 	{"held frames", (*world).holdFrames},
-	{"false alarm", (*world).falseAlarm},
+	{"false alarm", (*world).falsePeerDown},
 	{"wipe", (*world).wipeDisk},
 	{"wipe", (*world).wipeDisk},
 	{"old image", (*world).oldImage},
-	{"rot", (*world).rotDisk},
-	{"rot", (*world).rotDisk},
+	{"rot", (*world).corruptDisk},
+	{"rot", (*world).corruptDisk},
 	{"unreadable sectors", (*world).unreadableSectors},
 	{"unreadable sectors", (*world).unreadableSectors},
 	{"corrupt memory", (*world).corruptMemory},
 	{"corrupt memory", (*world).corruptMemory},
-	{"lying donor", (*world).lie},
-	{"moving target", (*world).movingTarget},
+	{"lying donor", (*world).corruptDonor},
+	{"moving target", (*world).overtakenRebuild},
 	{"twin", (*world).twinSlot},
 	{"slow disk", (*world).slowDisk},
 	{"hung disk", (*world).hungDisk},
@@ -48,38 +48,38 @@ var faults = append(crashes, []*fault{
 	{"clock jump", (*world).clockJump},
 	{"wrong clocks", (*world).wrongClocks},
 	{"all clocks jump", (*world).allClocksJump},
-	{"operator", (*world).meddle},
+	{"operator", (*world).operatorAction},
 	{"resent settings", (*world).resendSettings},
-	{"ambush", (*world).ambushPhase},
-	{"ambush", (*world).ambushPhase},
-	{"amnesia", (*world).amnesiaTrap},
-	{"rip van winkle", (*world).sleeper},
+	{"ambush", (*world).faultInTransition},
+	{"ambush", (*world).faultInTransition},
+	{"amnesia", (*world).forgetfulQuorum},
+	{"rip van winkle", (*world).stalePrimary},
 	{"stale roll call", (*world).staleRollCall},
-	{"half vacancy", (*world).halfVacancy},
+	{"half vacancy", (*world).partialVacancy},
 	{"forgotten vote", (*world).forgottenVote},
-	{"duel", (*world).duel},
+	{"duel", (*world).competingPrimaries},
 	{"replayed messages", (*world).replayMessages},
-	{"unseated unawares", (*world).unseatUnawares},
+	{"unseated unawares", (*world).unseatUnnoticed},
 	{"downgrade", (*world).downgrade},
 }...)
 
-// storm strikes until it is stopped.
-func (w *world) storm(t *task) {
+// injectFaults strikes until it is stopped.
+func (w *world) injectFaults(t *task) {
 	for {
-		t.sleep(w.around(w.plan.faultGap))
+		t.sleep(w.exponential(w.plan.faultGap))
 		if m := pick(w.rand, w.machines...); w.chance(0.5) {
 			m.images = append(m.images, w.image(m))
 		}
-		w.strike(pick(w.rand, w.plan.faults...), w.victim())
+		w.inject(pick(w.rand, w.plan.faults...), w.pickTarget())
 	}
 }
 
-func (w *world) strike(f *fault, m *machine) {
+func (w *world) inject(f *fault, m *machine) {
 	w.spawn(func(t *task) { f.run(w, t, m) })
 }
 
-// victim favours the primary, and whoever is recovering.
-func (w *world) victim() *machine {
+// pickTarget favours the primary, and whoever is recovering.
+func (w *world) pickTarget() *machine {
 	if p := w.primary(); p != nil && w.chance(0.3) {
 		return w.machines[p.slot]
 	}
@@ -90,9 +90,9 @@ func (w *world) victim() *machine {
 	return m
 }
 
-// aWhile is how long a fault lasts: less than any timeout, about one, or many.
-func (w *world) aWhile() time.Duration {
-	return w.span(pick(w.rand, election/4, 2*election, 2*election, 8*election))
+// faultDuration is how long a fault lasts: less than any timeout, about one, or many.
+func (w *world) faultDuration() time.Duration {
+	return w.upTo(pick(w.rand, election/4, 2*election, 2*election, 8*election))
 }
 
 // some draws this many slots from a set, or all of it.
@@ -105,10 +105,10 @@ func (w *world) some(count int, from slotSet) (chosen slotSet) {
 	return chosen
 }
 
-// revive starts a slot's process after a while, and now and then kills it again
+// restartLater starts a slot's process after a while, and now and then kills it again
 // while it opens its disk.
-func (w *world) revive(t *task, slot vsr.Slot) {
-	t.sleep(w.aWhile())
+func (w *world) restartLater(t *task, slot vsr.Slot) {
+	t.sleep(w.faultDuration())
 	if w.chance(0.15) {
 		w.start(w.machines[slot], 1+w.rand.IntN(40))
 	} else {
@@ -118,12 +118,12 @@ func (w *world) revive(t *task, slot vsr.Slot) {
 
 func (w *world) crash(t *task, m *machine) {
 	w.kill(m, pick(w.rand, killed, powerLost))
-	w.revive(t, m.slot)
+	w.restartLater(t, m.slot)
 }
 
 func (w *world) crashInJob(_ *task, m *machine) {
 	if p := m.process; p != nil {
-		p.doom(w.rand.IntN(pick(w.rand, 4, 40)), pick(w.rand, killed, powerLost, powerLost))
+		p.crashAfter(w.rand.IntN(pick(w.rand, 4, 40)), pick(w.rand, killed, powerLost, powerLost))
 	}
 }
 
@@ -133,16 +133,16 @@ func (w *world) powerCut(t *task, _ *machine) {
 	struck := w.some(w.plan.slots-pick(w.rand, 0, 0, w.plan.slots/2), w.everyone())
 	for slot := range struck.each {
 		if p := w.machines[slot].process; p != nil && w.chance(0.7) {
-			p.doom(w.rand.IntN(3), powerLost)
+			p.crashAfter(w.rand.IntN(3), powerLost)
 		}
 	}
-	t.sleep(w.span(2 * tick))
+	t.sleep(w.upTo(2 * tick))
 	for slot := range struck.each {
 		w.kill(w.machines[slot], powerLost)
 		if w.chance(0.1) {
 			w.forgetSomehow(w.machines[slot])
 		}
-		w.spawn(func(t *task) { w.revive(t, slot) })
+		w.spawn(func(t *task) { w.restartLater(t, slot) })
 	}
 }
 
@@ -158,33 +158,33 @@ func (w *world) gracefulStop(t *task, m *machine) {
 		w.probes["sim: orderly stop"]++
 	}
 	if t.await(election, func() bool { return p.dead || p.atRest() }) && !p.dead {
-		if err := p.replica.Close(); err != nil && !p.blown() {
+		if err := p.replica.Close(); err != nil && !p.crashed() {
 			violate(soundness, "%v failed to close: %v", p, err)
 		}
 		w.checkAnswers()
 	}
 	if !p.dead {
 		w.kill(m, killed)
-		w.revive(t, m.slot)
+		w.restartLater(t, m.slot)
 	}
 }
 
-func (w *world) freeze(t *task, m *machine) {
+func (w *world) pauseProcess(t *task, m *machine) {
 	if p := m.process; p != nil {
 		resume := p.pause()
 		if w.chance(0.3) {
 			p.stopClock() // as when a virtual machine is suspended
 		}
-		t.sleep(w.aWhile())
+		t.sleep(w.faultDuration())
 		p.startClock()
 		resume()
 	}
 }
 
 func (w *world) partition(t *task, m *machine) {
-	mend := w.isolate(only(m.slot) | w.some(w.rand.IntN(w.plan.slots/2+1), w.everyone()))
-	t.sleep(w.aWhile() + w.aWhile())
-	mend()
+	reconnect := w.isolate(only(m.slot) | w.some(w.rand.IntN(w.plan.slots/2+1), w.everyone()))
+	t.sleep(w.faultDuration() + w.faultDuration())
+	reconnect()
 }
 
 func (w *world) oneWayCut(t *task, m *machine) {
@@ -192,9 +192,9 @@ func (w *world) oneWayCut(t *task, m *machine) {
 	if w.chance(0.5) {
 		from, to = to, from
 	}
-	mend := w.cut(from, to)
-	t.sleep(w.aWhile() + w.aWhile())
-	mend()
+	reconnect := w.cut(from, to)
+	t.sleep(w.faultDuration() + w.faultDuration())
+	reconnect()
 }
 
 // holdFrames delays what a machine sends, often until after its disk has gone.
@@ -202,18 +202,18 @@ func (w *world) holdFrames(t *task, m *machine) {
 	to := w.some(1+w.rand.IntN(w.plan.slots), w.everyone())
 	w.note("frames from %d to %v are held", m.slot, to)
 	held := w.intercept(func(p *packet) bool { return p.from.machine == m && to.has(p.to) })
-	t.sleep(w.aWhile())
-	w.lift(held)
+	t.sleep(w.faultDuration())
+	w.removeRule(held)
 	if w.chance(0.5) && w.forgetSomehow(m) {
 		w.reseat(t, m.slot)
 	}
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	w.note("frames from %d to %v are released", m.slot, to)
 	w.release(held, nil)
 }
 
-// falseAlarm closes the connections to a process that is alive and well, and opens new ones.
-func (w *world) falseAlarm(_ *task, m *machine) {
+// falsePeerDown closes the connections to a process that is alive and well, and opens new ones.
+func (w *world) falsePeerDown(_ *task, m *machine) {
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots), w.everyone()&^only(m.slot)).each {
 		if p := w.machines[slot].process; p != nil {
 			p.input(func() { p.replica.PeerDown(m.slot) })
@@ -225,16 +225,16 @@ func (w *world) falseAlarm(_ *task, m *machine) {
 func (w *world) wipeDisk(t *task, m *machine) {
 	if w.mayForget(m.slot) {
 		w.wipe(m)
-		w.revive(t, m.slot)
+		w.restartLater(t, m.slot)
 	}
 }
 
 func (w *world) oldImage(t *task, m *machine) {
 	m.images = append(m.images, w.image(m))
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	if w.mayForget(m.slot) && m == w.machines[m.slot] {
 		w.restore(m, pick(w.rand, m.images...))
-		w.revive(t, m.slot)
+		w.restartLater(t, m.slot)
 	}
 }
 
@@ -257,25 +257,25 @@ func (w *world) reseat(t *task, slot vsr.Slot) bool {
 	return t.await(10*election, func() bool { return w.seated(slot) })
 }
 
-func (w *world) rotDisk(t *task, m *machine) {
+func (w *world) corruptDisk(t *task, m *machine) {
 	if !w.mayForget(m.slot) {
 		return
 	}
 	for range pick(w.rand, 1, 1, 2, 6) {
-		w.rot(m, pick(w.rand, "", "", "wal/", "blobs/", "index/"))
+		w.corruptSector(m, pick(w.rand, "", "", "wal/", "blobs/", "index/"))
 	}
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	if w.chance(0.5) {
 		w.crash(t, m)
 	}
 }
 
-func (w *world) lie(t *task, m *machine) {
+func (w *world) corruptDonor(t *task, m *machine) {
 	w.note("machine %d corrupts what it lends", m.slot)
-	m.lying = true
-	w.strike(&fault{run: (*world).wipeDisk}, w.victim())
-	t.sleep(3*election + w.aWhile())
-	m.lying = false
+	m.corruptsBulk = true
+	w.inject(&fault{run: (*world).wipeDisk}, w.pickTarget())
+	t.sleep(3*election + w.faultDuration())
+	m.corruptsBulk = false
 }
 
 func (w *world) twinSlot(t *task, m *machine) {
@@ -292,13 +292,13 @@ func (w *world) twinSlot(t *task, m *machine) {
 		resume = p.pause()
 	}
 	w.twin(m.slot, d, w.some(w.plan.slots-w.rand.IntN(w.plan.slots), w.everyone()))
-	t.await(w.aWhile()+4*election, func() bool { p := w.twins[m.slot].process; return p != nil && p.state.Voter })
+	t.await(w.faultDuration()+4*election, func() bool { p := w.twins[m.slot].process; return p != nil && p.state.Voter })
 	resume()
 	for range 3 {
 		for from := range w.everyone().each {
 			w.net.links[from][m.slot].toTwin = w.chance(0.5)
 		}
-		t.sleep(w.aWhile())
+		t.sleep(w.faultDuration())
 	}
 	w.untwin(m.slot, w.chance(0.5))
 }
@@ -319,7 +319,7 @@ func (w *world) slowDisk(t *task, m *machine) {
 	for _, lane := range lanes {
 		m.slowness[lane] = pick(w.rand, tick, election/2)
 	}
-	t.sleep(2 * w.aWhile())
+	t.sleep(2 * w.faultDuration())
 	clear(m.slowness[:])
 }
 
@@ -333,7 +333,7 @@ func (w *world) hungDisk(t *task, m *machine) {
 	for _, lane := range lanes {
 		frees = append(frees, p.hang(lane))
 	}
-	t.sleep(w.aWhile() + w.aWhile())
+	t.sleep(w.faultDuration() + w.faultDuration())
 	w.note("disk %d works again", m.slot)
 	for _, free := range frees {
 		free()
@@ -344,16 +344,16 @@ func (w *world) fullDisk(t *task, m *machine) {
 	w.note("disk %d is nearly full", m.slot)
 	w.everFinite = true
 	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + 1 + w.rand.Int64N(8<<10))
-	m.cramped = true
+	m.diskFull = true
 	if m.process != nil {
-		m.process.cramped = true
+		m.process.diskWasFull = true
 	}
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	m.disk.fs.SetCapacity(0)
 }
 
-// meddle does what an operator may do to a running cluster, wisely or not.
-func (w *world) meddle(_ *task, m *machine) {
+// operatorAction does what an operator may do to a running cluster, wisely or not.
+func (w *world) operatorAction(_ *task, m *machine) {
 	p := m.process
 	if p == nil {
 		return

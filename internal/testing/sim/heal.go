@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// patience is how long a healed cluster gets for each thing that it must do.
-const patience = 100 * election
+// livenessTimeout is how long a healed cluster gets for each thing that it must do.
+const livenessTimeout = 100 * election
 
 // found sends init to a process.
 func (w *world) found(p *process) *request {
@@ -42,7 +42,7 @@ func (w *world) founder(t *task) {
 	for !w.founded() {
 		if p := w.machines[slot].process; p != nil {
 			r := w.found(p)
-			t.await(patience, func() bool { return r.ended })
+			t.await(livenessTimeout, func() bool { return r.ended })
 			if wrong, ok := errors.AsType[*replica.WrongFounderError](r.err); ok {
 				w.probes["sim: init is sent to another replica"]++
 				slot = wrong.Slot
@@ -51,7 +51,7 @@ func (w *world) founder(t *task) {
 			}
 		}
 		slot = pick(w.rand, w.machines...).slot
-		t.sleep(tick + w.span(election))
+		t.sleep(tick + w.upTo(election))
 	}
 }
 
@@ -60,11 +60,11 @@ func (w *world) founded() bool {
 	return len(log) > 0 && log[len(log)-1].Commit > 0
 }
 
-// calmDown ends the storm, and the faults of the network at large.
-func (w *world) calmDown() {
+// endClusterFaults ends the storm, and the faults of the network at large.
+func (w *world) endClusterFaults() {
 	w.stopTasks()
-	w.calm, w.ambushes = true, nil
-	w.mendAll()
+	w.faultsEnded, w.triggers = true, nil
+	w.reconnectAll()
 	for _, r := range w.net.rules {
 		w.release(r, nil)
 	}
@@ -74,15 +74,15 @@ func (w *world) calmDown() {
 	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {
 		w.plan.jobTime[lane] = min(w.plan.jobTime[lane], tick/20)
 	}
-	w.net.loss, w.net.duplicate, w.net.straggle, w.net.bulkRate = 0, 0, 0, 0
+	w.net.loss, w.net.duplicate, w.net.longDelay, w.net.bulkRate = 0, 0, 0, 0
 }
 
-// cure ends the faults of one machine, and leaves it running.
-func (w *world) cure(m *machine) {
+// endMachineFaults ends the faults of one machine, and leaves it running.
+func (w *world) endMachineFaults(m *machine) {
 	m.disk.fs.SetCapacity(0)
-	m.cramped, m.lying, m.slowness = false, false, [work.Lanes]time.Duration{}
-	if p := m.process; p != nil && (p.fuse > 0 || p.stopping) {
-		w.kill(m, p.ending)
+	m.diskFull, m.corruptsBulk, m.slowness = false, false, [work.Lanes]time.Duration{}
+	if p := m.process; p != nil && (p.crashAtCall > 0 || p.stopping) {
+		w.kill(m, p.crashKind)
 	} else if p != nil {
 		p.startClock()
 		for lane := range work.Lanes {
@@ -99,20 +99,20 @@ func (w *world) cure(m *machine) {
 // heal ends every fault. It repairs nothing: what was lost stays lost.
 func (w *world) heal() {
 	w.note("all faults end")
-	w.calmDown()
+	w.endClusterFaults()
 	for slot := range w.everyone().each {
 		w.untwin(slot, w.chance(0.5))
-		w.cure(w.machines[slot])
+		w.endMachineFaults(w.machines[slot])
 	}
 }
 
-// demandFromQuorum heals only a bare quorum of voters, if there is one, and cuts
+// requireQuorumProgress heals only a bare quorum of voters, if there is one, and cuts
 // the rest off. Healing everything would let a roll call hide an election that
 // can never be won.
-func (w *world) demandFromQuorum() {
+func (w *world) requireQuorumProgress() {
 	var voters slotSet
 	for slot, m := range w.machines {
-		if p := m.process; w.seated(m.slot) && w.twins[slot] == nil && p.fuse == 0 && !p.stopping && !m.disk.everRotten {
+		if p := m.process; w.seated(m.slot) && w.twins[slot] == nil && p.crashAtCall == 0 && !p.stopping && !m.disk.everDamaged {
 			voters |= only(m.slot)
 		}
 	}
@@ -133,23 +133,23 @@ func (w *world) demandFromQuorum() {
 		return
 	}
 	w.note("faults end for %v only", core)
-	w.calmDown()
+	w.endClusterFaults()
 	w.isolate(core)
 	for slot := range core.each {
-		w.cure(w.machines[slot])
+		w.endMachineFaults(w.machines[slot])
 	}
 	for slot := range core.each {
-		answered := w.persist(slot, w.writing(w.newAccount()))
-		w.demand("a quorum of voters takes writes", func() bool { return broken() || answered() })
+		answered := w.retryUntilAnswered(slot, w.writing(w.newAccount()))
+		w.require("a quorum of voters takes writes", func() bool { return broken() || answered() })
 	}
 	if !broken() {
 		w.probes["sim: a bare quorum carries on"]++
 	}
 }
 
-// demandRestart cuts the power to a sound cluster, and rots some disks or puts old
+// requireRestart cuts the power to a sound cluster, and rots some disks or puts old
 // images back. The rest must take writes again although those can copy nothing.
-func (w *world) demandRestart() {
+func (w *world) requireRestart() {
 	// Rot may be lurking in logs, but in no more of them than the promise allows.
 	w.note("the power fails once more")
 	var stale slotSet
@@ -164,13 +164,13 @@ func (w *world) demandRestart() {
 			continue
 		}
 		for range 20 {
-			w.rot(m, "blobs/") // its log is current, so it may be the caller
+			w.corruptSector(m, "blobs/") // its log is current, so it may be the caller
 		}
 	}
 	w.heal()
 	w.intercept(func(p *packet) bool { return stale.has(p.to) && kindOf(p.message) == "Rebuild" })
 	for slot := range w.some(1, w.everyone()&^stale).each {
-		w.demand("the current disks take writes", w.persist(slot, w.writing(w.newAccount())))
+		w.require("the current disks take writes", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
 	for slot := range stale.each {
 		if p := w.machines[slot].process; p != nil && p.state.History && p.state.Behind {
@@ -179,11 +179,11 @@ func (w *world) demandRestart() {
 	}
 }
 
-// demand runs until something holds, and calls it a violation of P5 if it doesn't.
-func (w *world) demand(what string, holds func() bool) {
-	for deadline := w.now + patience; !holds(); w.runFor(tick) {
+// require runs until something holds, and calls it a violation of P5 if it doesn't.
+func (w *world) require(what string, holds func() bool) {
+	for deadline := w.now + livenessTimeout; !holds(); w.runFor(tick) {
 		if w.now >= deadline {
-			violate(liveness, "after %v without a fault it is still not so that %s\n  %s", patience, what, w.describeAll())
+			violate(liveness, "after %v without a fault it is still not so that %s\n  %s", livenessTimeout, what, w.describeAll())
 		}
 	}
 }
@@ -199,8 +199,8 @@ func (w *world) every(holds func(*process) bool) func() bool {
 	}
 }
 
-// persist returns a function that repeats a request until it has succeeded.
-func (w *world) persist(slot vsr.Slot, send func(*process) *request) (answered func() bool) {
+// retryUntilAnswered returns a function that repeats a request until it has succeeded.
+func (w *world) retryUntilAnswered(slot vsr.Slot, send func(*process) *request) (answered func() bool) {
 	var r *request
 	return func() bool {
 		if p := w.machines[slot].process; p != nil && (r == nil || r.ended && r.err != nil) {
@@ -214,14 +214,14 @@ func (w *world) writing(op *operation) func(*process) *request {
 	return func(p *process) *request { return w.write(p, op) }
 }
 
-// demandRecovery holds a healed cluster to P5, and then checks that every
+// requireRecovery holds a healed cluster to P5, and then checks that every
 // replica holds all that was ever acknowledged and has not expired.
-func (w *world) demandRecovery() {
-	w.demand("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
+func (w *world) requireRecovery() {
+	w.require("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 	w.stopTasks()
-	w.demandRepair()
+	w.requireMemoryRepair()
 	for slot := range w.everyone().each {
-		w.demand("every replica takes a write", w.persist(slot, w.writing(w.newAccount())))
+		w.require("every replica takes a write", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
 	var query replica.Query
 	for _, o := range w.clients.sent {
@@ -229,25 +229,25 @@ func (w *world) demandRecovery() {
 	}
 	query.Accounts = w.clients.accounts
 	for slot := range w.everyone().each {
-		w.demand("every replica answers for every id", w.persist(slot, func(p *process) *request { return w.read(p, query) }))
+		w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
 	}
-	w.demand("every request has had an answer", func() bool { return len(w.clients.waiting) == 0 })
-	w.demand("every replica has executed the whole log, and is sound", w.every(func(p *process) bool {
+	w.require("every request has had an answer", func() bool { return len(w.clients.waiting) == 0 })
+	w.require("every replica has executed the whole log, and is sound", w.every(func(p *process) bool {
 		state := p.replica.Store().State()
 		return w.seated(p.slot) && state.Applied.Index == w.oracle.committed.Index && state.Damaged == 0 && !state.FlushDue
 	}))
 	for _, m := range w.machines {
 		// A check of the disk, behind the replica's back, leaves rot to the scrubber.
-		w.demand("all rot is repaired", func() bool {
+		w.require("all rot is repaired", func() bool {
 			report, err := statemachine.Verify(m.disk.contents())
 			return err == nil && len(report.Problems) == 0
 		})
-		w.demand("every replica serves its whole history", func() bool { return m.process != nil && w.servesHistory(m.process) })
+		w.require("every replica serves its whole history", func() bool { return m.process != nil && w.servesHistory(m.process) })
 	}
 }
 
 func (w *world) servesHistory(p *process) bool {
-	for from := ledger.Position(1); from <= w.oracle.truth.position(); {
+	for from := ledger.Position(1); from <= w.oracle.reference.position(); {
 		next, err := w.tail(p, from, 1<<20)
 		if err != nil || next == from {
 			return false

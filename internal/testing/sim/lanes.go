@@ -22,8 +22,8 @@ type lane struct {
 	cancel func()     // ends the first job, if it is a coroutine
 }
 
-// dawdling is what a process knows of its coroutines.
-type dawdling struct {
+// coroutines is what a process knows of its coroutines.
+type coroutines struct {
 	yield  func(time.Duration) bool // the running one's, if any
 	lane   work.Lane
 	locked bool // one of them may hold the store's lock on writing
@@ -58,7 +58,7 @@ func (p *process) delay(which work.Lane) time.Duration {
 	if p.w.plan.steady {
 		return mean
 	}
-	return p.w.around(mean)
+	return p.w.exponential(mean)
 }
 
 func (p *process) work(which work.Lane) {
@@ -67,8 +67,8 @@ func (p *process) work(which work.Lane) {
 		l.idle = true
 	case p.wouldBlock(which):
 		p.later(tick/10, func() { p.work(which) })
-	case p.w.chance(p.w.plan.dawdling) && p.mayDawdle(which):
-		p.dawdle(which)
+	case p.w.chance(p.w.plan.interleaving) && p.mayInterleave(which):
+		p.runAsCoroutine(which)
 	default:
 		p.finish(which, l.jobs[0]())
 	}
@@ -78,10 +78,10 @@ func (p *process) work(which work.Lane) {
 // Only one thing runs here, so it would wait for ever: if the simulator hangs,
 // this is missing a case.
 func (p *process) wouldBlock(which work.Lane) bool {
-	return p.dawdling.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Prefetch].cancel != nil
+	return p.coroutines.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Prefetch].cancel != nil
 }
 
-func (p *process) mayDawdle(which work.Lane) bool {
+func (p *process) mayInterleave(which work.Lane) bool {
 	// The id index is opened under a lock too, before the first position.
 	return p.replica.Position() > 0 && (which != work.Prefetch || p.lanes[work.Apply].cancel == nil)
 }
@@ -95,13 +95,13 @@ func (p *process) takesLock(which work.Lane) bool {
 	return which == work.Flush || which == work.Receive
 }
 
-func (p *process) dawdle(which work.Lane) {
-	l, d, locks := &p.lanes[which], &p.dawdling, p.takesLock(which)
+func (p *process) runAsCoroutine(which work.Lane) {
+	l, d, locks := &p.lanes[which], &p.coroutines, p.takesLock(which)
 	var then func()
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		defer func() {
 			if cause := recover(); cause != nil {
-				panic(explain(cause))
+				panic(asViolation(cause))
 			}
 		}()
 		d.yield, d.lane = yield, which
@@ -122,17 +122,17 @@ func (p *process) dawdle(which work.Lane) {
 
 // diskCall comes before each call on a file or directory.
 func (p *process) diskCall(name string) {
-	d, w := &p.dawdling, p.w
+	d, w := &p.coroutines, p.w
 	yield, which := d.yield, d.lane
 	// The index waits for a run's readers before it deletes the run.
 	if yield == nil || p.dead || which != work.Compact && strings.HasPrefix(name, "index") || !w.chance(0.4) {
 		return
 	}
-	w.probes["sim: job dawdles at a disk call"]++
+	w.probes["sim: job yields at a disk call"]++
 	d.yield = nil
 	delay := p.delay(which)
-	if !w.calm && which != work.Log && w.chance(0.1) {
-		delay = w.span(election)
+	if !w.faultsEnded && which != work.Log && w.chance(0.1) {
+		delay = w.upTo(election)
 	}
 	if yield(delay) {
 		d.yield, d.lane = yield, which
@@ -140,13 +140,13 @@ func (p *process) diskCall(name string) {
 }
 
 func (p *process) finish(which work.Lane, then func()) {
-	if p.blown() {
+	if p.crashed() {
 		p.w.probes["sim: crash in the middle of a job"]++
-		p.w.fell(p, p.ending)
+		p.w.handleExit(p, p.crashKind)
 		return
 	}
 	p.w.checkStore(p)
-	if which == work.Apply && p.w.chance(p.w.plan.marking) {
+	if which == work.Apply && p.w.chance(p.w.plan.bookmarking) {
 		p.replica.Store().Bookmark()
 	}
 	// Continuations keep their order, yet the next job may run before this one's does.
@@ -169,7 +169,7 @@ func (p *process) atRest() bool {
 
 // abandonJobs lets a dead process's coroutines run out, on a disk that nobody has.
 func (p *process) abandonJobs() {
-	p.fs.FailAfter(0, errDoomed)
+	p.fs.FailAfter(0, errCrashing)
 	for i := range p.lanes {
 		if cancel := p.lanes[i].cancel; cancel != nil {
 			cancel()

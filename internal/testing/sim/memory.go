@@ -8,12 +8,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A corruption is what the simulator knows to be wrong with a process's memory.
+// A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
 // From the fault until it is found, the process may answer wrongly, and the oracle excuses that.
 // Nothing else is excused. No replica may commit a wrong checkpoint, no other replica's state may
 // go wrong, and the fault must be found before the process commits a later checkpoint.
-type corruption struct {
+type memoryCorruption struct {
 	undetected bool
 	// wrong says that the state may be wrong. That lasts a little longer, until it is rolled back.
 	wrong bool
@@ -21,11 +21,11 @@ type corruption struct {
 	// beyond it. It is zero if there is no such demand, as for a fault that was inherited.
 	after vsr.Index
 
-	// showsUnaided says that the fault must be found even if no checkpoint ever falls.
-	showsUnaided bool
+	// foundWithoutCheckpoint says that the fault must be found even if no checkpoint ever falls.
+	foundWithoutCheckpoint bool
 
-	led     bool          // the process has been primary, and may still have proposals to answer
-	foundAt time.Duration // when the last fault was found
+	wasPrimary bool          // the process has been primary, and may still have proposals to answer
+	foundAt    time.Duration // when the last fault was found
 }
 
 // corruptMemory changes one part of a replica's state, and often replaces a disk soon after, so
@@ -34,12 +34,12 @@ func (w *world) corruptMemory(t *task, m *machine) {
 	if m.process == nil || !w.corrupt(m.process, pick(w.rand, memfault.Targets...)) {
 		return
 	}
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	switch w.rand.IntN(4) {
 	case 0:
 		w.crash(t, m)
 	case 1:
-		w.wipeDisk(t, w.victim())
+		w.wipeDisk(t, w.pickTarget())
 	}
 }
 
@@ -55,19 +55,19 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	w.note("%v's memory is corrupted: %s", p, target)
 	w.probes["sim: memory is corrupted"]++
 	c.undetected, c.wrong, c.after = true, true, store.State().Applied.Index
-	c.showsUnaided = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
+	c.foundWithoutCheckpoint = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
 	if target == memfault.Record {
 		c.after = 0 // the bytes may be on the disk already, or be about to expire
 	}
-	p.disk.everCorrupted, w.everCorrupted = true, true
+	p.disk.memoryEverCorrupted, w.memoryEverCorrupted = true, true
 	return true
 }
 
 // inheritCorruption notes that a new process may have skipped to a bookmark of a wrong state.
 func (p *process) inheritCorruption() {
 	state := p.replica.Store().State()
-	if p.disk.everCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
-		p.corruption = corruption{undetected: true, wrong: true}
+	if p.disk.memoryEverCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
+		p.corruption = memoryCorruption{undetected: true, wrong: true}
 	}
 }
 
@@ -82,7 +82,7 @@ func (p *process) followCorruption(probe string) {
 			violate(order, "%v was outvoted, and its state is right", p)
 		}
 	case "dispute with no third replica ends in a repair":
-		if !w.everCorrupted {
+		if !w.memoryEverCorrupted {
 			violate(soundness, "%v is in a dispute, and no memory was ever corrupted", p)
 		}
 	case "store: rolled back", "store: installed a checkpoint":
@@ -103,8 +103,8 @@ func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 
 // noteCorruptPrimary remembers when a receipt may last have come from a wrong state.
 func (w *world) noteCorruptPrimary(p *process) {
-	p.corruption.led = p.corruption.led || p.state.Leading
-	if p.corruption.undetected && p.corruption.led {
+	p.corruption.wasPrimary = p.corruption.wasPrimary || p.state.Leading
+	if p.corruption.undetected && p.corruption.wasPrimary {
 		w.corruptPrimaryAt = w.now + 1
 	}
 }
@@ -120,32 +120,32 @@ func (r *request) excused() bool {
 
 // checkNotDiverged is called when a process has answered a read.
 func (w *world) checkNotDiverged(p *process) {
-	if w.everCorrupted && p.replica.Status().Diverged {
+	if w.memoryEverCorrupted && p.replica.Status().Diverged {
 		violate(order, "%v answered a read, and knows that its state is in doubt", p)
 	}
 }
 
-// demandRepair requires that every fault be found and repaired, even if no client writes.
-func (w *world) demandRepair() {
-	w.demand("every replica has found and repaired its corrupt memory", w.every(func(p *process) bool {
+// requireMemoryRepair requires that every fault be found and repaired, even if no client writes.
+func (w *world) requireMemoryRepair() {
+	w.require("every replica has found and repaired its corrupt memory", w.every(func(p *process) bool {
 		s := p.replica.Status()
-		return !s.Diverged && !s.Disputed && (!p.corruption.undetected || !p.corruption.showsUnaided)
+		return !s.Diverged && !s.Disputed && (!p.corruption.undetected || !p.corruption.foundWithoutCheckpoint)
 	}))
-	if !w.everCorrupted {
+	if !w.memoryEverCorrupted {
 		return
 	}
 	// The other faults show at the next checkpoint. After that, no answer is excused.
 	after := w.oracle.committed.Index
-	w.demand("a checkpoint is made", w.persist(0, func(p *process) *request {
+	w.require("a checkpoint is made", w.retryUntilAnswered(0, func(p *process) *request {
 		r, change := w.begin(p), w.newSettingsChange(func(*statemachine.Settings) {})
 		p.input(func() { p.replica.Configure(change.next, func(err error) { w.end(r, err, func() {}) }) })
 		return r
 	}))
-	w.demand("every replica has the right state at that checkpoint", w.every(func(p *process) bool {
+	w.require("every replica has the right state at that checkpoint", w.every(func(p *process) bool {
 		return p.checkpoint > after && !p.replica.Status().Diverged
 	}))
 	for p := range w.running {
-		p.corruption = corruption{}
+		p.corruption = memoryCorruption{}
 	}
 	w.corruptPrimaryAt = 0
 }

@@ -11,11 +11,11 @@ import (
 )
 
 // Weather is how the network treats every frame.
-type weather struct {
+type networkConditions struct {
 	latency, jitter time.Duration
 	ordered         bool    // frames on one link keep their order, as over TCP
 	loss, duplicate float64 // chances
-	straggle        float64 // the chance of a delay of up to many election timeouts
+	longDelay       float64 // the chance of a delay of up to many election timeouts
 	bulkRate        int64   // bytes a second on each link; 0 if unlimited
 }
 
@@ -23,7 +23,7 @@ type weather struct {
 // holds the slot's address when it arrives, so it can outlive both its sender
 // and the process that it was meant for.
 type network struct {
-	weather
+	networkConditions
 	links [vsr.MaxSlots][vsr.MaxSlots]link // by sender, then receiver
 	rules []*rule
 }
@@ -36,14 +36,14 @@ type link struct {
 }
 
 type packet struct {
-	from    *process
-	to      vsr.Slot
-	target  *process // set for a reply, which goes back the way that the frame came
-	frame   []byte
-	bulk    bool
-	apart   bool // it has a connection of its own, and keeps no order with the protocol's
-	sender  vsr.Sender
-	message any
+	from          *process
+	to            vsr.Slot
+	target        *process // set for a reply, which goes back the way that the frame came
+	frame         []byte
+	bulk          bool
+	ownConnection bool // it has a connection of its own, and keeps no order with the protocol's
+	sender        vsr.Sender
+	message       any
 }
 
 // A rule takes matching frames off the network. They are lost unless it releases them.
@@ -61,8 +61,8 @@ func (w *world) intercept(matches func(*packet) bool) *rule {
 	return r
 }
 
-// lift ends a rule. What it holds can still be released.
-func (w *world) lift(r *rule) {
+// removeRule ends a rule. What it holds can still be released.
+func (w *world) removeRule(r *rule) {
 	w.net.rules = slices.DeleteFunc(w.net.rules, func(other *rule) bool { return other == r })
 }
 
@@ -80,7 +80,7 @@ func (w *world) release(r *rule, matches func(*packet) bool) (count int) {
 
 // send puts a frame on the network.
 func (w *world) send(p *packet) {
-	if p.from.dead || p.from.blown() {
+	if p.from.dead || p.from.crashed() {
 		return
 	}
 	var err error
@@ -88,8 +88,8 @@ func (w *world) send(p *packet) {
 		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
 	}
 	w.digest.Write(p.frame)
-	w.overhear(p)
-	w.spring(p.from, p.message)
+	w.checkFrame(p)
+	w.fireTriggers(p.from, p.message)
 
 	net, link := &w.net, &w.net.links[p.from.slot][p.to]
 	if link.cuts > 0 || w.chance(net.loss) {
@@ -108,16 +108,16 @@ func (w *world) send(p *packet) {
 	w.traceFrame(p, "sent")
 	w.after(w.transit(link, p), func() { w.arrive(p) })
 	if w.chance(net.duplicate) {
-		w.after(w.transit(link, p)+w.span(election), func() { w.arrive(p) })
+		w.after(w.transit(link, p)+w.upTo(election), func() { w.arrive(p) })
 	}
 }
 
 func (w *world) transit(link *link, p *packet) time.Duration {
-	delay := w.net.latency + w.around(w.net.jitter)
+	delay := w.net.latency + w.exponential(w.net.jitter)
 	switch {
-	case w.chance(w.net.straggle):
-		delay += w.span(20 * election)
-	case w.net.ordered && !p.apart:
+	case w.chance(w.net.longDelay):
+		delay += w.upTo(20 * election)
+	case w.net.ordered && !p.ownConnection:
 		delay = max(delay, link.last-w.now)
 		if link.rate > 0 {
 			delay += time.Duration(len(p.frame)) * time.Second / time.Duration(link.rate)
@@ -127,8 +127,8 @@ func (w *world) transit(link *link, p *packet) time.Duration {
 	return delay
 }
 
-// A bulkLine is one process's connection for bulk data to one peer.
-type bulkLine struct {
+// A bulkConn is one process's connection for bulk data to one peer.
+type bulkConn struct {
 	queue [][]byte // the first frame is on its way out
 	pace  int64
 }
@@ -136,21 +136,21 @@ type bulkLine struct {
 // As in the real transport, the queue is bounded and the pace has a floor.
 const (
 	bulkFrames = 256
-	leastPace  = 8 << 10
+	minPace    = 8 << 10
 )
 
 // pumpBulk sends a line's first frame in the time that its size takes, and goes on.
 func (w *world) pumpBulk(p *process, to vsr.Slot) {
 	line, rate := &p.bulk[to], w.net.bulkRate
 	if line.pace > 0 && (rate == 0 || line.pace < rate) {
-		rate = max(line.pace, leastPace)
+		rate = max(line.pace, minPace)
 	}
 	var takes time.Duration
 	if rate > 0 {
 		takes = time.Duration(len(line.queue[0])) * time.Second / time.Duration(rate)
 	}
 	w.after(takes, func() {
-		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true, apart: true})
+		w.send(&packet{from: p, to: to, frame: line.queue[0], bulk: true, ownConnection: true})
 		line.queue = line.queue[1:]
 		if len(line.queue) > 0 && !p.dead {
 			w.pumpBulk(p, to)
@@ -206,7 +206,7 @@ func (s slotSet) String() string {
 func (w *world) everyone() slotSet { return 1<<w.plan.slots - 1 }
 
 // cut loses what one set of slots sends to another, until mend is called.
-func (w *world) cut(from, to slotSet) (mend func()) {
+func (w *world) cut(from, to slotSet) (reconnect func()) {
 	change := func(by int) {
 		for a := range from.each {
 			for b := range to.each {
@@ -223,13 +223,13 @@ func (w *world) cut(from, to slotSet) (mend func()) {
 }
 
 // isolate cuts a set of slots off from the rest, both ways.
-func (w *world) isolate(side slotSet) (mend func()) {
+func (w *world) isolate(side slotSet) (reconnect func()) {
 	out, in := w.cut(side, w.everyone()&^side), w.cut(w.everyone()&^side, side)
 	return func() { out(); in() }
 }
 
-// mendAll ends every cut.
-func (w *world) mendAll() {
+// reconnectAll ends every cut.
+func (w *world) reconnectAll() {
 	for from := range w.net.links {
 		for to := range w.net.links[from] {
 			w.net.links[from][to].cuts = 0

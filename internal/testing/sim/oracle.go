@@ -26,8 +26,8 @@ type oracle struct {
 	acks      map[ballot]vsr.Index
 	calls     map[vsr.Incarnation]roll // by caller
 
-	truth *truth
-	times timeOracle
+	reference *reference
+	times     timeOracle
 	// Checks draw from a source of their own, so that adding one changes no run.
 	rand *rand.Rand
 }
@@ -54,13 +54,13 @@ func newOracle(p plan) oracle {
 	return oracle{
 		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{}, calls: map[vsr.Incarnation]roll{},
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
-		times: timeOracle{births: map[entryID]birth{}},
-		truth: newTruth(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.storm))),
+		times:     timeOracle{appended: map[entryID]appendTime{}},
+		reference: newReference(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
 	}
 }
 
-// overhear checks a frame as it is sent.
-func (w *world) overhear(packet *packet) {
+// checkFrame checks a frame as it is sent.
+func (w *world) checkFrame(packet *packet) {
 	o, p, from := &w.oracle, packet.from, packet.sender
 	if from.Voter && o.seats[from.Incarnation] == 0 {
 		w.observe(p) // it may have committed its own seat in this very step
@@ -121,7 +121,7 @@ func seatsNonVoters(e *vsr.Entry) bool {
 // process has just vouched for.
 func (w *world) checkDurable(p *process, what string, view vsr.View, through vsr.Point, history bool) {
 	p.disk.promised = max(p.disk.promised, view)
-	if p.disk.everRotten {
+	if p.disk.everDamaged {
 		return
 	}
 	w.probes["sim: promise checked against the disk"]++
@@ -144,7 +144,7 @@ func (w *world) checkStart(p *process) {
 	if state.Voter {
 		violate(noEarlyVote, "%v starts with a vote", p)
 	}
-	if state.View < p.disk.promised && !p.disk.everRotten {
+	if state.View < p.disk.promised && !p.disk.everDamaged {
 		violate(durability, "%v starts in view %d, and its disk had promised view %d", p, state.View, p.disk.promised)
 	}
 }
@@ -154,7 +154,7 @@ func (w *world) observe(p *process) {
 	w.countService(p)
 	if before, now := p.state, p.replica.Protocol().State(); now != before {
 		p.state = now
-		w.noteBirths(p, before)
+		w.noteAppends(p, before)
 		w.traceChange(p, before, now)
 		if now.Incarnation != before.Incarnation {
 			w.incarnations++
@@ -171,7 +171,7 @@ func (w *world) observe(p *process) {
 		}
 		if now.Voter && (!before.Voter || now.Incarnation != before.Incarnation) {
 			w.checkSeat(p)
-			w.remember(p)
+			w.clearAmnesia(p)
 			p.voted = true
 		}
 	}
@@ -325,7 +325,7 @@ func (w *world) checkSeat(p *process) {
 
 // checkStore compares what a process has executed with what it should have.
 func (w *world) checkStore(p *process) {
-	state, truth := p.replica.Store().State(), w.oracle.truth
+	state, truth := p.replica.Store().State(), w.oracle.reference
 	if index := state.Applied.Index; index != p.applied {
 		p.applied = index
 		if index > w.oracle.committed.Index {
@@ -346,7 +346,7 @@ func (w *world) checkStore(p *process) {
 		}
 		w.checkDetection(p, index)
 		// A segment's name comes from memory, and says nothing of the bytes that a draft inherited.
-		if !p.disk.everRotten && (p.drafting || w.oracle.rand.Float64() < 3*w.plan.auditing) {
+		if !p.disk.everDamaged && (p.drafting || w.oracle.rand.Float64() < 3*w.plan.auditing) {
 			w.checkCheckpoint(p, state.Checkpoint)
 		}
 	}
@@ -360,7 +360,7 @@ func (w *world) checkCheckpoint(p *process, c storage.Checkpoint) {
 	// A copy of a later checkpoint deletes the segments that it expires, and they
 	// stay deleted if the copy is given up.
 	for _, segment := range report.Segments {
-		if p.disk.copied && segment.End() <= w.oracle.truth.oldest() {
+		if p.disk.copied && segment.End() <= w.oracle.reference.oldest() {
 			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == segment.Ref.Path()+" is missing" })
 		}
 	}

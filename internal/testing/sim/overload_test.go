@@ -403,9 +403,9 @@ func TestALightLoadDoesNotEarnSlowExecutionALongPipeline(t *testing.T) {
 	for _, m := range c.machines {
 		m.process.hang(work.Apply)
 	}
-	before := c.oracle.truth.position()
+	before := c.oracle.reference.position()
 	c.offer(50*crushCapacity, 100*time.Millisecond)
-	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 1<<20 {
+	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 1<<20 {
 		t.Errorf("it committed %d bytes beyond execution", ahead)
 	}
 }
@@ -416,10 +416,10 @@ func TestThePipelineOfACrawlingClusterHoldsLessThanAnEntry(t *testing.T) {
 	for _, m := range c.machines {
 		m.process.hang(work.Apply)
 	}
-	before := c.oracle.truth.position()
+	before := c.oracle.reference.position()
 	c.offer(5, 3*time.Second)
 	c.offer(crushCapacity, time.Second)
-	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 64<<10 {
+	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 64<<10 {
 		t.Errorf("it committed %d bytes beyond execution", ahead)
 	}
 }
@@ -431,14 +431,14 @@ func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 		clear(c.net.links[from][:])
 		m.process.hang(work.Apply)
 	}
-	before := c.oracle.truth.position()
+	before := c.oracle.reference.position()
 	c.offer(50*crushCapacity, 100*time.Millisecond)
 	c.offer(0, 2*time.Second)
 	for _, m := range c.machines {
 		m.process.unhang(work.Apply)
 	}
 	c.offer(0, 2*time.Second)
-	if ahead := int(c.oracle.truth.position()-before) * crushOpBytes; ahead > 1<<20 {
+	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 1<<20 {
 		t.Errorf("it committed %d bytes for callers who had given up", ahead)
 	}
 	if g := c.offer(crushCapacity/2, time.Second); g.lost() > 0 {

@@ -24,13 +24,13 @@ type plan struct {
 	replica  replica.Config
 	settings statemachine.Settings
 
-	weather  weather
-	jobTime  [work.Lanes]time.Duration // the mean
-	steady   bool                      // every job takes exactly that
-	batching float64                   // the chance that an input has no Flush of its own
-	dawdling float64                   // the share of jobs that let others run at their disk calls
-	marking  float64                   // the chance of a bookmark after an execution, which is seldom slow enough here to earn one
-	auditing float64                   // the share of acknowledgements that are checked against the disk
+	network      networkConditions
+	jobTime      [work.Lanes]time.Duration // the mean
+	steady       bool                      // every job takes exactly that
+	batching     float64                   // the chance that an input has no Flush of its own
+	interleaving float64                   // the share of jobs that let others run at their disk calls
+	bookmarking  float64                   // the chance of a bookmark after an execution, which is seldom slow enough here to earn one
+	auditing     float64                   // the share of acknowledgements that are checked against the disk
 
 	requestGap time.Duration // the mean
 	batch      int           // the most operations in a request
@@ -38,17 +38,17 @@ type plan struct {
 	timedIDs   float64
 	memoBytes  int // the most that is added to each transfer's
 
-	storm      time.Duration // how long the faults last
-	faultGap   time.Duration // the mean
-	faults     []*fault      // some more than once
-	roughBirth bool          // the faults begin before the founding
+	faultPhase           time.Duration // how long the faults last
+	faultGap             time.Duration // the mean
+	faults               []*fault      // some more than once
+	faultsDuringFounding bool          // the faults begin before the founding
 }
 
 // steadyPlan has no faults and no chance, and retains everything.
 func steadyPlan(slots int) plan {
 	p := plan{
 		slots: slots, steady: true, auditing: 1, batch: 1,
-		weather:  weather{latency: time.Millisecond / 2, ordered: true},
+		network:  networkConditions{latency: time.Millisecond / 2, ordered: true},
 		settings: statemachine.Settings{SegmentBytes: 512, CheckpointBytes: 16 << 10, ChunkBytes: 256},
 		replica: replica.Config{
 			Cluster: "sim", Sites: make([]string, slots),
@@ -71,11 +71,11 @@ func steadyPlan(slots int) plan {
 func drawPlan(r *rand.Rand) plan {
 	p := steadyPlan(pick(r, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7))
 	p.steady, p.batching, p.auditing = false, pick(r, 0, 0.2, 0.7), 0.01
-	p.dawdling, p.marking = pick(r, 0, 0.05, 0.4), pick(r, 0.02, 0.2, 0.5)
+	p.interleaving, p.bookmarking = pick(r, 0, 0.05, 0.4), pick(r, 0.02, 0.2, 0.5)
 	p.drawSizes(r)
-	p.weather = weather{
+	p.network = networkConditions{
 		latency: pick(r, tick/50, tick/10, tick/2), jitter: pick(r, tick/100, tick/10, tick/2), ordered: r.IntN(2) == 0,
-		loss: pick(r, 0, 0, 0.002, 0.02, 0.1), duplicate: pick(r, 0, 0, 0.01, 0.1), straggle: pick(r, 0, 0, 0.002, 0.02),
+		loss: pick(r, 0, 0, 0.002, 0.02, 0.1), duplicate: pick(r, 0, 0, 0.01, 0.1), longDelay: pick(r, 0, 0, 0.002, 0.02),
 		bulkRate: pick[int64](r, 0, 64<<10, 16<<10),
 	}
 	for lane := range p.jobTime {
@@ -84,8 +84,8 @@ func drawPlan(r *rand.Rand) plan {
 	p.requestGap, p.batch = pick(r, tick, 2*tick, 3*tick, 10*tick), pick(r, 1, 4, 8)
 	p.opening, p.timedIDs = pick(r, 0.03, 0.1, 0.4), pick(r, 0, 0.5, 1)
 
-	p.storm, p.faultGap = pick(r, 10*election, 20*election, 35*election), pick(r, election/2, 2*election, 4*election)
-	p.roughBirth = r.IntN(6) == 0
+	p.faultPhase, p.faultGap = pick(r, 10*election, 20*election, 35*election), pick(r, election/2, 2*election, 4*election)
+	p.faultsDuringFounding = r.IntN(6) == 0
 	for range pick(r, 2, 3, 5, 8, 20) {
 		p.faults = append(p.faults, pick(r, faults...))
 	}
@@ -118,7 +118,7 @@ func (p *plan) drawSizes(r *rand.Rand) {
 // half written, and their successors take it up.
 func (p *plan) makeRoomForDrafts(r *rand.Rand) {
 	p.settings = statemachine.Settings{SegmentBytes: 24 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 512, RetainBytes: pick[int64](r, 0, 32<<10)}
-	p.memoBytes, p.requestGap, p.batch, p.weather.bulkRate = 800, tick, 8, 0
+	p.memoBytes, p.requestGap, p.batch, p.network.bulkRate = 800, tick, 8, 0
 	p.faults, p.faultGap = append(p.faults[:2], crashes...), min(p.faultGap, 2*election)
 }
 
@@ -141,5 +141,5 @@ func (p *plan) String() string {
 		names = append(names, f.name)
 	}
 	return fmt.Sprintf("%d replicas, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v",
-		p.slots, p.storm, p.faultGap, strings.Join(names, ", "), p.weather, p.replica.Protocol, p.settings)
+		p.slots, p.faultPhase, p.faultGap, strings.Join(names, ", "), p.network, p.replica.Protocol, p.settings)
 }

@@ -24,10 +24,10 @@ type machine struct {
 	images  []*disk  // as a careless operator might have saved them
 	process *process // nil while it is down
 
-	lying    bool // it corrupts bulk data that it sends
-	wall     wallClock
-	slowness [work.Lanes]time.Duration
-	cramped  bool // its disk has a capacity
+	corruptsBulk bool // it corrupts bulk data that it sends
+	wall         wallClock
+	slowness     [work.Lanes]time.Duration
+	diskFull     bool // its disk has a capacity
 }
 
 // A process is a real replica, and the [replica.Env] that it runs in.
@@ -41,42 +41,42 @@ type process struct {
 
 	settingsAtStart uint64 // the version that was committed when it started
 
-	rivalled bool // its slot has had a second live process
-	dead     bool
-	stopping bool     // it has been asked to
-	cramped  bool     // its disk has been full
-	drafting bool     // it has taken up a half-written segment
-	paused   int      // how many faults have it paused
-	backlog  []func() // what arrived meanwhile
-	dirty    bool     // it has had input since its last Flush
+	hadTwin     bool // its slot has had a second live process
+	dead        bool
+	stopping    bool     // it has been asked to
+	diskWasFull bool     // its disk has been full
+	drafting    bool     // it has taken up a half-written segment
+	paused      int      // how many faults have it paused
+	backlog     []func() // what arrived meanwhile
+	dirty       bool     // it has had input since its last Flush
 
 	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
 	offset, stoppedAt time.Duration
 	resumedAt         time.Duration // when its last pause ended
 
-	lanes    [work.Lanes]lane
-	bulk     [vsr.MaxSlots]bulkLine
-	dawdling dawdling
-	// fuse is the disk call after which it dies, and ending says how. See doom.
-	fuse   int
-	ending ending
+	lanes      [work.Lanes]lane
+	bulk       [vsr.MaxSlots]bulkConn
+	coroutines coroutines
+	// crashAtCall is the disk call after which it dies, and ending says how. See doom.
+	crashAtCall int
+	crashKind   crashKind
 
-	corruption corruption
+	corruption memoryCorruption
 
 	observed
 }
 
-// An ending is a way for a process to die.
-type ending uint8
+// An crashKind is a way for a process to die.
+type crashKind uint8
 
 const (
-	killed    ending = iota // what it wrote and didn't sync is still in the page cache
-	powerLost               // and here it is lost, kept or torn
+	killed    crashKind = iota // what it wrote and didn't sync is still in the page cache
+	powerLost                  // and here it is lost, kept or torn
 )
 
-func (e ending) String() string { return [...]string{"is killed", "loses power"}[e] }
+func (e crashKind) String() string { return [...]string{"is killed", "loses power"}[e] }
 
-var errDoomed = errors.New("the process is about to die")
+var errCrashing = errors.New("the process is about to die")
 
 func (p *process) String() string {
 	if p.machine != p.w.machines[p.slot] {
@@ -95,18 +95,18 @@ func (w *world) start(m *machine, fuse int) {
 	w.mount(m)
 	p := &process{
 		w: w, machine: m, slot: m.slot, disk: m.disk, fs: m.disk.fs,
-		cramped: m.cramped, offset: pick(w.rand, -w.now, 0, w.span(time.Hour)),
+		diskWasFull: m.diskFull, offset: pick(w.rand, -w.now, 0, w.upTo(time.Hour)),
 	}
 	p.settingsAtStart = w.committedSettings().Version
 	m.process = p
 	for other := range w.running {
 		if other.slot == p.slot && other != p {
-			p.rivalled, other.rivalled = true, true
+			p.hadTwin, other.hadTwin = true, true
 		}
 	}
 	w.note("%v starts", p)
 	if fuse > 0 {
-		p.doom(fuse, pick(w.rand, killed, powerLost))
+		p.crashAfter(fuse, pick(w.rand, killed, powerLost))
 	}
 	config := w.plan.replica
 	config.Slot, config.FS, config.Probe = m.slot, watchedFS{p.fs, p}, p.probe
@@ -114,20 +114,20 @@ func (w *world) start(m *machine, fuse int) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	opened, err := replica.Open(config, p)
 	switch {
-	case p.blown():
+	case p.crashed():
 		w.probes["sim: crash while starting"]++
-		w.fell(p, p.ending)
+		w.handleExit(p, p.crashKind)
 	case err != nil:
 		w.stopped(p, err)
 	default:
 		p.replica = opened
-		p.disk.rots = slices.DeleteFunc(slices.Clone(p.disk.rots), rot.inLog)
+		p.disk.damage = slices.DeleteFunc(slices.Clone(p.disk.damage), damagedFile.inLog)
 		p.inheritCorruption()
 		w.checkStart(p)
 		w.observe(p)
 		w.checkStore(p)
 		p.flush()
-		w.after(w.span(tick), p.tick)
+		w.after(w.upTo(tick), p.tick)
 	}
 }
 
@@ -142,7 +142,7 @@ func (p *process) probe(name string) {
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
 	p.followCorruption(name)
 	p.w.traceProbe(p, name)
-	p.w.spring(p, name)
+	p.w.fireTriggers(p, name)
 }
 
 func (p *process) tick() {
@@ -169,7 +169,7 @@ func (p *process) input(do func()) {
 			p.w.observe(p)
 			if !p.dirty {
 				p.dirty = true
-				p.w.after(p.w.span(tick/10), func() { p.input(func() { p.dirty = false }) })
+				p.w.after(p.w.upTo(tick/10), func() { p.input(func() { p.dirty = false }) })
 			}
 		}
 	}
@@ -181,8 +181,8 @@ func (p *process) flush() {
 		p.replica.Step()
 		p.w.observe(p)
 	}
-	if p.blown() {
-		p.w.fell(p, p.ending)
+	if p.crashed() {
+		p.w.handleExit(p, p.crashKind)
 	} else if err := p.replica.Err(); err != nil {
 		p.w.stopped(p, err)
 	}
@@ -208,14 +208,14 @@ func (p *process) Send(to vsr.Slot, parts ...[]byte) {
 
 // SendUrgent implements [replica.Env].
 func (p *process) SendUrgent(to vsr.Slot, parts ...[]byte) {
-	p.w.send(&packet{from: p, to: to, frame: bytes.Join(parts, nil), apart: true})
+	p.w.send(&packet{from: p, to: to, frame: bytes.Join(parts, nil), ownConnection: true})
 }
 
 // SendBulk implements [replica.Env].
 func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
 	if line := &p.bulk[to]; len(line.queue) < bulkFrames {
 		frame := bytes.Join(parts, nil)
-		if p.machine.lying && p.w.chance(0.5) {
+		if p.machine.corruptsBulk && p.w.chance(0.5) {
 			frame[len(frame)-1-p.w.rand.IntN(len(parts[len(parts)-1]))] ^= 1 << p.w.rand.IntN(8)
 		}
 		line.queue = append(line.queue, frame)
@@ -276,20 +276,20 @@ func (p *process) startClock() {
 	}
 }
 
-// doom lets the process make so many more disk calls. The next is cut short, and
+// crashAfter lets the process make so many more disk calls. The next is cut short, and
 // nothing that the process does after it is seen.
-func (p *process) doom(calls int, how ending) {
-	if !p.blown() {
-		p.fs.FailAfter(calls, errDoomed)
-		p.fuse, p.ending = p.fs.Calls()+calls+1, how
+func (p *process) crashAfter(calls int, how crashKind) {
+	if !p.crashed() {
+		p.fs.FailAfter(calls, errCrashing)
+		p.crashAtCall, p.crashKind = p.fs.Calls()+calls+1, how
 	}
 }
 
-func (p *process) blown() bool { return p.fuse > 0 && p.fs.Calls() >= p.fuse }
+func (p *process) crashed() bool { return p.crashAtCall > 0 && p.fs.Calls() >= p.crashAtCall }
 
 // kill ends a machine's process, if it has one. A power cut strikes the disk
 // either way.
-func (w *world) kill(m *machine, how ending) {
+func (w *world) kill(m *machine, how crashKind) {
 	if p := m.process; p != nil {
 		defer p.abandonJobs()
 		w.note("%v %v", p, how)
@@ -308,11 +308,11 @@ func (w *world) kill(m *machine, how ending) {
 	}
 }
 
-// fell handles a death that no fault is waiting to undo.
-func (w *world) fell(p *process, how ending) {
+// handleExit handles a death that no fault is waiting to undo.
+func (w *world) handleExit(p *process, how crashKind) {
 	w.kill(p.machine, how)
-	if w.tended {
-		w.after(w.span(2*election), func() {
+	if w.supervised {
+		w.after(w.upTo(2*election), func() {
 			if m := p.machine; m == w.machines[m.slot] || m == w.twins[m.slot] {
 				w.start(m, 0)
 			}
@@ -334,14 +334,14 @@ func (w *world) someClockStopped() bool {
 // stopped handles a process that gave up, which it must have had cause to do.
 func (w *world) stopped(p *process, err error) {
 	switch {
-	case errors.Is(err, syscall.ENOSPC) && p.cramped:
+	case errors.Is(err, syscall.ENOSPC) && p.diskWasFull:
 		w.probes["sim: full disk stops a process"]++
-	case errors.Is(err, wal.ErrDamaged) && p.disk.everRotten:
-		w.probes["sim: rotten log stops a process"]++
-	case errors.Is(err, vsr.ErrSlotTaken) && (p.rivalled || w.someClockStopped()):
+	case errors.Is(err, wal.ErrDamaged) && p.disk.everDamaged:
+		w.probes["sim: corrupt log stops a process"]++
+	case errors.Is(err, vsr.ErrSlotTaken) && (p.hadTwin || w.someClockStopped()):
 	default:
 		violate(soundness, "%v stopped: %v", p, err)
 	}
 	w.note("%v gives up: %v", p, err)
-	w.fell(p, killed)
+	w.handleExit(p, killed)
 }

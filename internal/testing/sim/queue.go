@@ -82,7 +82,7 @@ func (q *queue) spawn(story func(*task)) {
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (cancelled{}) {
-				panic(explain(cause))
+				panic(asViolation(cause))
 			}
 		}()
 		story(&task{q, yield})

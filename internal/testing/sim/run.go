@@ -50,65 +50,65 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	w := newWorld(drawPlan(random), random, trace)
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)
-	violation := w.attempt(w.live)
+	violation := w.catchViolation(w.runSeed)
 	w.trace.out = nil
 	for p := range w.running {
 		p.dead = true
-		violation = cmp.Or(violation, w.attempt(p.abandonJobs))
+		violation = cmp.Or(violation, w.catchViolation(p.abandonJobs))
 	}
 	return Result{Seed: seed, Replicas: w.plan.slots, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
 }
 
-func (w *world) live() {
-	w.tended = true
+func (w *world) runSeed() {
+	w.supervised = true
 	for _, m := range w.machines {
 		w.start(m, 0)
 	}
 	w.spawn(w.founder)
-	if w.plan.roughBirth {
-		w.waylay(pick(w.rand, "roll call begins", "RollAnswer", "Prepare", "PrepareOK"), func(p *process) {
+	if w.plan.faultsDuringFounding {
+		w.onEvent(pick(w.rand, "roll call begins", "RollAnswer", "Prepare", "PrepareOK"), func(p *process) {
 			w.probes["sim: init is interrupted"]++
 			w.spawn(func(t *task) {
-				t.sleep(w.span(4 * w.net.latency))
-				pick(w.rand, ambushers...).run(w, t, pick(w.rand, p.machine, w.victim()))
+				t.sleep(w.upTo(4 * w.net.latency))
+				pick(w.rand, triggeredFaults...).run(w, t, pick(w.rand, p.machine, w.pickTarget()))
 			})
 		})
 	} else {
-		w.runUntil(patience, w.founded)
+		w.runUntil(livenessTimeout, w.founded)
 	}
 	w.spawn(w.load)
-	w.spawn(w.storm)
-	w.strike(&fault{run: (*world).movingTarget}, pick(w.rand, w.machines...))
-	w.runFor(w.plan.storm)
+	w.spawn(w.injectFaults)
+	w.inject(&fault{run: (*world).overtakenRebuild}, pick(w.rand, w.machines...))
+	w.runFor(w.plan.faultPhase)
 
 	if w.chance(0.5) {
-		w.demandFromQuorum()
+		w.requireQuorumProgress()
 	}
 	w.heal()
 	w.spawn(w.founder)
 	if w.chance(0.5) {
 		w.spawn(w.load) // but an idle cluster must recover too
 	}
-	w.demandRecovery()
+	w.requireRecovery()
 	if w.chance(0.2) {
-		w.demandRestart()
+		w.requireRestart()
 		w.heal()
-		w.demandRecovery()
+		w.requireRecovery()
 	}
 	if w.chance(0.1) {
-		w.encore(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).halfVacancy, (*world).forgottenVote, (*world).unseatUnawares))
+		w.runDirectedFault(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).partialVacancy, (*world).forgottenVote, (*world).unseatUnnoticed))
 		w.heal()
-		w.demandRecovery()
+		w.requireRecovery()
 	}
 	if w.chance(0.1) {
-		w.encore((*world).straggler)
+		w.runDirectedFault((*world).straggler)
 		w.heal()
-		w.demandRecovery()
+		w.requireRecovery()
 	}
 	if w.chance(0.05) {
-		w.demandFullDisks()
+		w.requireServiceWithFullDisks()
 		w.heal()
-		w.demandRecovery()
+		w.requireRecovery()
 	}
 	w.stopTasks()
 }
@@ -126,7 +126,7 @@ func RunMany(ctx context.Context, first, count uint64, parallel int, each func(R
 	for range parallel {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-				result := Run(first+n-1, nil, Story)
+				result := Run(first+n-1, nil, Events)
 				mu.Lock()
 				if ctx.Err() == nil && !each(result) {
 					stop()

@@ -64,7 +64,7 @@ func (s *script) play(words []string) {
 		s.newCluster(words[1:])
 		return
 	}
-	if violation := s.attempt(func() { s.command(words[0], words[1:]) }); violation != nil {
+	if violation := s.catchViolation(func() { s.command(words[0], words[1:]) }); violation != nil {
 		s.t.Fatalf("%s\n%s%v", s.where, s.story.String(), violation)
 	}
 }
@@ -144,13 +144,13 @@ func (s *script) newCluster(words []string) {
 func (s *script) command(verb string, words []string) {
 	switch verb {
 	case "await":
-		if !s.runUntil(patience, s.condition(words)) {
+		if !s.runUntil(livenessTimeout, s.condition(words)) {
 			s.astray("it never came about")
 		}
 	case "allow":
 		s.runUntil(5*election, s.condition(words))
 	case "expect":
-		s.demand(strings.Join(words, " "), s.condition(words))
+		s.require(strings.Join(words, " "), s.condition(words))
 	case "never":
 		if s.runUntil(30*election, s.condition(words)) {
 			violate(noQuorum, "the script rules out %q\n  %s", strings.Join(words, " "), s.describeAll())
@@ -166,7 +166,7 @@ func (s *script) command(verb string, words []string) {
 	case "heal":
 		s.quietly(func() {
 			s.heal()
-			s.demandRecovery()
+			s.requireRecovery()
 		})
 		s.note("healed: every replica votes, and holds %s", s.holdings(s.machines[0].process))
 	default:
@@ -182,7 +182,7 @@ func (s *script) clientCommand(verb string, words []string) bool {
 	switch verb {
 	case "init":
 		r := s.found(s.process(words[0]))
-		s.runUntil(patience, func() bool { return r.ended || len(words) > 1 })
+		s.runUntil(livenessTimeout, func() bool { return r.ended || len(words) > 1 })
 	case "write", "send":
 		var horizon ledger.Position
 		if slices.Contains(words, "guarded") {
@@ -277,7 +277,7 @@ func (s *script) networkCommand(verb string, words []string) bool {
 	case "cut":
 		s.quietly(func() { s.cut(s.slots(words[0]), s.slots(words[2])) })
 	case "mend":
-		s.mendAll()
+		s.reconnectAll()
 	case "narrow":
 		s.net.bulkRate = int64(s.number(words[0]))
 	case "jitter":
@@ -292,7 +292,7 @@ func (s *script) networkCommand(verb string, words []string) bool {
 		})
 	case "lift":
 		for _, name := range words {
-			s.lift(s.rules[name])
+			s.removeRule(s.rules[name])
 		}
 	case "release": // NAME -> TO
 		to := s.slots(words[2])
@@ -326,7 +326,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 		case "power-cut":
 			s.kill(m, powerLost)
 		case "tear":
-			p.doom(0, powerLost)
+			p.crashAfter(0, powerLost)
 		case "wipe":
 			s.wipe(m)
 		case "image":
@@ -335,7 +335,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			s.restore(m, m.images[0])
 		case "rot":
 			for range s.number(words[1]) {
-				s.rot(m, words[0])
+				s.corruptSector(m, words[0])
 			}
 		case "unreadable":
 			for range s.number(words[1]) {
@@ -346,7 +346,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			must(err)
 			for _, segment := range report.Segments {
 				for range s.number(words[0]) {
-					s.rot(m, segment.Ref.Path())
+					s.corruptSector(m, segment.Ref.Path())
 				}
 			}
 		case "corrupt":
@@ -407,15 +407,15 @@ func (s *script) condition(words []string) func() bool {
 	case "committed":
 		return func() bool { return len(s.writes[words[1]].receipts) > 0 }
 	case "executed":
-		return func() bool { return s.process(words[1]).replica.Position() == s.oracle.truth.position() }
+		return func() bool { return s.process(words[1]).replica.Position() == s.oracle.reference.position() }
 	case "repeated":
 		return func() bool {
 			same := func(r ledger.Record) bool { return r.Op.ID == s.writes[words[1]].ID }
-			records := s.oracle.truth.records
+			records := s.oracle.reference.records
 			return slices.ContainsFunc(records[slices.IndexFunc(records, same)+1:], same)
 		}
 	case "precedes": // by their latest positions
-		last := func(name string) ledger.Position { return slices.Max(s.oracle.truth.uses[s.writes[name].ID]) }
+		last := func(name string) ledger.Position { return slices.Max(s.oracle.reference.uses[s.writes[name].ID]) }
 		return func() bool { return last(words[1]) < last(words[2]) }
 	case "roster":
 		return func() bool { return seatsOf(&s.oracle.committed.Roster) == s.slots(words[1]) }

@@ -21,7 +21,7 @@ type settingsChanges []*settingsChange
 
 // committedSettings returns the settings at the end of the committed log.
 func (w *world) committedSettings() statemachine.Settings {
-	after := w.oracle.truth.after
+	after := w.oracle.reference.after
 	return after[len(after)-1].Settings
 }
 
@@ -88,7 +88,7 @@ func (w *world) executeSettings(e *vsr.Entry, before, after statemachine.Setting
 func (w *world) editSettings(next *statemachine.Settings) {
 	switch w.rand.IntN(4) {
 	case 0:
-		next.MaxAccounts = int64(len(w.oracle.truth.opened) + 1 + w.rand.IntN(5))
+		next.MaxAccounts = int64(len(w.oracle.reference.opened) + 1 + w.rand.IntN(5))
 	case 1:
 		revoke(next, fmt.Sprint("client-", w.rand.IntN(3)))
 	default:
@@ -114,12 +114,12 @@ func (w *world) resendSettings(t *task, m *machine) {
 		c := w.newSettingsChange(w.editSettings)
 		changes = append(changes, c)
 		w.sendSettingsChange(m.process, c)
-		t.sleep(w.span(pick(w.rand, tick/10, election)))
+		t.sleep(w.upTo(pick(w.rand, tick/10, election)))
 		m = pick(w.rand, w.machines...)
 	}
 	for _, c := range changes {
 		w.sendSettingsChange(pick(w.rand, w.machines...).process, c)
-		t.sleep(w.aWhile())
+		t.sleep(w.faultDuration())
 	}
 }
 

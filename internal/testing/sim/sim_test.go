@@ -71,7 +71,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	digests := map[uint64]bool{}
 	for seed := range seeds {
 		var first, second strings.Builder
-		a, b, untraced := Run(seed, &first, Workings), Run(seed, &second, Workings), Run(seed, nil, Story)
+		a, b, untraced := Run(seed, &first, Internals), Run(seed, &second, Internals), Run(seed, nil, Events)
 		if first.String() != second.String() || a.Digest != b.Digest || !maps.Equal(a.Probes, b.Probes) {
 			t.Errorf("seed %d gave two different runs", seed)
 		}

@@ -30,9 +30,9 @@ func (w *world) fillToLastByte(m *machine) {
 	space, err := m.disk.fs.Space()
 	must(err)
 	m.disk.fs.SetCapacity(max(m.disk.fs.Bytes()+space.BallastBytes, 1))
-	m.cramped = true
+	m.diskFull = true
 	if m.process != nil {
-		m.process.cramped = true
+		m.process.diskWasFull = true
 	}
 }
 
@@ -40,7 +40,7 @@ func (w *world) fillToLastByte(m *machine) {
 // one of its writes fails. It takes whatever the replica frees meanwhile.
 func (w *world) fillGradually(t *task, m *machine, biteBytes int64) {
 	w.note("another program begins to fill disk %d", m.slot)
-	m.cramped, m.process.cramped = true, true
+	m.diskFull, m.process.diskWasFull = true, true
 	w.resize(m, spaceMarginBytes)
 	for disk := m.disk; disk == m.disk; t.sleep(tick) {
 		space, err := disk.fs.Space()
@@ -67,17 +67,17 @@ func (w *world) shortDisks(t *task, m *machine) {
 			w.resize(m, w.rand.Int64N(spaceMarginBytes))
 		}
 	}
-	t.sleep(4 * w.aWhile())
+	t.sleep(4 * w.faultDuration())
 	for slot := range struck.each {
 		w.machines[slot].disk.fs.SetCapacity(0)
 	}
 }
 
-// demandFullDisks lets a sound cluster fill its disks, and gives it no more space. It must
+// requireServiceWithFullDisks lets a sound cluster fill its disks, and gives it no more space. It must
 // refuse writes, go on with all else, and take writes again once retention is lowered.
-func (w *world) demandFullDisks() {
+func (w *world) requireServiceWithFullDisks() {
 	w.note("the disks are of finite size, and nothing expires")
-	w.demand("retention is lifted", w.configuring(func(s *statemachine.Settings) {
+	w.require("retention is lifted", w.configuring(func(s *statemachine.Settings) {
 		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, s.RetainAge = 64<<10, 64<<10, 4<<10, 0, 0
 	}))
 	w.fillDisks(3 * spaceMarginBytes)
@@ -108,12 +108,12 @@ func (w *world) demandFullDisks() {
 		}
 	}
 	query := replica.Query{Operations: []ledger.ID{saved.ID}}
-	w.demand("a cluster with full disks answers a read", anywhere(func(p *process) *request { return w.read(p, query) }))
-	w.demand("a cluster with full disks answers a retry", anywhere(w.writing(saved)))
+	w.require("a cluster with full disks answers a read", anywhere(func(p *process) *request { return w.read(p, query) }))
+	w.require("a cluster with full disks answers a retry", anywhere(w.writing(saved)))
 
-	w.demand("a cluster with full disks lowers its retention", w.configuring(retaining(1<<10)))
-	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.cramped }) {
-		w.demand("writes resume once history has expired", anywhere(w.writing(w.newAccount())))
+	w.require("a cluster with full disks lowers its retention", w.configuring(retaining(1<<10)))
+	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.diskFull }) {
+		w.require("writes resume once history has expired", anywhere(w.writing(w.newAccount())))
 		w.probes["sim: writes resume after retention is lowered"]++
 	}
 }
@@ -137,7 +137,7 @@ func (w *world) fillDisks(bytes int) (saved *operation) {
 			})
 		}
 		r := w.write(p, ops...)
-		w.runUntil(patience, func() bool { return r.ended })
+		w.runUntil(livenessTimeout, func() bool { return r.ended })
 		if errors.Is(r.err, replica.ErrNoSpace) {
 			w.checkStatusWithoutSpace(p)
 			return w.lastCommitted()
@@ -149,7 +149,7 @@ func (w *world) fillDisks(bytes int) (saved *operation) {
 }
 
 func (w *world) lastCommitted() *operation {
-	records := w.oracle.truth.records
+	records := w.oracle.reference.records
 	return w.clients.operation(records[len(records)-1].Op)
 }
 

@@ -29,10 +29,10 @@ type finiteCluster struct {
 func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
 	t.Parallel()
 	p := steadyPlan(5)
-	p.auditing, p.marking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
+	p.auditing, p.bookmarking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
 	p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
 	c := &finiteCluster{crush: &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
-	c.next, c.tended = func() *operation { return c.transfer(1024) }, true
+	c.next, c.supervised = func() *operation { return c.transfer(1024) }, true
 	for _, m := range c.machines {
 		c.start(m, 0)
 	}
@@ -71,7 +71,7 @@ func (c *finiteCluster) diskIs(m *machine, state status.DiskState) func() bool {
 }
 
 func (c *finiteCluster) retain(bytes int64) {
-	c.demand("retention changes", c.configuring(retaining(bytes)))
+	c.require("retention changes", c.configuring(retaining(bytes)))
 }
 
 func (c *finiteCluster) answer(r *request) error {
@@ -143,7 +143,7 @@ func TestEqualDisksNeverFill(t *testing.T) {
 					c.kill(m, powerLost)
 					c.start(m, 0)
 				}
-				c.demand("all vote", c.every(func(p *process) bool { return p.replica.Ready() }))
+				c.require("all vote", c.every(func(p *process) bool { return p.replica.Ready() }))
 				c.retain(mebibyte / 2)
 				c.loadUntil("writes resume", fillRate, c.whole)
 				if g := c.offer(fillRate, 3*time.Second); g.timely < 3*fillRate*9/10 {
@@ -279,11 +279,11 @@ func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
 // A restart from a bookmark writes a segment again, if that segment has been sealed since.
 func TestARestartFromABookmarkWaitsForSpace(t *testing.T) {
 	c := newFiniteCluster(t, 0)
-	c.demand("segments are large", c.configuring(func(s *statemachine.Settings) {
+	c.require("segments are large", c.configuring(func(s *statemachine.Settings) {
 		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes = mebibyte, 8*mebibyte, 4<<10
 	}))
 	m := c.machines[(c.primary().slot+1)%5]
-	c.plan.marking = 0
+	c.plan.bookmarking = 0
 	c.offer(fillRate, 700*time.Millisecond)
 	m.process.replica.Store().Bookmark()
 	c.offer(fillRate, 700*time.Millisecond)

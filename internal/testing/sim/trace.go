@@ -15,9 +15,9 @@ type Detail int
 
 // Each includes the ones before.
 const (
-	Story    Detail = iota // faults, and changes of role and roster
-	Workings               // rare paths, commits and clients' answers
-	Frames                 // every message
+	Events    Detail = iota // faults, and changes of role and roster
+	Internals               // rare paths, commits and clients' answers
+	Frames                  // every message
 )
 
 type tracer struct {
@@ -29,7 +29,7 @@ type tracer struct {
 func (w *world) tracing(detail Detail) bool { return w.trace.out != nil && detail <= w.trace.detail }
 
 func (w *world) note(format string, arguments ...any) {
-	if !w.tracing(Story) {
+	if !w.tracing(Events) {
 		return
 	}
 	line := fmt.Sprintf(format, arguments...)
@@ -61,8 +61,8 @@ func describe(s *vsr.State) string {
 
 func (w *world) traceChange(p *process, before, now vsr.State) {
 	switch {
-	case !w.tracing(Story):
-	case w.tracing(Workings):
+	case !w.tracing(Events):
+	case w.tracing(Internals):
 		if role(&before) != role(&now) || before.Incarnation != now.Incarnation || before.Behind != now.Behind {
 			w.note("%v (%.4v) %s, behind %t", p, now.Incarnation.String(), describe(&now), now.Behind)
 		}
@@ -74,7 +74,7 @@ func (w *world) traceChange(p *process, before, now vsr.State) {
 }
 
 func (w *world) traceProbe(p *process, name string) {
-	if w.tracing(Workings) {
+	if w.tracing(Internals) {
 		w.note("%v: %s", p, name)
 	}
 }
@@ -90,15 +90,15 @@ func seatsOf(roster *vsr.Roster) (seats slotSet) {
 
 func (w *world) traceCommit(e *vsr.Entry) {
 	switch {
-	case e.Kind.SetsRoster() && w.tracing(Story):
+	case e.Kind.SetsRoster() && w.tracing(Events):
 		w.note("committed: %v, roster %v", e.Kind, seatsOf(e.Roster))
-	case w.tracing(Workings):
+	case w.tracing(Internals):
 		w.note("committed: %v %v", e.Kind, e.Point)
 	}
 }
 
 func (w *world) traceWrite(r *request, ops []*operation) {
-	if !w.tracing(Workings) {
+	if !w.tracing(Internals) {
 		return
 	}
 	var results []string
@@ -113,7 +113,7 @@ func (w *world) traceWrite(r *request, ops []*operation) {
 
 func (w *world) traceRead(r *request) {
 	switch {
-	case !w.tracing(Workings):
+	case !w.tracing(Internals):
 	case r.err != nil:
 		w.note("%v answers a read: %v", r.at, r.err)
 	default:

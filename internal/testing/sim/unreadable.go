@@ -22,7 +22,7 @@ func (w *world) makeUnreadable(m *machine, dir string) {
 	w.probes["sim: unreadable sector"]++
 	content, err := vfs.ReadFile(m.disk.contents(), name)
 	must(err)
-	m.disk.rots, m.disk.everRotten = append(slices.Clip(m.disk.rots), rot{name, content}), true
+	m.disk.damage, m.disk.everDamaged = append(slices.Clip(m.disk.damage), damagedFile{name, content}), true
 }
 
 // unreadableSectors strikes a few sectors, which a running process or the next one meets.
@@ -34,12 +34,12 @@ func (w *world) unreadableSectors(t *task, m *machine) {
 	for range pick(w.rand, 1, 1, 2, 6) {
 		w.makeUnreadable(m, pick(w.rand, "", "wal/", "wal/promise", "blobs/", "blobs/", "index/", "checkpoints/", "LABEL"))
 	}
-	t.sleep(w.aWhile())
+	t.sleep(w.faultDuration())
 	if w.chance(0.5) {
 		w.crash(t, m)
 	}
 	if w.chance(0.3) {
-		t.sleep(w.aWhile())
+		t.sleep(w.faultDuration())
 		w.note("disk %d can read all its sectors again", m.slot)
 		m.disk.fs.MakeAllReadable()
 		w.crash(t, m)

@@ -16,7 +16,7 @@ import (
 // been trimmed, so a replica that lost its checkpoints would have to copy one.
 func newBusyCluster(t *testing.T) *world {
 	p := steadyPlan(3)
-	p.auditing, p.marking = 0, 1
+	p.auditing, p.bookmarking = 0, 1
 	p.settings = statemachine.Settings{SegmentBytes: 2 << 10, CheckpointBytes: 3 << 10, ChunkBytes: 1 << 10}
 	p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes, p.replica.Store.Index.MemoryBytes = 1, 1, 4<<10
 	p.replica.Log.FileBytes = 16 << 10
@@ -24,7 +24,7 @@ func newBusyCluster(t *testing.T) *world {
 	mustKeepPromises(t, w, func() {
 		w.heal()
 		w.found(w.machines[0].process)
-		w.demand("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
+		w.require("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 		for range 51 { // this ends between two checkpoints, so that there is a log and a bookmark to lose
 			w.write(w.machines[0].process, w.newAccount(), w.newAccount(), w.newAccount(), w.newAccount(), w.newAccount(), w.newAccount(), w.newAccount())
 			w.runFor(tick)
@@ -36,7 +36,7 @@ func newBusyCluster(t *testing.T) *world {
 
 func mustKeepPromises(t *testing.T, w *world, play func()) {
 	t.Helper()
-	if violation := w.attempt(play); violation != nil {
+	if violation := w.catchViolation(play); violation != nil {
 		t.Fatal(violation)
 	}
 }
@@ -83,10 +83,10 @@ func TestAnUnreadableSectorAnywhereCostsNoRebuild(t *testing.T) {
 			w := newBusyCluster(t)
 			m := w.machines[victim]
 			m.disk.fs.MakeUnreadable(block.file, block.offset)
-			m.disk.everRotten = true
-			violation := w.attempt(func() {
+			m.disk.everDamaged = true
+			violation := w.catchViolation(func() {
 				meet(w)
-				w.demandRecovery()
+				w.requireRecovery()
 			})
 			where := fmt.Sprintf("%s, with %v unreadable", way, block)
 			switch {
@@ -96,7 +96,7 @@ func TestAnUnreadableSectorAnywhereCostsNoRebuild(t *testing.T) {
 				t.Fatalf("%s: a blank replica needed no checkpoint, so the log is too short for this test", where)
 			case m.disk.copied:
 				t.Errorf("%s: the replica copied a checkpoint", where)
-			case w.probes["sim: rotten log stops a process"] > 0:
+			case w.probes["sim: corrupt log stops a process"] > 0:
 				t.Errorf("%s: the replica stopped", where)
 			}
 			counters := m.process.replica.Status().Counters
@@ -129,7 +129,7 @@ func TestUnreadableManifestsCostNoSegments(t *testing.T) {
 	mustKeepPromises(t, w, func() {
 		w.wipe(m)
 		w.start(m, 0)
-		w.demandRecovery()
+		w.requireRecovery()
 		whole := served()
 		markers, err := checkpoint.Markers(m.disk.contents())
 		must(err)
@@ -137,10 +137,10 @@ func TestUnreadableManifestsCostNoSegments(t *testing.T) {
 			m.disk.fs.MakeUnreadable(marker.Manifest.Path(), 0)
 		}
 		m.disk.copied = false
-		m.disk.everRotten = true
+		m.disk.everDamaged = true
 		w.kill(m, killed)
 		w.start(m, 0)
-		w.demandRecovery()
+		w.requireRecovery()
 		copied := served() - whole
 		t.Logf("it copied %d bytes, and a rebuild %d", copied, whole)
 		if !m.disk.copied || copied == 0 || copied > whole/2 {

@@ -30,13 +30,13 @@ type world struct {
 	twins        [vsr.MaxSlots]*machine // a second machine that claims the slot
 	amnesia      [vsr.MaxSlots]amnesia
 	net          network
-	ambushes     []*ambush
+	triggers     []*trigger
 	incarnations int  // begun so far
-	tended       bool // a supervisor restarts processes that stop by themselves
-	calm         bool // all faults have ended
+	supervised   bool // a supervisor restarts processes that stop by themselves
+	faultsEnded  bool // all faults have ended
 
-	everCorrupted    bool          // some replica's memory has been
-	corruptPrimaryAt time.Duration // see noteCorruptPrimary
+	memoryEverCorrupted bool          // some replica's memory has been
+	corruptPrimaryAt    time.Duration // see noteCorruptPrimary
 
 	oracle  oracle
 	clients clients
@@ -52,7 +52,7 @@ type world struct {
 
 func newWorld(p plan, random *rand.Rand, trace io.Writer) *world {
 	w := &world{plan: p, rand: random, probes: map[string]int{}, digest: xxh3.New(), trace: tracer{out: trace}}
-	w.net.weather = p.weather
+	w.net.networkConditions = p.network
 	w.oracle = newOracle(p)
 	w.clients = newClients()
 	for slot := range vsr.Slot(p.slots) {
@@ -90,12 +90,12 @@ func (w *world) seated(slot vsr.Slot) bool {
 
 func (w *world) chance(odds float64) bool { return odds > 0 && w.rand.Float64() < odds }
 
-// span draws a time up to limit, and around draws one with this mean and a long tail.
-func (w *world) span(limit time.Duration) time.Duration {
+// upTo draws a time up to limit, and around draws one with this mean and a long tail.
+func (w *world) upTo(limit time.Duration) time.Duration {
 	return time.Duration(w.rand.Int64N(int64(limit) + 1))
 }
 
-func (w *world) around(mean time.Duration) time.Duration {
+func (w *world) exponential(mean time.Duration) time.Duration {
 	if mean == 0 {
 		return 0
 	}
@@ -131,20 +131,20 @@ func violate(promise Promise, format string, arguments ...any) {
 	panic(&Violation{promise, fmt.Sprintf(format, arguments...)})
 }
 
-// explain turns what was recovered into a violation, while the stack still shows
+// asViolation turns what was recovered into a violation, while the stack still shows
 // where it came from.
-func explain(cause any) *Violation {
+func asViolation(cause any) *Violation {
 	if v, ok := cause.(*Violation); ok {
 		return v
 	}
 	return &Violation{soundness, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
 }
 
-// attempt runs part of a simulation, and returns the violation that ends it early.
-func (w *world) attempt(run func()) (violation *Violation) {
+// catchViolation runs part of a simulation, and returns the violation that ends it early.
+func (w *world) catchViolation(run func()) (violation *Violation) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			violation = explain(cause)
+			violation = asViolation(cause)
 			w.stopTasks()
 		}
 	}()

@@ -13,46 +13,46 @@ import (
 // that did a whole wipe and reseating at once. These faults know where to look.
 // They follow an outline and leave the details to chance.
 
-// An ambush waits for a process to reach a probe, or to send a kind of message.
-type ambush struct {
-	trigger string
-	victim  *process // once it is sprung
+// An trigger waits for a process to reach a probe, or to send a kind of message.
+type trigger struct {
+	event   string
+	firedOn *process // once it is sprung
 	then    func(*process)
 }
 
-// spring is told of each probe's name and each message.
-func (w *world) spring(p *process, what any) {
-	if len(w.ambushes) == 0 {
+// fireTriggers is told of each probe's name and each message.
+func (w *world) fireTriggers(p *process, what any) {
+	if len(w.triggers) == 0 {
 		return
 	}
 	name, ok := what.(string)
 	if !ok {
 		name = kindOf(what)
 	}
-	w.ambushes = slices.DeleteFunc(w.ambushes, func(a *ambush) bool {
-		if a.trigger == name {
-			a.victim = p
+	w.triggers = slices.DeleteFunc(w.triggers, func(a *trigger) bool {
+		if a.event == name {
+			a.firedOn = p
 			w.after(0, func() { a.then(p) })
 		}
-		return a.trigger == name
+		return a.event == name
 	})
 }
 
-// waylay calls then on the next process to reach a trigger, before its next input.
-func (w *world) waylay(trigger string, then func(*process)) *ambush {
-	a := &ambush{trigger: trigger, then: func(p *process) {
-		if !p.dead && !w.calm {
-			w.note("ambush at %q", trigger)
-			w.probes["sim: ambush"]++
+// onEvent calls then on the next process to reach a trigger, before its next input.
+func (w *world) onEvent(event string, then func(*process)) *trigger {
+	a := &trigger{event: event, then: func(p *process) {
+		if !p.dead && !w.faultsEnded {
+			w.note("a trigger fires at %q", event)
+			w.probes["sim: trigger fires"]++
 			then(p)
 		}
 	}}
-	w.ambushes = append(w.ambushes, a)
+	w.triggers = append(w.triggers, a)
 	return a
 }
 
-// phases are the moments at which something is half done, by what brings them about.
-var phases = []struct {
+// transitions are the moments at which something is half done, by what brings them about.
+var transitions = []struct {
 	cause    *fault
 	triggers []string
 }{
@@ -64,31 +64,31 @@ var phases = []struct {
 	}},
 }
 
-var ambushers = []*fault{
+var triggeredFaults = []*fault{
 	{run: (*world).crash},
 	{run: (*world).crashInJob},
 	{run: (*world).powerCut},
-	{run: (*world).freeze},
+	{run: (*world).pauseProcess},
 	{run: (*world).partition},
 	{run: (*world).wipeDisk},
 	{run: (*world).holdFrames},
 	{run: (*world).hungDisk},
 }
 
-// ambushPhase brings about a change of phase, and strikes in the middle of it.
-func (w *world) ambushPhase(_ *task, m *machine) {
-	phase := pick(w.rand, phases...)
-	w.waylay(pick(w.rand, phase.triggers...), func(p *process) {
+// faultInTransition brings about a change of phase, and strikes in the middle of it.
+func (w *world) faultInTransition(_ *task, m *machine) {
+	phase := pick(w.rand, transitions...)
+	w.onEvent(pick(w.rand, phase.triggers...), func(p *process) {
 		victim := w.machines[p.slot]
 		if w.chance(0.25) {
-			victim = w.victim()
+			victim = w.pickTarget()
 		}
 		w.spawn(func(t *task) {
-			t.sleep(w.span(pick(w.rand, 0, 2*w.net.latency, 2*tick)))
-			pick(w.rand, ambushers...).run(w, t, victim)
+			t.sleep(w.upTo(pick(w.rand, 0, 2*w.net.latency, 2*tick)))
+			pick(w.rand, triggeredFaults...).run(w, t, victim)
 		})
 	})
-	w.strike(phase.cause, m)
+	w.inject(phase.cause, m)
 }
 
 // awaitWrite sends the primary a write, and waits for a commit.
@@ -113,9 +113,9 @@ func (w *world) compact(t *task, checkpoints int) {
 	}
 }
 
-// movingTarget makes a replica copy a checkpoint, and holds it up at some point
+// overtakenRebuild makes a replica copy a checkpoint, and holds it up at some point
 // of that until the donors have moved on.
-func (w *world) movingTarget(t *task, m *machine) {
+func (w *world) overtakenRebuild(t *task, m *machine) {
 	if !t.await(10*election, w.founded) {
 		return
 	}
@@ -137,7 +137,7 @@ func (w *world) movingTarget(t *task, m *machine) {
 	})
 	t.await(5*election, func() bool { return pieces < 0 || p.dead || p.state.Voter })
 	w.compact(t, 2+w.rand.IntN(3))
-	w.lift(stall)
+	w.removeRule(stall)
 	w.release(stall, nil)
 }
 
@@ -150,10 +150,10 @@ func (w *world) straggler(t *task, m *machine) {
 	}
 	m.slowness[work.Apply] = pick(w.rand, 2*election, 3*election)
 	w.kill(m, killed)
-	w.waylay("writes wait while the primary rests", func(p *process) {
-		w.strike(pick(w.rand, ambushers...), pick(w.rand, p.machine, m, w.victim()))
+	w.onEvent("writes wait while the primary rests", func(p *process) {
+		w.inject(pick(w.rand, triggeredFaults...), pick(w.rand, p.machine, m, w.pickTarget()))
 	})
-	t.sleep(w.span(4 * election))
+	t.sleep(w.upTo(4 * election))
 	w.start(m, 0)
 	t.sleep(40 * election)
 }
@@ -179,11 +179,11 @@ func (w *world) forgottenVote(t *task, m *machine) {
 			return len(hush.held) > 0 && m.process != nil && m.process.state.View > primary.state.View
 		})
 		t.sleep(2 * (w.net.latency + w.net.jitter))
-		w.lift(hush)
+		w.removeRule(hush)
 		primary.startClock()
 	}
 	campaign(voters)
-	w.lift(votes)
+	w.removeRule(votes)
 	for slot := range (voters | only(m.slot)).each {
 		if w.mayForget(slot) {
 			w.wipe(w.machines[slot])
@@ -196,9 +196,9 @@ func (w *world) forgottenVote(t *task, m *machine) {
 	w.release(votes, nil)
 }
 
-// amnesiaTrap gets a write onto a bare quorum, makes all but one of those forget
+// forgetfulQuorum gets a write onto a bare quorum, makes all but one of those forget
 // it, and has them meet the stragglers while the last holder is out of reach.
-func (w *world) amnesiaTrap(t *task, _ *machine) {
+func (w *world) forgetfulQuorum(t *task, _ *machine) {
 	primary := w.primary()
 	if primary == nil {
 		return
@@ -206,14 +206,14 @@ func (w *world) amnesiaTrap(t *task, _ *machine) {
 	f := w.plan.slots / 2
 	stragglers := w.some(f, w.everyone()&^only(primary.slot))
 	holders := w.everyone() &^ stragglers
-	mendStragglers := w.isolate(stragglers)
+	reconnectStragglers := w.isolate(stragglers)
 	for slot := range holders.each {
 		w.machines[slot].images = []*disk{w.image(w.machines[slot])}
 	}
 	w.awaitWrite(t)
 
 	last := w.some(1, holders)
-	mendLast := w.isolate(last)
+	reconnectLast := w.isolate(last)
 	for slot := range (holders &^ last).each {
 		w.forgetSomehow(w.machines[slot])
 		w.start(w.machines[slot], 0)
@@ -224,28 +224,28 @@ func (w *world) amnesiaTrap(t *task, _ *machine) {
 			w.start(w.machines[slot], 0)
 		}
 	}
-	mendStragglers()
-	t.sleep(3*election + w.aWhile())
-	mendLast()
+	reconnectStragglers()
+	t.sleep(3*election + w.faultDuration())
+	reconnectLast()
 }
 
-// sleeper stops time for a primary or a candidate, replaces its supporters one by
+// stalePrimary stops time for a primary or a candidate, replaces its supporters one by
 // one, and then wakes it to all that they had said to it.
-func (w *world) sleeper(t *task, m *machine) {
+func (w *world) stalePrimary(t *task, m *machine) {
 	p := w.primary()
 	if w.chance(0.5) {
-		a := w.waylay(pick(w.rand, "StartViewChange", "view change", "seat", "vacate"), func(*process) {})
-		w.strike(&fault{run: (*world).crash}, m)
-		t.await(5*election, func() bool { return a.victim != nil })
-		p = a.victim
+		a := w.onEvent(pick(w.rand, "StartViewChange", "view change", "seat", "vacate"), func(*process) {})
+		w.inject(&fault{run: (*world).crash}, m)
+		t.await(5*election, func() bool { return a.firedOn != nil })
+		p = a.firedOn
 	}
 	if p == nil || p.dead {
 		return
 	}
 	p.stopClock()
 	held := w.intercept(func(packet *packet) bool { return packet.to == p.slot })
-	t.sleep(w.span(tick))
-	mend := w.cut(only(p.slot), w.everyone())
+	t.sleep(w.upTo(tick))
+	reconnect := w.cut(only(p.slot), w.everyone())
 	t.sleep(2 * election)
 	for slot := range w.some(w.rand.IntN(3), w.everyone()&^only(p.slot)).each {
 		if w.forgetSomehow(w.machines[slot]) {
@@ -253,21 +253,21 @@ func (w *world) sleeper(t *task, m *machine) {
 		}
 	}
 	w.awaitWrite(t)
-	w.lift(held)
+	w.removeRule(held)
 	if !p.dead {
 		w.anyRequest(p)
 	}
 	// Only what was said before the world moved on.
 	w.release(held, func(packet *packet) bool { return packet.from.dead || w.chance(0.1) })
-	t.sleep(w.aWhile())
-	mend()
-	t.sleep(w.span(election))
+	t.sleep(w.faultDuration())
+	reconnect()
+	t.sleep(w.upTo(election))
 	p.startClock()
 }
 
-// duel lets each new primary reach only a few followers before it is cut off, so
+// competingPrimaries lets each new primary reach only a few followers before it is cut off, so
 // that uncommitted entries of many views pile up and contend.
-func (w *world) duel(t *task, _ *machine) {
+func (w *world) competingPrimaries(t *task, _ *machine) {
 	for range 2 + w.rand.IntN(4) {
 		if !t.await(5*election, func() bool { return w.primary() != nil }) {
 			return
@@ -279,10 +279,10 @@ func (w *world) duel(t *task, _ *machine) {
 			return prepare && packet.from == p && (!few.has(packet.to) || w.chance(0.2))
 		})
 		w.write(p, w.newOperation())
-		t.sleep(w.span(3 * tick))
-		mend := w.isolate(only(p.slot))
-		w.lift(muffle)
+		t.sleep(w.upTo(3 * tick))
+		reconnect := w.isolate(only(p.slot))
+		w.removeRule(muffle)
 		t.await(5*election, func() bool { next := w.primary(); return next != nil && next != p })
-		mend()
+		reconnect()
 	}
 }

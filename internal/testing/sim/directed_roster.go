@@ -49,24 +49,24 @@ func (w *world) replayMessages(t *task, m *machine) {
 	recorded := only(m.slot) | w.some(w.rand.IntN(w.plan.slots), w.everyone())
 	w.note("messages from %v are recorded", recorded)
 	recording := w.record(recorded)
-	w.strike(&fault{run: (*world).crash}, m)
+	w.inject(&fault{run: (*world).crash}, m)
 	for range 2 + w.rand.IntN(4) {
 		before := w.oracle.committed.RosterAt
 		if !t.await(8*election, func() bool { return w.oracle.committed.RosterAt != before }) {
 			break
 		}
-		t.sleep(w.span(election))
+		t.sleep(w.upTo(election))
 		w.note("messages from %v are replayed", recorded)
 		w.probes["sim: message is replayed after a roster change"]++
 		w.replay(recording)
 	}
-	w.lift(recording.tap)
+	w.removeRule(recording.tap)
 }
 
-// unseatUnawares has a voter lose its seat while it is cut off. The voter then returns,
+// unseatUnnoticed has a voter lose its seat while it is cut off. The voter then returns,
 // but hears nothing that would tell it so, and is asked to vote in an election that
 // can't be won without it. Its earlier messages are replayed along the way.
-func (w *world) unseatUnawares(t *task, m *machine) {
+func (w *world) unseatUnnoticed(t *task, m *machine) {
 	recording := w.record(only(m.slot))
 	// A replayed poll from an earlier process makes the primary vacate a silent slot
 	// without the usual wait, so there are two restarts.
@@ -74,7 +74,7 @@ func (w *world) unseatUnawares(t *task, m *machine) {
 		w.kill(m, killed)
 		w.reseat(t, m.slot)
 	}
-	w.lift(recording.tap)
+	w.removeRule(recording.tap)
 	voter := m.process
 	if voter == nil || !w.seated(m.slot) {
 		return
@@ -83,12 +83,12 @@ func (w *world) unseatUnawares(t *task, m *machine) {
 	unseated := func() bool { return !w.oracle.committed.Roster.Has(m.slot, incarnation) }
 
 	w.replay(recording)
-	t.sleep(w.span(election))
-	mend := w.isolate(only(m.slot))
+	t.sleep(w.upTo(election))
+	reconnect := w.isolate(only(m.slot))
 	t.sleep(2 * election)
 	w.release(&recording.copies, func(p *packet) bool { return p.sender.Incarnation != incarnation })
 	t.await(10*election, unseated)
-	t.sleep(w.span(election))
+	t.sleep(w.upTo(election))
 
 	// From here on no entry reaches anyone, and no other news of a commit reaches the voter.
 	news := w.intercept(func(p *packet) bool {
@@ -96,25 +96,25 @@ func (w *world) unseatUnawares(t *task, m *machine) {
 		kind := kindOf(p.message)
 		return len(prepare.Entries) > 0 || p.to == m.slot && (kind == "Report" || kind == "Rebuild")
 	})
-	mend()
+	reconnect()
 	t.sleep(election)
 	if primary := w.primary(); primary != nil && unseated() && !voter.dead && voter.state.Voter {
 		w.probes["sim: unseated voter returns unaware"]++
 		w.forceElection(t, only(primary.slot)|only(m.slot))
 	}
-	w.lift(news)
+	w.removeRule(news)
 }
 
 // forceElection cuts off a bare quorum that includes the given slots, and keeps
 // heartbeats from it until it has had time to elect a primary.
 func (w *world) forceElection(t *task, including slotSet) {
 	quorum := including | w.some(w.plan.slots/2+1-including.size(), w.everyone()&^including)
-	mend := w.isolate(quorum)
+	reconnect := w.isolate(quorum)
 	heartbeats := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
 		return kind == "Prepare" || kind == "Keepalive"
 	})
 	t.sleep(4 * election)
-	w.lift(heartbeats)
-	mend()
+	w.removeRule(heartbeats)
+	reconnect()
 }

@@ -15,22 +15,22 @@ import (
 type disk struct {
 	fs *memfs.FS
 
-	rots          []rot // that may still be there
-	everRotten    bool
-	everCorrupted bool     // a process on it had corrupt memory, and may have left a wrong bookmark
-	copied        bool     // a peer's checkpoint has been on its way here
-	promised      vsr.View // the highest view that a process on it has vouched for
+	damage              []damagedFile // that may still be there
+	everDamaged         bool
+	memoryEverCorrupted bool     // a process on it had corrupt memory, and may have left a wrong bookmark
+	copied              bool     // a peer's checkpoint has been on its way here
+	promised            vsr.View // the highest view that a process on it has vouched for
 }
 
-// A rot is a damaged file, as the damage left it.
-type rot struct {
+// A damagedFile is a damaged file, as the damage left it.
+type damagedFile struct {
 	name    string
 	content []byte
 }
 
 // inLog reports whether the damage is to the write-ahead log. Its files change
 // all the time, so only a restart is sure to have found it.
-func (r rot) inLog() bool { return strings.HasPrefix(r.name, "wal/") }
+func (r damagedFile) inLog() bool { return strings.HasPrefix(r.name, "wal/") }
 
 // Amnesia is a slot's use of the fault budget. Any number of replicas may crash,
 // but the promises hold only while at most f slots have forgotten something:
@@ -47,7 +47,7 @@ type amnesia struct {
 func (w *world) mayForget(slot vsr.Slot) bool {
 	others := 0
 	for other := range (w.everyone() &^ only(slot)).each {
-		if w.amnesia[other].forgot || w.machines[other].disk.rotten() {
+		if w.amnesia[other].forgot || w.machines[other].disk.isDamaged() {
 			others++
 		}
 	}
@@ -56,20 +56,20 @@ func (w *world) mayForget(slot vsr.Slot) bool {
 
 func (w *world) forget(slot vsr.Slot) { w.amnesia[slot] = amnesia{forgot: true, since: w.incarnations} }
 
-// remember is called when a process gains its vote.
-func (w *world) remember(p *process) {
+// clearAmnesia is called when a process gains its vote.
+func (w *world) clearAmnesia(p *process) {
 	if a := &w.amnesia[p.slot]; p.incarnation > a.since && w.twins[p.slot] == nil {
 		a.forgot = false
 	}
 }
 
-// rotten looks whether a disk's rot has yet to be repaired or deleted.
-func (d *disk) rotten() bool {
-	if len(d.rots) == 0 {
+// isDamaged looks whether a disk's rot has yet to be repaired or deleted.
+func (d *disk) isDamaged() bool {
+	if len(d.damage) == 0 {
 		return false
 	}
 	fs := d.contents()
-	for _, r := range d.rots {
+	for _, r := range d.damage {
 		if content, _ := vfs.ReadFile(fs, r.name); r.inLog() || bytes.Equal(content, r.content) {
 			return true
 		}
@@ -77,14 +77,14 @@ func (d *disk) rotten() bool {
 	if report, err := statemachine.Verify(fs); err != nil || len(report.Problems) > 0 {
 		return true
 	}
-	d.rots = nil
+	d.damage = nil
 	return false
 }
 
 // mount is called before a process starts. That is when rot turns into
 // forgetting: the process makes do with what it can read.
 func (w *world) mount(m *machine) {
-	if m.disk.rotten() {
+	if m.disk.isDamaged() {
 		w.forget(m.slot)
 	}
 }
@@ -116,17 +116,17 @@ func (w *world) restore(m *machine, image *disk) {
 	m.disk.fs = image.fs.Clone()
 }
 
-// rot damages a sector of a file in a directory, or in any if that is empty.
-func (w *world) rot(m *machine, dir string) bool {
+// corruptSector damages a sector of a file in a directory, or in any if that is empty.
+func (w *world) corruptSector(m *machine, dir string) bool {
 	name, ok := m.disk.fs.Rot(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
 	if !ok {
 		return false
 	}
 	w.note("disk %d rots in %s", m.slot, name)
-	w.probes["sim: rot"]++
+	w.probes["sim: corrupt sector"]++
 	content, err := vfs.ReadFile(m.disk.contents(), name)
 	must(err)
-	m.disk.rots, m.disk.everRotten = append(slices.Clip(m.disk.rots), rot{name, content}), true
+	m.disk.damage, m.disk.everDamaged = append(slices.Clip(m.disk.damage), damagedFile{name, content}), true
 	return true
 }
 

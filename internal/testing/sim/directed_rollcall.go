@@ -12,7 +12,7 @@ func (w *world) staleRollCall(t *task, m *machine) {
 		m = w.machines[p.slot] // only the best log may call
 	}
 	calls := w.intercept(func(p *packet) bool { return kindOf(p.message) == "RollCall" })
-	a := w.waylay("roll call begins", (*process).stopClock)
+	a := w.onEvent("roll call begins", (*process).stopClock)
 	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
 	silence := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
@@ -24,25 +24,25 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	if m.process != nil && w.chance(0.8) {
 		m.process.offset += 10 * election // it seems to have waited long enough
 	}
-	t.await(15*election, func() bool { return a.victim != nil })
+	t.await(15*election, func() bool { return a.firedOn != nil })
 	t.sleep(tick)
-	w.lift(silence)
-	if caller := a.victim; caller != nil {
+	w.removeRule(silence)
+	if caller := a.firedOn; caller != nil {
 		deaf := w.intercept(func(p *packet) bool {
 			kind := kindOf(p.message)
 			return p.to == caller.slot && (kind == "Prepare" || kind == "Keepalive" || kind == "Poll")
 		})
 		w.answerInTurn(t, caller, calls)
-		w.lift(deaf)
+		w.removeRule(deaf)
 		caller.startClock()
 	}
-	w.lift(calls)
+	w.removeRule(calls)
 }
 
 // answerInTurn lets the others take a write. Then f of them answer a call blank
 // and regain their seats, and the other f answer it from old images.
 func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
-	mend := w.cut(only(caller.slot), w.everyone())
+	reconnect := w.cut(only(caller.slot), w.everyone())
 	t.await(10*election, func() bool { return w.primary() != nil })
 	w.awaitWrite(t)
 
@@ -63,55 +63,55 @@ func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
 			}
 		}
 	}
-	mend()
-	mend = w.cut(others&^images, images)
+	reconnect()
+	reconnect = w.cut(others&^images, images)
 	for slot := range images.each {
 		if m := w.machines[slot]; w.mayForget(slot) && len(m.images) > 0 {
 			w.restore(m, m.images[0])
 			answer(slot)
 		}
 	}
-	t.sleep(w.aWhile())
-	mend()
+	t.sleep(w.faultDuration())
+	reconnect()
 }
 
-// halfVacancy cuts the power while the entry that vacates a slot is on only some
+// partialVacancy cuts the power while the entry that vacates a slot is on only some
 // disks, and brings that slot back last.
-func (w *world) halfVacancy(t *task, m *machine) {
+func (w *world) partialVacancy(t *task, m *machine) {
 	primary := w.primary()
 	if primary == nil || primary.slot == m.slot {
 		return
 	}
 	unaware := w.some(w.plan.slots-w.rand.IntN(w.plan.slots), w.everyone())
-	a := w.waylay("vacate", func(*process) {})
+	a := w.onEvent("vacate", func(*process) {})
 	muffle := w.intercept(func(p *packet) bool {
-		return a.victim != nil && kindOf(p.message) == "Prepare" && unaware.has(p.to)
+		return a.firedOn != nil && kindOf(p.message) == "Prepare" && unaware.has(p.to)
 	})
 	w.kill(m, killed)
 	w.start(m, 0)
-	t.await(5*election, func() bool { return a.victim != nil })
-	t.sleep(w.span(2 * tick))
-	w.lift(muffle)
+	t.await(5*election, func() bool { return a.firedOn != nil })
+	t.sleep(w.upTo(2 * tick))
+	w.removeRule(muffle)
 	for _, other := range w.machines {
 		w.kill(other, powerLost)
 		if other != m {
 			w.start(other, 0)
 		}
 	}
-	t.sleep(2*election + w.aWhile())
+	t.sleep(2*election + w.faultDuration())
 	w.start(m, 0)
 }
 
-// encore springs one trap on a sound cluster, and lets it run to its end. In the
+// runDirectedFault springs one trap on a sound cluster, and lets it run to its end. In the
 // storm, the longer ones are nearly always spoilt by another fault, or cut short.
-func (w *world) encore(trap func(*world, *task, *machine)) {
+func (w *world) runDirectedFault(trap func(*world, *task, *machine)) {
 	w.note("one more trap")
 	ended := false
-	w.calm = false
+	w.faultsEnded = false
 	w.spawn(w.load)
 	w.spawn(func(t *task) {
-		trap(w, t, w.victim())
+		trap(w, t, w.pickTarget())
 		ended = true
 	})
-	w.runUntil(patience, func() bool { return ended })
+	w.runUntil(livenessTimeout, func() bool { return ended })
 }

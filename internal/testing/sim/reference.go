@@ -10,20 +10,20 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The truth is what the committed log means. Every outcome, position and balance
+// The reference is what the committed log means. Every outcome, position and balance
 // comes from the model. A witness, which is a real store that suffers no fault,
 // adds what depends on the storage format: the state hash, the checkpoints, and
 // where retention falls.
-type truth struct {
+type reference struct {
 	*model
-	witness *statemachine.Machine
+	machine *statemachine.Machine
 	after   []statemachine.State // the witness's, by entry
 }
 
-func newTruth() *truth {
+func newReference() *reference {
 	witness, err := statemachine.Open(memfs.New(), statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
 	must(err)
-	return &truth{model: newModel(), witness: witness, after: []statemachine.State{witness.State()}}
+	return &reference{model: newModel(), machine: witness, after: []statemachine.State{witness.State()}}
 }
 
 func must(err error) {
@@ -32,10 +32,10 @@ func must(err error) {
 	}
 }
 
-func (t *truth) oldest() ledger.Position { return t.after[len(t.after)-1].Oldest }
+func (t *reference) oldest() ledger.Position { return t.after[len(t.after)-1].Oldest }
 
 // oldestAt returns the range of the retention point while the last position was at.
-func (t *truth) oldestAt(at ledger.Position) (least, most ledger.Position) {
+func (t *reference) oldestAt(at ledger.Position) (least, most ledger.Position) {
 	first := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position >= at })
 	end := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position > at })
 	if first == end {
@@ -44,9 +44,9 @@ func (t *truth) oldestAt(at ledger.Position) (least, most ledger.Position) {
 	return t.after[first].Oldest, t.after[end-1].Oldest
 }
 
-// recalls reports whether a receipt is the very one that the log would have given an
+// isRetryReceipt reports whether a receipt is the very one that the log would have given an
 // operation as a retry, at some time since history began at oldest.
-func (t *truth) recalls(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Position) bool {
+func (t *reference) isRetryReceipt(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Position) bool {
 	if receipt.Position < oldest || receipt.Position > t.position() {
 		return false
 	}
@@ -60,7 +60,7 @@ func (t *truth) recalls(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Pos
 
 // execute takes the next committed entry.
 func (w *world) execute(e *vsr.Entry) {
-	t := w.oracle.truth
+	t := w.oracle.reference
 	opened := t.opened
 	for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
 		var op ledger.Op
@@ -70,18 +70,18 @@ func (w *world) execute(e *vsr.Entry) {
 			violate(soundness, "the committed entry %v is malformed (%v), or names accounts %v of %d", e.Point, err, named, len(opened))
 		}
 		if named.Known() {
-			w.probes["sim: abridged transfer commits"]++
+			w.probes["sim: short-form transfer commits"]++
 			op.Debit, op.Credit = opened[named.Debit-1], opened[named.Credit-1]
 		}
 		w.committed(op, t.execute(op, e.Time, t.oldest()))
 	}
 	for done := 0; done == 0; {
 		var err error
-		done, _, err = t.witness.Apply([]*vsr.Entry{e}, false)
+		done, _, err = t.machine.Apply([]*vsr.Entry{e}, false)
 		must(err)
 		t.drain()
 	}
-	before, state := t.after[len(t.after)-1], t.witness.State()
+	before, state := t.after[len(t.after)-1], t.machine.State()
 	t.after = append(t.after, state)
 	if e.Kind == vsr.KindSettings {
 		w.executeSettings(e, before.Settings, state.Settings)
@@ -95,12 +95,12 @@ func (w *world) execute(e *vsr.Entry) {
 	}
 }
 
-func (t *truth) drain() {
-	for state := t.witness.State(); state.FlushDue || state.CompactDue; state = t.witness.State() {
+func (t *reference) drain() {
+	for state := t.machine.State(); state.FlushDue || state.CompactDue; state = t.machine.State() {
 		if state.FlushDue {
-			must(t.witness.Flush())
+			must(t.machine.Flush())
 		} else {
-			must(t.witness.Compact())
+			must(t.machine.Compact())
 		}
 	}
 }
