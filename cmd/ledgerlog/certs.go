@@ -69,9 +69,9 @@ func (v *certsReplicaVerb) Run(parent *certsVerb) error {
 	if err := cluster.CheckSlot(v.Slot); err != nil {
 		return err
 	}
-	if err := pki.IssueReplica(cluster.Certs, v.Slot, cluster.Hosts()[v.Slot]); err != nil {
+	if err := pki.IssueReplica(cluster.Certs, int(v.Slot), cluster.Hosts()[v.Slot]); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(v.Slot), cluster.Certs)
+	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(int(v.Slot)), cluster.Certs)
 	return nil
 }

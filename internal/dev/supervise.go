@@ -23,7 +23,7 @@ const (
 )
 
 func pathOf(dir string, slot vsr.Slot, suffix string) string {
-	return filepath.Join(dir, pki.ReplicaName(slot)+suffix)
+	return filepath.Join(dir, pki.ReplicaName(int(slot))+suffix)
 }
 
 func exists(path string) bool {

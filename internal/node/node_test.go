@@ -68,7 +68,7 @@ func (c *cluster) listen(address string) net.Listener {
 }
 
 func (c *cluster) start(slot int, disk vfs.FS, listener net.Listener) *node.Node {
-	credentials, err := pki.Load(c.certs, pki.ReplicaName(vsr.Slot(slot)))
+	credentials, err := pki.Load(c.certs, pki.ReplicaName(slot))
 	check(c.t, err)
 	n, err := node.Start(node.Config{
 		Replica: replica.Config{

@@ -18,9 +18,11 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
+
+// MaxSlots is the number of replicas in the largest cluster. It repeats vsr.MaxSlots, because the
+// client imports this package and must not import the protocol. A test keeps the two equal.
+const MaxSlots = 7
 
 // A Role is what a certificate lets its holder do.
 type Role string
@@ -51,12 +53,12 @@ func (r Role) isClient() bool { return r == RoleRead || r == RoleWrite || r == R
 type Identity struct {
 	Cluster string
 	Role    Role
-	Slot    vsr.Slot // of a replica only
-	Name    string   // a client's own, or [ReplicaName]
+	Slot    int    // of a replica only
+	Name    string // a client's own, or [ReplicaName]
 }
 
 // ReplicaName returns the name of a replica's credentials, for [Load].
-func ReplicaName(slot vsr.Slot) string { return fmt.Sprintf("replica-%d", slot) }
+func ReplicaName(slot int) string { return fmt.Sprintf("replica-%d", slot) }
 
 func (id Identity) String() string {
 	if id.Role == RoleReplica {
@@ -73,7 +75,7 @@ const (
 func (id Identity) uri() string {
 	last := id.Name
 	if id.Role == RoleReplica {
-		last = strconv.Itoa(int(id.Slot))
+		last = strconv.Itoa(id.Slot)
 	}
 	return uriPrefix + url.PathEscape(id.Cluster) + "/" + string(id.Role) + "/" + url.PathEscape(last)
 }
@@ -90,10 +92,10 @@ func parseIdentity(uri string) (id Identity, ok bool) {
 	id.Name, _ = url.PathUnescape(fields[2])
 	if id.Role == RoleReplica {
 		slot, err := strconv.ParseUint(id.Name, 10, 8)
-		if err != nil || slot >= vsr.MaxSlots {
+		if err != nil || slot >= MaxSlots {
 			return Identity{}, false
 		}
-		id.Slot = vsr.Slot(slot)
+		id.Slot = int(slot)
 		id.Name = ReplicaName(id.Slot)
 	}
 	return id, id.Cluster != "" && id.Name != "" && (id.Role == RoleReplica || id.Role.isClient()) && id.uri() == uri

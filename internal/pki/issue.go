@@ -18,8 +18,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A directory of credentials holds NAME.crt and NAME.key for each holder, and
@@ -45,8 +43,8 @@ type Host struct {
 // and one client for each role, named after it. If the directory already has an
 // authority it changes nothing, and the error matches [fs.ErrExist].
 func Generate(dir, cluster string, replicas []Host) error {
-	if cluster == "" || len(replicas) > vsr.MaxSlots {
-		return fmt.Errorf("a cluster needs a name and at most %d replicas", vsr.MaxSlots)
+	if cluster == "" || len(replicas) > MaxSlots {
+		return fmt.Errorf("a cluster needs a name and at most %d replicas", MaxSlots)
 	}
 	if _, err := os.Stat(filepath.Join(dir, authorityName+certSuffix)); err == nil {
 		return fmt.Errorf("%s holds a certificate authority, and a new one would lock out every certificate that it signed; use an empty directory: %w", dir, fs.ErrExist)
@@ -63,7 +61,7 @@ func Generate(dir, cluster string, replicas []Host) error {
 	}
 	ca := authority{dir: dir, cluster: cluster, root: root}
 	for slot, host := range replicas {
-		if err := ca.issueReplica(vsr.Slot(slot), host); err != nil {
+		if err := ca.issueReplica(slot, host); err != nil {
 			return err
 		}
 	}
@@ -94,9 +92,9 @@ func IssueClient(dir, name string, role Role) error {
 }
 
 // IssueReplica makes or renews a replica's certificate, with the authority in dir.
-func IssueReplica(dir string, slot vsr.Slot, host Host) error {
-	if slot >= vsr.MaxSlots {
-		return fmt.Errorf("there is no slot %d; the last is at most %d", slot, vsr.MaxSlots-1)
+func IssueReplica(dir string, slot int, host Host) error {
+	if slot < 0 || slot >= MaxSlots {
+		return fmt.Errorf("there is no slot %d; the last is at most %d", slot, MaxSlots-1)
 	}
 	ca, err := loadAuthority(dir)
 	if err != nil {
@@ -127,7 +125,7 @@ func (a authority) issueClient(name string, role Role) error {
 		&x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 }
 
-func (a authority) issueReplica(slot vsr.Slot, host Host) error {
+func (a authority) issueReplica(slot int, host Host) error {
 	template := &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
 	names := []string{"localhost", "127.0.0.1", "::1"}
 	for _, name := range host.Names {

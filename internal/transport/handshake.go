@@ -100,7 +100,7 @@ func (t *Transport) greet(socket *socket, to vsr.Slot, lane lane) (*tls.Conn, er
 	id, err := pki.Identify(secure.ConnectionState().PeerCertificates[0])
 	switch {
 	case err != nil:
-	case id.Slot != to:
+	case id.Slot != int(to):
 		err = fmt.Errorf("slot %d's address is answered by %v; check the peer addresses in the cluster file", to, id)
 	case version == 0:
 		err = fmt.Errorf("it refused us: %s", reason)
@@ -140,12 +140,12 @@ func (t *Transport) welcome(socket *socket) (*connection, error) {
 		if id.Role != pki.RoleReplica {
 			return nil, mistake{err, aClient}
 		}
-		return nil, mistake{err, int(id.Slot)}
+		return nil, mistake{err, id.Slot}
 	}
 	if _, err := secure.Write([]byte{min(h.newest, newestVersion), 0}); err != nil {
 		return nil, err
 	}
-	return t.newConnection(socket, secure, id.Slot, h.lane), nil
+	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.lane), nil
 }
 
 // admit decides whether the holder of a certificate of this cluster may send
@@ -161,9 +161,9 @@ func (t *Transport) admit(id pki.Identity, b [helloBytes]byte) (hello, error) {
 	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.lane >= lanes:
 		return h, fmt.Errorf("slot %d speaks protocol versions %d to %d, and slot %d speaks %d to %d; upgrade one release at a time",
 			id.Slot, h.oldest, h.newest, self, oldestVersion, newestVersion)
-	case int(h.size) != len(t.peers) || int(id.Slot) >= len(t.peers):
+	case int(h.size) != len(t.peers) || id.Slot >= len(t.peers):
 		return h, fmt.Errorf("slot %d has %d replicas in its cluster file, and slot %d has %d; give them the same file", id.Slot, h.size, self, len(t.peers))
-	case h.to != self || id.Slot == self:
+	case h.to != self || id.Slot == int(self):
 		return h, fmt.Errorf("slot %d dialled slot %d and reached slot %d; check the peer addresses in the cluster file", id.Slot, h.to, self)
 	}
 	return h, nil

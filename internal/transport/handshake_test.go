@@ -135,7 +135,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add([]byte{0, 2, 'n', 'o'}, uint8(0), false)
 	f.Fuzz(func(t *testing.T, data []byte, slot uint8, replica bool) {
 		_, _, _ = readAnswer(bytes.NewReader(data))
-		id := pki.Identity{Role: pki.RoleAdmin, Slot: vsr.Slot(slot)}
+		id := pki.Identity{Role: pki.RoleAdmin, Slot: int(slot)}
 		if replica {
 			id.Role = pki.RoleReplica
 		}
@@ -175,7 +175,7 @@ func echoPair(t testing.TB) (sender *Transport, echoes <-chan byte) {
 	}
 	for _, slot := range []vsr.Slot{1, 0} {
 		transport, err := New(Config{
-			Self: slot, Addresses: addresses, Listener: listeners[slot], Credentials: load(t, certs, pki.ReplicaName(slot)),
+			Self: slot, Addresses: addresses, Listener: listeners[slot], Credentials: load(t, certs, pki.ReplicaName(int(slot))),
 			Deliver: func(from vsr.Slot, frame []byte, reply func(...[]byte)) {
 				if from == 0 {
 					reply(frame[:1])

@@ -172,7 +172,7 @@ func (n *network) start(slot vsr.Slot, edit ...func(*Config)) *node {
 	r := new(node)
 	config := Config{
 		Self: slot, Addresses: []string{"a", "b"}, Dial: n.dial, sleep: time.Sleep,
-		Credentials: load(n.t, n.certs, pki.ReplicaName(slot)), Logger: slog.New(slog.NewTextHandler(r, nil)),
+		Credentials: load(n.t, n.certs, pki.ReplicaName(int(slot))), Logger: slog.New(slog.NewTextHandler(r, nil)),
 		Deliver: r.deliver,
 		Up:      func(vsr.Slot) { r.ups.Add(1) },
 		Down: func(peer vsr.Slot) {

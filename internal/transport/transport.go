@@ -99,9 +99,9 @@ func New(config Config) (*Transport, error) {
 	if n := len(config.Addresses); int(config.Self) >= n || n > vsr.MaxSlots {
 		return nil, fmt.Errorf("slot %d is not one of a cluster of %d; a cluster has at most %d", config.Self, n, vsr.MaxSlots)
 	}
-	if id := config.Credentials.Identity(); id.Role != pki.RoleReplica || id.Slot != config.Self {
+	if id := config.Credentials.Identity(); id.Role != pki.RoleReplica || id.Slot != int(config.Self) {
 		return nil, fmt.Errorf("this is slot %d, but its certificate is that of %v; give it %s.crt and its key",
-			config.Self, id, pki.ReplicaName(config.Self))
+			config.Self, id, pki.ReplicaName(int(config.Self)))
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
