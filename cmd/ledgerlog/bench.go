@@ -38,7 +38,7 @@ func (v *benchVerb) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Making a client applies the rules on addresses and plain text.
+	// connect validates the flags for addresses and plain text, and fills in their defaults.
 	c, err := v.connect(pki.RoleWrite)
 	if err != nil {
 		return err

@@ -1,4 +1,5 @@
-// Command ledgerlog runs a replica, and is the operator's and the client's tool.
+// Command ledgerlog is the server, and the command line for operators and clients. Start with the
+// type verbs, which lists the commands.
 package main
 
 import (
@@ -36,10 +37,10 @@ type verbs struct {
 	Inspect inspectVerb `cmd:"" group:"Run a cluster:" help:"Describe a stopped replica's directory."`
 }
 
-// Exit codes, by which a script tells what became of a write.
+// Exit codes, from which a script can tell the outcome of a write.
 const (
-	exitDeclined = 2 // the ledger gave a final answer, and it is no
-	exitUnknown  = 3 // run it again with the same id
+	exitDeclined = 2 // the ledger declined the operation, or found nothing; this is final
+	exitUnknown  = 3 // the outcome is unknown: run the command again with the same id
 )
 
 const description = `A replicated ledger that commits each transfer exactly once, and rebuilds a lost disk by itself.
@@ -67,7 +68,8 @@ func main() {
 	command.FatalIfErrorf(err)
 }
 
-// exit keeps to the codes that are promised: the parser has one of its own for a bad flag.
+// exit exits with one of the documented codes. It replaces the parser's own code for a bad flag
+// with 1.
 func exit(code int) {
 	if code > exitUnknown {
 		code = 1

@@ -21,7 +21,7 @@ type setVerb struct {
 	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 
-// Both limits are required, so that changing one never silently lifts the other.
+// retentionVerb requires both limits, so that changing one never silently removes the other.
 type retentionVerb struct {
 	Size config.SizeWithUnit `required:"" placeholder:"SIZE" help:"With its unit, such as 2TB; 0 for no limit."`
 	Age  config.Duration     `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`

@@ -43,7 +43,7 @@ func (v *startVerb) Run(ctx context.Context) error {
 	if v.StopWithStdin {
 		go func() {
 			defer stop()
-			io.Copy(io.Discard, os.Stdin) //nolint:errcheck // any end will do
+			io.Copy(io.Discard, os.Stdin) //nolint:errcheck // an error also means that the input has ended
 		}()
 	}
 	return server.Run(ctx, server.Options{
@@ -60,7 +60,8 @@ const stopLimit = 24 * time.Second
 func exitIfStopHangs(ctx context.Context, stderr io.Writer, exit func(code int)) {
 	<-ctx.Done()
 	time.Sleep(stopLimit)
-	// The cause may be that nobody reads standard error, so the exit can't wait for the report.
+	// The hang may be because nobody reads standard error, so the exit must not wait for this
+	// report.
 	go func() {
 		fmt.Fprintf(stderr, "ledgerlog: exiting, because the replica has not stopped within %v; its goroutines are:\n", stopLimit)
 		_ = pprof.Lookup("goroutine").WriteTo(stderr, 1)

@@ -26,8 +26,8 @@ type statusVerb struct {
 	target
 }
 
-// watchPeriod is also how long a replica has to answer, so that a frozen one
-// doesn't freeze the display.
+// watchPeriod is the time between two displays. It is also how long a replica has to answer, so
+// that a frozen replica doesn't freeze the display.
 const watchPeriod = time.Second
 
 func (v *statusVerb) Run(ctx context.Context) error {
@@ -49,6 +49,7 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	return errors.New("the cluster is not taking writes")
 }
 
+// fetchOverview asks every replica for its status, and combines the reports.
 func survey(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -66,7 +67,7 @@ func survey(ctx context.Context, c *client.Client, timeout time.Duration) status
 }
 
 func (v *statusVerb) watch(ctx context.Context, c *client.Client) error {
-	const home = "\x1b[H\x1b[J" // and clear the screen
+	const home = "\x1b[H\x1b[J" // move the cursor home, and clear the screen
 	info, err := os.Stdout.Stat()
 	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
 	for ticks := time.Tick(watchPeriod); ; {

@@ -15,13 +15,14 @@ import (
 
 const devDir = ".ledgerlog-dev"
 
-// A target is the flags by which a verb finds its cluster.
+// A target holds the flags by which a command finds its cluster.
 type target struct {
 	Config string `group:"Which cluster:" short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml, or else that of the dev cluster in ./${dev_dir}."`
 	access
 }
 
-// access is the flags of a target but for its description, which some verbs have already.
+// access holds a target's flags other than --config, for commands whose parent already has that
+// flag.
 type access struct {
 	Address        []string      `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
 	Certs          string        `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
@@ -31,7 +32,7 @@ type access struct {
 	Timeout        time.Duration `group:"Which cluster:" default:"10s" help:"How long to keep trying."`
 }
 
-// connect returns a client whose certificate allows what the role does.
+// connect returns a client whose certificate has at least the given role.
 func (t *target) connect(role pki.Role) (*client.Client, error) {
 	options, err := t.options(role)
 	if err != nil {
@@ -51,7 +52,7 @@ func (t *target) options(role pki.Role) (options client.Options, err error) {
 	return options, err
 }
 
-// resolve fills in the addresses and the certificate that the flags left open.
+// resolve fills in the addresses and the certificate, where the flags did not give them.
 func (t *target) resolve(role pki.Role) error {
 	if t.Config != "" || len(t.Address) == 0 {
 		cluster, err := findCluster(t.Config)
@@ -82,6 +83,8 @@ func findCluster(path string) (*config.Cluster, error) {
 	return nil, errors.New("no cluster is named: give --config FILE, or start one here with `ledgerlog dev`")
 }
 
+// leastCertificate returns the name of the least privileged standard certificate in dir that
+// allows the needed role.
 func leastCertificate(dir string, needed pki.Role) string {
 	for _, role := range []pki.Role{pki.RoleRead, pki.RoleWrite, pki.RoleAdmin} {
 		if role.Allows(needed) && exists(filepath.Join(dir, string(role)+".key")) {

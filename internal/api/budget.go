@@ -9,54 +9,58 @@ import (
 	"sync/atomic"
 )
 
-// A budget bounds the memory that all clients together can make a replica hold:
-// requests that are arriving or under way, and answers that have not been taken.
+// A quota shares a fixed amount of memory among tenants, and enforces the limit by evicting from
+// the largest. It covers requests that are arriving or in progress, and responses that the client
+// has not yet read. It also limits the number of concurrent log readers; see [resource].
 //
-// Nobody waits for room, and nobody is refused for the lack of it, since either would
-// let whoever came first shut out the rest. Room is made instead, by cutting off
-// connections of the certificate that holds the most. Many clients may share a
-// certificate, so among those the first to go have held the most for the longest.
-// A sound client's requests come and go in milliseconds.
+// No request waits for memory, and none is refused because the quota is full. Either policy would
+// let the first tenant to fill the quota lock out all others. Instead the quota frees memory by
+// closing connections of the tenant that holds the most. Many clients may share one certificate,
+// so within that tenant it first closes the connections with the greatest product of bytes and
+// age. A well-behaved client is safe, because its requests finish in milliseconds.
 type budget struct {
-	limit  int64
+	limit  int64 // bytes
 	logger *slog.Logger
-	held   *atomic.Int64
-	rounds atomic.Int64 // of the patrol: a clock that costs nothing to read
-	places [pursuits]atomic.Int64
+	held   *atomic.Int64          // bytes, over all tenants
+	rounds atomic.Int64           // a coarse clock that is cheap to read: one tick for each healthPeriod
+	places [pursuits]atomic.Int64 // units in use, over all tenants
 
 	mu       sync.Mutex
-	accounts map[string]*account
-	warned   int64 // the round before which it does not warn again
+	accounts map[string]*account // by name; a tenant exists while it has a reservation
+	warned   int64               // the first tick at which another warning may be logged
 }
 
-// An account is all that one certificate holds.
+// A tenant is the usage of one certificate identity, or of one address without a certificate.
 type account struct {
 	name   string
-	held   atomic.Int64
-	places [pursuits]atomic.Int64
-	tabs   map[*tab]struct{} // under the budget's lock
+	held   atomic.Int64           // bytes
+	places [pursuits]atomic.Int64 // units in use
+	tabs   map[*tab]struct{}      // guarded by the quota's lock
 }
 
-// A tab is what one session or call holds.
+// A reservation is the memory that is charged to one connection, session or call. It implements
+// [streamcodec.Meter].
 type tab struct {
 	budget  *budget
 	account *account
-	socket  io.Closer
+	socket  io.Closer // closed to evict the reservation
 
 	mu     sync.Mutex
-	held   int64
-	since  int64 // the round in which it last held nothing, or gave some back
-	closed bool
+	held   int64 // bytes
+	since  int64 // the tick at which it was last empty, or last released some bytes
+	closed bool  // it was evicted or closed, and accepts no more charges
 }
 
 const (
-	// maxAge, in rounds, keeps an old and idle stream from outweighing a large hoard.
+	// maxAge caps a reservation's age, in ticks. Without the cap, an old idle stream could be
+	// evicted before a recent connection that holds far more.
 	maxAge = 100
-	// warningGap is the rounds between two warnings.
+	// warningGap is the least number of ticks between two warnings.
 	warningGap = 1000
 )
 
-// open begins a tab. To close its socket must free all that it holds.
+// open returns an empty reservation for the named tenant. Closing socket must free all the memory
+// that is charged to the reservation.
 func (b *budget) open(name string, socket io.Closer) *tab {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -80,7 +84,8 @@ func (t *tab) close() {
 	}
 }
 
-// Take returns false if the client has been cut off, now or earlier.
+// Take charges bytes to the reservation, and evicts if the quota is then over its limit. It
+// returns false if this reservation has been evicted, by this call or earlier.
 func (t *tab) Take(bytes int) bool {
 	if t.add(int64(bytes)) && t.budget.held.Load() <= t.budget.limit {
 		return true
@@ -89,7 +94,7 @@ func (t *tab) Take(bytes int) bool {
 	return t.add(0)
 }
 
-// Give undoes Take.
+// Give releases bytes that Take charged.
 func (t *tab) Give(bytes int) { t.add(-int64(bytes)) }
 
 func (t *tab) add(bytes int64) bool {
@@ -110,7 +115,7 @@ func (t *tab) addLocked(bytes int64) {
 	t.budget.held.Add(bytes)
 }
 
-// writeOff gives everything back, and takes no more.
+// cancel releases all of the reservation's bytes, and makes later calls of Take fail.
 func (t *tab) writeOff() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -118,16 +123,19 @@ func (t *tab) writeOff() {
 	t.closed = true
 }
 
+// weight is the reservation's bytes times its age. A tenant's heaviest reservation is evicted
+// first.
 func (t *tab) weight() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.held * (1 + min(t.budget.rounds.Load()-t.since, maxAge))
 }
 
-// greedy reports whether the tab's certificate holds half of the budget.
+// tenantOverHalf reports whether the reservation's tenant holds more than half of the quota.
 func (t *tab) greedy() bool { return t.account.held.Load() > t.budget.limit/2 }
 
-// makeRoom frees a sixteenth more than it must, so that it has to sort but seldom.
+// evict closes connections if the quota is over its limit. It goes on until a sixteenth of the
+// quota is free, so that the costly sorting is seldom needed.
 func (b *budget) makeRoom() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -145,7 +153,7 @@ func (b *budget) makeRoom() {
 		}
 		if now := b.rounds.Load(); now >= b.warned {
 			b.warned = now + warningGap
-			b.logger.Warn("clients hold too much memory: cutting off connections of the one that holds most", "client", a.name, "bytes", a.held.Load())
+			b.logger.Warn("clients hold too much memory: closing connections of the client that holds the most", "client", a.name, "bytes", a.held.Load())
 		}
 		victim := queues[a][0]
 		queues[a] = queues[a][1:]
@@ -164,33 +172,36 @@ func (b *budget) largest() (largest *account) {
 }
 
 func (a *account) heaviestFirst() (tabs []*tab) {
-	weights := map[*tab]int64{} // they change meanwhile, which a sort can't bear
+	weights := map[*tab]int64{} // copied, because weights keep changing and a sort needs stable keys
 	for t := range a.tabs {
 		if weight := t.weight(); weight > 0 {
-			tabs, weights[t] = append(tabs, t), weight
+			tabs = append(tabs, t)
+			weights[t] = weight
 		}
 	}
 	slices.SortFunc(tabs, func(x, y *tab) int { return cmp.Compare(weights[y], weights[x]) })
 	return tabs
 }
 
-// A pursuit is something that only so many may do at once.
+// A resource is an activity that only a limited number of callers may be doing at once.
 type pursuit int
 
 const (
-	readingAPage pursuit = iota // or waiting for one
-	callingForPages
+	readingAPage    pursuit = iota // reading a page of the log, or waiting for one
+	callingForPages                // a ReadLog or Tail call that is in progress
 	pursuits
 )
 
 const (
-	// maxLogReaders bounds each pursuit. As many places again are kept for
-	// certificates that have few, so that one can't take the log from the others.
+	// maxLogReaders bounds the users of each resource. The same number again is kept for tenants
+	// that use at most smallTenantReaders, so that one tenant cannot keep the others from reading
+	// the log.
 	maxLogReaders = 1024
 	fewPlaces     = 16
 )
 
-// join reports whether there is a place. Either way, leave must follow.
+// acquire takes one unit of a resource, and reports whether that is within the limits. The caller
+// must call release whatever the result.
 func (t *tab) join(p pursuit) bool {
 	all, own := t.budget.places[p].Add(1), t.account.places[p].Add(1)
 	return all <= maxLogReaders || own <= fewPlaces && all <= 2*maxLogReaders

@@ -15,18 +15,20 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A carrier moves a session's messages. The reader, the writer and whoever aborts
-// may use it at the same time.
+// A messageStream carries the messages of one session, over gRPC or over an upgraded connection.
+// Its three methods may be called concurrently with each other.
 type carrier interface {
-	// receive returns false at the end, with the client's mistake if it was one.
+	// receive reads the next request. It returns false when the stream has ended. If a malformed
+	// frame ended it, failure explains that to the client.
 	receive(*pb.StreamRequest) (mistake *pb.Failure, ok bool)
-	// send may hold a message back, unless it is the last for now.
+	// send writes a response. It may buffer the response unless last is set, which means that no
+	// other response is ready.
 	send(response *pb.StreamResponse, last bool) error
-	// abort makes the other two return. It never blocks.
+	// abort makes receive and send return. It never blocks.
 	abort()
 }
 
-// upgrade takes a connection away from HTTP, to carry a batch stream.
+// upgrade takes over an HTTP/1.1 connection, and runs a batch stream session on it.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor != 1 || r.Header.Get("Upgrade") != streamcodec.UpgradeProtocol {
 		w.Header().Set("Upgrade", streamcodec.UpgradeProtocol)
@@ -57,7 +59,8 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	bare.tab = s.openTab(r)
 	bare.reader.Meter = bare.tab
-	// A new goroutine lets go of HTTP's buffers, and of the stack that the handshake grew.
+	// Run the session on a new goroutine. When this one returns, it frees net/http's buffers and
+	// the large stack that it has grown.
 	go func() {
 		defer bare.abort()
 		defer bare.tab.close()
@@ -65,16 +68,17 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}()
 }
 
-// envelopeBytes is room for all of a usual response but its payload.
+// envelopeBytes is enough for the fields of a typical response other than its payload.
 const envelopeBytes = 64
 
-// A bareCarrier frames messages on a connection of its own.
+// An upgradedStream is a [messageStream] that writes length-prefixed frames directly on a
+// connection, without HTTP.
 type bareCarrier struct {
 	conn   net.Conn
-	socket *guest // beneath TLS, whose Close may block
+	socket *guest // the layer beneath TLS; abort closes this one, because closing TLS may block
 	reader *streamcodec.Reader
 	tab    *tab
-	unsent *streamcodec.Buffer // nil between writes
+	unsent *streamcodec.Buffer // encoded responses that have not been written; nil if there are none
 }
 
 func (c *bareCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
@@ -85,6 +89,7 @@ func (c *bareCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	return mistakeIn(err), err == nil
 }
 
+// frameFailure returns the failure to send if err reports a malformed frame, and otherwise nil.
 func mistakeIn(err error) *pb.Failure {
 	if mistake, ok := errors.AsType[*streamcodec.FrameError](err); ok {
 		return failf(pb.Reason_REASON_INVALID, "%v", mistake)
@@ -101,7 +106,7 @@ func (c *bareCarrier) send(response *pb.StreamResponse, last bool) error {
 	if !last && len(c.unsent.Bytes) < 256<<10 {
 		return nil
 	}
-	c.tab.Take(cap(c.unsent.Bytes)) // if that cuts the client off, the write fails
+	c.tab.Take(cap(c.unsent.Bytes)) // if this evicts the connection, the write below fails
 	_, err := c.conn.Write(c.unsent.Bytes)
 	c.tab.Give(cap(c.unsent.Bytes))
 	c.unsent.Release()
@@ -111,7 +116,7 @@ func (c *bareCarrier) send(response *pb.StreamResponse, last bool) error {
 
 func (c *bareCarrier) abort() { c.socket.Close() }
 
-// Stream carries a session over gRPC.
+// Stream runs a batch stream session over gRPC.
 func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
 	caller := callerOf(ctx)
 	carrier := &streamCarrier{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
@@ -120,11 +125,12 @@ func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb
 	return carrier.err
 }
 
+// A grpcStream is a [messageStream] over a bidirectional gRPC stream.
 type streamCarrier struct {
 	*caller
 	stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
 	reader *streamcodec.Reader
-	err    error
+	err    error // why receiving ended; nil if the client closed the stream normally
 }
 
 func (c *streamCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {

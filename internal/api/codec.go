@@ -10,17 +10,18 @@ import (
 )
 
 const (
-	// maxMessageBytes holds the largest batch, written out as JSON.
+	// maxMessageBytes is large enough for the largest batch, encoded as JSON.
 	maxMessageBytes = 4 << 20
 	maxBodyBytes    = maxMessageBytes + 5 // with gRPC's envelope
-	// A message of empty parts swells some thirty times in decoding, so large ones
-	// are decoded only a few at a time.
+	// A message made of many empty elements grows about thirty-fold when it is decoded. So at
+	// most largeDecoders messages of over largeMessageBytes are decoded at once.
 	largeMessageBytes = 64 << 10
 	largeDecoders     = 2
 )
 
-// codecs differ from the stock ones in that JSON shows a balance of zero, and
-// that a misspelt field is an error rather than a transfer without it.
+// codecs returns the protobuf and JSON codecs. They differ from the RPC library's own in two
+// ways. JSON output includes zero values, such as a balance of zero. An unknown JSON field is an
+// error, so that a misspelt field is not silently dropped from a transfer.
 func codecs() []connect.HandlerOption {
 	turns := make(chan struct{}, largeDecoders)
 	toJSON := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal
@@ -39,7 +40,7 @@ type codec struct {
 	name      string
 	marshal   func(proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
-	turns     chan struct{}
+	turns     chan struct{} // a semaphore for decoding large messages, shared by all codecs
 }
 
 func (c *codec) Name() string { return c.name }
@@ -52,7 +53,8 @@ func (c *codec) Unmarshal(b []byte, message any) error {
 		defer func() { <-c.turns }()
 	}
 	if err := c.unmarshal(b, message.(proto.Message)); err != nil {
-		// The decoder's error quotes the bad field whole, and the answer would hold several copies.
+		// Truncate the error. It quotes the whole bad field, and the response would hold several
+		// copies of it.
 		return fmt.Errorf("%.256s", strings.ToValidUTF8(err.Error(), "?"))
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// encodeOps validates a batch and joins its operations.
+// encodeOps validates a batch, and returns its operations concatenated in the log's encoding.
 func encodeOps(operations []*pb.Operation) (joined []byte, err error) {
 	if n := len(operations); n == 0 || n > streamcodec.MaxOps {
 		return nil, fmt.Errorf("a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, n)

@@ -2,18 +2,19 @@ package api
 
 import "sync/atomic"
 
-// A crew lends sessions their writers. A new goroutine would do, but would have
-// to grow its stack on the way through TLS, at up to a seventh of the door's whole cost.
-// There is always one more to hire, so stuck clients cannot use the crew up.
+// A writerPool is an unbounded pool of goroutines that write sessions' responses. Starting a
+// goroutine for each write would also work, but each would have to grow its stack inside TLS,
+// which cost up to a seventh of all the time spent in this package. The pool starts a new
+// goroutine whenever none is idle, so clients that don't read cannot exhaust it.
 type crew struct {
-	jobs    chan *session
-	idle    atomic.Int32
-	disband <-chan struct{}
+	jobs    chan *session   // unbuffered: a send succeeds only if a writer is idle
+	idle    atomic.Int32    // the number of writers that are waiting for a job
+	disband <-chan struct{} // closed when the server closes
 }
 
 const maxIdleWriters = 64
 
-// write has the session's outbox sent. It never blocks.
+// write has a writer send the session's outbox. It never blocks.
 func (c *crew) write(s *session) {
 	select {
 	case c.jobs <- s:
@@ -28,6 +29,7 @@ func (c *crew) work(s *session) {
 	}
 }
 
+// next waits for another session to write for. It returns nil if this writer should exit.
 func (c *crew) next() (s *session) {
 	if c.idle.Add(1) <= maxIdleWriters {
 		select {

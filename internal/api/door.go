@@ -17,13 +17,13 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// maxUnauthenticated is the port's [preauth.Limits.Connections]. Our client opens at most
-// 64 connections at a time to a replica that it needs, so sixteen processes can do so at once.
+// maxUnauthenticated is the port's [preauth.Limits.Connections]. The Go client dials at most 64
+// connections at a time to a replica that it needs, so this lets sixteen processes dial at once.
 const maxUnauthenticated = 1024
 
-// A door is a listener that bounds the number of connections (hall.go), and takes TLS and
-// plain text on one port. Plain text is always understood, if only so that its
-// refusal can be put in words.
+// A clientPort accepts connections, completes their TLS handshakes, and passes each to one of the
+// two HTTP servers. It accepts TLS and plain text on the same port. Even when plain text is not
+// allowed, the port understands it, so that the client gets an explanation.
 type door struct {
 	net.Listener
 	options     Options
@@ -31,12 +31,12 @@ type door struct {
 	hall        *hall
 	preauth     *preauth.Limiter
 	budget      *budget
-	warned      atomic.Int64  // in seconds of Unix time
-	complained  atomic.Int64  // of a failed handshake; likewise
-	kernelTurns chan struct{} // one token for each small read or write; see turns.go
+	warned      atomic.Int64  // when a warning was last logged, in Unix seconds
+	complained  atomic.Int64  // when a failed handshake was last logged, in Unix seconds
+	kernelTurns chan struct{} // a semaphore for small reads and writes; see syscalls.go
 	// Connections that are ready for HTTP, with and without credentials.
 	authenticated, anonymous chan net.Conn
-	shut                     chan struct{} // closed after err is set
+	shut                     chan struct{} // closed when the listener has closed, after err is set
 	err                      error
 }
 
@@ -45,24 +45,26 @@ func newDoor(listener net.Listener, options Options, budget *budget) *door {
 		Listener: listener, options: options, budget: budget,
 		authenticated: make(chan net.Conn), anonymous: make(chan net.Conn), shut: make(chan struct{}),
 	}
-	// When a replica dies, thousands of its clients arrive at once. Their handshakes
-	// get only half of the processors, so that this replica keeps up with its log.
+	// When a replica dies, thousands of its clients arrive here at once. Their handshakes get
+	// only half of the processors, so that this replica keeps up with its log.
 	d.preauth = preauth.New(preauth.Limits{
 		Connections: maxUnauthenticated, Processors: max(runtime.GOMAXPROCS(0)/2, 1), Lifetime: greetingTimeout,
 	}, options.Logger)
-	d.hall, d.kernelTurns = newHall(options.MaxConnections), newKernelTurns()
+	d.hall = newHall(options.MaxConnections)
+	d.kernelTurns = newKernelTurns()
 	d.tls = options.Credentials.ServerConfig()
 	d.tls.NextProtos = []string{"h2", "http/1.1"}
-	d.tls.ClientAuth = tls.RequestClientCert // health checks have none
+	d.tls.ClientAuth = tls.RequestClientCert // health checkers have no certificate
 	go d.admit()
 	return d
 }
 
-// arrivals is a listener for one kind of the door's connections.
+// A queueListener is a [net.Listener] that yields the port's authenticated connections, or its
+// anonymous ones, to an HTTP server.
 type arrivals struct {
 	*door
 	connections <-chan net.Conn
-	close       func() error // only one of the listeners closes the port
+	close       func() error // only one of the two listeners closes the port
 }
 
 func (a arrivals) Close() error { return a.close() }
@@ -84,7 +86,7 @@ func (d *door) admit() {
 			d.err = err
 			close(d.shut)
 			return
-		case err != nil: // most likely out of file descriptors, for the moment
+		case err != nil: // most likely the process is out of file descriptors for a moment
 			d.warn("cannot accept clients", "error", err)
 			time.Sleep(50 * time.Millisecond)
 		default:
@@ -99,28 +101,31 @@ func (d *door) warn(message string, args ...any) {
 	d.log(slog.LevelWarn, &d.warned, message, args...)
 }
 
-// log drops a line that comes within ten seconds of the last one, whose time is in logged.
+// log writes a line, unless the last one was written under ten seconds ago. logged holds the time
+// of the last line, in Unix seconds.
 func (d *door) log(level slog.Level, logged *atomic.Int64, message string, args ...any) {
 	if last, now := logged.Load(), time.Now().Unix(); now-last >= 10 && logged.CompareAndSwap(last, now) {
 		d.options.Logger.Log(context.Background(), level, message, args...)
 	}
 }
 
+// evict closes a connection that the limiter has chosen. It does nothing if given nil.
 func (d *door) oust(g *guest) {
 	if g != nil {
-		d.warn("clients.max_connections is reached: closing connections of whoever has most", "from", g.RemoteAddr())
+		d.warn("clients.max_connections is reached: closing connections of the client that has the most", "from", g.RemoteAddr())
 		g.Close()
 	}
 }
 
-// takeSeat comes before any call on the ledger.
+// admit counts the connection against max_connections, or returns a failure if its tenant already
+// has a fair share. It must be called before every use of LedgerService.
 func (g *guest) takeSeat() *pb.Failure {
 	if g.seated.Load() {
 		return nil
 	}
 	ok, ousted := g.door.hall.seat(g)
 	if !ok {
-		g.door.warn("clients.max_connections is reached: turning away whoever has most", "client", g.holder)
+		g.door.warn("clients.max_connections is reached: refusing connections of the client that has the most", "client", g.holder)
 		return failf(pb.Reason_REASON_NOT_READY,
 			"this replica has all the connections that clients.max_connections allows, and you have your share: use another, or share connections")
 	}
@@ -129,16 +134,18 @@ func (g *guest) takeSeat() *pb.Failure {
 	return nil
 }
 
-// recognise puts a connection down to its certificate, for as long as that is not revoked.
+// bindCertificate moves the connection to its certificate's tenant, and arranges for the
+// connection to be closed if the certificate is revoked.
 func (g *guest) recognise(cert *x509.Certificate) {
-	identity, _ := pki.Identify(cert) // the handshake verified it
+	identity, _ := pki.Identify(cert) // the handshake verified the certificate
 	g.holder = identity.String()
 	g.door.hall.recognise(g)
 	release := g.door.options.Credentials.Guard(cert, func(error) { g.Close() })
 	context.AfterFunc(g.open, release)
 }
 
-// greet passes a connection to the HTTP server that its credentials entitle it to.
+// dispatch completes a new connection's handshake, and passes the connection to the HTTP server
+// for authenticated or for anonymous connections.
 func (d *door) greet(g *guest) {
 	conn, authenticated := d.identify(g)
 	if conn == nil {
@@ -161,8 +168,8 @@ func (d *door) greet(g *guest) {
 	}
 }
 
-// identify tells TLS from plain text by the first byte, and completes any handshake.
-// If that fails, it closes the connection and returns nil.
+// handshake tells TLS from plain text by the first byte, and completes the TLS handshake if there
+// is one. On failure it closes the connection and returns nil.
 func (d *door) identify(g *guest) (conn *plainConn, authenticated bool) {
 	const handshakeRecord = 0x16
 	if n, _ := g.raw.Read(g.first[:]); n == 0 {
@@ -186,24 +193,26 @@ func (d *door) identify(g *guest) (conn *plainConn, authenticated bool) {
 	return &plainConn{Conn: secured, socket: g, tls: &state}, len(state.PeerCertificates) > 0
 }
 
-// A guest is a connection that is counted, and whose first byte has been looked at.
+// A clientConn is a client's socket, beneath any TLS. It ties the socket to the port's limits on
+// connections and on system calls.
 type guest struct {
 	*preauth.Conn
 	raw      net.Conn // the socket beneath Conn
 	door     *door
-	first    [1]byte
-	replayed bool
+	first    [1]byte // the first byte, which handshake read to detect TLS
+	replayed bool    // Read has returned that byte again
 
-	holder string // its certificate, or else its address; fixed once it has been greeted
-	place  place
-	seated atomic.Bool
-	open   context.Context
+	holder string          // the certificate's identity, or else the address; fixed after the handshake
+	place  place           // guarded by the limiter's lock
+	seated atomic.Bool     // admit has succeeded, so later calls need not take the limiter's lock
+	open   context.Context // ends when the connection is closed
 	left   context.CancelFunc
 
-	queuer   atomic.Pointer[queuer] // nil until it has called on the ledger
-	lastRead int                    // bytes
-	// bytesSinceData have been read from the socket since the last plain text came of it.
-	// Even after the handshake, crypto/tls would gather up to 256 KiB of a handshake message.
+	queuer   atomic.Pointer[queuer] // nil until the connection first uses LedgerService
+	lastRead int                    // bytes that the last read returned
+	// bytesSinceData counts the bytes read from the socket since TLS last produced application
+	// data. Read fails once it exceeds one record. Otherwise crypto/tls would buffer up to 256
+	// KiB of a handshake message, even after the handshake.
 	bytesSinceData int
 }
 
@@ -244,13 +253,14 @@ func (g *guest) Write(p []byte) (int, error) {
 	return n + rest, err
 }
 
-// linger closes after the client has. Closing on unread bytes would reset the
-// connection, and could destroy the alert that says what was wrong.
+// linger closes the connection after the client has closed its end, or after a second. Closing
+// with unread bytes would reset the connection, and the client might then lose the TLS alert that
+// says what was wrong.
 func (g *guest) linger() {
 	defer g.Close()
 	g.SetDeadline(time.Now().Add(time.Second))
 	if g.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, g.Conn) // which ends at preauth.MaxBytes
+		_, _ = io.Copy(io.Discard, g.Conn) // reads at most preauth.MaxBytes
 	}
 }
 

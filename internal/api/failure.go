@@ -16,8 +16,8 @@ func failf(reason pb.Reason, format string, args ...any) *pb.Failure {
 	return &pb.Failure{Reason: reason, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
 }
 
-// writeFailure classifies the backend's answer to a write. Only an error that is
-// known to be a refusal is called one.
+// writeFailure turns the backend's error for a write into a failure. Only errors that are known
+// to be refusals are reported as refusals. Any other error leaves the outcome unknown.
 func writeFailure(err error) *pb.Failure {
 	switch {
 	case err == nil:
@@ -34,8 +34,8 @@ func writeFailure(err error) *pb.Failure {
 	return failf(pb.Reason_REASON_OUTCOME_UNKNOWN, "%v", err)
 }
 
-// readFailure classifies the backend's answer to a read. Whatever is wrong here,
-// such as a damaged file, another replica may not suffer from.
+// readFailure turns the backend's error for a read into a failure. An unexpected error, such as a
+// corrupt file, becomes NOT_READY, because another replica may be able to serve the read.
 func readFailure(err error) *pb.Failure {
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
 		return &pb.Failure{Reason: pb.Reason_REASON_EXPIRED, Message: err.Error(), Oldest: uint64(expired.Oldest)}
@@ -47,6 +47,7 @@ func readFailure(err error) *pb.Failure {
 	return f
 }
 
+// codes gives the gRPC status code for each reason.
 var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_OUTCOME_UNKNOWN: connect.CodeDeadlineExceeded,
 	pb.Reason_REASON_NOT_READY:       connect.CodeUnavailable,
@@ -65,7 +66,7 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_UNCONFIRMED:       connect.CodeFailedPrecondition,
 }
 
-// rpcError carries a failure as the error of a remote call.
+// rpcError returns an RPC error that carries the failure as its detail.
 func rpcError(f *pb.Failure) error {
 	err := connect.NewError(codes[f.GetReason()], errors.New(f.GetMessage()))
 	if detail, detailErr := connect.NewErrorDetail(f); detailErr == nil {

@@ -5,35 +5,37 @@ import (
 	"sync"
 )
 
-// lobbyPlaces is how many connections may be open beyond those that are seated.
+// extraConnections is how many connections may be open beyond the limit. They leave room for
+// pending connections even when the limit of admitted ones is reached.
 const lobbyPlaces = 256
 
-// A hall bounds the open connections so that nobody can shut anybody else out.
+// A connLimiter shares a fixed number of connections max-min fairly among tenants, so that no
+// tenant can lock another out.
 //
-// Every connection enters the lobby, where it can shake hands and ask about status,
-// health and metrics. Nobody is refused there. When the hall is full, whoever has most
-// in the lobby loses their oldest. So an operator gets an answer even with the very
-// certificate that has filled the replica.
+// A connection starts as pending. A pending connection can complete its handshake and ask for
+// status, health and metrics. A new connection is never refused. If too many are open, the tenant
+// with the most pending connections loses its oldest. So an operator gets an answer even with the
+// same certificate that has filled the replica.
 //
-// A connection needs a seat to call on the ledger. When all are taken, it gets the newest
-// of whoever has most, if that evens things out. So one certificate may use every seat,
-// until another wants some.
+// A connection must be admitted before it uses LedgerService. At the limit, it replaces the
+// newest connection of the tenant that has the most, if that makes the shares more equal. So one
+// tenant may use the whole limit until another tenant needs a part.
 type hall struct {
-	seats int
+	seats int // on admitted connections
 
 	mu            sync.Mutex
 	lobby, seated roll
 }
 
-// A roll is connections by their holder, oldest first.
+// A connSet groups connections by tenant. Each tenant's list is ordered oldest first.
 type roll struct {
 	byHolder map[string]*list.List
-	count    int
+	count    int // connections, over all tenants
 }
 
-// A place is where a guest is in the hall, and is guarded by its lock.
+// A connEntry records where a connection is in the limiter. The limiter's lock guards it.
 type place struct {
-	roll   *roll // nil once it has left
+	roll   *roll // nil once the connection has been removed
 	holder string
 	entry  *list.Element
 }
@@ -42,7 +44,8 @@ func newHall(seats int) *hall {
 	return &hall{seats: seats, lobby: roll{byHolder: map[string]*list.List{}}, seated: roll{byHolder: map[string]*list.List{}}}
 }
 
-// enter returns the guest that must be closed to make room, if any.
+// add records a new connection as pending. It returns the connection that the caller must close
+// to make room, if any.
 func (h *hall) enter(g *guest) (ousted *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -54,7 +57,7 @@ func (h *hall) enter(g *guest) (ousted *guest) {
 	return ousted
 }
 
-// recognise files a guest in the lobby anew, under the holder that it has proved to be.
+// reassign moves a pending connection to the tenant that its handshake has identified.
 func (h *hall) recognise(g *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -63,7 +66,8 @@ func (h *hall) recognise(g *guest) {
 	}
 }
 
-// seat reports whether the guest has a seat, and returns the one that lost it, if any.
+// admit tries to move a connection from pending to admitted, and reports whether it is now
+// admitted. It also returns the connection that the caller must close to make room, if any.
 func (h *hall) seat(g *guest) (ok bool, ousted *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -100,6 +104,7 @@ func (r *roll) add(g *guest) {
 	r.count++
 }
 
+// largest returns the connections of the tenant that has the most.
 func (r *roll) largest() (largest *list.List) {
 	for _, guests := range r.byHolder {
 		if largest == nil || guests.Len() > largest.Len() {
@@ -109,7 +114,7 @@ func (r *roll) largest() (largest *list.List) {
 	return largest
 }
 
-// vacate reports whether the place was still held.
+// remove takes the connection out of its set, and reports whether it was still in one.
 func (p *place) vacate() bool {
 	r := p.roll
 	if r == nil {

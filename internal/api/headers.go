@@ -8,15 +8,18 @@ import (
 )
 
 const (
-	// headerLineCost is what a line of HTTP/1 headers takes once it is parsed, however short it is.
+	// headerLineCost is the memory, in bytes, of one parsed line of HTTP/1 headers, however
+	// short.
 	headerLineCost = 192
-	// freeHeaderLines of each connection are not charged. A request that has more is refused.
+	// freeHeaderLines is how many lines of each connection are not charged. A request with more
+	// header names than this is refused.
 	freeHeaderLines = 128
-	// maxHeaderLines is as many as fit in the bytes that net/http reads for one request's headers.
+	// maxHeaderLines is the most lines that fit in the bytes that net/http reads for one
+	// request's headers.
 	maxHeaderLines = 4096
 )
 
-// A headerMeter charges a connection for HTTP/1 headers that are still arriving.
+// An http1Meter charges a connection for the memory of HTTP/1 headers that are still arriving.
 //
 // It counts the lines that have come since the server last wrote. The lines of the latest read
 // stay counted after a write, since they may begin the next request. Lines of a request's body
@@ -25,8 +28,8 @@ type headerMeter struct {
 	meter streamcodec.Meter
 
 	mu            sync.Mutex
-	lines         int
-	lastReadLines int
+	lines         int // lines that are counted now
+	lastReadLines int // lines in the latest read
 }
 
 func (m *headerMeter) received(p []byte) {
@@ -51,11 +54,11 @@ func (m *headerMeter) setLines(lines int) {
 	m.lines = lines
 }
 
-// adjust takes bytes from a meter, or gives them back if they are negative.
+// adjust charges bytes to a meter, or releases them if the number is negative.
 func adjust(meter streamcodec.Meter, bytes int) {
 	switch {
 	case bytes > 0:
-		meter.Take(bytes) // if that cuts the client off, its next read fails
+		meter.Take(bytes) // if this evicts the connection, its next read fails
 	case bytes < 0:
 		meter.Give(-bytes)
 	}

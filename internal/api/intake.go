@@ -16,23 +16,24 @@ import (
 )
 
 const (
-	// callCost is about what a running handler takes beyond its [streamCost]. A
-	// connection's first is free, since the number of connections has its own bound.
+	// callCost is roughly the memory of a running handler, in bytes, beyond its [streamCost]. One
+	// call on each connection is free, because the number of connections has its own limit.
 	callCost = 16 << 10
-	// operationCost is what an operation takes as a message, and then its receipt.
+	// operationCost is the memory of one operation as a decoded message, with its receipt.
 	operationCost = 512
-	// smallBodyBytes is a request that is let in whatever its certificate holds.
+	// smallBodyBytes is the size up to which a request is accepted however much memory its tenant
+	// holds.
 	smallBodyBytes = 4 << 10
 )
 
-// errCutOff never reaches the client, whose connection is gone.
-var errCutOff = errors.New("cut off, for holding too much of the replica's memory")
+// errEvicted ends a handler whose connection the quota has closed. The client never sees it.
+var errCutOff = errors.New("the connection was closed because it held too much of the replica's memory")
 
-// A line is what a request knows of its connection.
+// A connInfo is what a request's handler knows about its connection.
 type line struct {
-	socket *guest               // beneath TLS, whose Close may block
+	socket *guest               // the layer beneath TLS; eviction closes this one, because closing TLS may block
 	tls    *tls.ConnectionState // nil without TLS
-	calls  atomic.Int32
+	calls  atomic.Int32         // handlers that are running
 }
 
 type lineKey struct{}
@@ -43,13 +44,14 @@ func withLine(ctx context.Context, conn net.Conn) context.Context {
 
 func lineOf(r *http.Request) *line { return r.Context().Value(lineKey{}).(*line) }
 
-// openTab puts a request down to its connection's holder.
+// newReservation opens a reservation for the tenant of the request's connection.
 func (s *Server) openTab(r *http.Request) *tab {
 	socket := lineOf(r).socket
 	return s.budget.open(socket.holder, socket)
 }
 
-// attend gives a handler a tab for as long as it runs.
+// withReservation runs handle with a reservation that is released when handle returns. It does
+// not run handle if the charge for the call evicts the connection.
 func (s *Server) attend(r *http.Request, handle func(*tab)) {
 	t, calls := s.openTab(r), &lineOf(r).calls
 	defer t.close()
@@ -59,15 +61,18 @@ func (s *Server) attend(r *http.Request, handle func(*tab)) {
 	}
 }
 
-// awaitBody reads a whole request, on the tab, and leaves it in place of the body.
-// The RPC library must never be left to wait for a client: it would do so with a
-// buffer from its pool in hand, which may be of megabytes however little has come.
+// awaitBody reads a request's whole body into memory, charges it to the reservation, and replaces
+// r.Body with the copy.
+//
+// The RPC library must never be the one that waits for a client. It takes a buffer from its pool
+// before it waits. That buffer may be megabytes long however little has arrived, and the quota
+// would not know of it.
 func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
 	if r.Body == http.NoBody {
 		return nil
 	}
 	if r.ProtoMajor == 2 {
-		defer r.Body.Close() // or what a refused stream had buffered would outlive its tab
+		defer r.Body.Close() // otherwise a refused stream's buffered data would outlive its reservation
 	}
 	control := http.NewResponseController(w)
 	control.SetReadDeadline(time.Now().Add(greetingTimeout))
@@ -77,7 +82,7 @@ func awaitBody(w http.ResponseWriter, r *http.Request, t *tab) *pb.Failure {
 			if had > smallBodyBytes && t.greedy() {
 				return failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly")
 			}
-			// Decoding will make a copy.
+			// The charge is doubled, because decoding will copy the body.
 			body = slices.Grow(body, max(had, 512))
 			if !t.Take(2 * (cap(body) - had)) {
 				return failf(pb.Reason_REASON_OVERLOADED, "%v", errCutOff)

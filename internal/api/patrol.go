@@ -10,12 +10,12 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// stuckLimit is how long a client may leave its answers unread.
+// stuckLimit is how long a client may leave its responses unread before it is disconnected.
 const stuckLimit = 30 * time.Second
 
-// patrol tells clients when the replica's health changes, and removes those
-// that have stopped reading. Doing both from here costs the hot path nothing: it
-// sets no deadlines and starts no timers.
+// runPeriodicChecks tells clients when the replica's health changes, and disconnects clients that
+// have stopped reading. Polling from one goroutine keeps deadlines and timers off the path of a
+// request.
 func (s *Server) patrol() {
 	often, seldom := time.NewTicker(healthPeriod), time.NewTicker(time.Second)
 	defer often.Stop()
@@ -33,7 +33,8 @@ func (s *Server) patrol() {
 	}
 }
 
-// refresh brings the health up to date, and announces it if it has changed.
+// refreshHealth reads the replica's health, announces it to every session if it has changed, and
+// returns it.
 func (s *Server) refresh() *pb.Health {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -61,6 +62,7 @@ func (s *Server) refresh() *pb.Health {
 	return health
 }
 
+// evictStuck disconnects slow consumers. It must be called once a second.
 func (s *Server) evictStuck() {
 	for _, session := range s.listSessions() {
 		if time.Duration(session.stuck())*time.Second >= stuckLimit {
@@ -75,7 +77,7 @@ func (s *Server) listSessions() []*session {
 	return slices.Collect(maps.Keys(s.sessions))
 }
 
-// enlist returns false if the server has closed.
+// register adds a session to the server's set. It returns false if the server has closed.
 func (s *Server) enlist(session *session) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,26 +9,30 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
-// maxRecordBytes is the largest TLS record, with room for a few changes of keys before it.
+// maxRecordBytes is the size of the largest TLS record, plus room for a few key updates before
+// it.
 const maxRecordBytes = 20 << 10
 
-var errNoData = errors.New("it sent more than a whole TLS record that held no data")
+var errNoData = errors.New("the client sent more than a whole TLS record without any application data")
 
-// A plainConn is the plain text of a connection, whether or not TLS lies beneath it.
-// The HTTP servers get this and never a *tls.Conn, so that we can see what they read and write.
+// An httpConn is a connection as the HTTP servers see it: the decrypted bytes, if it uses TLS.
+// The servers get this type and never a *tls.Conn, so that we can meter what they read and write.
 type plainConn struct {
-	net.Conn // TLS, or else the socket itself
+	net.Conn // the TLS connection, or the socket itself for plain text
 	socket   *guest
 	tls      *tls.ConnectionState // nil without TLS
 
-	// meter is charged for what net/http holds. It is nil for a connection without credentials.
+	// meter is charged for the memory that net/http holds. It is nil for a connection without
+	// credentials.
 	meter streamcodec.Meter
-	// protocol is nil until the first bytes show which it is. The server writes nothing before that.
+	// protocol is nil until the first bytes show which version of HTTP the client speaks. The
+	// server writes nothing before then.
 	protocol     protocolMeter
-	prefaceBytes int // of HTTP/2's preface that have arrived
+	prefaceBytes int // how many bytes of HTTP/2's preface have arrived
 }
 
-// A protocolMeter is given every byte of one version of HTTP, in order in each direction.
+// A protocolMeter estimates net/http's memory for one connection from the bytes that pass. It
+// sees every byte, in order in each direction.
 type protocolMeter interface {
 	received(p []byte)
 	sent(p []byte)
@@ -49,7 +53,8 @@ func (c *plainConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// chooseProtocol tells the versions of HTTP apart as net/http does. It returns the data without any preface.
+// chooseProtocol detects the version of HTTP in the same way as net/http. It returns the data
+// without any bytes of HTTP/2's preface.
 func (c *plainConn) chooseProtocol(data []byte) []byte {
 	rest := clientPreface[c.prefaceBytes:]
 	start := data[:min(len(data), len(rest))]
@@ -77,7 +82,7 @@ func (c *plainConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-// leaveHTTP stops the metering, on a connection that net/http has given up.
+// leaveHTTP stops the metering, after the connection has been hijacked from net/http.
 func (c *plainConn) leaveHTTP() { c.meter, c.protocol = nil, nil }
 
 func (c *plainConn) newLine() *line { return &line{socket: c.socket, tls: c.tls} }

@@ -13,51 +13,55 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// What a session is charged for a request, from when it is read until its answer
-// has been sent: about the most memory that it can take in that time.
+// A session's flow control, in bytes. Each request has a cost: roughly the most memory that it
+// can need between being read and being answered.
 const (
-	sessionBytes = 32 << 20
-	requestCost  = 512
-	accountCost  = 128
-	recordCost   = 256 + ledger.MaxOpBytes
-	pageCost     = 4 * packedPageBytes
-	// A reader that waits for room has a request in hand, and HTTP/2 buffers more behind it.
+	sessionBytes = 32 << 20                // the most that a session's unanswered requests may cost together
+	requestCost  = 512                     // for any request
+	accountCost  = 128                     // for each account that is read
+	recordCost   = 256 + ledger.MaxOpBytes // for each operation that is looked up
+	pageCost     = 4 * packedPageBytes     // for a page of the log
+	// waitingCost is charged to the quota while the session's window is full. The reader then
+	// holds one more request, and HTTP/2 buffers further data behind it.
 	waitingCost = maxMessageBytes + 1<<20
 )
 
-// A session is one exchange with one client.
+// A session is one client's batch stream: pipelined requests, answered in any order, under a
+// flow-control window of sessionBytes.
 //
-// One goroutine reads requests and hands them to the backend. Answers come back
-// on the backend's goroutines, which must not wait for a client, so they only go
-// into the outbox. A writer is borrowed while that is not empty, and sends all
-// that it finds there at once. An idle session thus costs one goroutine and one small
-// buffer. A client that stops reading stops its own reader, at sessionBytes, and
-// nobody else's. What all sessions hold together is bounded through their tabs.
+// One goroutine reads requests and passes them to the backend. Results arrive on the backend's
+// goroutines, which must never wait for a client, so they are only appended to the outbox. While
+// the outbox is not empty, the session borrows a goroutine from the [writerPool], which sends
+// everything in the outbox at once. An idle session therefore costs one goroutine and one small
+// buffer.
+//
+// If a client stops reading, its window fills and the session stops reading requests. This
+// backpressure affects no other client. The [quota] bounds the memory of all sessions together.
 type session struct {
 	server  *Server
 	carrier carrier
 	role    pki.Role
 	tab     *tab
-	ended   atomic.Bool
+	ended   atomic.Bool // serve has finished with the session
 
 	mu        sync.Mutex
-	settled   sync.Cond // held has fallen, or the writer has gone
-	outbox    []reply
-	spare     []reply
-	held      int
-	writing   bool
-	announced bool // a change of health is in the outbox
-	dead      bool // the carrier must not be used any more
-	rounds    int  // of the patrol, since the writer last advanced
+	settled   sync.Cond // signalled when held falls, the writer leaves, or the session dies
+	outbox    []reply   // replies that wait for the writer
+	spare     []reply   // an empty slice to reuse as the next outbox
+	held      int       // the cost of all unanswered requests, in bytes
+	writing   bool      // a writer is running, or about to
+	announced bool      // the outbox holds an announcement of the replica's health
+	dead      bool      // the stream must not be used any more
+	rounds    int       // calls of countStalledSecond since the writer last made progress
 }
 
-// A reply is an answer that has not been encoded yet. That is left to the writer,
-// so that the backend spends no time on it.
+// A reply is a response that has not been encoded yet. The writer encodes it, so that the
+// backend's goroutines spend no time on that.
 type reply struct {
 	tag      uint64
 	verb     pb.Verb
-	cost     int
-	unused   int // of the cost: it was reserved, but never put on the tab
+	cost     int // bytes of the window that are freed when the reply has been sent
+	unused   int // the part of cost that was not charged to the reservation
 	receipts []ledger.Receipt
 	answer   *replica.Answer
 	records  []ledger.Record
@@ -65,7 +69,7 @@ type reply struct {
 	failure  *pb.Failure // from the session
 }
 
-// serve runs a session until the client ends it or is cut off.
+// serve runs a session until the client ends it or is disconnected.
 func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 	session := &session{server: s, carrier: carrier, role: role, tab: tab}
 	session.settled.L = &session.mu
@@ -83,10 +87,11 @@ func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
 			return
 		}
 		session.handle(&request)
-		request.Reset() // an idle session must keep no field of it, known or unknown
+		request.Reset() // an idle session must not keep any of the request's memory
 	}
 }
 
+// handle starts one request. It answers pings and invalid requests itself.
 func (s *session) handle(request *pb.StreamRequest) {
 	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
 	payload := request.GetPayload()
@@ -111,6 +116,7 @@ func (s *session) handle(request *pb.StreamRequest) {
 	}
 }
 
+// check validates a request's size, the caller's role, and the id of the log.
 func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 	ours, theirs := s.server.health.Load().GetLogId(), request.GetLogId()
 	writes := request.GetVerb() == pb.Verb_VERB_SUBMIT || request.GetVerb() == pb.Verb_VERB_PROBE
@@ -127,7 +133,8 @@ func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 	return failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %x, not %.16x", ours, theirs)
 }
 
-// submit passes the client's own bytes on: they are already in the log's format.
+// submit validates a batch and commits it. The client's bytes are passed on without conversion,
+// because they are already in the log's encoding.
 func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
 	count, err := ledger.CountOps(w.Ops)
 	if err != nil {
@@ -176,7 +183,8 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	if n <= 0 || n != len(payload) {
 		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
-	// Most readers wait at the end of the log, and hold nothing meanwhile.
+	// The page takes its place in the window now, but is charged to the quota only once it has
+	// been read. Most readers wait at the end of the log, and hold no memory meanwhile.
 	if s.reserve(pageCost) {
 		go func() {
 			records, err := s.server.readPage(s.server.closed, s.tab, ledger.Position(from), packedPageBytes)
@@ -188,14 +196,17 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	return nil
 }
 
-// charge waits for room, and returns false if the session has died.
+// charge adds a request's cost to both the window and the quota. It returns false if the session
+// has died.
 func (s *session) charge(cost int) bool { return s.reserve(cost) && s.take(cost) }
 
+// awaitWindow waits until cost fits in the window, and adds it. It returns false if the session
+// has died.
 func (s *session) reserve(cost int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held+cost > sessionBytes {
-		s.mu.Unlock() // the backend must not wait while room is made
+		s.mu.Unlock() // take may evict connections, and the backend must not wait for that
 		s.take(waitingCost)
 		defer s.tab.Give(waitingCost)
 		s.mu.Lock()
@@ -207,6 +218,7 @@ func (s *session) reserve(cost int) bool {
 	return !s.dead
 }
 
+// take charges cost to the quota. If the session is evicted, take aborts it and returns false.
 func (s *session) take(cost int) bool {
 	taken := s.tab.Take(cost)
 	if !taken {
@@ -215,7 +227,7 @@ func (s *session) take(cost int) bool {
 	return taken
 }
 
-// post never blocks.
+// post queues a reply for the writer. It never blocks.
 func (s *session) post(r reply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -233,7 +245,8 @@ func (s *session) postLocked(r reply) {
 	}
 }
 
-// announce sends the replica's health, as it will be at the time of sending.
+// announce queues a message with the replica's health, unless one is queued already. The message
+// carries the health at the time when it is sent.
 func (s *session) announce() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -243,18 +256,20 @@ func (s *session) announce() {
 	}
 }
 
-// write sends the outbox until it finds it empty.
+// write sends replies until the outbox is empty. It runs on a goroutine of the writer pool.
 func (s *session) write() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.outbox) > 0 && !s.dead {
 		replies := s.outbox
-		s.outbox, s.spare, s.announced = s.spare, nil, false
+		s.outbox, s.spare = s.spare, nil
+		s.announced = false
 		s.mu.Unlock()
 		cost, err := s.send(replies)
 		clear(replies)
 		s.mu.Lock()
-		s.held, s.rounds = s.held-cost, 0
+		s.held -= cost
+		s.rounds = 0
 		if cap(replies) <= 256 {
 			s.spare = replies[:0]
 		}
@@ -269,6 +284,8 @@ func (s *session) write() {
 
 var responses = sync.Pool{New: func() any { return new(pb.StreamResponse) }}
 
+// send encodes and writes replies, releases their charge to the quota, and returns their total
+// cost in the window.
 func (s *session) send(replies []reply) (cost int, err error) {
 	response, scratch := responses.Get().(*pb.StreamResponse), streamcodec.NewBuffer(0)
 	taken := 0
@@ -282,17 +299,20 @@ func (s *session) send(replies []reply) (cost int, err error) {
 		s.encode(response, scratch, &replies[i])
 		if more := cap(scratch.Bytes) - borrowed; more > 0 {
 			s.tab.Take(more)
-			taken, borrowed = taken+more, borrowed+more
+			taken += more
+			borrowed += more
 		}
 		if err := s.carrier.send(response, i == len(replies)-1); err != nil {
 			return 0, err
 		}
-		cost, taken = cost+replies[i].cost, taken+replies[i].cost-replies[i].unused
+		cost += replies[i].cost
+		taken += replies[i].cost - replies[i].unused
 	}
 	return cost, nil
 }
 
-// payloadBytes estimates the size of the reply when packed. If it is too low, the buffer grows.
+// payloadBytes estimates the size of the reply's packed payload. If the estimate is too low, the
+// buffer grows.
 func (r *reply) payloadBytes() int {
 	const receiptBytes, accountBytes, recordBytes = 8, 40, 72
 	bytes := len(r.receipts) * receiptBytes
@@ -305,7 +325,7 @@ func (r *reply) payloadBytes() int {
 	return bytes
 }
 
-// encode fills in out, whose payload then lies in scratch.
+// encode turns a reply into the response out. The response's payload points into scratch.
 func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r *reply) {
 	scratch.Bytes = scratch.Bytes[:0]
 	scratch.Grow(r.payloadBytes())
@@ -345,7 +365,8 @@ func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r 
 	out.Payload, scratch.Bytes = list.Bytes, list.Bytes
 }
 
-// finish answers what has been asked, for a client that has only stopped sending.
+// finish ends the session. It first waits until every request has been answered, because the
+// client may have closed only its sending side.
 func (s *session) finish() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -356,7 +377,7 @@ func (s *session) finish() {
 	s.ended.Store(true)
 }
 
-// abort cuts the client off.
+// abort disconnects the client, and drops its replies.
 func (s *session) abort() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -365,7 +386,8 @@ func (s *session) abort() {
 
 func (s *session) abortLocked() {
 	if !s.dead {
-		s.dead, s.outbox = true, nil
+		s.dead = true
+		s.outbox = nil
 		s.carrier.abort()
 		s.settled.Broadcast()
 	}
@@ -377,8 +399,8 @@ func (s *session) idle() bool {
 	return s.held == 0 && !s.writing
 }
 
-// stuck counts a round of the patrol, and returns how many whole ones the
-// current write has lasted.
+// countStalledSecond must be called once a second. It returns for how many whole seconds the
+// writer has made no progress.
 func (s *session) stuck() (rounds int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

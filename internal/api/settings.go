@@ -84,10 +84,10 @@ func (s adminService) SetMaxAccounts(ctx context.Context, r *connect.Request[pb.
 	return respond(&pb.SetMaxAccountsResponse{}, nil)
 }
 
-// changeSettings edits the version base of the settings, and commits the result by
-// compare-and-set. If that version has been replaced, it only reports whether this same
-// change replaced it. The description of the change is its idempotency key, so it must
-// hold every value that edit sets.
+// changeSettings applies edit to version base of the settings, and commits the result by
+// compare-and-set. If that version has already been replaced, changeSettings only reports whether
+// this same change replaced it. The description is the change's idempotency key, so it must
+// include every value that edit sets.
 func (s adminService) changeSettings(ctx context.Context, base uint64, description string, edit func(next *statemachine.Settings) error) error {
 	current, err := s.backend.Settings(ctx)
 	if err != nil {
@@ -100,7 +100,7 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 	if base < current.Version {
 		return changeError(current.Outcome(base, id))
 	}
-	// The request may have waited here since before its certificate was revoked.
+	// The caller's certificate may have been revoked while this request was waiting.
 	if err := checkCaller(ctx, current); err != nil {
 		return rpcError(failf(pb.Reason_REASON_DENIED, "%v", err))
 	}
@@ -115,7 +115,7 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 	return nil
 }
 
-// checkCaller returns an error if the settings revoke the certificate of whoever made a call.
+// checkCaller returns an error if the settings revoke the caller's certificate.
 func checkCaller(ctx context.Context, settings statemachine.Settings) error {
 	connection := callerOf(ctx).tls
 	if connection == nil {

@@ -7,19 +7,19 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
-// What net/http holds for an HTTP/2 connection, in bytes.
+// The memory that net/http holds for an HTTP/2 connection, in bytes.
 const (
-	// streamCost is for an open stream: its state, its decoded headers, the first chunk
-	// of its body, and the end of an answer that waits for the client.
+	// streamCost is charged for each open stream. It covers the stream's state, its decoded
+	// headers, the first chunk of its body, and the end of a response that waits for the client.
 	streamCost = 32 << 10
-	// queuedFrameCost is for an acknowledgement or a reset that waits to be written.
+	// queuedFrameCost is charged for each acknowledgement or reset that waits to be written.
 	queuedFrameCost = 256
 	// freeStreamBytes of each connection are not charged, since the number of connections has
 	// its own bound. They cover one stream, and the flow-control credit that net/http batches.
 	freeStreamBytes = streamCost + 8<<10
 )
 
-// The parts of HTTP/2 that a streamMeter knows, from RFC 9113.
+// The parts of HTTP/2 that an http2Meter needs, from RFC 9113.
 const (
 	clientPreface    = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 	frameHeaderBytes = 9
@@ -31,12 +31,13 @@ const (
 	endStreamFlag     = 1
 )
 
-// A streamMeter charges a connection for the memory that net/http's HTTP/2 server holds for it.
+// An http2Meter charges a connection for the memory that net/http's HTTP/2 server holds for it.
 //
-// Handlers cannot do that. A stream holds memory before its handler starts and after its
-// handler returns, for as long as the client grants no window for the answer. Some streams,
-// such as malformed ones, are answered without any handler of ours. So the meter follows the
-// frames in both directions. It only counts: it changes no byte, and enforces no rule of HTTP/2.
+// Handlers cannot do this accounting. A stream holds memory before its handler starts, and also
+// after the handler returns, for as long as the client grants no window for the response. Some
+// streams, such as malformed ones, are answered without any handler of ours. So the meter follows
+// the frames in both directions. It only counts: it changes no byte, and enforces no rule of
+// HTTP/2.
 type streamMeter struct {
 	meter streamcodec.Meter
 
@@ -46,7 +47,7 @@ type streamMeter struct {
 	open         map[uint32]struct{} // streams, by id
 	bodyBytes    int                 // received, and not yet returned as flow-control credit
 	queuedFrames int                 // received frames whose reply may be waiting to be written
-	chargedBytes int
+	chargedBytes int                 // what meter is charged now
 }
 
 func (m *streamMeter) received(p []byte) {
@@ -70,7 +71,8 @@ func (m *streamMeter) frameReceived(f frameStart) {
 		if m.open == nil {
 			m.open = map[uint32]struct{}{}
 		}
-		m.open[f.stream], m.lastStream = struct{}{}, f.stream
+		m.open[f.stream] = struct{}{}
+		m.lastStream = f.stream
 	case f.kind == resetFrame:
 		delete(m.open, f.stream)
 	case f.kind == dataFrame:
@@ -105,14 +107,14 @@ type frameStart struct {
 	payloadBytes int
 	kind, flags  byte
 	stream       uint32
-	firstWord    uint32 // of the payload, if that is four bytes or more
+	firstWord    uint32 // the payload's first four bytes, if it has that many
 }
 
 // A frameScanner finds the frames in one direction of a connection, however the bytes are split.
 type frameScanner struct {
 	start      [frameHeaderBytes + 4]byte
-	startBytes int // of start that are filled
-	skipBytes  int // of the last frame's payload that are still to come
+	startBytes int // how many bytes of start are filled
+	skipBytes  int // how many bytes of the last frame's payload are still to come
 }
 
 func (s *frameScanner) scan(p []byte, found func(frameStart)) {
@@ -135,7 +137,8 @@ func (s *frameScanner) scan(p []byte, found func(frameStart)) {
 			stream:    binary.BigEndian.Uint32(s.start[5:]) &^ reservedBit,
 			firstWord: binary.BigEndian.Uint32(s.start[frameHeaderBytes:]) &^ reservedBit,
 		})
-		s.startBytes, s.skipBytes = 0, frameHeaderBytes+payloadBytes-wanted
+		s.startBytes = 0
+		s.skipBytes = frameHeaderBytes + payloadBytes - wanted
 	}
 }
 

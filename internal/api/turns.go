@@ -8,39 +8,44 @@ import (
 	"syscall"
 )
 
-// Go's scheduler has no priorities. When thousands of clients send more than the
-// replica can read, its peers' sockets wait in one line with theirs, and so does every
-// step of a commit and of a heartbeat. So clients take turns at the kernel, on a third of
-// the processors. Their line then forms here, and the rest of the replica is not in it.
+// This file limits how many clients' reads and writes are in the kernel at once.
 //
-// The line is also what slows a crowd down: what a client sends while it waits is
-// read all at once, and so are its answers written.
+// Go's scheduler has no priorities. When thousands of clients send more than the replica can
+// read, their goroutines fill the run queues. The goroutines for peers, commits and heartbeats
+// then wait behind them. So a client's system call needs a token from a semaphore, which has
+// tokens for a third of the processors. Clients then queue at the semaphore, where they delay
+// nothing else.
+//
+// The queue also batches the work. Everything that a client sends while it waits is read in one
+// call, and its responses are written in one call.
 
-// bulkBytes is the size from which a read or write is worth its cost, and skips the
-// line. A busy client would otherwise get one buffer for each round of the crowd.
+// bulkBytes is the size from which a read or write bypasses the semaphore, because it moves
+// enough data to be worth its cost. Otherwise a busy client would get only one buffer through for
+// each pass over all the waiting clients.
 const bulkBytes = 4 << 10
 
 func newKernelTurns() chan struct{} {
 	return make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3)
 }
 
-// A queuer reads and writes one socket, each time in its turn. A turn lasts for one
-// system call that can't block, so no client can keep one.
+// A limitedIO reads and writes one socket under the semaphore. A token is held only for one
+// non-blocking system call, so a slow client cannot keep it.
 type queuer struct{ in, out *way }
 
-// A way is one direction. It is for one goroutine at a time, and makes no garbage.
+// A limitedSyscall is one direction of a [limitedIO]. Only one goroutine may use it at a time. It
+// keeps the state of a call in its fields, so that a call allocates nothing.
 type way struct {
-	turns chan struct{}
-	await func(ready func(fd uintptr) bool) error
-	try   func(fd uintptr) bool
+	turns chan struct{}                           // the port's semaphore
+	await func(ready func(fd uintptr) bool) error // the Read or Write method of syscall.RawConn
+	try   func(fd uintptr) bool                   // the callback for await: makes the system call once
 
-	bytes []byte
-	tried bool
-	moved int
+	bytes []byte // the buffer of the current call
+	tried bool   // the system call has been made, and the token returned
+	moved int    // bytes that the system call transferred
 	err   error
 }
 
-// newQueuer returns nil for a connection that is not the kernel's.
+// newLimitedIO returns nil for a connection that is not a TCP socket.
 func newQueuer(conn net.Conn, turns chan struct{}) *queuer {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -56,7 +61,8 @@ func newQueuer(conn net.Conn, turns chan struct{}) *queuer {
 func newWay(turns chan struct{}, await func(func(uintptr) bool) error, call func(int, []byte) (int, error)) *way {
 	w := &way{turns: turns, await: await}
 	w.try = func(fd uintptr) bool {
-		// Once woken, it queues outside: closing the socket waits for this function.
+		// The socket has become ready after an EAGAIN. Return, so that move waits for the next
+		// token outside this callback: closing the socket blocks while the callback runs.
 		if w.tried {
 			return true
 		}
@@ -68,7 +74,7 @@ func newWay(turns chan struct{}, await func(func(uintptr) bool) error, call func
 	return w
 }
 
-// move returns once the kernel has moved some of the bytes.
+// move waits until the kernel has read or written some bytes of p, and returns how many.
 func (w *way) move(p []byte) (int, error) {
 	for {
 		w.turns <- struct{}{}
@@ -91,8 +97,9 @@ func (w *way) move(p []byte) (int, error) {
 	}
 }
 
-// queueUp makes a connection take turns from now on. That is done at its first call on
-// the ledger, so that a client that is moving here, or an operator, waits for nobody.
+// limitSyscalls puts the connection under the semaphore from now on. It is called when the
+// connection first uses LedgerService. So neither an operator nor a client that is connecting
+// after a failover has to wait in the queue.
 func (g *guest) queueUp() {
 	if g.queuer.Load() == nil {
 		g.queuer.CompareAndSwap(nil, newQueuer(g.raw, g.door.kernelTurns))

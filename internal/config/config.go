@@ -1,9 +1,11 @@
 // Package config reads the one TOML file that describes a cluster. Every replica
 // and every operator's tool can use the same copy.
 //
-// Only the cluster's name, its certificates and its replicas must be given. A
-// key that is left out takes the default of the package that uses it, and a
-// mistake is reported with its key and its remedy.
+// Only the cluster's name, its certificates and its replicas are required. A key that is left out
+// takes the default of the package that uses it. Every error names its key and says how to
+// correct it.
+//
+// Start with [Cluster]. validate.go and limits.go check the values.
 package config
 
 import (
@@ -21,7 +23,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A Cluster is the whole file.
+// A Cluster is the contents of the configuration file.
 type Cluster struct {
 	Name string `toml:"cluster"`
 	// Certs is the directory that `ledgerlog certs` wrote. Keep it off the data
@@ -39,45 +41,45 @@ type Cluster struct {
 
 // A Replica says where one slot's process runs.
 type Replica struct {
-	Site   string `toml:"site,omitempty"` // replicas that fail together, and are near each other
+	Site   string `toml:"site,omitempty"` // names a group of replicas that are near each other and may fail together
 	Peer   string `toml:"peer"`           // host:port for other replicas
 	Client string `toml:"client"`         // host:port for clients and operators
 }
 
-// Clients governs the client port.
+// Clients configures the client port.
 type Clients struct {
 	Plaintext      Plaintext `toml:"plaintext,omitempty"`
 	MaxConnections int       `toml:"max_connections,omitempty"`
 }
 
-// Plaintext says when a client needs no TLS. Such a client has no certificate,
-// and so may do everything.
+// Plaintext says when a client may connect without TLS. Such a client has no certificate, and
+// gets the admin role.
 type Plaintext string
 
-// The choices.
+// The values of clients.plaintext.
 const (
-	PlaintextLoopback Plaintext = "loopback" // if the client address is a loopback one, as listed and as bound
+	PlaintextLoopback Plaintext = "loopback" // only if the client address is loopback, both as listed and as bound
 	PlaintextNever    Plaintext = "never"    // the default
 	PlaintextAnywhere Plaintext = "anywhere"
 )
 
-// Log holds what all replicas must agree on. It is read once, by `init`, which
-// writes it into the log. `ledgerlog set` can change retention and MaxAccounts later.
+// Log holds the settings that all replicas must agree on. They are read once, by `init`, which
+// writes them into the log. `ledgerlog set` can change retention and MaxAccounts later.
 type Log struct {
 	SegmentSize        Size         `toml:"segment_size,omitempty"`
 	CheckpointInterval Size         `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
 	ChunkSize          Size         `toml:"chunk_size,omitempty"`          // the unit of copying and repair
 	RetainSize         SizeWithUnit `toml:"retain_size,omitempty"`         // zero keeps everything
-	RetainAge          Duration     `toml:"retain_age,omitempty"`          // likewise
+	RetainAge          Duration     `toml:"retain_age,omitempty"`          // zero keeps everything
 	MaxAccounts        int64        `toml:"max_accounts,omitempty"`
 }
 
-// Storage bounds what one replica uses.
+// Storage bounds one replica's use of memory and disk.
 type Storage struct {
-	Memory      Size `toml:"memory,omitempty"`       // history that is not yet in a segment
-	IndexMemory Size `toml:"index_memory,omitempty"` // the id index
+	Memory      Size `toml:"memory,omitempty"`       // for history that is not yet in a segment
+	IndexMemory Size `toml:"index_memory,omitempty"` // for the id index
 	WALFileSize Size `toml:"wal_file_size,omitempty"`
-	ScrubRate   Size `toml:"scrub_rate,omitempty"` // bytes a second, reread in search of rot
+	ScrubRate   Size `toml:"scrub_rate,omitempty"` // bytes a second that are read again to find corruption
 }
 
 // Rebuild bounds the rate of copying, in bytes a second.
@@ -90,15 +92,15 @@ type Rebuild struct {
 // Protocol holds the timeouts and windows of replication. They decide how soon a
 // failure is noticed, and never whether a write is safe.
 type Protocol struct {
-	Heartbeat Duration `toml:"heartbeat,omitempty"` // between a primary's signs of life
-	Election  Duration `toml:"election,omitempty"`  // of silence, before a primary is given up on
-	Stall     Duration `toml:"stall,omitempty"`     // on one write, before a disk counts as hung
-	Vacate    Duration `toml:"vacate,omitempty"`    // of silence, before a replica loses its seat
-	Window    Size     `toml:"window,omitempty"`    // of the log kept in memory
-	Flight    Size     `toml:"flight,omitempty"`    // sent to one follower and not yet on its disk
+	Heartbeat Duration `toml:"heartbeat,omitempty"` // the time between a primary's heartbeats
+	Election  Duration `toml:"election,omitempty"`  // how long a primary may be silent before an election
+	Stall     Duration `toml:"stall,omitempty"`     // how long one write may take before the disk counts as hung
+	Vacate    Duration `toml:"vacate,omitempty"`    // how long a replica may be silent before it loses its seat
+	Window    Size     `toml:"window,omitempty"`    // how much of the log is kept in memory
+	Flight    Size     `toml:"flight,omitempty"`    // how much may be sent to one follower and not yet be on its disk
 }
 
-// Debug holds aids to diagnosis.
+// Debug holds the settings for diagnosis.
 type Debug struct {
 	// Pprof is a loopback host:port at which to serve Go's profiles. Port 0
 	// picks a free one, which is logged.

@@ -11,7 +11,7 @@ import (
 // A Size is a number of bytes, written as 1048576, "64MiB" or "1.5 TB".
 type Size int64
 
-// Longer suffixes come first, since each ends in the last.
+// units lists the suffixes of a Size. "B" comes last, because every other suffix ends in it.
 var units = []struct {
 	suffix string
 	bytes  int64
@@ -59,8 +59,8 @@ func (s Size) String() string {
 	return strconv.FormatInt(int64(s)/best.bytes, 10) + best.suffix
 }
 
-// A SizeWithUnit is a [Size] that may not be a bare number, except 0. It is for limits
-// that delete data, where "2" for "2TB" would be a disaster.
+// A SizeWithUnit is a [Size] that must have a unit, unless it is 0. It is for limits that delete
+// data, where writing "2" instead of "2TB" would delete almost everything.
 type SizeWithUnit Size
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
@@ -74,8 +74,8 @@ func (s *SizeWithUnit) UnmarshalText(text []byte) error {
 // MarshalText implements [encoding.TextMarshaler].
 func (s SizeWithUnit) MarshalText() ([]byte, error) { return Size(s).MarshalText() }
 
-// A Duration is written as "250ms" or "36h". It is a struct so that a bare
-// number, whose unit would be a guess, is refused.
+// A Duration is written as "250ms" or "36h". It is a struct so that the decoder refuses a bare
+// number, whose unit would be ambiguous.
 type Duration struct{ time.Duration }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].

@@ -49,7 +49,7 @@ func Wipe(ctx context.Context, dir string, slot vsr.Slot) error {
 // supervise keeps one replica running until ctx ends.
 func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 	dir, request := c.options.Dir, pathOf(c.options.Dir, slot, ".wipe")
-	os.Remove(request) // one left over must not strike now
+	os.Remove(request) // a request left from an earlier run must not wipe the replica now
 	for ctx.Err() == nil {
 		err := c.run(ctx, slot, request)
 		if exists(request) && ctx.Err() == nil {
@@ -59,7 +59,8 @@ func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 				continue
 			}
 		}
-		// Ctrl-C reaches the replicas as well, and perhaps first.
+		// Wait before reporting the exit. Ctrl-C also reaches the replicas, perhaps before it
+		// ends ctx.
 		select {
 		case <-ctx.Done():
 			return
@@ -77,8 +78,8 @@ func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 	}
 }
 
-// run starts a replica and waits for its end, which it brings about if ctx ends
-// or a wipe is requested.
+// run starts a replica and waits for it to exit. It stops the replica when ctx ends, and kills it
+// when a wipe is requested.
 func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error {
 	dir := c.options.Dir
 	program, err := os.Executable()

@@ -6,8 +6,9 @@ import (
 	"sync"
 )
 
-// oneAtATime runs a costly handler for one request at a time. The answer is sent only after
-// the handler has finished, so a caller that does not read cannot keep other callers waiting.
+// oneAtATime runs a costly handler for one request at a time. The response is buffered and sent
+// after the handler has finished, so a caller that does not read cannot keep other callers
+// waiting.
 func oneAtATime(handler http.Handler) http.Handler {
 	var mu sync.Mutex
 	render := func(answer *bufferedAnswer, r *http.Request) {

@@ -31,7 +31,8 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 	return oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 }
 
-// A scrape turns one status into metrics, each labelled with whose they are.
+// A scrape turns one status into metrics, each labelled with the replica's cluster, slot and
+// site.
 type scrape struct {
 	out chan<- prometheus.Metric
 	status.Replica
@@ -47,7 +48,7 @@ func (s scrape) cluster() {
 	s.gauge("slots", "Replicas in the cluster's description.", float64(overview.Slots))
 	s.gauge("spare_replicas", "How many more replicas may fail while commits go on, as this one sees it.", float64(overview.Spare))
 	s.gauge("view", "The view that this replica is in.", float64(s.View))
-	s.counter("view_changes_total", "Times that it saw a new primary take office.", s.Counters.ViewChanges)
+	s.counter("view_changes_total", "Times that this replica saw a new primary.", s.Counters.ViewChanges)
 	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))
 	for _, p := range s.Peers {
 		if peer := strconv.Itoa(p.Slot); p.Slot != s.Slot {
@@ -98,7 +99,7 @@ func (s scrape) storage() {
 	s.gauge("diverged", "Whether its state was wrong or in doubt, and is being repaired.", truth(s.Diverged))
 	s.gauge("state_disputed", "Whether a peer's state differs, and it is not settled whose is right.", truth(s.Disputed))
 	s.counter("divergences_total", "Times that it began to repair its state.", s.Counters.Divergences)
-	s.counter("repaired_files_total", "Files mended from a peer.", s.Rebuild.Repaired)
+	s.counter("repaired_files_total", "Files repaired from a peer.", s.Rebuild.Repaired)
 	s.counter("repairs_total", "Repairs of damage to any file, from a peer or locally.", s.Counters.Repairs)
 	s.counter("unreadable_blocks_total", "Blocks that the disk has failed to read.", s.Counters.UnreadableBlocks)
 }
@@ -117,8 +118,8 @@ func (s scrape) disk() {
 		untilFull = math.Inf(1)
 	}
 	s.gauge("disk_until_full_seconds", "How long until only the headroom is left, at the pace of the last hour.", untilFull)
-	s.gauge("no_space", "Whether the cluster refuses writes for want of disk space, as this replica sees it.", truth(s.NoSpace))
-	s.counter("no_space_operations_total", "Operations that were refused for want of disk space.", s.Counters.RefusedForSpace)
+	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", truth(s.NoSpace))
+	s.counter("no_space_operations_total", "Operations that were refused for lack of disk space.", s.Counters.RefusedForSpace)
 }
 
 func (s scrape) rebuild() {
@@ -135,7 +136,8 @@ func (s scrape) rebuild() {
 	}
 }
 
-// gauge and counter take further labels as names and values in turn.
+// gauge emits one gauge. Extra labels are given as alternating names and values, as they are for
+// counter.
 func (s scrape) gauge(name, help string, value float64, labels ...string) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.GaugeValue, value)
 }

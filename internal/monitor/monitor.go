@@ -1,8 +1,8 @@
-// Package monitor shows a replica to those who watch it: health checks, metrics
-// and a status page, all on the client port.
+// Package monitor serves a replica's health checks, Prometheus metrics and status page, all on
+// the client port. Start with [Mount].
 //
-// Everything here is worked out, when asked for, from the status that the replica
-// publishes anyway. Nothing here runs on the path of a commit or can hold it up.
+// Everything is computed on request from the status that the replica publishes anyway. Nothing
+// here runs on the path of a commit, or can delay one.
 package monitor
 
 import (
@@ -20,8 +20,8 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// Mount adds the endpoints to a server that is not yet serving. Health checks need
-// no certificate, since few probes can present one, and so they say only yes or no.
+// Mount adds the endpoints to a server that is not yet serving. Health checks need no
+// certificate, because few health checkers can present one. So they reveal only yes or no.
 func Mount(door *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
 	handle := func(pattern string, role pki.Role, handler http.Handler) { door.Handle(pattern, role, brief(handler)) }
 	alive := func() bool { return describe().Role != status.Stuck }
@@ -39,7 +39,8 @@ func Mount(door *api.Server, describe func() status.Replica, certificateExpiry f
 
 func assess(self status.Replica) status.Overview { return status.Assess(status.Report{Replica: &self}) }
 
-// brief keeps a caller that stops sending or reading from holding on to a handler.
+// withDeadlines keeps a caller that stops sending or reading from occupying a handler for over 30
+// seconds.
 func brief(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control, deadline := http.NewResponseController(w), time.Now().Add(30*time.Second)
@@ -50,7 +51,8 @@ func brief(handler http.Handler) http.Handler {
 	})
 }
 
-// A probe is a yes-or-no question over HTTP.
+// A healthCheck is an HTTP endpoint that answers 200 if the function returns true, and otherwise
+// 503.
 type probe func() bool
 
 func (p probe) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
@@ -61,7 +63,8 @@ func (p probe) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// health answers gRPC's health checks with readiness, but for the service "liveness".
+// health implements gRPC's health checking protocol. It reports liveness for "liveness" and
+// AdminService, and readiness for "" and LedgerService.
 type health struct{ alive, ready func() bool }
 
 func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {

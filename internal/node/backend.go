@@ -10,10 +10,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// maxBacklog bounds the requests that wait for the loop, should it fall behind.
+// maxBacklog bounds the bytes of client requests that wait for the loop, in case it falls behind.
 const maxBacklog = 64 << 20
 
-// admit queues a client's request for the loop, or says why not.
+// admit queues a client's request for the loop. It refuses the request if the backlog is full or
+// the loop has closed.
 func (n *Node) admit(bytes int, request func()) error {
 	cost := int64(bytes) + 256
 	if n.backlog.Add(cost) > maxBacklog {
@@ -26,7 +27,9 @@ func (n *Node) admit(bytes int, request func()) error {
 	return nil
 }
 
-// TurnsAway reports whether a write of so many operations is refused as overloaded, unread.
+// RefuseIfOverloaded is early admission control: it reports whether the replica is refusing all
+// writes as overloaded, so that the caller need not decode one. If so, it counts this many
+// operations as refused.
 func (n *Node) TurnsAway(count int) bool {
 	full := n.full.Load()
 	if full {
@@ -35,7 +38,9 @@ func (n *Node) TurnsAway(count int) bool {
 	return full
 }
 
-// Submit is [replica.Replica.Submit]. It never waits, and done must not either.
+// Submit passes a write to [replica.Replica.Submit]. It first does the steps that need not run on
+// the loop: finding possible duplicates, and putting the operations in short form. Submit never
+// blocks, and done must not block either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	defer crashOnPanic()
 	if n.TurnsAway(w.Count) {
@@ -49,7 +54,7 @@ func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	}
 }
 
-// Read is [replica.Replica.Read]. It never waits, and done must not either.
+// Read passes a query to [replica.Replica.Read]. It never blocks, and done must not block either.
 func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	bytes := len(ledger.ID{}) * (len(q.Accounts) + len(q.Operations))
 	if err := n.admit(bytes, func() { n.replica.Read(q, done) }); err != nil {
@@ -57,8 +62,8 @@ func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	}
 }
 
-// Tail returns committed records from a position on, waiting for at least one.
-// It reads on the caller's goroutine, so a slow reader holds up nobody else.
+// Tail returns committed records from a position on, and waits until there is at least one. It
+// reads on the caller's goroutine, so a slow reader does not delay the loop.
 func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	defer crashOnPanic()
 	for {
@@ -77,8 +82,8 @@ func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]
 	}
 }
 
-// maxPageReads bounds the pages of the log that are being read at once. A page takes up to a
-// few megabytes, and its reader is charged for them only once the page has been read.
+// maxPageReads bounds the number of log pages that are being read at once. A page takes up to a
+// few megabytes, and the API's quota is charged for it only after it has been read.
 const maxPageReads = 8
 
 func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
@@ -87,7 +92,8 @@ func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, er
 	return n.replica.Records(from, maxBytes)
 }
 
-// Status returns a description that is at most a few ticks old.
+// Status returns the replica's status, which is at most a few ticks old. It never waits for the
+// loop.
 func (n *Node) Status() status.Replica { return n.published.Load().status }
 
 // Window returns [replica.Replica.Horizon], and the last position executed.
@@ -102,7 +108,7 @@ func (n *Node) Store() *statemachine.Machine { return n.replica.Store() }
 // LogID returns the id of the log, or zero until it is known.
 func (n *Node) LogID() vsr.LogID { return n.published.Load().log }
 
-// Found founds the cluster.
+// Found creates a new cluster's log, and returns its id. See [replica.Replica.Found].
 func (n *Node) Found(ctx context.Context, settings statemachine.Settings) (vsr.LogID, error) {
 	err := n.await(ctx, func(done func(error)) {
 		n.replica.Found(settings, func(_ vsr.LogID, err error) {
@@ -113,17 +119,18 @@ func (n *Node) Found(ctx context.Context, settings statemachine.Settings) (vsr.L
 	return n.LogID(), err
 }
 
-// Configure is [replica.Replica.Configure].
+// Configure runs [replica.Replica.Configure], and waits for the result.
 func (n *Node) Configure(ctx context.Context, settings statemachine.Settings) error {
 	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })
 }
 
-// SetRebuildMaxRate limits bulk copying at this replica; zero lifts the limit.
+// SetRebuildMaxRate limits this replica's rebuild traffic. Zero removes the limit.
 func (n *Node) SetRebuildMaxRate(bytesPerSecond int64) {
 	n.loop.put(func() { n.replica.SetRebuildMaxRate(bytesPerSecond) })
 }
 
-// await starts something on the loop, and waits for it to finish.
+// await runs start on the loop. It waits until start's callback is called, ctx ends, or the node
+// stops.
 func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
 	if err := n.admit(0, func() { start(func(err error) { result <- err }) }); err != nil {
@@ -139,7 +146,7 @@ func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 	}
 }
 
-// Settings is [replica.Replica.ReadSettings].
+// Settings runs [replica.Replica.ReadSettings], and waits for the result.
 func (n *Node) Settings(ctx context.Context) (statemachine.Settings, error) {
 	read := make(chan statemachine.Settings, 1)
 	err := n.await(ctx, func(done func(error)) {
@@ -154,7 +161,7 @@ func (n *Node) Settings(ctx context.Context) (statemachine.Settings, error) {
 	return <-read, nil
 }
 
-// RetentionImpact is [replica.Replica.RetentionImpact].
+// RetentionImpact returns [replica.Replica.RetentionImpact].
 func (n *Node) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	defer crashOnPanic()
 	return n.replica.RetentionImpact(next)

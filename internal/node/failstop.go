@@ -14,9 +14,10 @@ import (
 
 // crashOnPanic makes a panic end the process, even if a caller would recover from it.
 //
-// A panic leaves the replica's state unknown, and the loop held by nobody. An HTTP server
-// recovers from its handlers' panics, so every function that touches the replica on a
-// caller's goroutine must defer this one. The node's own goroutines need nothing.
+// A panic leaves the replica's state unknown, and leaves the loop marked as running with no
+// goroutine to run it. An HTTP server recovers from its handlers' panics, so every function that
+// touches the replica on a caller's goroutine must defer crashOnPanic. On the node's own
+// goroutines, a panic ends the process anyway.
 func crashOnPanic() {
 	if cause := recover(); cause != nil {
 		report := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
@@ -28,9 +29,9 @@ func crashOnPanic() {
 // ErrStuck reports that a node could not stop in an orderly way.
 var ErrStuck = errors.New("stopped without handing over, because the replica's event loop is stuck: this is a bug, so please report it with the log")
 
-// A sound loop publishes its status every 50 ms. It counts as stuck once the watchdog has
-// found the same status for three seconds. The watchdog counts its own checks and not the
-// time, so a pause of the whole process is not mistaken for a stuck loop.
+// A healthy loop publishes its status every 50 ms. It counts as stuck once the watchdog has found
+// the same status for three seconds. The watchdog counts its own checks and not elapsed time, so
+// that it does not mistake a pause of the whole process for a stuck loop.
 const (
 	watchdogInterval = 100 * time.Millisecond
 	stuckAfterChecks = 30
@@ -61,13 +62,15 @@ func (n *Node) watchLoop(logger *slog.Logger) {
 
 func (n *Node) reportStuck(last *snapshot, logger *slog.Logger) {
 	stuck := *last
-	stuck.status.Role, stuck.status.Ready, stuck.status.Primary = status.Stuck, false, -1
+	stuck.status.Role = status.Stuck
+	stuck.status.Ready = false
+	stuck.status.Primary = -1
 	stuck.status.Notice = "its event loop has stopped running: keep its log, and restart it"
 	if !n.published.CompareAndSwap(last, &stuck) {
 		return
 	}
 	n.advanced.notify()
-	// The log comes last, because a blocked logger may be what the loop waits for.
+	// Log last, because a blocked logger may be the reason that the loop is stuck.
 	var stacks strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
 	logger.Error("the event loop is stuck; this replica now reports that it is neither live nor ready", "goroutines", stacks.String())

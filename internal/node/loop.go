@@ -2,48 +2,50 @@ package node
 
 import "sync"
 
-// A loop runs events one at a time, but has no goroutine of its own. Whoever puts
-// an event while the loop is idle runs it there and then; whoever finds it busy
-// leaves the event to the goroutine that is running.
+// A loop is an event loop without a goroutine of its own, in the style of flat combining. It runs
+// events one at a time, in the order in which they were added. A goroutine that adds an event to
+// an idle loop runs the loop itself. A goroutine that finds the loop busy leaves its event to the
+// one that is running it. A turn is one batch of events, followed by endTurn.
 //
-// A commit passes through the loop half a dozen times, and each pass takes a few
-// microseconds. Waking a thread for it takes ten times as long, and on a virtual
-// machine far longer now and then.
+// The purpose is to avoid waking threads. A commit passes through the loop about six times, and
+// each pass takes a few microseconds. Waking a thread takes ten times as long, and sometimes far
+// longer on a virtual machine.
 type loop struct {
-	endTurn   func() bool // after each run of events; false stops the loop
-	afterTurn func()      // may overlap the next turn
+	endTurn   func() bool // runs after each batch of events; returns false to stop the loop
+	afterTurn func()      // runs after the loop is released, so it may overlap the next turn
 	closed    chan struct{}
 
 	mu      sync.Mutex
-	events  []func()
-	spare   []func()
-	running bool
-	shut    bool
+	events  []func() // waiting for the next turn
+	spare   []func() // an empty slice to reuse for events
+	running bool     // some goroutine is responsible for running the loop
+	shut    bool     // close has been called
 }
 
-// newLoop returns a loop that holds its events until the first call of run.
+// newLoop returns a loop that only queues events until run is first called.
 func newLoop(endTurn func() bool, afterTurn func()) *loop {
 	return &loop{endTurn: endTurn, afterTurn: afterTurn, closed: make(chan struct{}), running: true}
 }
 
-// put reports false if the loop is closed, and so will never run the event.
+// put adds an event, and runs one turn on the caller's goroutine if the loop was idle. It returns
+// false if the loop is closed, in which case the event never runs.
 func (l *loop) put(event func()) bool {
 	taken, idle := l.add(event)
-	// The caller has work of its own to go back to, so it takes only one turn.
+	// The caller has its own work to return to, so a new goroutine runs any further turns.
 	if idle && l.turn() {
 		go l.run()
 	}
 	return taken
 }
 
-// delegate is put for a caller that can't spare even that.
+// putAsync is like put, but never runs the loop on the caller's goroutine.
 func (l *loop) delegate(event func()) {
 	if _, idle := l.add(event); idle {
 		go l.run()
 	}
 }
 
-// add queues an event. If the loop was idle, the caller now holds it.
+// add queues an event. If the loop was idle, the caller must now run it.
 func (l *loop) add(event func()) (taken, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -51,7 +53,8 @@ func (l *loop) add(event func()) (taken, idle bool) {
 		return false, false
 	}
 	idle = !l.running
-	l.events, l.running = append(l.events, event), true
+	l.events = append(l.events, event)
+	l.running = true
 	return true, idle
 }
 
@@ -60,7 +63,8 @@ func (l *loop) run() {
 	}
 }
 
-// turn reports whether the caller still holds the loop, and must see to another.
+// turn runs the queued events. If more have arrived meanwhile it returns true, and the caller
+// must arrange for another turn.
 func (l *loop) turn() (more bool) {
 	defer crashOnPanic() // the turn may be running on the goroutine of an HTTP handler
 	l.mu.Lock()
@@ -73,18 +77,20 @@ func (l *loop) turn() (more bool) {
 	}
 	clear(events)
 	if !l.endTurn() {
-		return false // and it stays marked as running, so that nobody else does
+		return false // running stays true, so that no other goroutine runs the loop
 	}
 
 	l.mu.Lock()
 	more = len(l.events) > 0
-	l.spare, l.running = events[:0], more
+	l.spare = events[:0]
+	l.running = more
 	l.mu.Unlock()
 	l.afterTurn()
 	return more
 }
 
-// close follows the last turn, and returns the events that came too late for it.
+// close must be called after the last turn. It returns the events that were added too late to
+// run.
 func (l *loop) close() []func() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

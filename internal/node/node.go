@@ -1,5 +1,9 @@
-// Package node runs a replica for real: it gives each lane a goroutine,
-// connects it to its peers, and lets any goroutine call on it.
+// Package node runs a deterministic replica in a real process. It supplies what the simulator
+// supplies in tests: an event loop, a goroutine for each lane of background jobs, clocks,
+// randomness, and connections to the peers. A [Node] may be called from any goroutine.
+//
+// Start with [Start] and [Node.endTurn] in this file. loop.go has the event loop, backend.go the
+// methods that the API calls, and failstop.go the handling of panics and of a stuck loop.
 package node
 
 import (
@@ -27,46 +31,47 @@ var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, w
 
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {
-	Replica       replica.Config // but for Rand
+	Replica       replica.Config // Start sets its Rand
 	PeerAddresses []string       // by slot
 	PeerListener  net.Listener
 	Credentials   *pki.Credentials
-	Wall          func() time.Time // the time of day; nil means the system's
+	Wall          func() time.Time // the wall clock; nil means the system's
 }
 
 // A Node is a running replica. Its methods are safe for concurrent use.
 type Node struct {
-	replica   *replica.Replica // belongs to the loop
+	replica   *replica.Replica // used on the loop, except for methods that are safe from any goroutine
 	transport *transport.Transport
-	began     time.Time
+	began     time.Time // the origin of the replica's monotonic clock
 	wall      func() time.Time
-	patience  time.Duration // with the lanes, when stopping
+	patience  time.Duration // how long close waits for the lanes and the disk
 
 	loop    *loop
 	lanes   [work.Lanes]*queue[work.Job]
-	workers sync.WaitGroup
-	frames  chan struct{} // one token for each frame that waits for the loop
-	backlog atomic.Int64  // bytes of client requests that wait for the loop
+	workers sync.WaitGroup // one goroutine for each lane
+	frames  chan struct{}  // a semaphore with one token for each peer's frame that waits for the loop
+	backlog atomic.Int64   // bytes of client requests that wait for the loop
 
 	pageReads chan struct{} // one token for each page of the log that is being read
 
-	full       atomic.Bool  // as of the last turn, the replica takes no more writes
-	turnedAway atomic.Int64 // operations refused for that since the last tick
+	full       atomic.Bool  // at the end of the last turn, the replica was refusing all writes
+	turnedAway atomic.Int64 // operations refused by RefuseIfOverloaded since the last tick
 
 	published atomic.Pointer[snapshot]
-	advanced  signal // the position, or the readiness, has changed
+	advanced  signal // notified when the position or the readiness changes
 
-	// These belong to the loop.
-	tickDue, quit bool
-	ticks         int
-	position      ledger.Position
-	revoker       revoker
+	// These fields are used only on the loop.
+	tickDue  bool            // the current turn must run the replica's timers
+	quit     bool            // the current turn is the last
+	ticks    int             // ticks so far
+	position ledger.Position // the last executed position, as of the last turn
+	revoker  revoker
 
 	done chan struct{}
 	err  error // set before done is closed
 }
 
-// A snapshot is what other goroutines may know without asking the loop.
+// A snapshot is a read-only copy of the replica's status, for goroutines other than the loop.
 type snapshot struct {
 	status status.Replica
 	log    vsr.LogID
@@ -118,7 +123,8 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// deliver holds a peer's connection back while too many frames wait for the loop.
+// deliver passes a peer's frame to the loop. It blocks while too many frames are waiting, which
+// applies backpressure to the peer's connection.
 func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte)) {
 	select {
 	case n.frames <- struct{}{}:
@@ -130,6 +136,8 @@ func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
 	}
 }
 
+// runLane runs one lane's jobs in order, and passes each job's completion to the loop. It runs
+// the loop itself only when the lane has no other job waiting.
 func (n *Node) work(lane *queue[work.Job], watch *watch) {
 	var jobs []work.Job
 	for lane.wait() {
@@ -146,11 +154,12 @@ func (n *Node) work(lane *queue[work.Job], watch *watch) {
 	}
 }
 
+// tick makes a tick due at every interval, until the loop closes.
 func (n *Node) tick() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	// The timers run at the end of a turn. After a pause, the messages that have
-	// queued up may show that no timeout is due.
+	// The replica's timers run at the end of a turn, after its other events. After a pause, the
+	// messages that have queued up may show that no timeout is due.
 	markDue := func() { n.tickDue = true }
 	for range ticker.C {
 		if !n.loop.put(markDue) {
@@ -159,7 +168,8 @@ func (n *Node) tick() {
 	}
 }
 
-// endTurn follows each run of events, and reports whether the loop goes on.
+// endTurn runs after each batch of events. It advances the replica, and publishes its state to
+// other goroutines. It returns false if the loop must stop.
 func (n *Node) endTurn() bool {
 	if n.tickDue {
 		if count := n.turnedAway.Swap(0); count > 0 {
@@ -171,7 +181,8 @@ func (n *Node) endTurn() bool {
 	n.replica.Step()
 	n.revoker.follow(n.replica.Store())
 	n.full.Store(n.replica.Full())
-	if n.tickDue && n.ticks%5 == 0 || n.replica.Ready() != n.published.Load().status.Ready {
+	statusDue := n.tickDue && n.ticks%5 == 0
+	if statusDue || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()
 	}
 	if position := n.replica.Position(); position != n.position {
@@ -193,9 +204,10 @@ func (n *Node) publish() {
 	}
 }
 
-// close goes silent first, so that the others move on even if a lane is stuck on
-// a dead disk. Nor does it wait for ever for such a lane: stopping saves nothing
-// that a crash would lose.
+// close shuts the node down after the loop's last turn. It closes the peer connections first, so
+// that the other replicas move on even if a lane is stuck on a dead disk. It waits for the lanes
+// only until closeTimeout. Giving up is safe, because an orderly stop saves nothing that a crash
+// would lose.
 func (n *Node) close() {
 	n.err = n.replica.Err()
 	n.replica.Stop()
@@ -235,14 +247,15 @@ func (n *Node) Err() error {
 	}
 }
 
-// Shutdown hands over if this is the primary, answers what is pending, and stops.
-// Once ctx ends it stops without waiting for either. If the loop is stuck, Shutdown
-// returns [ErrStuck], and the process must exit.
+// Shutdown stops the node gracefully. A primary first hands over to another replica, and pending
+// requests are answered. When ctx ends, Shutdown stops waiting for either. If the loop is stuck,
+// Shutdown returns [ErrStuck], and the process must exit.
 func (n *Node) Shutdown(ctx context.Context) error {
-	n.loop.delegate(n.replica.Stop) // this goroutine must not be the one that gets stuck
+	n.loop.delegate(n.replica.Stop) // not put: this goroutine must not get stuck inside the loop
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	// One more tick after the last answer lets it leave the machine.
+	// Quit one tick after the replica has stopped, so that its last responses have time to be
+	// sent.
 	stopped := false
 	for {
 		select {
@@ -260,7 +273,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	}
 }
 
-// env is a node as its replica sees it.
+// env is the environment that a node gives its replica.
 type env struct{ n *Node }
 
 func (e env) Go(lane work.Lane, job work.Job)         { e.n.lanes[lane].put(job) }

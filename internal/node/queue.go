@@ -2,11 +2,11 @@ package node
 
 import "sync"
 
-// A queue hands items from many goroutines to one, which takes them all at once.
-// Unlike a channel it never blocks a sender, so the loop and the lanes can feed
-// each other without deadlock. Those who put bound how much they put.
+// A queue is an unbounded queue with many producers and one consumer, which takes all items at
+// once. Unlike a channel it never blocks a producer, so the loop and the lanes can feed each
+// other without deadlock. The producers must bound how much they add.
 type queue[T any] struct {
-	wake chan struct{}
+	wake chan struct{} // signalled when the queue becomes non-empty
 
 	mu    sync.Mutex
 	items []T
@@ -44,7 +44,8 @@ func (q *queue[T]) wait() bool {
 	return open
 }
 
-// take returns everything queued, and reuses the slice that it last returned.
+// take removes and returns all items. The caller passes the slice from its previous call, which
+// take reuses.
 func (q *queue[T]) take(spent []T) []T {
 	clear(spent)
 	q.mu.Lock()
@@ -54,15 +55,16 @@ func (q *queue[T]) take(spent []T) []T {
 	return items
 }
 
-// close drops what is queued, and all that is put later.
+// close drops the queued items, and makes put drop later ones.
 func (q *queue[T]) close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items, q.shut = nil, true
+	q.items = nil
+	q.shut = true
 	close(q.wake)
 }
 
-// A signal wakes every goroutine that waits on it.
+// A signal is a broadcast: notify wakes every goroutine that is waiting.
 type signal struct {
 	mu      sync.Mutex
 	waiters chan struct{}

@@ -8,17 +8,18 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
-// A revoker passes the log's list of revocations to the credentials that guard both ports.
+// A revoker passes the revocation list from the replicated settings to the credentials, which
+// enforce it on the client port and the peer port.
 type revoker struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	enforced    statemachine.Revocations
-	version     atomic.Uint64 // of the settings that hold the enforced list; 0 until there are any
+	version     atomic.Uint64 // the version of the settings that enforced came from; 0 if there are none yet
 }
 
-// follow puts the store's list into force, if it has changed. It runs after each turn of
-// the loop, before the node says that it is ready. It never goes back to an older list, even
-// if the store does while it is repaired.
+// follow enforces the state machine's revocation list, if the list has changed. It runs at the
+// end of each turn of the loop, before the node publishes that it is ready. It never returns to
+// an older list, even if the state machine goes back to an older state during a repair.
 func (r *revoker) follow(store *statemachine.Machine) {
 	list, version := store.Revocations()
 	if version <= r.version.Load() {
@@ -33,5 +34,6 @@ func (r *revoker) follow(store *statemachine.Machine) {
 	r.version.Store(version)
 }
 
-// SettingsUnknown reports that this replica has yet to learn of any settings or revocations.
+// SettingsUnknown reports whether this replica has not yet learned any settings, and so does not
+// know which certificates are revoked.
 func (n *Node) SettingsUnknown() bool { return n.revoker.version.Load() == 0 }

@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	longJob       = 200 * time.Millisecond
-	complainEvery = 5 * time.Second
+	longJob       = 200 * time.Millisecond // a job that takes longer is logged
+	complainEvery = 5 * time.Second        // the least time between two warnings about one lane
 )
 
-// tasks names the lanes that a write waits for.
+// tasks describes, for the log, each lane that writes wait for.
 var tasks = map[work.Lane]string{
 	work.Log: "writing the log", work.Apply: "executing", work.Prefetch: "searching for retries", work.Precheck: "reading for old retries",
 }
 
-// A watch logs a lane's long jobs. A pause that is too short for an election would
-// otherwise leave no trace of which replica caused it, or how.
+// A slowJobLog warns about the slow jobs of one lane. A pause that is too short to cause an
+// election would otherwise leave no record of which replica caused it, or why.
 type watch struct {
 	logger     *slog.Logger
-	task       string // empty if nobody waits for this lane
+	task       string // empty for a lane that writes don't wait for, which is not timed
 	complained time.Time
 }
 

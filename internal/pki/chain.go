@@ -10,8 +10,8 @@ import (
 // maxChainLength allows a holder's certificate, two intermediate authorities and the root.
 const maxChainLength = 4
 
-// cheapKeyExchanges leaves out P-384 and P-521. They cost a server about 10 and 30 times
-// as much as P-256, and the caller, who has not authenticated yet, would be the one to choose.
+// cheapKeyExchanges leaves out P-384 and P-521. They cost a server about 10 and 30 times as much
+// as P-256, and the caller chooses the key exchange before it has authenticated.
 var cheapKeyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // verifyChain verifies a chain in which each certificate is followed by its issuer.

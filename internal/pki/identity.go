@@ -1,4 +1,5 @@
-// Package pki says who is on the other end of a connection.
+// Package pki issues, loads, verifies and revokes the certificates for mutual TLS. Start with
+// [Identity], and then [Credentials].
 //
 // A cluster has one certificate authority. Each certificate that it signs holds
 // one URI, which is the whole of the holder's identity:
@@ -6,10 +7,10 @@
 //	ledgerlog://identity/CLUSTER/replica/SLOT
 //	ledgerlog://identity/CLUSTER/read|write|admin/NAME
 //
-// We trust that URI and not the host name, so a replica may move, or be reached
-// through a proxy. A replica's certificate lists its host names as well, for the
-// sake of stock clients. Any authority that can put a URI in a certificate can
-// stand in for the small one here.
+// We trust that URI and not the host name, so a replica may move, or be reached through a proxy.
+// A replica's certificate also lists its host names, for ordinary TLS clients that check them.
+// This package includes a small authority, but any authority that can put a URI in a certificate
+// can replace it.
 package pki
 
 import (
@@ -27,7 +28,8 @@ const MaxSlots = 7
 // A Role is what a certificate lets its holder do.
 type Role string
 
-// Each client role includes those before it. A replica is not a client.
+// Each client role includes the rights of the roles before it. The replica role has no client
+// rights.
 const (
 	RoleRead    Role = "read"
 	RoleWrite   Role = "write"
@@ -35,7 +37,7 @@ const (
 	RoleReplica Role = "replica"
 )
 
-// Allows reports whether a holder of r may do what needs the other role.
+// Allows reports whether a holder of role r may do something that requires the role needed.
 func (r Role) Allows(needed Role) bool {
 	switch r {
 	case RoleAdmin:
@@ -53,8 +55,8 @@ func (r Role) isClient() bool { return r == RoleRead || r == RoleWrite || r == R
 type Identity struct {
 	Cluster string
 	Role    Role
-	Slot    int    // of a replica only
-	Name    string // a client's own, or [ReplicaName]
+	Slot    int    // set only for a replica
+	Name    string // the client's name, or [ReplicaName] for a replica
 }
 
 // ReplicaName returns the name of a replica's credentials, for [Load].
@@ -80,8 +82,8 @@ func (id Identity) uri() string {
 	return uriPrefix + url.PathEscape(id.Cluster) + "/" + string(id.Role) + "/" + url.PathEscape(last)
 }
 
-// parseIdentity accepts only what [Identity.uri] writes, so that no identity
-// has two spellings.
+// parseIdentity accepts only the exact form that [Identity.uri] writes, so that each identity has
+// one URI.
 func parseIdentity(uri string) (id Identity, ok bool) {
 	fields := strings.Split(strings.TrimPrefix(uri, uriPrefix), "/")
 	if len(fields) != 3 {
@@ -98,11 +100,13 @@ func parseIdentity(uri string) (id Identity, ok bool) {
 		id.Slot = int(slot)
 		id.Name = ReplicaName(id.Slot)
 	}
-	return id, id.Cluster != "" && id.Name != "" && (id.Role == RoleReplica || id.Role.isClient()) && id.uri() == uri
+	validRole := id.Role == RoleReplica || id.Role.isClient()
+	named := id.Cluster != "" && id.Name != ""
+	return id, named && validRole && id.uri() == uri
 }
 
-// Identify returns what a certificate claims. It is to be believed only if the
-// certificate came over a connection that was configured by [Credentials].
+// Identify returns the identity that a certificate claims, without verifying it. Trust the result
+// only if the certificate came from a handshake that [Credentials] configured.
 func Identify(cert *x509.Certificate) (Identity, error) {
 	var uris []string
 	for _, uri := range cert.URIs {

@@ -29,12 +29,12 @@ const (
 
 	authorityYears = 20
 	holderYears    = 5
-	clockSkew      = 24 * time.Hour
+	clockSkew      = 24 * time.Hour // a new certificate is backdated by this much, for slow clocks
 )
 
 // A Host is the machine of one replica.
 type Host struct {
-	// Names are the host names and IP addresses by which stock clients reach it.
+	// Names are the host names and IP addresses by which ordinary TLS clients reach the replica.
 	// A port is ignored. The loopback names are always added.
 	Names []string
 }
@@ -70,7 +70,7 @@ func Generate(dir, cluster string, replicas []Host) error {
 			return err
 		}
 	}
-	// Last, so that an interrupted call can be repeated.
+	// The authority is saved last, so that an interrupted call can be repeated.
 	return save(dir, authorityName, root)
 }
 
@@ -152,8 +152,10 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 		return err
 	}
 	template.Subject = pkix.Name{Organization: []string{id.Cluster}, CommonName: id.Name}
-	template.URIs, template.KeyUsage = []*url.URL{uri}, x509.KeyUsageDigitalSignature
-	// A renewal is dated after what it replaces, so that a revocation can tell the two apart.
+	template.URIs = []*url.URL{uri}
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	// A renewal is valid from a later time than the certificate that it replaces, so that a
+	// revocation's cutoff can fall between the two.
 	if replaced, err := ReadCertificate(a.dir, id.Name); err == nil {
 		template.NotBefore = replaced.NotBefore.Add(time.Second)
 	}
@@ -164,8 +166,8 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 	return save(a.dir, id.Name, pair)
 }
 
-// sign makes a key and its certificate, which is self-signed if issuer is nil.
-// It is valid from no earlier than the template says.
+// sign makes a key and its certificate, which is self-signed if issuer is nil. The certificate is
+// backdated by clockSkew, but never to before the template's NotBefore.
 func sign(issuer *tls.Certificate, years int, template *x509.Certificate) (*tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -175,7 +177,8 @@ func sign(issuer *tls.Certificate, years int, template *x509.Certificate) (*tls.
 	if from := now.Add(-clockSkew); template.NotBefore.Before(from) {
 		template.NotBefore = from
 	}
-	template.NotAfter, template.BasicConstraintsValid = now.AddDate(years, 0, 0), true
+	template.NotAfter = now.AddDate(years, 0, 0)
+	template.BasicConstraintsValid = true
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
@@ -199,7 +202,7 @@ func save(dir, name string, pair *tls.Certificate) error {
 	return writeFile(stem+certSuffix, 0o644, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}))
 }
 
-// writeFile replaces a file at one stroke, since a running process may reload it.
+// writeFile replaces a file atomically, because a running process may reload it at any time.
 func writeFile(path string, mode os.FileMode, data []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {

@@ -2,10 +2,12 @@
 // It bounds their number, the bytes that each may send, how long each may live, and the
 // processors that they use together. Every port of a replica has one [Limiter].
 //
-// Until a connection has authenticated, only its source address tells a friend from an
-// attacker. So the limits are shared fairly among addresses. Addresses that have
-// authenticated before get a second, separate set of the same limits, which no number
-// of other addresses can use up.
+// Before a connection has authenticated, only its source address distinguishes a real client from
+// an attacker. So the limits are shared fairly among addresses. Addresses that have authenticated
+// before are called known. They get a second, separate set of limits, which other addresses
+// cannot use up, however many there are.
+//
+// Start with [Limiter]. conn.go limits the bytes and the processor time of one connection.
 package preauth
 
 import (
@@ -23,8 +25,8 @@ const (
 	// post-quantum key share and a chain of four 4096-bit RSA certificates.
 	MaxBytes = 16 << 10
 
-	// rememberedSources is how many of the latest addresses that authenticated are
-	// sure to be remembered. At most twice as many are.
+	// rememberedSources is how many of the addresses that authenticated most recently are always
+	// remembered. At most twice as many are remembered.
 	rememberedSources = 8192
 
 	warningInterval = 10 * time.Second
@@ -32,7 +34,8 @@ const (
 
 // Limits configure a [Limiter].
 type Limits struct {
-	// Connections is how many may be open from known addresses, and also how many from others.
+	// Connections is how many connections may be open from known addresses. The same number may
+	// be open from all other addresses.
 	Connections int
 	// Processors is how many connections from known addresses may compute at once.
 	// All other connections share one processor.
@@ -41,9 +44,9 @@ type Limits struct {
 	Lifetime time.Duration
 }
 
-// A Limiter applies [Limits] to the connections of one port. It never refuses a new
-// connection, because idle ones could then lock everybody out. Instead it closes the
-// oldest connection of the address that has the most.
+// A Limiter applies [Limits] to the connections of one port, with fair queueing by source
+// address. It never refuses a new connection, because idle connections could then lock everybody
+// out. Instead it closes the oldest connection of the address that has the most.
 type Limiter struct {
 	limits Limits
 	logger *slog.Logger
@@ -59,15 +62,15 @@ type Limiter struct {
 // A pool is the connections that share one set of limits.
 type pool struct {
 	sources     map[netip.Prefix]*source
-	connections int
-	turns       chan struct{} // holds a token for each connection that is computing
+	connections int           // over all sources
+	turns       chan struct{} // a semaphore with one token for each connection that is computing
 }
 
 // A source is the connections of one address in one pool.
 type source struct {
 	address     netip.Prefix
 	connections list.List // of *Conn, oldest first
-	// A connection needs one of these turns to queue for one of the pool's turns.
+	// A connection needs one of its source's tokens before it may queue for one of the pool's.
 	// Both queues are first in, first out, so addresses are served round-robin.
 	turns chan struct{}
 }
@@ -110,7 +113,8 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 		c.pool.sources[address] = c.source
 	}
 	l.admitted++
-	c.number, c.element = l.admitted, c.source.connections.PushBack(c)
+	c.number = l.admitted
+	c.element = c.source.connections.PushBack(c)
 	c.expiry = time.AfterFunc(l.limits.Lifetime, func() { c.Close() })
 	c.pool.connections++
 	if c.pool.connections <= l.limits.Connections {
@@ -125,7 +129,7 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	return evicted, warn
 }
 
-// victim returns the oldest connection of the addresses that have the most.
+// victim returns the oldest connection among the addresses that have the most connections.
 func (p *pool) victim() (victim *Conn) {
 	most := 0
 	for _, s := range p.sources {
@@ -157,7 +161,7 @@ func (l *Limiter) removeLocked(c *Conn) {
 	close(c.released)
 }
 
-// Remember records that the holder of a good certificate is at this address.
+// Remember records an address as known, because the holder of a valid certificate is there.
 func (l *Limiter) Remember(address net.Addr) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -174,8 +178,8 @@ func (l *Limiter) Open() int {
 	return l.known.connections + l.unknown.connections
 }
 
-// sourceOf returns an IPv4 address, or an IPv6 /64, which one host commonly has to itself.
-// Everything that is not TCP counts as one address.
+// sourceOf returns the prefix that counts as one source: an IPv4 address, or an IPv6 /64, because
+// one host often owns a whole /64. All addresses that are not TCP count as one source.
 func sourceOf(address net.Addr) netip.Prefix {
 	tcp, ok := address.(*net.TCPAddr)
 	if !ok {
@@ -186,7 +190,8 @@ func sourceOf(address net.Addr) netip.Prefix {
 	return prefix
 }
 
-// Listener admits every connection of a port on which nobody authenticates.
+// Listener returns a listener that passes every connection to [Limiter.Admit]. It is for a port
+// on which nobody authenticates.
 func (l *Limiter) Listener(raw net.Listener) net.Listener { return listener{raw, l} }
 
 type listener struct {

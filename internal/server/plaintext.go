@@ -6,8 +6,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 )
 
-// plaintext reports whether the client port admits callers with no certificate, and
-// warns the operator if it does.
+// plaintext reports whether the client port accepts callers without TLS, and warns the operator
+// if it does.
 func (o *Options) plaintext(port net.Listener) bool {
 	policy, listed, bound := o.Config.Clients.Plaintext, o.Config.Replicas[o.Slot].Client, port.Addr().String()
 	allowed := allowsPlaintext(policy, listed, bound)
@@ -20,9 +20,9 @@ func (o *Options) plaintext(port net.Listener) bool {
 	return allowed
 }
 
-// allowsPlaintext looks at the port's addresses, and not at where a client comes from,
-// because a local proxy makes every client look local. A port that is bound to loopback,
-// but is listed in the cluster's file under a public address, is behind such a proxy.
+// allowsPlaintext applies the policy to the port's own addresses. It does not look at a client's
+// address, because a local proxy makes every client look local. If a port is bound to loopback
+// but the cluster file lists it under a public address, it is behind such a proxy.
 func allowsPlaintext(policy config.Plaintext, listed, bound string) bool {
 	if policy == config.PlaintextLoopback {
 		return config.Loopback(listed) && config.Loopback(bound)

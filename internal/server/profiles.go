@@ -12,7 +12,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/preauth"
 )
 
-// Nobody authenticates on the profiling port, and a dump of all goroutines can take 64 MiB.
+// Limits for the profiling port. Nobody authenticates there, and a dump of all goroutines can
+// take 64 MiB.
 const (
 	maxProfileConnections = 16
 	maxProfilesAtOnce     = 2

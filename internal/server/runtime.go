@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Build says what this program was built from, as far as the Go tool recorded it.
+// Build returns this program's module version and Go version, if the Go tool recorded them.
 func Build() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version + " " + info.GoVersion
@@ -21,20 +21,21 @@ func Build() string {
 	return "unknown"
 }
 
-// maxProcessors is more than a replica uses at its peak. Given more, Go's
-// scheduler spreads the same work over more threads, which then spend their time
-// being woken; journal/wake-ups.md has the figures.
+// maxProcessors caps GOMAXPROCS. It is more than a replica uses at its peak. With more
+// processors, Go's scheduler spreads the same work over more threads, which then spend their time
+// being woken. journal/wake-ups.md has the measurements.
 const maxProcessors = 6
 
-// limitProcessors yields to an operator who has set GOMAXPROCS.
+// limitProcessors applies maxProcessors, unless the operator has set GOMAXPROCS.
 func limitProcessors() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessors {
 		runtime.GOMAXPROCS(maxProcessors)
 	}
 }
 
-// fitConnections keeps clients from using up the process's files, which would shut out the
-// operator, and keep the replica from opening its own.
+// fitConnections lowers the limit on client connections to fit the limit on open files. Otherwise
+// clients could use up the file descriptors, which would lock the operator out and keep the
+// replica from opening its own files.
 func fitConnections(wanted, files int, logger *slog.Logger) int {
 	const ownFiles = 2048
 	fit := min(wanted, max(files-ownFiles, files/4))
@@ -52,19 +53,20 @@ func openFileLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// minGarbageBytes is how much may be allocated between collections, at least.
+// minGarbageBytes is how much may be allocated between two collections, however little there is
+// to scan.
 const minGarbageBytes = 128 << 20
 
-// limitGarbage paces the collector by what it has to do, until ctx ends. It yields
-// to an operator who has set GOGC.
+// tuneGC adjusts the garbage collector's target until ctx ends, unless the operator has set GOGC.
 //
-// Go lets garbage grow as large as the live heap, to pay for marking that. But most
-// of a replica's heap is accounts and history, which hold no pointers and cost
-// nothing to mark. A gigabyte of garbage would buy nothing, and each new page of it
-// would be a fault on some commit's path.
+// By default Go lets garbage grow as large as the live heap, to amortise the cost of marking it.
+// But most of a replica's heap is accounts and history, which hold no pointers and cost nothing
+// to mark. A gigabyte of garbage would save no work, and each new page of it would be a page
+// fault on some commit's path. So the allowance for garbage follows the memory that must be
+// scanned.
 //
-// What clients make the replica hold comes out of the room for garbage, so that a
-// hoarder can't earn more of that too.
+// held is the memory that clients make the replica hold. It is subtracted from the allowance, so
+// that a client that holds much memory does not also raise the amount of garbage.
 func limitGarbage(ctx context.Context, held *atomic.Int64) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -79,14 +81,14 @@ func limitGarbage(ctx context.Context, held *atomic.Int64) {
 			return
 		}
 		metrics.Read(samples)
-		// Only just after a collection is there a true figure for what must be scanned. From
-		// then on it includes new garbage, which would earn room for eight times as much.
+		// The figure for scannable memory is accurate only just after a collection. Later it
+		// includes new garbage, each byte of which would raise the allowance by eight.
 		if samples[2].Value.Uint64() == cycles {
 			continue
 		}
 		cycles = samples[2].Value.Uint64()
 		live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		// A change stops the world for a moment, so small ones aren't made.
+		// Changing the target stops the world for a moment, so small changes are skipped.
 		if want := garbagePercent(live, scanned, uint64(held.Load())); want > percent+percent/4 || want < percent-percent/4 {
 			percent = want
 			debug.SetGCPercent(percent)
@@ -94,6 +96,9 @@ func limitGarbage(ctx context.Context, held *atomic.Int64) {
 	}
 }
 
+// garbagePercent returns the value for GOGC. It allows eight bytes of garbage for each byte to
+// scan, less what clients hold. The allowance is at least minGarbageBytes, but never more than
+// Go's default. journal/hoarding.md has the measurements behind the factor.
 func garbagePercent(live, scanned, held uint64) int {
 	room := max(minGarbageBytes+held, 8*scanned) - held
 	return int(min(100*room/(live+1)+1, 100))

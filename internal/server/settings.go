@@ -28,7 +28,8 @@ func foundingSettings(c *config.Cluster) (statemachine.Settings, error) {
 	return s, nil
 }
 
-// replicaConfig maps the file's keys to options. Zero is the default in both.
+// replicaConfig maps the configuration file's keys to a replica's options. In both, zero means
+// the default.
 func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 	return replica.Config{
 		Cluster: c.Name, Slot: slot, Sites: c.Sites(),

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// The wait before a replica opens a full disk again doubles between these.
+// The bounds of the exponential backoff before a replica opens a full disk again.
 const (
 	firstSpaceWait = 100 * time.Millisecond
 	lastSpaceWait  = 5 * time.Second
@@ -18,9 +18,9 @@ const (
 // Run serves until ctx ends, and then stops gracefully and returns nil. Any other
 // return is a failure to start, or a fault after which the replica must not go on.
 //
-// A write that finds the disk full is no such fault. Another program can fill the disk at
-// any moment, and the write that failed leaves the replica's files in doubt. So the replica
-// closes them and starts again, as after a crash, and then falls back on its ballast.
+// A full disk is not such a fault. Another program can fill the disk at any moment, and a failed
+// write leaves the replica's files in an unknown state. So the replica closes them and starts
+// again, as after a crash. It can then use the space that its ballast file holds.
 func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))

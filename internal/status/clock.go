@@ -5,19 +5,20 @@ import (
 	"time"
 )
 
-// MaxClockSkew is the largest error in a clock that is not worth an operator's attention.
+// MaxClockSkew is the largest clock error that is not reported to the operator.
 const MaxClockSkew = time.Second
 
-// LogTime describes the log's two clocks.
+// LogTime describes the log's two measures of time: the dates of its entries, and its age.
 type LogTime struct {
-	// Lead is how far the last entry's date is ahead of the cluster time. It is more than
-	// a moment only after most clocks were ahead at once, and have been put right.
+	// Lead is how far the last entry's date is ahead of the cluster time. It is large only after
+	// a majority of the clocks were ahead at the same time, and were then corrected.
 	Lead time.Duration `json:"lead_ns"`
-	// Age is how long the log had been in service at the last entry executed. Retention goes by it.
+	// Age is how long the log had been in service at the last executed entry. Retention is
+	// measured by it.
 	Age time.Duration `json:"age_ns"`
 }
 
-// adviseOnClocks notes each member's skew, and says what is wrong with any clock.
+// adviseOnClocks records each member's clock skew, and adds advice about any clock that is wrong.
 func (o *Overview) adviseOnClocks(witness *Replica) {
 	for slot, peer := range witness.Peers {
 		o.Members[slot].ClockSkew = peer.ClockSkew

@@ -19,7 +19,8 @@ const (
 type Disk struct {
 	State      DiskState `json:"state"`
 	TotalBytes int64     `json:"total_bytes"`
-	// FreeBytes includes BallastBytes, which the replica holds in a file until it needs them.
+	// FreeBytes includes BallastBytes. The ballast is a file that the replica deletes when it
+	// needs the space.
 	FreeBytes    int64 `json:"free_bytes"`
 	BallastBytes int64 `json:"ballast_bytes"`
 	// HeadroomBytes is the part of the free space that new writes may not use.

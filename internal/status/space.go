@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// fillingSoon is the time until a disk is full at which status begins to warn.
+// fillingSoon is how long before a disk is full the status begins to warn.
 const fillingSoon = 3 * 24 * time.Hour
 
 // StartAdvice tells an operator what to do about replicas that are not running. It does not
-// mention an empty directory while some disk is short of space: the missing replica may have
-// stopped for the same reason, and its data is then sound and needed.
+// suggest an empty directory while any disk is short of space. The missing replica may have
+// stopped for the same reason, and its data is then intact and needed.
 func StartAdvice(disks ...Disk) string {
 	for _, disk := range disks {
 		if disk.Short() {

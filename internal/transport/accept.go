@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// maxStrangers is the port's [preauth.Limits.Connections].
+	// maxUnauthenticated is the peer port's [preauth.Limits.Connections].
 	maxStrangers = 256
-	// A peer needs three, a twin three more, and the rest are dead but not yet noticed.
+	// maxAcceptedPerPeer bounds the accepted connections of one slot. A peer needs three, and a
+	// second process with the same certificate three more. The rest is room for connections that
+	// are dead but have not timed out yet.
 	maxAcceptedPerPeer = 12
 	acceptBackOff      = 20 * time.Millisecond
 )
@@ -34,6 +36,7 @@ func (t *Transport) listen() {
 	}
 }
 
+// accept completes the handshake of an accepted connection, and serves it until it ends.
 func (t *Transport) accept(raw net.Conn, stranger *preauth.Conn) {
 	defer stranger.Close()
 	socket := newSocket(raw)
@@ -50,15 +53,14 @@ func (t *Transport) accept(raw net.Conn, stranger *preauth.Conn) {
 	p := t.peers[c.peer]
 	p.accepted.join(socket)
 	defer p.accepted.leave(socket)
-	signal(p.redial[c.lane]) // it is back, so don't wait to dial it
+	signal(p.redial[c.lane]) // the peer is reachable again, so dial it without waiting
 	if err := t.serve(p, c); errors.Is(err, errOversized) {
 		t.log.print(slog.LevelError, "dropped a peer's connection", int(p.slot), "peer", p.slot, "error", err)
 	}
 }
 
-// A crowd is a bounded set of sockets. When it is full the oldest is closed to
-// make room. Refusing the newest instead would let a few idle connections lock
-// every real peer out.
+// A socketSet is a bounded set of sockets. When it is full, adding a socket closes the oldest.
+// Refusing the newest instead would let a few idle connections lock the real peer out.
 type crowd struct {
 	limit   int
 	mu      sync.Mutex

@@ -21,12 +21,12 @@ const (
 	frameHeaderBytes = 4
 	recordBytes      = 16 << 10 // the most that a TLS record holds
 
-	// maxQueuedBytes bounds what one connection has taken and not yet written. Each
-	// part is charged a little extra, which bounds their number too.
+	// maxQueuedBytes bounds the data that one connection has queued and not yet written. Each
+	// part also counts as partCostBytes more, which bounds the number of parts.
 	maxQueuedBytes = 2 * MaxFrameBytes
 	partCostBytes  = 64
 
-	// pushBytes is the most that a sender encrypts and writes by itself.
+	// pushBytes is the most that push encrypts and writes on the caller's goroutine.
 	pushBytes = 32 << 10
 
 	// lingerTimeout is how long Close lets queued frames drain.
@@ -35,30 +35,31 @@ const (
 
 var errOversized = fmt.Errorf("a frame is larger than %d bytes", MaxFrameBytes)
 
-// A connection is a greeted socket, with a goroutine for each direction. The
-// writer takes all that was queued while it was busy, so batches grow with load
-// and a lone frame waits for nothing.
+// A connection carries frames to and from one peer, after the handshake. It has a goroutine for
+// each direction. The writer sends everything that was queued while it was busy, so batches grow
+// with the load and a single frame is never delayed.
 type connection struct {
 	socket *socket
 	secure *tls.Conn
 	peer   vsr.Slot
 	lane   lane
 	log    *throttledLog
-	wake   chan struct{}
+	wake   chan struct{} // signals the writer
 
-	writing sync.Mutex // held by the writer while it has a batch, or by push
-	records *bufio.Writer
-	batch   []part
+	writing sync.Mutex    // held by the writer, or by push, while it writes a batch
+	records *bufio.Writer // gathers frames into full TLS records
+	batch   []part        // the parts that are being written
 
 	mu          sync.Mutex
-	queue       []part
-	queuedBytes int // with the batch that is being written
-	ended       bool
+	queue       []part // the parts that wait to be written
+	queuedBytes int    // the cost of queue and of the unwritten part of batch
+	ended       bool   // run has returned, so new frames are dropped
 }
 
+// A part is a piece of a frame. The sender's slices are queued without being copied.
 type part struct {
 	data       []byte
-	frameBytes int // if this part begins a frame
+	frameBytes int // the whole frame's length if this is its first part, and otherwise 0
 }
 
 func (p part) cost() int { return len(p.data) + partCostBytes }
@@ -75,6 +76,7 @@ func (c *connection) send(parts ...[]byte) {
 	signal(c.wake)
 }
 
+// enqueue queues a frame without waking the writer. It drops the frame if the queue is full.
 func (c *connection) enqueue(parts [][]byte) {
 	size := 0
 	for _, data := range parts {
@@ -91,13 +93,15 @@ func (c *connection) enqueue(parts [][]byte) {
 		return
 	}
 	for _, data := range parts {
-		c.queue, size = append(c.queue, part{data, size}), 0
+		c.queue = append(c.queue, part{data, size})
+		size = 0 // only the first part carries the frame's length
 	}
 	c.queuedBytes += cost
 }
 
-// push writes a short queue on the caller's goroutine, as far as the kernel takes
-// it without waiting. Waking the writer would cost more than the write does.
+// push sends the queued frames. If they are few, it writes them on the caller's goroutine without
+// blocking, because waking the writer would cost more than the write. The writer sends whatever
+// the kernel does not accept at once.
 func (c *connection) push() {
 	c.mu.Lock()
 	empty, short := len(c.queue) == 0, c.queuedBytes <= pushBytes
@@ -119,7 +123,7 @@ func (c *connection) push() {
 	}
 }
 
-// run moves frames both ways until the socket fails or ctx ends, and says why.
+// run sends and receives frames until the socket fails or ctx ends, and returns the reason.
 func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error {
 	defer context.AfterFunc(ctx, c.linger)()
 	var writer sync.WaitGroup
@@ -140,13 +144,16 @@ func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error 
 	c.socket.close(err)
 	writer.Wait()
 
-	// A reply function may keep the connection in memory, but not its frames.
+	// The receiver may keep a reply function, and so this connection, for long. Drop the frames.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ended, c.queue = true, nil
+	c.ended = true
+	c.queue = nil
 	return c.socket.cause(err)
 }
 
+// linger closes the socket when the transport closes. A protocol connection first gets
+// lingerTimeout to send its queued frames.
 func (c *connection) linger() {
 	if c.lane == protocolLane {
 		timer := time.NewTimer(lingerTimeout)
@@ -180,6 +187,7 @@ func readFrames(r io.Reader, deliver func(frame []byte)) error {
 	}
 }
 
+// write is the writer goroutine. It sends queued frames and heartbeats.
 func (c *connection) write(ctx context.Context) error {
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
@@ -204,14 +212,16 @@ func (c *connection) write(ctx context.Context) error {
 			return err
 		}
 	}
-	c.writing.Lock() // for good: nothing may be pushed after the goodbye
-	// The peer hangs up when it has read this far. Were we to do so first, with its
-	// heartbeats unread, the kernel would throw away what we have yet to send.
+	c.writing.Lock() // never unlocked: nothing may be pushed after the close below
+	// Close only our sending side. The peer closes the connection when it has read everything. If
+	// we closed it first, with the peer's heartbeats unread, the kernel would reset the
+	// connection and discard the data that it has not sent yet.
 	return c.secure.CloseWrite()
 }
 
-// writeQueue packs frames into full TLS records, and records into few writes.
-// A bufio.Writer keeps its first error for Flush to return.
+// writeQueue writes all queued frames. It packs frames into full TLS records, and records into
+// few system calls. It ignores the errors of Write, because a bufio.Writer keeps its first error
+// and Flush returns it.
 func (c *connection) writeQueue() error {
 	c.mu.Lock()
 	c.batch, c.queue = c.queue, c.batch[:0]
@@ -225,11 +235,12 @@ func (c *connection) writeQueue() error {
 		}
 		_, _ = records.Write(p.data)
 		batch[i] = part{}
-		// A long batch on a slow link makes room as it goes.
+		// Release queue space as we go, because a long batch on a slow link takes a long time.
 		written += p.cost()
 		if written >= corkBytes || i == len(batch)-1 {
 			c.mu.Lock()
-			c.queuedBytes, written = c.queuedBytes-written, 0
+			c.queuedBytes -= written
+			written = 0
 			c.mu.Unlock()
 		}
 	}

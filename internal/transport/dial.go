@@ -9,20 +9,21 @@ import (
 )
 
 const (
-	// A refused TCP connection costs next to nothing, so we knock often. A refused
-	// handshake costs signatures, and won't mend until an operator acts.
+	// A refused TCP connection costs almost nothing, so we retry often. A refused handshake costs
+	// signatures, and keeps failing until an operator acts, so we retry slowly.
 	firstBackOff   = 2 * time.Millisecond
 	maxBackOff     = 40 * time.Millisecond
 	mistakeBackOff = time.Second
 
-	// The kernel repeats a lost SYN after one second and then backs off, so a fresh
-	// attempt finds a mended network sooner than a patient one. But a resolver may
-	// need several seconds to give up on its first server.
+	// The kernel resends a lost SYN after one second and then backs off, so a new attempt notices
+	// a restored network sooner than a long one does. But a DNS resolver may need several seconds
+	// to give up on its first server. So the attempt after a DNS timeout gets resolveTimeout.
 	dialTimeout    = 2 * time.Second
 	resolveTimeout = 15 * time.Second
 )
 
-// keepDialled holds one connection to a peer open for as long as the transport.
+// keepDialled keeps one connection to a peer open, and redials with exponential backoff, until
+// the transport closes.
 func (t *Transport) keepDialled(p *peer, lane lane) {
 	address := t.config.Addresses[p.slot]
 	note := func(level slog.Level, message string, args ...any) {
@@ -30,7 +31,8 @@ func (t *Transport) keepDialled(p *peer, lane lane) {
 			t.log.print(level, message, int(p.slot), append(args, "peer", p.slot, "address", address)...)
 		}
 	}
-	// The lanes mostly fare alike, and one is enough to tell of it.
+	// A peer's connections usually fail together, so only the protocol connection logs above
+	// debug level.
 	levels := struct{ up, down slog.Level }{slog.LevelDebug, slog.LevelDebug}
 	if lane == protocolLane {
 		levels.up, levels.down = slog.LevelInfo, slog.LevelWarn
@@ -92,7 +94,7 @@ func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection
 		socket.close(err)
 		return nil, err
 	}
-	t.strangers.Remember(raw.RemoteAddr()) // the peer will most likely dial us from there
+	t.strangers.Remember(raw.RemoteAddr()) // the peer will most likely dial us from the same address
 	if lane == bulkLane {
 		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}

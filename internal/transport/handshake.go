@@ -15,9 +15,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// TLS proves each end's cluster, role and slot. Then the dialler says hello, and
-// the listener answers with a version or with its reason for refusing, so that a
-// mistake shows in the logs of both. These two messages never change shape.
+// The handshake has two steps. First, TLS proves each end's cluster, role and slot. Then the
+// dialler sends a hello, and the listener answers with a protocol version or with its reason for
+// refusing. So a configuration error appears in the logs of both ends. The format of these two
+// messages must never change.
 //
 //	hello   "LLog", oldest version, newest version, lane, slot dialled, cluster size
 //	answer  the version to speak, or 0; the length of a reason; the reason
@@ -34,11 +35,12 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
+// A hello is the dialler's first message.
 type hello struct {
-	oldest, newest uint8
+	oldest, newest uint8 // the range of protocol versions that the dialler speaks
 	lane           lane
-	to             vsr.Slot
-	size           uint8
+	to             vsr.Slot // the slot that the dialler expects to reach
+	size           uint8    // the number of replicas in the dialler's cluster file
 }
 
 func (h hello) encode() []byte {
@@ -50,20 +52,22 @@ func decodeHello(b [helloBytes]byte) (h hello, ok bool) {
 	return hello{oldest: f[0], newest: f[1], lane: lane(f[2]), to: vsr.Slot(f[3]), size: f[4]}, string(magic) == helloMagic
 }
 
-// A mistake is a failure that takes an operator to mend, unlike an outage.
+// A configError is a handshake failure that lasts until an operator acts, unlike an outage.
 type mistake struct {
 	error
-	subject int // a slot, or one of these
+	subject int // whom the error is about, for the log: a slot, or one of the constants below
 }
 
-// Log lines are throttled by subject, so that noise can't hide a real complaint.
+// Subjects of log lines, other than slots. Lines are rate-limited for each subject separately, so
+// that noise about one subject cannot hide an error about another.
 const (
 	nobody = -1 - iota
 	aClient
 	aCertificate
 )
 
-// diagnose picks the mistakes out from among the ways that a handshake fails.
+// diagnose returns a [configError] if a handshake failed because of the configuration. Otherwise
+// it returns the underlying cause.
 func diagnose(socket *socket, err error) error {
 	op, _ := errors.AsType[*net.OpError](err)
 	switch {
@@ -77,14 +81,14 @@ func diagnose(socket *socket, err error) error {
 	return socket.cause(err)
 }
 
-// limitHandshake closes a socket if the result is not called in time.
+// limitHandshake closes the socket unless done is called within handshakeTimeout.
 func (t *Transport) limitHandshake(socket *socket) (done func()) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	stop := context.AfterFunc(ctx, func() { socket.close(ctx.Err()) })
 	return func() { stop(); cancel() }
 }
 
-// greet is the dialler's half.
+// dialHandshake is the dialler's side of the handshake.
 func (t *Transport) greet(socket *socket, to vsr.Slot, lane lane) (*tls.Conn, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Client(socket, t.client)
@@ -96,7 +100,7 @@ func (t *Transport) greet(socket *socket, to vsr.Slot, lane lane) (*tls.Conn, er
 	if err != nil {
 		return nil, diagnose(socket, err)
 	}
-	// Don't take its word that it is the slot that we dialled.
+	// Check the listener's slot by its certificate, and don't rely on its answer.
 	id, err := pki.Identify(secure.ConnectionState().PeerCertificates[0])
 	switch {
 	case err != nil:
@@ -121,7 +125,7 @@ func readAnswer(r io.Reader) (version uint8, reason string, err error) {
 	return 0, string(b[2 : 2+n]), err
 }
 
-// welcome is the listener's half.
+// acceptHandshake is the listener's side of the handshake.
 func (t *Transport) welcome(socket *socket) (*connection, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Server(socket, t.server)
@@ -148,8 +152,8 @@ func (t *Transport) welcome(socket *socket) (*connection, error) {
 	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.lane), nil
 }
 
-// admit decides whether the holder of a certificate of this cluster may send
-// frames. Its reasons are worded to make sense at either end.
+// checkHello decides whether the holder of a certificate of this cluster may send frames. Its
+// errors are logged at both ends, so they name each side by its slot.
 func (t *Transport) admit(id pki.Identity, b [helloBytes]byte) (hello, error) {
 	self := t.config.Self
 	h, ok := decodeHello(b)

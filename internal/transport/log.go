@@ -9,9 +9,9 @@ import (
 
 const logInterval = 10 * time.Second
 
-// A throttledLog prints each message about each subject once in a while at most,
-// and then says how many it left out. Messages are constants and subjects are
-// few, so nothing that arrives from outside can make it grow.
+// A throttledLog is a rate-limited logger. It prints each message about each subject at most once
+// in logInterval, and then says how many repeats it skipped. Messages are constants and subjects
+// are few, so remote input cannot make its table grow without bound.
 type throttledLog struct {
 	logger *slog.Logger
 	mu     sync.Mutex

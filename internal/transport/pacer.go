@@ -5,37 +5,39 @@ import (
 	"time"
 )
 
-// A copy that is sent in bursts fills the queue of a shared link in bursts, and
-// every commit that arrives meanwhile waits behind it, however low the average
-// rate. So a pacer lets out small slices at even intervals.
+// The pacer's constants. See [pacer].
 const (
-	sliceInterval = 500 * time.Microsecond
+	sliceInterval = 500 * time.Microsecond // the intended time between two slices
 	minSliceBytes = 2 << 10
 	maxSliceBytes = 32 << 10
-	// minRate keeps slices frequent enough to pass for heartbeats.
+	// minRate, in bytes a second, keeps slices frequent enough that the receiver never takes the
+	// connection for silent.
 	minRate = int64(minSliceBytes * time.Second / heartbeatInterval)
-	// usualArrears is how much oversleeping is made up for. It bounds a burst, and
-	// on a nearly full link a burst becomes a queue that is slow to drain.
+	// baseBurstAllowance is how far the pacer may fall behind its schedule and still catch up. It
+	// bounds the size of a burst. On a nearly full link, a burst becomes a queue that drains
+	// slowly.
 	usualArrears = 500 * time.Microsecond
-	// On a saturated machine every sleep runs over, and one slice for each would be
-	// less than the log grows by. So the bound doubles, up to maxDoublings times,
-	// for as long as oversleeping costs much of a reviewInterval.
+	// On a saturated machine every sleep lasts too long, and one slice for each sleep would copy
+	// more slowly than the log grows. So the allowance doubles, up to maxDoublings times, after
+	// each reviewInterval that loses much of its time to oversleeping.
 	maxDoublings   = 8
 	reviewInterval = 100 * time.Millisecond
 )
 
-// The zero pacer sets no limit.
+// A pacer does packet pacing for the bulk connection: it releases small slices of data at even
+// intervals. Data that is sent in bursts fills the queue of a shared link, and commits then wait
+// behind it, however low the average rate is. The zero pacer sets no limit.
 type pacer struct {
 	rate  *atomic.Int64 // bytes a second
-	due   time.Time     // of the next slice
+	due   time.Time     // when the next slice may be sent
 	sleep func(time.Duration)
 
-	doublings int
-	lost      time.Duration // to oversleeping, since the last review
-	reviewed  time.Time
+	doublings int           // how many times the burst allowance is doubled now
+	lost      time.Duration // oversleeping beyond the allowance, since the last review
+	reviewed  time.Time     // the time of the last review
 }
 
-// take waits for the next slice's turn, and returns how many of n bytes it holds.
+// take waits until the next slice is due, and returns how many of n bytes may be sent in it.
 func (p *pacer) take(n int) int {
 	if p.rate == nil {
 		return n
@@ -59,7 +61,8 @@ func (p *pacer) take(n int) int {
 
 func (p *pacer) arrears() time.Duration { return usualArrears << p.doublings }
 
-// review follows a sleep.
+// review is called after each sleep. Once in each reviewInterval, it doubles or halves the burst
+// allowance according to the time that was lost.
 func (p *pacer) review(now time.Time) {
 	p.lost += max(now.Sub(p.due)-p.arrears(), 0)
 	elapsed := now.Sub(p.reviewed)

@@ -13,5 +13,5 @@ func pause(d time.Duration) {
 		return
 	}
 	spec := syscall.NsecToTimespec(int64(d))
-	_ = syscall.Nanosleep(&spec, nil) // if it is cut short, the next is longer
+	_ = syscall.Nanosleep(&spec, nil) // if this sleep is interrupted, the pacer's next one is longer
 }

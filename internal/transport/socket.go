@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Both ends send a heartbeat this often, busy or not, and an end that waits for
-	// silentBeats of them in vain hangs up. TCP alone would take many minutes to
-	// give up on a path that drops everything, and would back off for nearly as
-	// long after the path was mended.
+	// Both ends send a heartbeat at this interval, even when they are busy. An end that receives
+	// nothing for silentBeats intervals closes the connection. TCP alone would take many minutes
+	// to give up on a path that drops everything, and would back off for nearly as long after the
+	// path was restored.
 	heartbeatInterval = 250 * time.Millisecond
 	silentBeats       = 6
 
@@ -26,24 +26,25 @@ const (
 
 var errSilent = fmt.Errorf("heard nothing for %v", silentBeats*heartbeatInterval)
 
-// A socket is the connection beneath TLS. Here, where bytes can be seen to move
-// however slowly, is the place to tell a dead link from a slow one. It is also
-// where records are gathered into larger writes, and paced.
+// A socket is the connection beneath TLS. It detects a dead link, gathers TLS records into larger
+// writes, and paces them. Detection belongs at this layer because it sees every byte arrive, so
+// it can tell a slow link from a dead one even in the middle of a record.
 type socket struct {
 	net.Conn
-	raw    syscall.RawConn // nil if the connection is not the kernel's
+	raw    syscall.RawConn // nil if the connection is not a TCP socket
 	reader io.Reader
-	reads  atomic.Uint64 // steps before and after each, so it is odd while one waits
+	reads  atomic.Uint64 // incremented before and after each read, so it is odd during a read
 
-	// TLS may write from the reading goroutine, to answer a change of keys.
+	// mu guards the writing state. TLS may also write from the reading goroutine, to answer a key
+	// update.
 	mu      sync.Mutex
-	corked  bool
-	hurried bool // a write must not wait: what the kernel won't take stays pending
-	pending []byte
+	corked  bool   // writes are gathered in pending
+	hurried bool   // writes must not block: what the kernel does not accept stays in pending
+	pending []byte // ciphertext that has not been written yet
 	pacer   pacer
 
 	closing sync.Once
-	reason  error
+	reason  error // why the socket was closed; set before closed is closed
 	closed  chan struct{}
 }
 
@@ -56,9 +57,10 @@ func newSocket(raw net.Conn) *socket {
 	return s
 }
 
-// watch closes the socket if one read waits too long. Time spent delivering is
-// no fault of the peer's. And it counts ticks, not time, so that a process that
-// was itself paused reads what has arrived before it blames anyone.
+// closeIfSilent is the connection's failure detector. It closes the socket if one read waits for
+// silentBeats intervals. Time between reads does not count, because slow delivery is not the
+// peer's fault. It counts ticks and not elapsed time, so that a process that was itself paused
+// reads what has arrived before it gives up on the peer.
 func (s *socket) watch() {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
@@ -78,7 +80,8 @@ func (s *socket) watch() {
 	s.close(errSilent)
 }
 
-// widen adds a read buffer, which is worth its memory once the peer is known.
+// addReadBuffer makes reads buffered. It is called after the handshake, so that an
+// unauthenticated connection does not cost the buffer's memory.
 func (s *socket) widen() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -100,7 +103,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// cork holds writes back until there are enough, or until uncork.
+// cork buffers writes until there are corkBytes of them, or until uncork.
 func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,7 +119,7 @@ func (s *socket) uncork() error {
 
 func (s *socket) canHurry() bool { return s.raw != nil }
 
-// hurry says whether writes may wait, and reports whether any bytes are pending.
+// setNonBlocking turns non-blocking writes on or off, and reports whether any bytes are pending.
 func (s *socket) hurry(on bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -126,7 +129,8 @@ func (s *socket) hurry(on bool) bool {
 
 func (s *socket) flush() error {
 	if s.hurried {
-		// A failure is left for the writer to meet again.
+		// Ignore a failure. The bytes stay pending, so the writer goroutine will get the same
+		// error.
 		return s.raw.Write(func(fd uintptr) bool {
 			n, _ := syscall.Write(int(fd), s.pending)
 			s.pending = s.pending[:copy(s.pending, s.pending[max(n, 0):])]

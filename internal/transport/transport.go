@@ -1,15 +1,21 @@
-// Package transport carries frames between the replicas of one cluster, over
-// mutual TLS. It promises little, as the protocol asks little: a frame arrives
-// whole, once and from the slot that it names, or not at all. Frames on one
-// connection keep their order. A sender never waits.
+// Package transport carries frames between the replicas of one cluster, over mutual TLS. It
+// guarantees only what the protocol needs. A frame arrives whole and at most once, and its
+// sender's slot is authenticated. Frames may be lost, but those on one connection keep their
+// order. Sending never blocks.
 //
-// Each replica dials every other three times, and keeps the connections up: one
-// for the protocol; one for bulk data, so that a commit never queues behind a
-// copy; and one for urgent frames, so that an election never queues behind
-// commits. A replica sends on the connections that it dialled, and uses the ones
-// that it accepted only to reply. So two processes that hold the same slot's
-// certificate can both be heard and both be answered, and neither can capture
-// the traffic that is meant for the slot's address.
+// Each replica keeps three connections to every other replica, one for each traffic class, to
+// avoid head-of-line blocking:
+//
+//   - protocol, for ordinary messages;
+//   - bulk, for rebuild data, so that a commit never waits behind a copy;
+//   - urgent, so that an election never waits behind commits.
+//
+// A replica sends on the connections that it dialled, and uses those that it accepted only to
+// reply. So if two processes hold the same slot's certificate, both can send and both get their
+// replies, but neither can capture the traffic that is meant for the slot's address.
+//
+// Start with [Transport] in this file. dial.go and accept.go make connections, handshake.go
+// authenticates them, and connection.go and socket.go move the bytes.
 package transport
 
 import (
@@ -30,7 +36,7 @@ import (
 // MaxFrameBytes bounds a frame.
 const MaxFrameBytes = 16 << 20
 
-// A Config describes one replica's end.
+// A Config configures the transport of one replica.
 type Config struct {
 	Self        vsr.Slot
 	Addresses   []string     // host:port, by slot
@@ -38,26 +44,26 @@ type Config struct {
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
 
-	// Deliver receives each frame, which is then its own. It is called from many
-	// goroutines, and may block to hold the sender back, but must return once the
-	// transport is being closed. Reply sends on the connection that the frame came
-	// by; it never blocks, and may be kept and called later.
+	// Deliver is called with each received frame, and then owns the frame. It is called from many
+	// goroutines. It may block, to apply backpressure to the sender, but must return once the
+	// transport is closing. reply sends on the connection by which the frame came. reply never
+	// blocks, and may be kept and called later.
 	Deliver func(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
-	// Down, if set, hints that a peer is gone: the last protocol connection with it
-	// ended, after its last frame was delivered, or the first could not be made.
-	// It is called once for each outage.
+	// Down, if set, is a hint that a peer is unreachable. It is called when the last protocol
+	// connection with the peer has ended and its frames have been delivered, or when the first
+	// connection could not be made. It is called once for each outage.
 	Down func(peer vsr.Slot)
-	// Up, if set, hints that protocol frames to or from a peer may have been lost until
-	// now: a new connection is in use, in one direction or the other.
+	// Up, if set, is called when a new protocol connection with a peer comes into use, in either
+	// direction. It is a hint that earlier frames to or from that peer may have been lost.
 	Up func(peer vsr.Slot)
 
-	// Dial, if set, stands in for TCP.
+	// Dial, if set, is used instead of TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
-	sleep func(time.Duration) // stands in for pause, where a test keeps the clock
+	sleep func(time.Duration) // replaces pause in tests that control the clock
 }
 
-// A lane is what a connection is for.
+// A trafficClass says which kind of frames a connection carries.
 type lane uint8
 
 const (
@@ -73,9 +79,9 @@ func (l lane) String() string { return [...]string{"protocol", "bulk", "urgent"}
 type Transport struct {
 	config         Config
 	server, client *tls.Config
-	peers          []*peer // by slot; nil for this one
+	peers          []*peer // by slot; nil for this replica
 	log            throttledLog
-	strangers      *preauth.Limiter // accepted, but yet to prove who they are
+	strangers      *preauth.Limiter // limits accepted connections until their handshake is complete
 
 	ctx     context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -85,9 +91,9 @@ type Transport struct {
 type peer struct {
 	slot     vsr.Slot
 	dialled  [lanes]atomic.Pointer[connection] // nil while down
-	redial   [lanes]chan struct{}              // cuts a back-off short
+	redial   [lanes]chan struct{}              // ends the backoff before the next dial
 	accepted crowd
-	bulkRate atomic.Int64
+	bulkRate atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
 
 	mu        sync.Mutex
 	connected int  // protocol connections, in either direction
@@ -134,17 +140,17 @@ func New(config Config) (*Transport, error) {
 }
 
 func tune(config *tls.Config) *tls.Config {
-	config.DynamicRecordSizingDisabled = true // small first records suit browsers
+	config.DynamicRecordSizingDisabled = true // small first records help only browsers
 	config.SessionTicketsDisabled = true
 	return config
 }
 
-// Send queues one frame, made of the parts joined. The parts are not copied, and
-// must never change. The frame is dropped if the peer is down or too far behind,
-// or if it is this replica. An empty frame is not delivered.
+// Send queues one frame, which is the concatenation of parts. The parts are not copied, and must
+// never be modified afterwards. The frame is dropped if the peer is down, if its queue is full,
+// or if the slot is this replica's. An empty frame is not delivered.
 func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolLane, parts) }
 
-// Queue is [Transport.Send], but the frame may wait for [Transport.Push].
+// Queue is like [Transport.Send], but the frame may wait until [Transport.Push] is called.
 func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) {
 	if p := t.peer(to); p != nil {
 		if c := p.dialled[protocolLane].Load(); c != nil {
@@ -153,7 +159,8 @@ func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) {
 	}
 }
 
-// Push sends what was queued. It may make system calls, but never waits for a peer.
+// Push sends the frames that Queue has queued. It may make system calls, but never waits for a
+// peer.
 func (t *Transport) Push() {
 	for _, p := range t.peers {
 		if p == nil {
@@ -165,10 +172,11 @@ func (t *Transport) Push() {
 	}
 }
 
-// SendBulk is [Transport.Send] on the bulk connection.
+// SendBulk is like [Transport.Send], but uses the bulk connection.
 func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkLane, parts) }
 
-// SendUrgent is [Transport.Send] for small frames that must not wait behind others.
+// SendUrgent is like [Transport.Send], for small frames that must not wait behind others. It uses
+// the urgent connection, or the protocol connection while the urgent one is down.
 func (t *Transport) SendUrgent(to vsr.Slot, parts ...[]byte) {
 	if p := t.peer(to); p != nil && p.dialled[urgentLane].Load() != nil {
 		t.send(to, urgentLane, parts)
@@ -185,8 +193,8 @@ func (t *Transport) send(to vsr.Slot, lane lane, parts [][]byte) {
 	}
 }
 
-// Pace spreads the bulk data for a peer evenly at this rate, from the next few
-// kilobytes on. Zero lifts the limit.
+// Pace limits the bulk data for a peer to this rate, and spreads it evenly over time. The new
+// rate applies within a few kilobytes. Zero removes the limit.
 func (t *Transport) Pace(to vsr.Slot, bytesPerSecond int64) {
 	if p := t.peer(to); p != nil {
 		p.bulkRate.Store(bytesPerSecond)
@@ -207,8 +215,9 @@ func (t *Transport) peer(slot vsr.Slot) *peer {
 	return t.peers[slot]
 }
 
-// Close gives queued protocol frames a moment to leave, so that a primary's last
-// words are heard, and returns when no callback is running or will run.
+// Close shuts the transport down. It gives queued protocol frames a moment to be sent, so that a
+// stopping primary's last messages arrive. When Close returns, no callback is running or will
+// run.
 func (t *Transport) Close() error {
 	t.stop()
 	_ = t.config.Listener.Close() // its owner may have done so already
@@ -216,7 +225,7 @@ func (t *Transport) Close() error {
 	return nil
 }
 
-// serve runs a connection that has been greeted, until it ends.
+// serve runs a connection after its handshake, until the connection ends.
 func (t *Transport) serve(p *peer, c *connection) error {
 	if c.lane == protocolLane {
 		t.countConnections(p, +1)
@@ -230,7 +239,8 @@ func (t *Transport) serve(p *peer, c *connection) error {
 			t.config.Up(p.slot)
 		}
 	}
-	// Only its first frame shows that the peer has begun to use a connection that it dialled.
+	// We use a connection that we dialled at once. For one that the peer dialled, only its first
+	// frame shows that the peer has begun to use it.
 	if p.dialled[c.lane].Load() == c {
 		announce()
 	}
@@ -240,7 +250,8 @@ func (t *Transport) serve(p *peer, c *connection) error {
 	})
 }
 
-// countConnections calls Down when a peer is first found to have none.
+// countConnections adds change to the peer's number of protocol connections. It calls Down, once
+// for each outage, when that number is zero.
 func (t *Transport) countConnections(p *peer, change int) {
 	p.mu.Lock()
 	p.connected += change
@@ -265,7 +276,8 @@ func (t *Transport) sleep(d time.Duration, wake <-chan struct{}) bool {
 	return t.ctx.Err() == nil
 }
 
-// signal wakes whoever waits on a channel of capacity one, now or next.
+// signal wakes the goroutine that waits on a channel of capacity one. If none is waiting, the
+// next wait returns at once.
 func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:

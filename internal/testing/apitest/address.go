@@ -7,9 +7,9 @@ import (
 
 // FreeAddress returns a loopback address for a server that will start later.
 //
-// A port that was merely found free can be given to any other socket meanwhile.
-// So this one is left in TIME_WAIT: for a minute the kernel picks it for nobody,
-// but a listener may still ask for it by number.
+// A port that is merely found free may be given to another socket before the server starts. So
+// this port is left in TIME_WAIT. For a minute the kernel does not assign it automatically, but a
+// listener may still bind it by number.
 func FreeAddress() (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -23,7 +23,7 @@ func FreeAddress() (string, error) {
 	}
 	accepted, err := listener.Accept()
 	if err == nil {
-		err = accepted.Close() // the end that closes first is the one that waits
+		err = accepted.Close() // the end that closes first enters TIME_WAIT
 	}
 	return address, errors.Join(err, dialled.Close())
 }

@@ -1,5 +1,5 @@
-// Package apitest stands in for a cluster, in tests of the front door and of the
-// client: one log in memory, behind replicas that misbehave on demand.
+// Package apitest is a fake cluster for tests of package api and of the client. It has one [Log]
+// in memory, behind any number of [Replica] values that misbehave on demand.
 package apitest
 
 import (
@@ -34,7 +34,8 @@ func Certificates(t testing.TB, cluster string) (string, *pki.Credentials) {
 	return dir, credentials
 }
 
-// A Log commits each id once. It applies every transfer, whatever the balances.
+// A Log is a fake ledger that commits each id once. It applies every transfer, whatever the
+// balances.
 type Log struct {
 	settings atomic.Pointer[statemachine.Settings] // nil until they are changed
 
@@ -42,11 +43,11 @@ type Log struct {
 
 	mu       sync.Mutex
 	records  []ledger.Record
-	byID     map[ledger.ID]int
+	byID     map[ledger.ID]int // indexes into records
 	balances map[ledger.ID]int64
-	expired  int
-	expiring int
-	grown    chan struct{}
+	expired  int           // how many records have expired
+	expiring int           // how many records are before the horizon
+	grown    chan struct{} // closed and replaced after each commit
 }
 
 // NewLog returns an empty log, whose id begins with the given byte.
@@ -62,7 +63,7 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 		var op ledger.Op
 		var err error
 		if ops, err = ledger.DecodeOp(ops, &op); err != nil {
-			panic("the front door let in a malformed operation")
+			panic("the API passed on a malformed operation")
 		}
 		i, seen := l.byID[op.ID]
 		seen = seen && i >= l.expired
@@ -84,7 +85,8 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 	return receipts
 }
 
-// commitNewCalls gives zero receipts to the calls that have a known id.
+// commitNewCalls commits the calls of a write that hold only new ids. It refuses the other calls,
+// by giving them zero receipts.
 func (l *Log) commitNewCalls(w replica.Write) (receipts []ledger.Receipt) {
 	var call []byte
 	var known bool
@@ -113,7 +115,7 @@ func (l *Log) Position(id ledger.ID) uint64 {
 	return 0
 }
 
-// Doom puts the first count records beyond the horizon.
+// AdvanceHorizon moves the horizon past the first count records, as if they were about to expire.
 func (l *Log) Doom(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -126,7 +128,8 @@ func (l *Log) lacks(p ledger.Position) bool {
 	return p != 0 && p <= ledger.Position(l.expired)
 }
 
-// Expire keeps readers of the log from the first count records, and frees their ids.
+// Expire removes the first count records from the retained history, so that their ids can be used
+// again.
 func (l *Log) Expire(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -165,37 +168,37 @@ func (l *Log) page(from ledger.Position) (records []ledger.Record, grown <-chan 
 	return slices.Clone(rest[:min(len(rest), 50)]), l.grown, nil
 }
 
-// A Mood is how a replica treats requests.
+// A Mode is how a replica treats requests.
 type Mood int
 
-// The moods.
+// The modes.
 const (
 	Sound      Mood = iota
 	Recovering      // it is not ready, and says so
-	Adrift          // likewise, but it votes
-	Sulking         // it says that it is ready, and refuses as if it were not
-	Overloaded
-	OutOfSpace
-	Forgetful // it commits, and reports that the outcome is unknown
-	Hung      // it holds requests until its mood changes, and then acts on them
-	Degraded  // it is sound, but says that its link is slow
-	Lagging   // it is sound for writes, and hung for reads
-	Picky     // it refuses every call that holds a retry, if it may do that alone
+	Adrift          // it is a voter that is not ready, and says so
+	Sulking         // it says that it is ready, but refuses requests as not ready
+	Overloaded      // it refuses requests as overloaded
+	OutOfSpace      // it refuses writes for lack of disk space
+	Forgetful       // it commits, but reports that the outcome is unknown
+	Hung            // it holds requests until its mode changes, and then acts on them
+	Degraded        // it is healthy, but says that its link is slow
+	Lagging         // it is healthy for writes, and hung for reads
+	Picky           // it refuses each call that holds a retry, if the write marks its calls
 )
 
-// A Replica is an api.Backend.
+// A Replica is a fake api.Backend, whose behaviour its [Mode] sets.
 type Replica struct {
 	Log *Log
 
 	mu       sync.Mutex
 	mood     Mood
-	held     []func()
-	requests int
-	ops      int
+	held     []func() // requests that wait for the mode to change
+	requests int      // writes that have arrived
+	ops      int      // operations in those writes
 	ceiling  int64
 }
 
-// Set changes the mood.
+// Set changes the mode, and runs the held requests again.
 func (r *Replica) Set(mood Mood) {
 	r.mu.Lock()
 	held := r.held
@@ -213,7 +216,8 @@ func (r *Replica) Seen() (requests, ops int) {
 	return r.requests, r.ops
 }
 
-// act runs a request when the replica gets round to it, with the error that it is to end in.
+// act runs a request with the error that the mode calls for. A hung replica holds the request
+// until its mode changes.
 func (r *Replica) act(request func(error)) {
 	r.mu.Lock()
 	mood := r.mood
