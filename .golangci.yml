@@ -97,6 +97,27 @@ linters:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: simulated code has no sockets }
             - { pkg: github.com/ledgerlog/ledgerlog/internal/api, desc: the API calls the replica }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the replica }
+        standalone: # the client links pki and status, and must not get the protocol through them
+          files: ["**/internal/{pki,preauth,status}/*.go", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing of ours }
+        transport: # carries frames without knowing what they hold
+          files: ["**/internal/transport/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/internal/pki
+            - github.com/ledgerlog/ledgerlog/internal/preauth
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: the transport sits below the node }
+        api: # reaches the replica only through its Backend
+          files: ["**/internal/api/*.go", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: the API does not talk to peers }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/config, desc: the server turns the configuration into options }
+            - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the API }
         wiring:
           files:
             - "**/internal/**"

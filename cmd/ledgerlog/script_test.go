@@ -36,7 +36,7 @@ func scriptParams() testscript.Params {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "slay": slay, "rot": rot,
+			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
 		},
 	}
 }
@@ -90,8 +90,8 @@ func post(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 }
 
-// slay FILE kills the process whose id is in the file.
-func slay(ts *testscript.TestScript, _ bool, args []string) {
+// killpid FILE kills the process whose id is in the file.
+func killPID(ts *testscript.TestScript, _ bool, args []string) {
 	pid, err := strconv.Atoi(strings.TrimSpace(ts.ReadFile(args[0])))
 	ts.Check(err)
 	process, err := os.FindProcess(pid)
@@ -99,8 +99,8 @@ func slay(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(process.Kill())
 }
 
-// rot GLOB flips a bit near the start of each file.
-func rot(ts *testscript.TestScript, _ bool, args []string) {
+// corrupt GLOB flips a bit near the start of each file.
+func corrupt(ts *testscript.TestScript, _ bool, args []string) {
 	files, _ := filepath.Glob(ts.MkAbs(args[0]))
 	if len(files) == 0 {
 		ts.Fatalf("no file matches")

@@ -42,7 +42,7 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	case v.Serve != "":
 		return v.serve(ctx, c)
 	}
-	o := survey(ctx, c, v.Timeout)
+	o := fetchOverview(ctx, c, v.Timeout)
 	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
 	}
@@ -50,7 +50,7 @@ func (v *statusVerb) Run(ctx context.Context) error {
 }
 
 // fetchOverview asks every replica for its status, and combines the reports.
-func survey(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
+func fetchOverview(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var reports []status.Report
@@ -71,7 +71,7 @@ func (v *statusVerb) watch(ctx context.Context, c *client.Client) error {
 	info, err := os.Stdout.Stat()
 	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
 	for ticks := time.Tick(watchPeriod); ; {
-		o := overview(survey(ctx, c, watchPeriod))
+		o := overview(fetchOverview(ctx, c, watchPeriod))
 		switch now := time.Now().Format(time.TimeOnly); {
 		case ctx.Err() != nil:
 			return nil
@@ -100,7 +100,7 @@ func (v *statusVerb) serve(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	page := monitor.Page(func(ctx context.Context) status.Overview { return survey(ctx, c, watchPeriod) })
+	page := monitor.Page(func(ctx context.Context) status.Overview { return fetchOverview(ctx, c, watchPeriod) })
 	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := api.CheckPlaintext(r, true); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)

@@ -20,7 +20,7 @@ import (
 
 // The bounds on one connection that docs/ports.md states.
 const (
-	strangerBytes   = 128 << 10
+	anonymousBytes  = 128 << 10
 	connectionBytes = 256 << 10
 )
 
@@ -36,7 +36,7 @@ func heldBytes() int64 {
 }
 
 // attack opens connections and leaves them open. Only their sockets stay in the test's memory.
-func (d *door) attack(attack abuse.Attack, config *tls.Config, connections int) {
+func (d *harness) attack(attack abuse.Attack, config *tls.Config, connections int) {
 	for range connections {
 		socket, err := attack.Open(d.Context(), abuse.Target{Address: d.address, TLS: config})
 		d.must(err)
@@ -44,7 +44,7 @@ func (d *door) attack(attack abuse.Attack, config *tls.Config, connections int) 
 	}
 }
 
-func (d *door) expectService() {
+func (d *harness) expectService() {
 	d.Helper()
 	answer := d.ask(d.bareWith(d.credentials("write")), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
 	if answer.GetFailure() != nil {
@@ -55,17 +55,17 @@ func (d *door) expectService() {
 func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
 	const connections, budget = 32, 1 << 20
 	for _, attack := range abuse.Attacks {
-		for _, way := range []string{"plain text", "no certificate", "a read certificate"} {
-			if attack.Protocol == "" && way != "plain text" {
+		for _, dialer := range []string{"plain text", "no certificate", "a read certificate"} {
+			if attack.Protocol == "" && dialer != "plain text" {
 				continue
 			}
-			t.Run(attack.Name+", with "+way, func(t *testing.T) {
+			t.Run(attack.Name+", with "+dialer, func(t *testing.T) {
 				d := open(t, api.Options{MaxHeldBytes: budget}, func(s *api.Server) {
 					s.Handle("GET /livez", api.Anyone, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok") }))
 				})
 				var config *tls.Config
-				bound := int64(connections * strangerBytes)
-				switch way {
+				bound := int64(connections * anonymousBytes)
+				switch dialer {
 				case "no certificate":
 					config = &tls.Config{InsecureSkipVerify: true}
 				case "a read certificate":
@@ -84,7 +84,7 @@ func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
 	}
 }
 
-func TestStrangersAreBoundedInNumber(t *testing.T) {
+func TestUnauthenticatedConnectionsAreBoundedInNumber(t *testing.T) {
 	const allowed, excess = 1024, 50
 	d := open(t, api.Options{})
 	var closed atomic.Int64
@@ -92,7 +92,7 @@ func TestStrangersAreBoundedInNumber(t *testing.T) {
 		conn, err := net.Dial("tcp", d.address)
 		d.must(err)
 		defer conn.Close()
-		conn.SetDeadline(time.Now().Add(5 * time.Second)) // which is less than a stranger's lifetime
+		conn.SetDeadline(time.Now().Add(5 * time.Second)) // less than the lifetime of an unauthenticated connection
 		go func() {
 			if _, err := io.Copy(io.Discard, conn); err == nil {
 				closed.Add(1)

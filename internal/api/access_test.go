@@ -18,11 +18,11 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// An attempt uses one of the ways in. It succeeds if it gets past the door.
-type attempt func(d *door, config *tls.Config) error
+// An attempt makes one kind of call over one protocol. It succeeds if the call is authorized.
+type attempt func(d *harness, config *tls.Config) error
 
 func overHTTP(procedure string) attempt {
-	return func(d *door, config *tls.Config) error {
+	return func(d *harness, config *tls.Config) error {
 		url, transport := "https://", &http.Transport{TLSClientConfig: config}
 		defer transport.CloseIdleConnections()
 		if config == nil {
@@ -42,7 +42,7 @@ func overHTTP(procedure string) attempt {
 }
 
 func overStream(verb pb.Verb, payload []byte) attempt {
-	return func(d *door, config *tls.Config) error {
+	return func(d *harness, config *tls.Config) error {
 		stream := d.stream(config)
 		_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: verb, Payload: payload}) // Receive has the reason
 		response, err := stream.Receive()
@@ -54,7 +54,7 @@ func overStream(verb pb.Verb, payload []byte) attempt {
 }
 
 func overClient(call func(context.Context, *client.Client) error) attempt {
-	return func(d *door, config *tls.Config) error {
+	return func(d *harness, config *tls.Config) error {
 		err := call(d.Context(), d.client(config))
 		if err != nil && !errors.Is(err, client.ErrDenied) {
 			d.Errorf("the client took a denial for something else: %v", err)
@@ -70,7 +70,7 @@ var attempts = map[pki.Role]map[string]attempt{
 		"json log":     overHTTP("/ledgerlog.v1.LedgerService/ReadLog"),
 		"json status":  overHTTP("/ledgerlog.v1.AdminService/GetStatus"),
 		"grpc read":    overStream(pb.Verb_VERB_LOOKUPS, make([]byte, 16)),
-		"grpc tail": func(d *door, config *tls.Config) error {
+		"grpc tail": func(d *harness, config *tls.Config) error {
 			ctx, cancel := context.WithCancel(d.Context())
 			defer cancel()
 			stream, err := d.grpc(config).Tail(ctx, connect.NewRequest(&pb.TailRequest{}))
@@ -109,12 +109,12 @@ var attempts = map[pki.Role]map[string]attempt{
 	},
 }
 
-func TestEachCredentialOnEachWayIn(t *testing.T) {
+func TestEachCredentialOnEachProtocol(t *testing.T) {
 	d := open(t, api.Options{})
 	d.replica.Log.Commit(transfers(1, 0))
 	namesake, _ := apitest.Certificates(t, "test")
 	other, _ := apitest.Certificates(t, "other")
-	// Each believes any server, so that it is the server that must say no.
+	// Each client trusts any server, so that only the server can refuse.
 	holding := func(dir, name string) *tls.Config {
 		config, err := client.LoadTLS(dir, name)
 		d.must(err)
@@ -134,10 +134,10 @@ func TestEachCredentialOnEachWayIn(t *testing.T) {
 		"no certificate":    {config: &tls.Config{InsecureSkipVerify: true}},
 		"plain text":        {},
 	} {
-		for needed, ways := range attempts {
-			for way, attempt := range ways {
+		for needed, protocols := range attempts {
+			for protocol, attempt := range protocols {
 				if err := attempt(d, caller.config); (err == nil) != caller.role.Allows(needed) {
-					t.Errorf("%s, by %s: got %v", name, way, err)
+					t.Errorf("%s, by %s: got %v", name, protocol, err)
 				}
 			}
 		}
@@ -147,10 +147,10 @@ func TestEachCredentialOnEachWayIn(t *testing.T) {
 func TestPlainTextWhereAllowedMayDoEverything(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
 	d.replica.Log.Commit(transfers(1, 0))
-	for _, ways := range attempts {
-		for way, attempt := range ways {
+	for _, protocols := range attempts {
+		for protocol, attempt := range protocols {
 			if err := attempt(d, nil); err != nil {
-				t.Errorf("%s: %v", way, err)
+				t.Errorf("%s: %v", protocol, err)
 			}
 		}
 	}

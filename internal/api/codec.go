@@ -23,24 +23,24 @@ const (
 // ways. JSON output includes zero values, such as a balance of zero. An unknown JSON field is an
 // error, so that a misspelt field is not silently dropped from a transfer.
 func codecs() []connect.HandlerOption {
-	turns := make(chan struct{}, largeDecoders)
+	largeDecodes := make(chan struct{}, largeDecoders)
 	toJSON := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal
 	marshalJSON := func(m proto.Message) ([]byte, error) {
 		text, err := toJSON(m)
 		return append(text, '\n'), err
 	}
 	return []connect.HandlerOption{
-		connect.WithCodec(&codec{"proto", proto.Marshal, proto.Unmarshal, turns}),
-		connect.WithCodec(&codec{"json", marshalJSON, protojson.Unmarshal, turns}),
-		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, protojson.Unmarshal, turns}),
+		connect.WithCodec(&codec{"proto", proto.Marshal, proto.Unmarshal, largeDecodes}),
+		connect.WithCodec(&codec{"json", marshalJSON, protojson.Unmarshal, largeDecodes}),
+		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, protojson.Unmarshal, largeDecodes}),
 	}
 }
 
 type codec struct {
-	name      string
-	marshal   func(proto.Message) ([]byte, error)
-	unmarshal func([]byte, proto.Message) error
-	turns     chan struct{} // a semaphore for decoding large messages, shared by all codecs
+	name         string
+	marshal      func(proto.Message) ([]byte, error)
+	unmarshal    func([]byte, proto.Message) error
+	largeDecodes chan struct{} // a semaphore for decoding large messages, shared by all codecs
 }
 
 func (c *codec) Name() string { return c.name }
@@ -49,8 +49,8 @@ func (c *codec) Marshal(message any) ([]byte, error) { return c.marshal(message.
 
 func (c *codec) Unmarshal(b []byte, message any) error {
 	if len(b) > largeMessageBytes {
-		c.turns <- struct{}{}
-		defer func() { <-c.turns }()
+		c.largeDecodes <- struct{}{}
+		defer func() { <-c.largeDecodes }()
 	}
 	if err := c.unmarshal(b, message.(proto.Message)); err != nil {
 		// Truncate the error. It quotes the whole bad field, and the response would hold several

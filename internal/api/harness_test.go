@@ -24,8 +24,8 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// A door is a server on a loopback port, before a stand-in replica.
-type door struct {
+// A harness is a server on a loopback port, in front of a fake replica.
+type harness struct {
 	testing.TB
 	server  *api.Server
 	replica *apitest.Replica
@@ -34,8 +34,8 @@ type door struct {
 	own     *pki.Credentials
 }
 
-func open(t testing.TB, options api.Options, prepare ...func(*api.Server)) *door {
-	d := &door{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
+func open(t testing.TB, options api.Options, prepare ...func(*api.Server)) *harness {
+	d := &harness{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
 	d.certs, options.Credentials = apitest.Certificates(t, "test")
 	d.own = options.Credentials
 	if options.Backend == nil {
@@ -56,7 +56,7 @@ func open(t testing.TB, options api.Options, prepare ...func(*api.Server)) *door
 	return d
 }
 
-func (d *door) must(err error) {
+func (d *harness) must(err error) {
 	d.Helper()
 	if err != nil {
 		d.Fatal(err)
@@ -64,7 +64,7 @@ func (d *door) must(err error) {
 }
 
 // eventually waits for something that must happen, without saying how soon.
-func (d *door) eventually(what string, happened func() bool) {
+func (d *harness) eventually(what string, happened func() bool) {
 	d.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); !happened(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -73,7 +73,7 @@ func (d *door) eventually(what string, happened func() bool) {
 	}
 }
 
-func (d *door) client(config *tls.Config) *client.Client {
+func (d *harness) client(config *tls.Config) *client.Client {
 	c, err := client.New(client.Options{Addresses: []string{d.address}, TLS: config})
 	d.must(err)
 	d.Cleanup(func() { c.Close() })
@@ -81,7 +81,7 @@ func (d *door) client(config *tls.Config) *client.Client {
 }
 
 // grpc returns a stock client with an HTTP/2 connection of its own.
-func (d *door) grpc(config *tls.Config) rpc.LedgerServiceClient {
+func (d *harness) grpc(config *tls.Config) rpc.LedgerServiceClient {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
@@ -94,7 +94,7 @@ func (d *door) grpc(config *tls.Config) rpc.LedgerServiceClient {
 }
 
 // post sends JSON as curl would, and returns the answer without its spaces.
-func (d *door) post(procedure, body string) (status int, answer string) {
+func (d *harness) post(procedure, body string) (status int, answer string) {
 	response, err := http.Post("http://"+d.address+procedure, "application/json", strings.NewReader(body))
 	d.must(err)
 	defer response.Body.Close()
@@ -109,9 +109,9 @@ type bare struct {
 	reader *streamcodec.Reader
 }
 
-func (d *door) bare() bare { return d.bareWith(nil) }
+func (d *harness) bare() bare { return d.bareWith(nil) }
 
-func (d *door) bareWith(config *tls.Config) bare {
+func (d *harness) bareWith(config *tls.Config) bare {
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
 	if config != nil {
@@ -138,24 +138,24 @@ func (b bare) Receive() (*pb.StreamResponse, error) {
 	return response, b.reader.Read(response)
 }
 
-// An exchanger is either carrier of the batch stream.
-type exchanger interface {
+// A batchStream is a batch stream, over gRPC or over an upgraded connection.
+type batchStream interface {
 	Send(*pb.StreamRequest) error
 	Receive() (*pb.StreamResponse, error)
 }
 
-func (d *door) stream(config *tls.Config) exchanger {
+func (d *harness) stream(config *tls.Config) batchStream {
 	stream := d.grpc(config).Stream(context.Background())
 	d.Cleanup(func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 	return stream
 }
 
-var carriers = map[string]func(*door) exchanger{
-	"bare": func(d *door) exchanger { return d.bare() },
-	"grpc": func(d *door) exchanger { return d.stream(nil) },
+var streamKinds = map[string]func(*harness) batchStream{
+	"bare": func(d *harness) batchStream { return d.bare() },
+	"grpc": func(d *harness) batchStream { return d.stream(nil) },
 }
 
-func (d *door) ask(e exchanger, request *pb.StreamRequest) *pb.StreamResponse {
+func (d *harness) ask(e batchStream, request *pb.StreamRequest) *pb.StreamResponse {
 	d.Helper()
 	d.must(e.Send(request))
 	response, err := e.Receive()

@@ -38,21 +38,21 @@ const (
 // If a client stops reading, its window fills and the session stops reading requests. This
 // backpressure affects no other client. The [quota] bounds the memory of all sessions together.
 type session struct {
-	server  *Server
-	carrier carrier
-	role    pki.Role
-	tab     *tab
-	ended   atomic.Bool // serve has finished with the session
+	server *Server
+	stream messageStream
+	role   pki.Role
+	memory *reservation
+	ended  atomic.Bool // serve has finished with the session
 
-	mu        sync.Mutex
-	settled   sync.Cond // signalled when held falls, the writer leaves, or the session dies
-	outbox    []reply   // replies that wait for the writer
-	spare     []reply   // an empty slice to reuse as the next outbox
-	held      int       // the cost of all unanswered requests, in bytes
-	writing   bool      // a writer is running, or about to
-	announced bool      // the outbox holds an announcement of the replica's health
-	dead      bool      // the stream must not be used any more
-	rounds    int       // calls of countStalledSecond since the writer last made progress
+	mu             sync.Mutex
+	settled        sync.Cond // signalled when held falls, the writer leaves, or the session dies
+	outbox         []reply   // replies that wait for the writer
+	spare          []reply   // an empty slice to reuse as the next outbox
+	held           int       // the cost of all unanswered requests, in bytes
+	writing        bool      // a writer is running, or about to
+	announced      bool      // the outbox holds an announcement of the replica's health
+	dead           bool      // the stream must not be used any more
+	stalledSeconds int       // calls of countStalledSecond since the writer last made progress
 }
 
 // A reply is a response that has not been encoded yet. The writer encodes it, so that the
@@ -70,17 +70,17 @@ type reply struct {
 }
 
 // serve runs a session until the client ends it or is disconnected.
-func (s *Server) serve(carrier carrier, role pki.Role, tab *tab) {
-	session := &session{server: s, carrier: carrier, role: role, tab: tab}
+func (s *Server) serve(stream messageStream, role pki.Role, memory *reservation) {
+	session := &session{server: s, stream: stream, role: role, memory: memory}
 	session.settled.L = &session.mu
-	defer s.delist(session)
+	defer s.unregister(session)
 	defer session.finish()
-	if !s.enlist(session) {
+	if !s.register(session) {
 		return
 	}
 	var request pb.StreamRequest
 	for {
-		if failure, ok := carrier.receive(&request); !ok {
+		if failure, ok := stream.receive(&request); !ok {
 			if failure != nil {
 				session.post(reply{failure: failure})
 			}
@@ -124,7 +124,7 @@ func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 	case len(request.GetPayload())+len(request.GetCalls()) > streamcodec.MaxPayloadBytes:
 		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", streamcodec.MaxPayloadBytes)
 	case writes && !s.role.Allows(pki.RoleWrite):
-		return needs(pki.RoleWrite, s.role)
+		return roleFailure(pki.RoleWrite, s.role)
 	case request.GetVerb() == pb.Verb_VERB_PING, len(theirs) == 0, bytes.Equal(ours, theirs):
 		return nil
 	case len(ours) == 0:
@@ -185,9 +185,9 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	}
 	// The page takes its place in the window now, but is charged to the quota only once it has
 	// been read. Most readers wait at the end of the log, and hold no memory meanwhile.
-	if s.reserve(pageCost) {
+	if s.awaitWindow(pageCost) {
 		go func() {
-			records, err := s.server.readPage(s.server.closed, s.tab, ledger.Position(from), packedPageBytes)
+			records, err := s.server.readPage(s.server.closed, s.memory, ledger.Position(from), packedPageBytes)
 			if used := min(requestCost+costOfPage(records), pageCost); s.take(used) {
 				s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, unused: pageCost - used, records: records, err: err})
 			}
@@ -198,17 +198,17 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 
 // charge adds a request's cost to both the window and the quota. It returns false if the session
 // has died.
-func (s *session) charge(cost int) bool { return s.reserve(cost) && s.take(cost) }
+func (s *session) charge(cost int) bool { return s.awaitWindow(cost) && s.take(cost) }
 
 // awaitWindow waits until cost fits in the window, and adds it. It returns false if the session
 // has died.
-func (s *session) reserve(cost int) bool {
+func (s *session) awaitWindow(cost int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held+cost > sessionBytes {
 		s.mu.Unlock() // take may evict connections, and the backend must not wait for that
 		s.take(waitingCost)
-		defer s.tab.Give(waitingCost)
+		defer s.memory.Give(waitingCost)
 		s.mu.Lock()
 	}
 	for s.held+cost > sessionBytes && !s.dead {
@@ -220,7 +220,7 @@ func (s *session) reserve(cost int) bool {
 
 // take charges cost to the quota. If the session is evicted, take aborts it and returns false.
 func (s *session) take(cost int) bool {
-	taken := s.tab.Take(cost)
+	taken := s.memory.Take(cost)
 	if !taken {
 		s.abort()
 	}
@@ -269,7 +269,7 @@ func (s *session) write() {
 		clear(replies)
 		s.mu.Lock()
 		s.held -= cost
-		s.rounds = 0
+		s.stalledSeconds = 0
 		if cap(replies) <= 256 {
 			s.spare = replies[:0]
 		}
@@ -290,7 +290,7 @@ func (s *session) send(replies []reply) (cost int, err error) {
 	response, scratch := responses.Get().(*pb.StreamResponse), streamcodec.NewBuffer(0)
 	taken := 0
 	defer func() {
-		s.tab.Give(taken)
+		s.memory.Give(taken)
 		response.Payload = nil
 		responses.Put(response)
 		scratch.Release()
@@ -298,11 +298,11 @@ func (s *session) send(replies []reply) (cost int, err error) {
 	for i, borrowed := 0, 0; i < len(replies); i++ {
 		s.encode(response, scratch, &replies[i])
 		if more := cap(scratch.Bytes) - borrowed; more > 0 {
-			s.tab.Take(more)
+			s.memory.Take(more)
 			taken += more
 			borrowed += more
 		}
-		if err := s.carrier.send(response, i == len(replies)-1); err != nil {
+		if err := s.stream.send(response, i == len(replies)-1); err != nil {
 			return 0, err
 		}
 		cost += replies[i].cost
@@ -360,7 +360,7 @@ func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r 
 		}
 	}
 	if reason := out.GetFailure().GetReason(); reason == pb.Reason_REASON_NOT_READY || reason == pb.Reason_REASON_WRONG_LOG {
-		out.Health = s.server.refresh() // so that the client knows whether to wait or to move
+		out.Health = s.server.refreshHealth() // so that the client knows whether to wait or to move
 	}
 	out.Payload, scratch.Bytes = list.Bytes, list.Bytes
 }
@@ -388,7 +388,7 @@ func (s *session) abortLocked() {
 	if !s.dead {
 		s.dead = true
 		s.outbox = nil
-		s.carrier.abort()
+		s.stream.abort()
 		s.settled.Broadcast()
 	}
 }
@@ -401,12 +401,12 @@ func (s *session) idle() bool {
 
 // countStalledSecond must be called once a second. It returns for how many whole seconds the
 // writer has made no progress.
-func (s *session) stuck() (rounds int) {
+func (s *session) countStalledSecond() (seconds int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.writing {
 		return 0
 	}
-	s.rounds++
-	return s.rounds - 1
+	s.stalledSeconds++
+	return s.stalledSeconds - 1
 }

@@ -17,18 +17,18 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-func onEachCarrier(t *testing.T, test func(*door, func() exchanger)) {
-	for name, connect := range carriers {
+func onEachStreamKind(t *testing.T, test func(*harness, func() batchStream)) {
+	for name, connect := range streamKinds {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := open(t, api.Options{Plaintext: true})
-			test(d, func() exchanger { return connect(d) })
+			test(d, func() batchStream { return connect(d) })
 		})
 	}
 }
 
 func TestAnswersOvertakeEachOther(t *testing.T) {
-	onEachCarrier(t, func(d *door, connect func() exchanger) {
+	onEachStreamKind(t, func(d *harness, connect func() batchStream) {
 		e := connect()
 		d.replica.Set(apitest.Hung)
 		d.must(e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(2, 0)}))
@@ -47,7 +47,7 @@ func TestAnswersOvertakeEachOther(t *testing.T) {
 }
 
 func TestABadRequestSpoilsNothing(t *testing.T) {
-	onEachCarrier(t, func(d *door, connect func() exchanger) {
+	onEachStreamKind(t, func(d *harness, connect func() batchStream) {
 		e, good := connect(), transfers(2, 8)
 		for words, request := range map[string]*pb.StreamRequest{
 			"verb 99":               {Verb: 99},
@@ -92,7 +92,7 @@ func TestABadFrameEndsTheSessionWithAReason(t *testing.T) {
 
 // The stuck clients ask for far more than the server will hold for them.
 func TestClientsThatNeverReadAreCutOffAndDelayNobody(t *testing.T) {
-	onEachCarrier(t, func(d *door, connect func() exchanger) {
+	onEachStreamKind(t, func(d *harness, connect func() batchStream) {
 		const stuck = 12
 		op := transfers(1, ledger.MaxMemoBytes)
 		d.replica.Log.Commit(op)
@@ -116,7 +116,7 @@ func TestClientsThatNeverReadAreCutOffAndDelayNobody(t *testing.T) {
 }
 
 func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
-	onEachCarrier(t, func(d *door, connect func() exchanger) {
+	onEachStreamKind(t, func(d *harness, connect func() batchStream) {
 		e := connect()
 		d.replica.Set(apitest.Hung)
 		d.must(e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}))
@@ -130,7 +130,7 @@ func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 			if answer.GetTag() == 1 {
 				return
 			}
-			d.replica.Set(apitest.Sound) // now that it has announced its leaving
+			d.replica.Set(apitest.Sound) // now that the server has announced that it is draining
 		}
 	})
 }
@@ -144,7 +144,7 @@ func FuzzStream(f *testing.F) {
 		f.Add(streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: 1, Verb: pb.Verb(verb), Payload: payload}))
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		e := (&door{TB: t, address: d.address}).bare()
+		e := (&harness{TB: t, address: d.address}).bare()
 		_, _ = e.Write(stream)
 		_ = e.Conn.(*net.TCPConn).CloseWrite()
 		_, _ = io.Copy(io.Discard, e.Conn)
@@ -155,7 +155,7 @@ func FuzzJSON(f *testing.F) {
 	d := open(f, api.Options{Plaintext: true})
 	f.Add(`{"operations":[{"transfer":` + rent + `},{"openAccount":{"id":"a","currency":"EUR","overdraft":-1}}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		if status, answer := (&door{TB: t, address: d.address}).post(service+"Submit", body); status != 200 && status != 400 {
+		if status, answer := (&harness{TB: t, address: d.address}).post(service+"Submit", body); status != 200 && status != 400 {
 			t.Errorf("got %d %s", status, answer)
 		}
 	})

@@ -58,7 +58,7 @@ func TestLoad(t *testing.T) {
 	}
 }
 
-func TestAMistakeComesWithItsKeyAndRemedy(t *testing.T) {
+func TestAnErrorComesWithItsKeyAndRemedy(t *testing.T) {
 	edit := func(old, new string) string { return strings.Replace(tuned, old, new, 1) }
 	for text, want := range map[string][]string{
 		"":                                               {"cluster: name", "certs: name", "3, 5 or 7"},

@@ -40,9 +40,9 @@ type scrape struct {
 
 func (s scrape) cluster() {
 	overview := assess(s.Replica)
-	s.gauge("ready", "Whether this replica serves clients.", truth(s.Ready))
+	s.gauge("ready", "Whether this replica serves clients.", boolValue(s.Ready))
 	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Recovering, status.RollCall, status.Blank, status.Stuck} {
-		s.gauge("role", "Whether this replica is in the role.", truth(s.Role == role), "role", string(role))
+		s.gauge("role", "Whether this replica is in the role.", boolValue(s.Role == role), "role", string(role))
 	}
 	s.gauge("voters", "Voters that this replica knows to be working.", float64(overview.Voters))
 	s.gauge("slots", "Replicas in the cluster's description.", float64(overview.Slots))
@@ -52,7 +52,7 @@ func (s scrape) cluster() {
 	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))
 	for _, p := range s.Peers {
 		if peer := strconv.Itoa(p.Slot); p.Slot != s.Slot {
-			s.gauge("peer_reachable", "Whether it has lately heard the peer.", truth(p.Reachable), "peer", peer)
+			s.gauge("peer_reachable", "Whether it has lately heard the peer.", boolValue(p.Reachable), "peer", peer)
 			if p.RoundTrip > 0 {
 				s.gauge("peer_round_trip_seconds", "The shortest of the latest round trips to the peer.", p.RoundTrip.Seconds(), "peer", peer)
 			}
@@ -96,8 +96,8 @@ func (s scrape) storage() {
 	s.gauge("retained_bytes", "The size of retained history.", float64(s.RetainedBytes))
 	s.counter("log_bytes_total", "Entries appended to the log.", s.Counters.LogBytes)
 	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))
-	s.gauge("diverged", "Whether its state was wrong or in doubt, and is being repaired.", truth(s.Diverged))
-	s.gauge("state_disputed", "Whether a peer's state differs, and it is not settled whose is right.", truth(s.Disputed))
+	s.gauge("diverged", "Whether its state was wrong or in doubt, and is being repaired.", boolValue(s.Diverged))
+	s.gauge("state_disputed", "Whether a peer's state differs, and it is not settled whose is right.", boolValue(s.Disputed))
 	s.counter("divergences_total", "Times that it began to repair its state.", s.Counters.Divergences)
 	s.counter("repaired_files_total", "Files repaired from a peer.", s.Rebuild.Repaired)
 	s.counter("repairs_total", "Repairs of damage to any file, from a peer or locally.", s.Counters.Repairs)
@@ -111,21 +111,21 @@ func (s scrape) disk() {
 	s.gauge("disk_headroom_bytes", "The free space that new writes may not use.", float64(d.HeadroomBytes))
 	s.gauge("disk_ballast_bytes", "The free space that is held in a file, for when another program fills the disk.", float64(d.BallastBytes))
 	for _, state := range []status.DiskState{status.DiskOK, status.DiskLow, status.DiskFull} {
-		s.gauge("disk_state", "Whether the disk is in the state.", truth(d.State == state), "state", string(state))
+		s.gauge("disk_state", "Whether the disk is in the state.", boolValue(d.State == state), "state", string(state))
 	}
 	untilFull := d.TimeUntilFull.Seconds()
 	if untilFull == 0 && !d.Short() {
 		untilFull = math.Inf(1)
 	}
 	s.gauge("disk_until_full_seconds", "How long until only the headroom is left, at the pace of the last hour.", untilFull)
-	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", truth(s.NoSpace))
+	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", boolValue(s.NoSpace))
 	s.counter("no_space_operations_total", "Operations that were refused for lack of disk space.", s.Counters.RefusedForSpace)
 }
 
 func (s scrape) rebuild() {
 	r := &s.Rebuild
-	s.gauge("rebuild_active", "Whether this replica is copying from its peers.", truth(r.Active()))
-	s.gauge("rebuild_falling_behind", "Whether the log grows faster than the copy advances.", truth(r.FallingBehind))
+	s.gauge("rebuild_active", "Whether this replica is copying from its peers.", boolValue(r.Active()))
+	s.gauge("rebuild_falling_behind", "Whether the log grows faster than the copy advances.", boolValue(r.FallingBehind))
 	s.gauge("rebuild_remaining_bytes", "What is left to copy.", float64(r.BytesLeft))
 	s.gauge("rebuild_remaining_seconds", "How long that should take; 0 if unknown.", r.TimeLeft.Seconds())
 	s.counter("rebuild_served_bytes_total", "Sent to replicas that were copying.", r.BytesServed)
@@ -154,7 +154,7 @@ func (s scrape) describe(name, help string, more ...string) *prometheus.Desc {
 	return prometheus.NewDesc("ledgerlog_"+name, help, nil, labels)
 }
 
-func truth(yes bool) float64 {
+func boolValue(yes bool) float64 {
 	if yes {
 		return 1
 	}

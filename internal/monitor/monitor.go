@@ -22,12 +22,14 @@ import (
 
 // Mount adds the endpoints to a server that is not yet serving. Health checks need no
 // certificate, because few health checkers can present one. So they reveal only yes or no.
-func Mount(door *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
-	handle := func(pattern string, role pki.Role, handler http.Handler) { door.Handle(pattern, role, brief(handler)) }
+func Mount(apiServer *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
+	handle := func(pattern string, role pki.Role, handler http.Handler) {
+		apiServer.Handle(pattern, role, withDeadlines(handler))
+	}
 	alive := func() bool { return describe().Role != status.Stuck }
-	handle("GET /livez", api.Anyone, probe(alive))
-	handle("GET /readyz", api.Anyone, probe(door.Ready))
-	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: door.Ready}, connect.WithReadMaxBytes(1<<10),
+	handle("GET /livez", api.Anyone, healthCheck(alive))
+	handle("GET /readyz", api.Anyone, healthCheck(apiServer.Ready))
+	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: apiServer.Ready}, connect.WithReadMaxBytes(1<<10),
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
 
@@ -41,7 +43,7 @@ func assess(self status.Replica) status.Overview { return status.Assess(status.R
 
 // withDeadlines keeps a caller that stops sending or reading from occupying a handler for over 30
 // seconds.
-func brief(handler http.Handler) http.Handler {
+func withDeadlines(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control, deadline := http.NewResponseController(w), time.Now().Add(30*time.Second)
 		control.SetReadDeadline(deadline)
@@ -53,9 +55,9 @@ func brief(handler http.Handler) http.Handler {
 
 // A healthCheck is an HTTP endpoint that answers 200 if the function returns true, and otherwise
 // 503.
-type probe func() bool
+type healthCheck func() bool
 
-func (p probe) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+func (p healthCheck) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	if p() {
 		fmt.Fprintln(w, "ok")
 	} else {

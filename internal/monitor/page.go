@@ -15,7 +15,7 @@ var files embed.FS
 
 // Page serves the status page at "/", and what it needs under "/page/". The
 // browser asks for an overview once a second, and keeps the history itself.
-func Page(survey func(context.Context) status.Overview) http.Handler {
+func Page(fetchOverview func(context.Context) status.Overview) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
@@ -28,7 +28,7 @@ func Page(survey func(context.Context) status.Overview) http.Handler {
 		_ = json.NewEncoder(w).Encode(struct { // an error means that the browser has gone
 			status.Overview
 			LatencyBounds []time.Duration `json:"latency_bounds_ns"`
-		}{survey(r.Context()), status.LatencyBounds[:]})
+		}{fetchOverview(r.Context()), status.LatencyBounds[:]})
 	})
 	return mux
 }

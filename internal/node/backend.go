@@ -30,10 +30,10 @@ func (n *Node) admit(bytes int, request func()) error {
 // RefuseIfOverloaded is early admission control: it reports whether the replica is refusing all
 // writes as overloaded, so that the caller need not decode one. If so, it counts this many
 // operations as refused.
-func (n *Node) TurnsAway(count int) bool {
-	full := n.full.Load()
+func (n *Node) RefuseIfOverloaded(count int) bool {
+	full := n.overloaded.Load()
 	if full {
-		n.turnedAway.Add(int64(count))
+		n.refusedOps.Add(int64(count))
 	}
 	return full
 }
@@ -43,13 +43,13 @@ func (n *Node) TurnsAway(count int) bool {
 // blocks, and done must not block either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	defer crashOnPanic()
-	if n.TurnsAway(w.Count) {
+	if n.RefuseIfOverloaded(w.Count) {
 		done(nil, replica.ErrOverloaded)
 		return
 	}
-	suspects := n.replica.Store().PossibleDuplicates(w.Ops)
+	candidates := n.replica.Store().PossibleDuplicates(w.Ops)
 	w.Ops = n.replica.Store().Shorten(w.Ops)
-	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, suspects, done) }); err != nil {
+	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, candidates, done) }); err != nil {
 		done(nil, err)
 	}
 }

@@ -15,11 +15,11 @@ type loop struct {
 	afterTurn func()      // runs after the loop is released, so it may overlap the next turn
 	closed    chan struct{}
 
-	mu      sync.Mutex
-	events  []func() // waiting for the next turn
-	spare   []func() // an empty slice to reuse for events
-	running bool     // some goroutine is responsible for running the loop
-	shut    bool     // close has been called
+	mu       sync.Mutex
+	events   []func() // waiting for the next turn
+	spare    []func() // an empty slice to reuse for events
+	running  bool     // some goroutine is responsible for running the loop
+	isClosed bool     // close has been called
 }
 
 // newLoop returns a loop that only queues events until run is first called.
@@ -39,7 +39,7 @@ func (l *loop) put(event func()) bool {
 }
 
 // putAsync is like put, but never runs the loop on the caller's goroutine.
-func (l *loop) delegate(event func()) {
+func (l *loop) putAsync(event func()) {
 	if _, idle := l.add(event); idle {
 		go l.run()
 	}
@@ -49,7 +49,7 @@ func (l *loop) delegate(event func()) {
 func (l *loop) add(event func()) (taken, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.shut {
+	if l.isClosed {
 		return false, false
 	}
 	idle = !l.running
@@ -94,7 +94,7 @@ func (l *loop) turn() (more bool) {
 func (l *loop) close() []func() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.shut = true
+	l.isClosed = true
 	close(l.closed)
 	return l.events
 }

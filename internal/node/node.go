@@ -40,11 +40,11 @@ type Config struct {
 
 // A Node is a running replica. Its methods are safe for concurrent use.
 type Node struct {
-	replica   *replica.Replica // used on the loop, except for methods that are safe from any goroutine
-	transport *transport.Transport
-	began     time.Time // the origin of the replica's monotonic clock
-	wall      func() time.Time
-	patience  time.Duration // how long close waits for the lanes and the disk
+	replica      *replica.Replica // used on the loop, except for methods that are safe from any goroutine
+	transport    *transport.Transport
+	began        time.Time // the origin of the replica's monotonic clock
+	wall         func() time.Time
+	closeTimeout time.Duration // how long close waits for the lanes and the disk
 
 	loop    *loop
 	lanes   [work.Lanes]*queue[work.Job]
@@ -54,8 +54,8 @@ type Node struct {
 
 	pageReads chan struct{} // one token for each page of the log that is being read
 
-	full       atomic.Bool  // at the end of the last turn, the replica was refusing all writes
-	turnedAway atomic.Int64 // operations refused by RefuseIfOverloaded since the last tick
+	overloaded atomic.Bool  // at the end of the last turn, the replica was refusing all writes
+	refusedOps atomic.Int64 // operations refused by RefuseIfOverloaded since the last tick
 
 	published atomic.Pointer[snapshot]
 	advanced  signal // notified when the position or the readiness changes
@@ -92,7 +92,7 @@ func Start(config Config) (*Node, error) {
 	if n.wall == nil {
 		n.wall = time.Now
 	}
-	n.patience = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
+	n.closeTimeout = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
 	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
 	for lane := range n.lanes {
 		n.lanes[lane] = newQueue[work.Job]()
@@ -115,7 +115,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.publish()
 	for name, lane := range n.lanes {
-		n.workers.Go(func() { n.work(lane, &watch{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
+		n.workers.Go(func() { n.runLane(lane, &slowJobLog{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
 	}
 	go n.tick()
 	go n.watchLoop(config.Replica.Logger)
@@ -138,15 +138,15 @@ func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
 
 // runLane runs one lane's jobs in order, and passes each job's completion to the loop. It runs
 // the loop itself only when the lane has no other job waiting.
-func (n *Node) work(lane *queue[work.Job], watch *watch) {
+func (n *Node) runLane(lane *queue[work.Job], slowJobs *slowJobLog) {
 	var jobs []work.Job
 	for lane.wait() {
 		jobs = lane.take(jobs)
 		for i, job := range jobs {
-			switch then := watch.run(job); {
+			switch then := slowJobs.run(job); {
 			case then == nil:
 			case i+1 < len(jobs) || !lane.empty():
-				n.loop.delegate(then)
+				n.loop.putAsync(then)
 			default:
 				n.loop.put(then)
 			}
@@ -172,7 +172,7 @@ func (n *Node) tick() {
 // other goroutines. It returns false if the loop must stop.
 func (n *Node) endTurn() bool {
 	if n.tickDue {
-		if count := n.turnedAway.Swap(0); count > 0 {
+		if count := n.refusedOps.Swap(0); count > 0 {
 			n.replica.CountOverloadRefusals(int(count))
 		}
 		n.replica.Tick()
@@ -180,7 +180,7 @@ func (n *Node) endTurn() bool {
 	}
 	n.replica.Step()
 	n.revoker.follow(n.replica.Store())
-	n.full.Store(n.replica.Full())
+	n.overloaded.Store(n.replica.Full())
 	statusDue := n.tickDue && n.ticks%5 == 0
 	if statusDue || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()
@@ -228,7 +228,7 @@ func (n *Node) close() {
 	select {
 	case err := <-closed:
 		n.err = errors.Join(n.err, err)
-	case <-time.After(n.patience):
+	case <-time.After(n.closeTimeout):
 		n.err = errors.Join(n.err, ErrHungDisk)
 	}
 	close(n.done)
@@ -251,7 +251,7 @@ func (n *Node) Err() error {
 // requests are answered. When ctx ends, Shutdown stops waiting for either. If the loop is stuck,
 // Shutdown returns [ErrStuck], and the process must exit.
 func (n *Node) Shutdown(ctx context.Context) error {
-	n.loop.delegate(n.replica.Stop) // not put: this goroutine must not get stuck inside the loop
+	n.loop.putAsync(n.replica.Stop) // not put: this goroutine must not get stuck inside the loop
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	// Quit one tick after the replica has stopped, so that its last responses have time to be
@@ -265,7 +265,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 			if n.Status().Role == status.Stuck {
 				return ErrStuck
 			}
-			n.loop.delegate(func() {
+			n.loop.putAsync(func() {
 				n.quit = stopped || ctx.Err() != nil
 				stopped = n.replica.Stopped()
 			})

@@ -8,9 +8,9 @@ import "sync"
 type queue[T any] struct {
 	wake chan struct{} // signalled when the queue becomes non-empty
 
-	mu    sync.Mutex
-	items []T
-	shut  bool
+	mu     sync.Mutex
+	items  []T
+	closed bool
 }
 
 func newQueue[T any]() *queue[T] {
@@ -20,7 +20,7 @@ func newQueue[T any]() *queue[T] {
 func (q *queue[T]) put(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.shut {
+	if q.closed {
 		return
 	}
 	q.items = append(q.items, item)
@@ -60,7 +60,7 @@ func (q *queue[T]) close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.items = nil
-	q.shut = true
+	q.closed = true
 	close(q.wake)
 }
 

@@ -38,7 +38,7 @@ func TestAChainMayHaveIntermediatesButNotMany(t *testing.T) {
 }
 
 // Allocations stand for work here: checking one P-521 signature takes about fifty.
-func TestNoSignatureIsCheckedWithAStrangersKey(t *testing.T) {
+func TestNoSignatureIsCheckedWithAnUntrustedKey(t *testing.T) {
 	_, roots := chainOf(t, 2)
 	work := func(issuers int) float64 {
 		var chain []*x509.Certificate

@@ -184,14 +184,14 @@ func FuzzIdentity(f *testing.F) {
 func TestRevocation(t *testing.T) {
 	dir := generate(t, "test")
 	check(t, IssueClient(dir, "a shop", RoleWrite))
-	server, leaked, bystander := load(t, dir, ReplicaName(0)), load(t, dir, "a shop"), load(t, dir, "read")
+	server, leaked, unaffected := load(t, dir, ReplicaName(0)), load(t, dir, "a shop"), load(t, dir, "read")
 	cuts := map[string]int{}
 	guard := func(name string, c *Credentials) (release func()) {
 		return server.Guard(c.loaded.Load().pair.Leaf, func(error) { cuts[name]++ })
 	}
 	guard("open", leaked)
 	guard("closed", leaked)()
-	guard("bystander", bystander)
+	guard("unaffected", unaffected)
 
 	revoke := func(at *Credentials, name string) {
 		latest, err := ReadCertificate(dir, name)
@@ -217,8 +217,8 @@ func TestRevocation(t *testing.T) {
 	}
 
 	// Whoever dials with the list refuses a revoked replica.
-	revoke(bystander, ReplicaName(0))
-	if err := handshake(t, bystander.ClientConfig(), server.ServerConfig()); !errors.Is(err, ErrUntrusted) {
+	revoke(unaffected, ReplicaName(0))
+	if err := handshake(t, unaffected.ClientConfig(), server.ServerConfig()); !errors.Is(err, ErrUntrusted) {
 		t.Errorf("got %v from a revoked replica", err)
 	}
 	if _, err := ReadCertificate(dir, "a typo"); err == nil {

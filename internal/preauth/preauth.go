@@ -63,7 +63,7 @@ type Limiter struct {
 type pool struct {
 	sources     map[netip.Prefix]*source
 	connections int           // over all sources
-	turns       chan struct{} // a semaphore with one token for each connection that is computing
+	tokens      chan struct{} // a semaphore with one token for each connection that is computing
 }
 
 // A source is the connections of one address in one pool.
@@ -72,15 +72,15 @@ type source struct {
 	connections list.List // of *Conn, oldest first
 	// A connection needs one of its source's tokens before it may queue for one of the pool's.
 	// Both queues are first in, first out, so addresses are served round-robin.
-	turns chan struct{}
+	tokens chan struct{}
 }
 
 // New returns a limiter that knows no address yet.
 func New(limits Limits, logger *slog.Logger) *Limiter {
 	return &Limiter{
 		limits: limits, logger: logger, newer: map[netip.Prefix]bool{},
-		known:   pool{sources: map[netip.Prefix]*source{}, turns: make(chan struct{}, max(limits.Processors, 1))},
-		unknown: pool{sources: map[netip.Prefix]*source{}, turns: make(chan struct{}, 1)},
+		known:   pool{sources: map[netip.Prefix]*source{}, tokens: make(chan struct{}, max(limits.Processors, 1))},
+		unknown: pool{sources: map[netip.Prefix]*source{}, tokens: make(chan struct{}, 1)},
 	}
 }
 
@@ -109,7 +109,7 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	}
 	c.source = c.pool.sources[address]
 	if c.source == nil {
-		c.source = &source{address: address, turns: make(chan struct{}, cap(c.pool.turns))}
+		c.source = &source{address: address, tokens: make(chan struct{}, cap(c.pool.tokens))}
 		c.pool.sources[address] = c.source
 	}
 	l.admitted++

@@ -32,12 +32,12 @@ func (l *Limiter) connect(from net.IP) *Conn { return l.Admit(&fakeConn{from: fr
 
 func closed(c *Conn) bool { return c.Conn.(*fakeConn).closed.Load() }
 
-var friend = net.IPv4(192, 0, 2, 1)
+var clientIP = net.IPv4(192, 0, 2, 1)
 
-func TestAFloodCannotCrowdOutAnotherAddress(t *testing.T) {
+func TestAFloodCannotEvictAnotherAddress(t *testing.T) {
 	for name, test := range map[string]struct {
 		attacker func(i int) net.IP
-		known    bool // whether the friend has authenticated before
+		known    bool // whether the real client has authenticated before
 	}{
 		"one address":           {func(int) net.IP { return net.IPv4(10, 0, 0, 1) }, false},
 		"one IPv6 network":      {func(i int) net.IP { return net.IP{0: 0x20, 14: byte(i >> 8), 15: byte(i)} }, false},
@@ -47,16 +47,16 @@ func TestAFloodCannotCrowdOutAnotherAddress(t *testing.T) {
 			const limit = 16
 			l := newLimiter(limit)
 			if test.known {
-				l.connect(friend).Authenticated()
+				l.connect(clientIP).Authenticated()
 			}
-			friends := []*Conn{l.connect(friend), l.connect(friend), l.connect(friend)}
+			clientConns := []*Conn{l.connect(clientIP), l.connect(clientIP), l.connect(clientIP)}
 			var attackers []*Conn
 			for i := range 1000 {
 				attackers = append(attackers, l.connect(test.attacker(i)))
 			}
-			for _, c := range friends {
+			for _, c := range clientConns {
 				if closed(c) {
-					t.Error("a friend's connection was closed")
+					t.Error("a real client's connection was closed")
 				}
 			}
 			for _, c := range attackers[:len(attackers)-limit] {
@@ -71,23 +71,23 @@ func TestAFloodCannotCrowdOutAnotherAddress(t *testing.T) {
 func TestBytesAndLifetimeAreBoundedUntilAuthentication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLimiter(4)
-		stranger, holder := l.connect(friend), l.connect(friend)
+		anonymous, holder := l.connect(clientIP), l.connect(clientIP)
 		holder.Authenticated()
-		if n, err := io.CopyN(io.Discard, stranger, 1<<20); n != MaxBytes || !errors.Is(err, ErrTooLarge) {
-			t.Errorf("a stranger sent %d bytes, and got %v", n, err)
+		if n, err := io.CopyN(io.Discard, anonymous, 1<<20); n != MaxBytes || !errors.Is(err, ErrTooLarge) {
+			t.Errorf("an unauthenticated connection sent %d bytes, and got %v", n, err)
 		}
 		if _, err := io.CopyN(io.Discard, holder, 1<<20); err != nil {
 			t.Error(err)
 		}
 		time.Sleep(time.Hour + time.Second)
-		if !closed(stranger) || closed(holder) || l.Open() != 0 {
+		if !closed(anonymous) || closed(holder) || l.Open() != 0 {
 			t.Error("the wrong connections are open")
 		}
 	})
 }
 
 // Each read stands for a millisecond of work, on the test's own clock.
-func TestStrangersShareOneProcessorByAddress(t *testing.T) {
+func TestUnknownAddressesShareOneProcessorFairly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const attackers = 100
 		l := newLimiter(attackers + 1)
@@ -105,9 +105,9 @@ func TestStrangersShareOneProcessorByAddress(t *testing.T) {
 		time.Sleep(time.Second)
 		before := steps.Load()
 		if before > 1001 {
-			t.Errorf("strangers did %d ms of work in a second", before)
+			t.Errorf("unknown addresses did %d ms of work in a second", before)
 		}
-		newcomer := l.connect(friend)
+		newcomer := l.connect(clientIP)
 		if _, err := newcomer.Read([]byte{0}); err != nil || steps.Load()-before > 2 {
 			t.Errorf("another address waited for %d steps, and got %v", steps.Load()-before, err)
 		}
@@ -115,10 +115,10 @@ func TestStrangersShareOneProcessorByAddress(t *testing.T) {
 	})
 }
 
-func TestNoConnectionKeepsATurnOrAPlaceInTheQueue(t *testing.T) {
+func TestNoConnectionKeepsAGrantOrAPlaceInTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLimiter(4)
-		idle, evicted, waiting := l.connect(friend), l.connect(friend), l.connect(friend)
+		idle, evicted, waiting := l.connect(clientIP), l.connect(clientIP), l.connect(clientIP)
 		_, _ = idle.Read([]byte{0}) // and it never reads again
 		began := time.Now()
 		go func() {
@@ -128,7 +128,7 @@ func TestNoConnectionKeepsATurnOrAPlaceInTheQueue(t *testing.T) {
 		if _, err := evicted.Read([]byte{0}); !errors.Is(err, net.ErrClosed) || time.Since(began) > 0 {
 			t.Errorf("a closed connection got %v after %v", err, time.Since(began))
 		}
-		if _, err := waiting.Read([]byte{0}); err != nil || time.Since(began) != maxTurn {
+		if _, err := waiting.Read([]byte{0}); err != nil || time.Since(began) != maxGrant {
 			t.Errorf("the next connection got %v after %v", err, time.Since(began))
 		}
 	})

@@ -67,7 +67,7 @@ const minGarbageBytes = 128 << 20
 //
 // held is the memory that clients make the replica hold. It is subtracted from the allowance, so
 // that a client that holds much memory does not also raise the amount of garbage.
-func limitGarbage(ctx context.Context, held *atomic.Int64) {
+func tuneGC(ctx context.Context, held *atomic.Int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -98,7 +98,8 @@ func limitGarbage(ctx context.Context, held *atomic.Int64) {
 
 // garbagePercent returns the value for GOGC. It allows eight bytes of garbage for each byte to
 // scan, less what clients hold. The allowance is at least minGarbageBytes, but never more than
-// Go's default. journal/hoarding.md has the measurements behind the factor.
+// Go's default. With 8,000 connections, the factor of eight gave a collection
+// every 9 to 10 s.
 func garbagePercent(live, scanned, held uint64) int {
 	room := max(minGarbageBytes+held, 8*scanned) - held
 	return int(min(100*room/(live+1)+1, 100))

@@ -23,7 +23,7 @@ func TestGarbageFollowsTheCostOfMarking(t *testing.T) {
 		{"mostly accounts", 1 << 30, 10 << 20, 0, 13},
 		{"mostly connections", 1 << 30, 300 << 20, 0, 100},
 		{"partly connections", 1 << 30, 40 << 20, 0, 32},
-		{"partly hoarded", 1 << 30, 40 << 20, 256 << 20, 13},
+		{"partly held by clients", 1 << 30, 40 << 20, 256 << 20, 13},
 		{"enormous", 64 << 30, 10 << 20, 0, 1},
 	} {
 		if got := garbagePercent(c.live, c.scanned, c.held); got != c.want {
@@ -52,7 +52,7 @@ func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
 		kept = make([]byte, 512<<20) // never touched
 		defer func() { kept = nil }()
 		runtime.GC()
-		go limitGarbage(t.Context(), new(atomic.Int64))
+		go tuneGC(t.Context(), new(atomic.Int64))
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 		for range 25 {
 			time.Sleep(time.Second)

@@ -41,7 +41,7 @@ func TestAssess(t *testing.T) {
 		voters, spare int
 		advice        string
 	}{
-		{"sound", "PFFFF", same, 5, 2, ""},
+		{"healthy", "PFFFF", same, 5, 2, ""},
 		{"one report is enough", "PFFFF", func(r []Report) []Report { return r[3:4] }, 5, 2, ""},
 		{"a rebuilder is not counted", "PFRFF", same, 4, 1, "Losing site east would"},
 		{"a rebuilder speaks for the rest", "PFRFF", func(r []Report) []Report { return r[2:3] }, 4, 1, "Losing site east would"},
@@ -55,11 +55,11 @@ func TestAssess(t *testing.T) {
 			r[4] = Report{Address: "host4", Error: "timed out"}
 			return r
 		}, 5, 2, ""},
-		{"a stranger is not counted", "PFFFF", func(r []Report) []Report {
+		{"a replica of another cluster is not counted", "PFFFF", func(r []Report) []Report {
 			r[0].Peers[4].Reachable, r[4].LogID = false, "other"
 			return r
 		}, 4, 1, "host4 belongs to cluster test with log other"},
-		{"a peer's copy is outrun", "PFRFF", func(r []Report) []Report {
+		{"a peer's copy falls behind", "PFRFF", func(r []Report) []Report {
 			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, FallingBehind: true}
 			return r[:1]
 		}, 4, 1, "Replica 2 copies more slowly"},

@@ -42,7 +42,7 @@ type connection struct {
 	socket *socket
 	secure *tls.Conn
 	peer   vsr.Slot
-	lane   lane
+	class  trafficClass
 	log    *throttledLog
 	wake   chan struct{} // signals the writer
 
@@ -64,9 +64,9 @@ type part struct {
 
 func (p part) cost() int { return len(p.data) + partCostBytes }
 
-func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, lane lane) *connection {
+func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, class trafficClass) *connection {
 	return &connection{
-		socket: socket, secure: secure, peer: peer, lane: lane, log: &t.log,
+		socket: socket, secure: secure, peer: peer, class: class, log: &t.log,
 		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),
 	}
 }
@@ -109,14 +109,14 @@ func (c *connection) push() {
 	if empty {
 		return
 	}
-	if !short || !c.socket.canHurry() || !c.writing.TryLock() {
+	if !short || !c.socket.canWriteNonBlocking() || !c.writing.TryLock() {
 		signal(c.wake)
 		return
 	}
 	defer c.writing.Unlock()
-	c.socket.hurry(true)
+	c.socket.setNonBlocking(true)
 	err := c.writeQueue()
-	if left := c.socket.hurry(false); err != nil {
+	if left := c.socket.setNonBlocking(false); err != nil {
 		c.socket.close(err)
 	} else if left {
 		signal(c.wake)
@@ -132,7 +132,7 @@ func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error 
 			c.socket.close(err)
 		}
 	})
-	c.socket.widen()
+	c.socket.addReadBuffer()
 	err := readFrames(c.secure, func(frame []byte) {
 		if ctx.Err() == nil {
 			deliver(frame)
@@ -155,7 +155,7 @@ func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error 
 // linger closes the socket when the transport closes. A protocol connection first gets
 // lingerTimeout to send its queued frames.
 func (c *connection) linger() {
-	if c.lane == protocolLane {
+	if c.class == protocolClass {
 		timer := time.NewTimer(lingerTimeout)
 		defer timer.Stop()
 		select {

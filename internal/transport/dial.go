@@ -11,9 +11,9 @@ import (
 const (
 	// A refused TCP connection costs almost nothing, so we retry often. A refused handshake costs
 	// signatures, and keeps failing until an operator acts, so we retry slowly.
-	firstBackOff   = 2 * time.Millisecond
-	maxBackOff     = 40 * time.Millisecond
-	mistakeBackOff = time.Second
+	firstBackOff       = 2 * time.Millisecond
+	maxBackOff         = 40 * time.Millisecond
+	configErrorBackOff = time.Second
 
 	// The kernel resends a lost SYN after one second and then backs off, so a new attempt notices
 	// a restored network sooner than a long one does. But a DNS resolver may need several seconds
@@ -24,7 +24,7 @@ const (
 
 // keepDialled keeps one connection to a peer open, and redials with exponential backoff, until
 // the transport closes.
-func (t *Transport) keepDialled(p *peer, lane lane) {
+func (t *Transport) keepDialled(p *peer, class trafficClass) {
 	address := t.config.Addresses[p.slot]
 	note := func(level slog.Level, message string, args ...any) {
 		if t.ctx.Err() == nil {
@@ -34,48 +34,48 @@ func (t *Transport) keepDialled(p *peer, lane lane) {
 	// A peer's connections usually fail together, so only the protocol connection logs above
 	// debug level.
 	levels := struct{ up, down slog.Level }{slog.LevelDebug, slog.LevelDebug}
-	if lane == protocolLane {
+	if class == protocolClass {
 		levels.up, levels.down = slog.LevelInfo, slog.LevelWarn
 	}
 
 	backOff, timeout, failing := time.Duration(0), dialTimeout, false
-	for t.sleep(backOff, p.redial[lane]) {
+	for t.sleep(backOff, p.redial[class]) {
 		backOff = min(max(2*backOff, firstBackOff), maxBackOff)
-		c, err := t.dial(p, lane, timeout)
+		c, err := t.dial(p, class, timeout)
 		timeout = dialTimeout
 		if err == nil {
-			note(levels.up, "connected to a peer", "lane", lane)
+			note(levels.up, "connected to a peer", "class", class)
 			began := time.Now()
-			p.dialled[lane].Store(c)
+			p.dialled[class].Store(c)
 			err = t.serve(p, c)
-			p.dialled[lane].Store(nil)
-			note(levels.down, "lost the connection to a peer", "lane", lane, "error", err)
+			p.dialled[class].Store(nil)
+			note(levels.down, "lost the connection to a peer", "class", class, "error", err)
 			failing = false
 			if time.Since(began) > maxBackOff {
 				backOff = 0
 			}
 			continue
 		}
-		if lane == protocolLane {
+		if class == protocolClass {
 			t.countConnections(p, 0)
 		}
 		if dns, ok := errors.AsType[*net.DNSError](err); ok {
-			backOff = mistakeBackOff / 4
+			backOff = configErrorBackOff / 4
 			if dns.IsTimeout {
 				timeout = resolveTimeout
 			}
 		}
-		if errors.As(err, new(mistake)) {
-			backOff = mistakeBackOff
+		if errors.As(err, new(configError)) {
+			backOff = configErrorBackOff
 			note(slog.LevelError, "cannot connect to a peer", "error", err)
 		} else if !failing {
 			failing = true
-			note(levels.down, "cannot reach a peer; will keep trying", "lane", lane, "error", err)
+			note(levels.down, "cannot reach a peer; will keep trying", "class", class, "error", err)
 		}
 	}
 }
 
-func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection, error) {
+func (t *Transport) dial(p *peer, class trafficClass, timeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
 	var raw net.Conn
@@ -89,14 +89,14 @@ func (t *Transport) dial(p *peer, lane lane, timeout time.Duration) (*connection
 		return nil, err
 	}
 	socket := newSocket(raw)
-	secure, err := t.greet(socket, p.slot, lane)
+	secure, err := t.dialHandshake(socket, p.slot, class)
 	if err != nil {
 		socket.close(err)
 		return nil, err
 	}
-	t.strangers.Remember(raw.RemoteAddr()) // the peer will most likely dial us from the same address
-	if lane == bulkLane {
+	t.unauthenticated.Remember(raw.RemoteAddr()) // the peer will most likely dial us from the same address
+	if class == bulkClass {
 		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}
-	return t.newConnection(socket, secure, p.slot, lane), nil
+	return t.newConnection(socket, secure, p.slot, class), nil
 }

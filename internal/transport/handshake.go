@@ -20,7 +20,7 @@ import (
 // refusing. So a configuration error appears in the logs of both ends. The format of these two
 // messages must never change.
 //
-//	hello   "LLog", oldest version, newest version, lane, slot dialled, cluster size
+//	hello   "LLog", oldest version, newest version, traffic class, slot dialled, cluster size
 //	answer  the version to speak, or 0; the length of a reason; the reason
 const (
 	// A release that changes what frames mean raises the newest version, and keeps
@@ -38,22 +38,22 @@ const (
 // A hello is the dialler's first message.
 type hello struct {
 	oldest, newest uint8 // the range of protocol versions that the dialler speaks
-	lane           lane
+	class          trafficClass
 	to             vsr.Slot // the slot that the dialler expects to reach
 	size           uint8    // the number of replicas in the dialler's cluster file
 }
 
 func (h hello) encode() []byte {
-	return append([]byte(helloMagic), h.oldest, h.newest, byte(h.lane), byte(h.to), h.size)
+	return append([]byte(helloMagic), h.oldest, h.newest, byte(h.class), byte(h.to), h.size)
 }
 
 func decodeHello(b [helloBytes]byte) (h hello, ok bool) {
 	magic, f := b[:len(helloMagic)], b[len(helloMagic):]
-	return hello{oldest: f[0], newest: f[1], lane: lane(f[2]), to: vsr.Slot(f[3]), size: f[4]}, string(magic) == helloMagic
+	return hello{oldest: f[0], newest: f[1], class: trafficClass(f[2]), to: vsr.Slot(f[3]), size: f[4]}, string(magic) == helloMagic
 }
 
 // A configError is a handshake failure that lasts until an operator acts, unlike an outage.
-type mistake struct {
+type configError struct {
 	error
 	subject int // whom the error is about, for the log: a slot, or one of the constants below
 }
@@ -61,9 +61,9 @@ type mistake struct {
 // Subjects of log lines, other than slots. Lines are rate-limited for each subject separately, so
 // that noise about one subject cannot hide an error about another.
 const (
-	nobody = -1 - iota
-	aClient
-	aCertificate
+	aboutNobody = -1 - iota
+	aboutClient
+	aboutCertificate
 )
 
 // diagnose returns a [configError] if a handshake failed because of the configuration. Otherwise
@@ -72,11 +72,11 @@ func diagnose(socket *socket, err error) error {
 	op, _ := errors.AsType[*net.OpError](err)
 	switch {
 	case errors.Is(err, pki.ErrUntrusted), errors.Is(err, preauth.ErrTooLarge):
-		return mistake{err, aCertificate}
+		return configError{err, aboutCertificate}
 	case op != nil && op.Op == "remote error":
-		return mistake{fmt.Errorf("the other end refused us (%w); check that it is of this cluster, has the same ca.crt, and has not revoked our certificate", err), aCertificate}
+		return configError{fmt.Errorf("the other end refused us (%w); check that it is of this cluster, has the same ca.crt, and has not revoked our certificate", err), aboutCertificate}
 	case strings.HasPrefix(err.Error(), "tls: "):
-		return mistake{fmt.Errorf("the other end does not speak TLS 1.3 with a certificate (%w); check that a client port and a peer port are not mixed up", err), nobody}
+		return configError{fmt.Errorf("the other end does not speak TLS 1.3 with a certificate (%w); check that a client port and a peer port are not mixed up", err), aboutNobody}
 	}
 	return socket.cause(err)
 }
@@ -89,10 +89,10 @@ func (t *Transport) limitHandshake(socket *socket) (done func()) {
 }
 
 // dialHandshake is the dialler's side of the handshake.
-func (t *Transport) greet(socket *socket, to vsr.Slot, lane lane) (*tls.Conn, error) {
+func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClass) (*tls.Conn, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Client(socket, t.client)
-	h := hello{oldest: oldestVersion, newest: newestVersion, lane: lane, to: to, size: uint8(len(t.peers))}
+	h := hello{oldest: oldestVersion, newest: newestVersion, class: class, to: to, size: uint8(len(t.peers))}
 	if _, err := secure.Write(h.encode()); err != nil {
 		return nil, diagnose(socket, err)
 	}
@@ -113,7 +113,7 @@ func (t *Transport) greet(socket *socket, to vsr.Slot, lane lane) (*tls.Conn, er
 	default:
 		return secure, nil
 	}
-	return nil, mistake{err, int(to)}
+	return nil, configError{err, int(to)}
 }
 
 func readAnswer(r io.Reader) (version uint8, reason string, err error) {
@@ -126,7 +126,7 @@ func readAnswer(r io.Reader) (version uint8, reason string, err error) {
 }
 
 // acceptHandshake is the listener's side of the handshake.
-func (t *Transport) welcome(socket *socket) (*connection, error) {
+func (t *Transport) acceptHandshake(socket *socket) (*connection, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Server(socket, t.server)
 	var b [helloBytes]byte
@@ -135,26 +135,26 @@ func (t *Transport) welcome(socket *socket) (*connection, error) {
 	}
 	id, err := pki.Identify(secure.ConnectionState().PeerCertificates[0])
 	if err != nil {
-		return nil, mistake{err, aCertificate}
+		return nil, configError{err, aboutCertificate}
 	}
-	h, err := t.admit(id, b)
+	h, err := t.checkHello(id, b)
 	if err != nil {
 		reason := err.Error()[:min(len(err.Error()), maxReasonBytes)]
 		_, _ = secure.Write(append([]byte{0, byte(len(reason))}, reason...))
 		if id.Role != pki.RoleReplica {
-			return nil, mistake{err, aClient}
+			return nil, configError{err, aboutClient}
 		}
-		return nil, mistake{err, id.Slot}
+		return nil, configError{err, id.Slot}
 	}
 	if _, err := secure.Write([]byte{min(h.newest, newestVersion), 0}); err != nil {
 		return nil, err
 	}
-	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.lane), nil
+	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.class), nil
 }
 
 // checkHello decides whether the holder of a certificate of this cluster may send frames. Its
 // errors are logged at both ends, so they name each side by its slot.
-func (t *Transport) admit(id pki.Identity, b [helloBytes]byte) (hello, error) {
+func (t *Transport) checkHello(id pki.Identity, b [helloBytes]byte) (hello, error) {
 	self := t.config.Self
 	h, ok := decodeHello(b)
 	switch {
@@ -162,7 +162,7 @@ func (t *Transport) admit(id pki.Identity, b [helloBytes]byte) (hello, error) {
 		return h, fmt.Errorf("%v is not a replica; clients must use the client port", id)
 	case !ok:
 		return h, fmt.Errorf("slot %d did not say hello; only replicas may use the peer port", id.Slot)
-	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.lane >= lanes:
+	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.class >= numClasses:
 		return h, fmt.Errorf("slot %d speaks protocol versions %d to %d, and slot %d speaks %d to %d; upgrade one release at a time",
 			id.Slot, h.oldest, h.newest, self, oldestVersion, newestVersion)
 	case int(h.size) != len(t.peers) || id.Slot >= len(t.peers):

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-func TestMistakesAreExplainedAtBothEnds(t *testing.T) {
+func TestConfigErrorsAreExplainedAtBothEnds(t *testing.T) {
 	for name, test := range map[string]struct {
 		slot              vsr.Slot // of the replica at "b", which slot 0 dials as slot 1
 		edit              func(n *network, c *Config)
@@ -68,7 +68,7 @@ func TestHello(t *testing.T) {
 		"a replica":        {"replica-1", good.encode(), ""},
 		"the next release": {"replica-1", hello{oldest: 3, newest: 4, size: 2}.encode(), ""},
 		"a far release":    {"replica-1", hello{oldest: 5, newest: 6, size: 2}.encode(), "slot 1 speaks protocol versions 5 to 6"},
-		"an unknown lane":  {"replica-1", hello{oldest: 4, newest: 4, size: 2, lane: lanes}.encode(), "speaks protocol versions"},
+		"an unknown class": {"replica-1", hello{oldest: 4, newest: 4, size: 2, class: numClasses}.encode(), "speaks protocol versions"},
 		"a slot too many":  {"replica-2", good.encode(), "give them the same file"},
 		"HTTP":             {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
 		"a reader":         {"read", good.encode(), "is not a replica"},
@@ -97,10 +97,10 @@ func TestWrongOwnCertificate(t *testing.T) {
 	}
 }
 
-func TestHostileStrangersCannotKeepAPeerOut(t *testing.T) {
+func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		a := n.start(0)
-		for i := range 3 * maxStrangers {
+		for i := range 3 * maxUnauthenticated {
 			raw, err := n.dial(t.Context(), "a")
 			check(t, err)
 			go func() { _, _ = io.Copy(io.Discard, raw); _ = raw.Close() }()
@@ -114,9 +114,9 @@ func TestHostileStrangersCannotKeepAPeerOut(t *testing.T) {
 				}
 			}()
 		}
-		waiting := a.strangers.Open
+		waiting := a.unauthenticated.Open
 		pass(time.Millisecond)
-		expect(t, "a bounded crowd", waiting() > 0 && waiting() <= maxStrangers, true)
+		expect(t, "a bounded number of unauthenticated connections", waiting() > 0 && waiting() <= maxUnauthenticated, true)
 		b := n.start(1)
 		pass(time.Millisecond)
 		b.Send(0, []byte("hello"))
@@ -124,7 +124,7 @@ func TestHostileStrangersCannotKeepAPeerOut(t *testing.T) {
 
 		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 4, newest: 4, size: 2}.encode(), MaxFrameBytes+1))
 		pass(handshakeTimeout)
-		expect(t, "strangers left", waiting(), 0)
+		expect(t, "unauthenticated connections left", waiting(), 0)
 		expect(t, "lines about noise", a.complaints("does not speak TLS"), 1)
 		expect(t, "lines about the huge frame", a.complaints("a frame is larger"), 1)
 	})
@@ -141,8 +141,8 @@ func FuzzHandshake(f *testing.F) {
 		}
 		var b [helloBytes]byte
 		copy(b[:], data)
-		h, err := (&Transport{peers: make([]*peer, 3)}).admit(id, b)
-		if err == nil && (!replica || slot == 0 || slot > 2 || h.lane >= lanes || !bytes.Equal(h.encode(), b[:])) {
+		h, err := (&Transport{peers: make([]*peer, 3)}).checkHello(id, b)
+		if err == nil && (!replica || slot == 0 || slot > 2 || h.class >= numClasses || !bytes.Equal(h.encode(), b[:])) {
 			t.Fatalf("admitted %v with %+v", id, h)
 		}
 	})

@@ -111,7 +111,7 @@ func (n *network) dial(_ context.Context, address string) (net.Conn, error) {
 }
 
 // carry is one direction of a link. Once it has lost a byte it is dead for good,
-// as a TCP connection that has backed off all but is.
+// much like a TCP connection that has backed off for long.
 func (n *network) carry(to, from net.Conn, direction int) {
 	buffer, dead := make([]byte, 64<<10), false
 	for {

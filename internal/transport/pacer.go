@@ -16,7 +16,7 @@ const (
 	// baseBurstAllowance is how far the pacer may fall behind its schedule and still catch up. It
 	// bounds the size of a burst. On a nearly full link, a burst becomes a queue that drains
 	// slowly.
-	usualArrears = 500 * time.Microsecond
+	baseBurstAllowance = 500 * time.Microsecond
 	// On a saturated machine every sleep lasts too long, and one slice for each sleep would copy
 	// more slowly than the log grows. So the allowance doubles, up to maxDoublings times, after
 	// each reviewInterval that loses much of its time to oversleeping.
@@ -52,19 +52,19 @@ func (p *pacer) take(n int) int {
 	if wait := p.due.Sub(now); wait > 0 {
 		p.sleep(wait)
 		p.review(time.Now())
-	} else if wait < -p.arrears() {
-		p.due = now.Add(-p.arrears())
+	} else if wait < -p.burstAllowance() {
+		p.due = now.Add(-p.burstAllowance())
 	}
 	p.due = p.due.Add(time.Duration(int64(n) * int64(time.Second) / rate))
 	return n
 }
 
-func (p *pacer) arrears() time.Duration { return usualArrears << p.doublings }
+func (p *pacer) burstAllowance() time.Duration { return baseBurstAllowance << p.doublings }
 
 // review is called after each sleep. Once in each reviewInterval, it doubles or halves the burst
 // allowance according to the time that was lost.
 func (p *pacer) review(now time.Time) {
-	p.lost += max(now.Sub(p.due)-p.arrears(), 0)
+	p.lost += max(now.Sub(p.due)-p.burstAllowance(), 0)
 	elapsed := now.Sub(p.reviewed)
 	if elapsed < reviewInterval {
 		return

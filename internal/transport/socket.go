@@ -37,11 +37,11 @@ type socket struct {
 
 	// mu guards the writing state. TLS may also write from the reading goroutine, to answer a key
 	// update.
-	mu      sync.Mutex
-	corked  bool   // writes are gathered in pending
-	hurried bool   // writes must not block: what the kernel does not accept stays in pending
-	pending []byte // ciphertext that has not been written yet
-	pacer   pacer
+	mu          sync.Mutex
+	corked      bool   // writes are gathered in pending
+	nonBlocking bool   // writes must not block: what the kernel does not accept stays in pending
+	pending     []byte // ciphertext that has not been written yet
+	pacer       pacer
 
 	closing sync.Once
 	reason  error // why the socket was closed; set before closed is closed
@@ -53,7 +53,7 @@ func newSocket(raw net.Conn) *socket {
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn()
 	}
-	go s.watch()
+	go s.closeIfSilent()
 	return s
 }
 
@@ -61,7 +61,7 @@ func newSocket(raw net.Conn) *socket {
 // silentBeats intervals. Time between reads does not count, because slow delivery is not the
 // peer's fault. It counts ticks and not elapsed time, so that a process that was itself paused
 // reads what has arrived before it gives up on the peer.
-func (s *socket) watch() {
+func (s *socket) closeIfSilent() {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	var last uint64
@@ -82,7 +82,7 @@ func (s *socket) watch() {
 
 // addReadBuffer makes reads buffered. It is called after the handshake, so that an
 // unauthenticated connection does not cost the buffer's memory.
-func (s *socket) widen() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
+func (s *socket) addReadBuffer() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
 
 func (s *socket) Read(p []byte) (int, error) {
 	s.reads.Add(1)
@@ -117,18 +117,18 @@ func (s *socket) uncork() error {
 	return s.flush()
 }
 
-func (s *socket) canHurry() bool { return s.raw != nil }
+func (s *socket) canWriteNonBlocking() bool { return s.raw != nil }
 
 // setNonBlocking turns non-blocking writes on or off, and reports whether any bytes are pending.
-func (s *socket) hurry(on bool) bool {
+func (s *socket) setNonBlocking(on bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hurried = on
+	s.nonBlocking = on
 	return len(s.pending) > 0
 }
 
 func (s *socket) flush() error {
-	if s.hurried {
+	if s.nonBlocking {
 		// Ignore a failure. The bytes stay pending, so the writer goroutine will get the same
 		// error.
 		return s.raw.Write(func(fd uintptr) bool {

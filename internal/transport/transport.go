@@ -64,24 +64,24 @@ type Config struct {
 }
 
 // A trafficClass says which kind of frames a connection carries.
-type lane uint8
+type trafficClass uint8
 
 const (
-	protocolLane lane = iota
-	bulkLane
-	urgentLane
-	lanes
+	protocolClass trafficClass = iota
+	bulkClass
+	urgentClass
+	numClasses
 )
 
-func (l lane) String() string { return [...]string{"protocol", "bulk", "urgent"}[l] }
+func (c trafficClass) String() string { return [...]string{"protocol", "bulk", "urgent"}[c] }
 
 // A Transport is one replica's connections. It is safe for concurrent use.
 type Transport struct {
-	config         Config
-	server, client *tls.Config
-	peers          []*peer // by slot; nil for this replica
-	log            throttledLog
-	strangers      *preauth.Limiter // limits accepted connections until their handshake is complete
+	config          Config
+	server, client  *tls.Config
+	peers           []*peer // by slot; nil for this replica
+	log             throttledLog
+	unauthenticated *preauth.Limiter // limits accepted connections until their handshake is complete
 
 	ctx     context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -90,14 +90,14 @@ type Transport struct {
 
 type peer struct {
 	slot     vsr.Slot
-	dialled  [lanes]atomic.Pointer[connection] // nil while down
-	redial   [lanes]chan struct{}              // ends the backoff before the next dial
-	accepted crowd
+	dialled  [numClasses]atomic.Pointer[connection] // nil while down
+	redial   [numClasses]chan struct{}              // ends the backoff before the next dial
+	accepted socketSet
 	bulkRate atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
 
-	mu        sync.Mutex
-	connected int  // protocol connections, in either direction
-	mourned   bool // Down has been called for this outage
+	mu           sync.Mutex
+	connected    int  // protocol connections, in either direction
+	downReported bool // Down has been called for this outage
 }
 
 // New starts listening and dialling. It does not wait for any peer.
@@ -116,23 +116,23 @@ func New(config Config) (*Transport, error) {
 		config.sleep = pause
 	}
 	t := &Transport{
-		config:    config,
-		server:    tune(config.Credentials.ServerConfig()),
-		client:    tune(config.Credentials.ClientConfig()),
-		peers:     make([]*peer, len(config.Addresses)),
-		log:       throttledLog{logger: config.Logger},
-		strangers: preauth.New(preauth.Limits{Connections: maxStrangers, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
+		config:          config,
+		server:          tune(config.Credentials.ServerConfig()),
+		client:          tune(config.Credentials.ClientConfig()),
+		peers:           make([]*peer, len(config.Addresses)),
+		log:             throttledLog{logger: config.Logger},
+		unauthenticated: preauth.New(preauth.Limits{Connections: maxUnauthenticated, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	for slot := range vsr.Slot(len(t.peers)) {
 		if slot == config.Self {
 			continue
 		}
-		p := &peer{slot: slot, accepted: crowd{limit: maxAcceptedPerPeer}}
+		p := &peer{slot: slot, accepted: socketSet{limit: maxAcceptedPerPeer}}
 		t.peers[slot] = p
-		for lane := range lanes {
-			p.redial[lane] = make(chan struct{}, 1)
-			t.running.Go(func() { t.keepDialled(p, lane) })
+		for class := range numClasses {
+			p.redial[class] = make(chan struct{}, 1)
+			t.running.Go(func() { t.keepDialled(p, class) })
 		}
 	}
 	t.running.Go(t.listen)
@@ -148,12 +148,12 @@ func tune(config *tls.Config) *tls.Config {
 // Send queues one frame, which is the concatenation of parts. The parts are not copied, and must
 // never be modified afterwards. The frame is dropped if the peer is down, if its queue is full,
 // or if the slot is this replica's. An empty frame is not delivered.
-func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolLane, parts) }
+func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolClass, parts) }
 
 // Queue is like [Transport.Send], but the frame may wait until [Transport.Push] is called.
 func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) {
 	if p := t.peer(to); p != nil {
-		if c := p.dialled[protocolLane].Load(); c != nil {
+		if c := p.dialled[protocolClass].Load(); c != nil {
 			c.enqueue(parts)
 		}
 	}
@@ -166,28 +166,28 @@ func (t *Transport) Push() {
 		if p == nil {
 			continue
 		}
-		if c := p.dialled[protocolLane].Load(); c != nil {
+		if c := p.dialled[protocolClass].Load(); c != nil {
 			c.push()
 		}
 	}
 }
 
 // SendBulk is like [Transport.Send], but uses the bulk connection.
-func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkLane, parts) }
+func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkClass, parts) }
 
 // SendUrgent is like [Transport.Send], for small frames that must not wait behind others. It uses
 // the urgent connection, or the protocol connection while the urgent one is down.
 func (t *Transport) SendUrgent(to vsr.Slot, parts ...[]byte) {
-	if p := t.peer(to); p != nil && p.dialled[urgentLane].Load() != nil {
-		t.send(to, urgentLane, parts)
+	if p := t.peer(to); p != nil && p.dialled[urgentClass].Load() != nil {
+		t.send(to, urgentClass, parts)
 	} else {
 		t.Send(to, parts...)
 	}
 }
 
-func (t *Transport) send(to vsr.Slot, lane lane, parts [][]byte) {
+func (t *Transport) send(to vsr.Slot, class trafficClass, parts [][]byte) {
 	if p := t.peer(to); p != nil {
-		if c := p.dialled[lane].Load(); c != nil {
+		if c := p.dialled[class].Load(); c != nil {
 			c.send(parts...)
 		}
 	}
@@ -204,7 +204,7 @@ func (t *Transport) Pace(to vsr.Slot, bytesPerSecond int64) {
 // Connected reports whether the protocol and bulk connections to a peer are up.
 func (t *Transport) Connected(to vsr.Slot) bool {
 	p := t.peer(to)
-	return p != nil && p.dialled[protocolLane].Load() != nil && p.dialled[bulkLane].Load() != nil
+	return p != nil && p.dialled[protocolClass].Load() != nil && p.dialled[bulkClass].Load() != nil
 }
 
 // peer returns nil for this replica, and for a slot that the cluster lacks.
@@ -227,12 +227,12 @@ func (t *Transport) Close() error {
 
 // serve runs a connection after its handshake, until the connection ends.
 func (t *Transport) serve(p *peer, c *connection) error {
-	if c.lane == protocolLane {
+	if c.class == protocolClass {
 		t.countConnections(p, +1)
 		defer t.countConnections(p, -1)
 	}
 	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], c.socket.close)()
-	reply, announced := c.send, c.lane != protocolLane || t.config.Up == nil
+	reply, announced := c.send, c.class != protocolClass || t.config.Up == nil
 	announce := func() {
 		if !announced {
 			announced = true
@@ -241,7 +241,7 @@ func (t *Transport) serve(p *peer, c *connection) error {
 	}
 	// We use a connection that we dialled at once. For one that the peer dialled, only its first
 	// frame shows that the peer has begun to use it.
-	if p.dialled[c.lane].Load() == c {
+	if p.dialled[c.class].Load() == c {
 		announce()
 	}
 	return c.run(t.ctx, func(frame []byte) {
@@ -255,8 +255,8 @@ func (t *Transport) serve(p *peer, c *connection) error {
 func (t *Transport) countConnections(p *peer, change int) {
 	p.mu.Lock()
 	p.connected += change
-	newlyDown := p.connected == 0 && !p.mourned
-	p.mourned = p.connected == 0
+	newlyDown := p.connected == 0 && !p.downReported
+	p.downReported = p.connected == 0
 	p.mu.Unlock()
 	if newlyDown && t.config.Down != nil && t.ctx.Err() == nil {
 		t.config.Down(p.slot)

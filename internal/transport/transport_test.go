@@ -59,7 +59,7 @@ func TestReplyReachesATwin(t *testing.T) {
 	})
 }
 
-func TestLastWordsThenDownThenQuickReturn(t *testing.T) {
+func TestCloseFlushesThenDownIsReportedThenReconnectIsQuick(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		a, b := n.pair()
 		release := a.block()
@@ -74,7 +74,7 @@ func TestLastWordsThenDownThenQuickReturn(t *testing.T) {
 		pass(time.Minute)
 		expect(t, "hints later", a.takeDowns(), 0)
 
-		// The newcomer cannot dial, so it is found by knocking alone.
+		// The new process cannot dial, so only redialling can find it.
 		b = n.start(1, func(c *Config) { c.Addresses[0], c.Listener = "nowhere", n.listen("b") })
 		pass(maxBackOff)
 		a.Send(1, []byte("fresh"))
@@ -104,7 +104,7 @@ func TestBlackHoleIsNoticedAndRedialled(t *testing.T) {
 	}
 }
 
-func TestSlownessIsNotDeath(t *testing.T) {
+func TestASlowPeerIsNotDisconnected(t *testing.T) {
 	for name, slow := range map[string]func(n *network, a, b *node){
 		"idle":   func(*network, *node, *node) { pass(time.Hour) },
 		"link":   func(n *network, _, _ *node) { n.rate.Store(2000) }, // eight seconds a record
@@ -120,13 +120,13 @@ func TestSlownessIsNotDeath(t *testing.T) {
 				}
 				pass(5 * time.Minute)
 				expect(t, "frames", len(b.take()), 4)
-				expect(t, "connections ever made", n.dials.Load(), 2*int64(lanes))
+				expect(t, "connections ever made", n.dials.Load(), 2*int64(numClasses))
 			})
 		})
 	}
 }
 
-func TestFullQueueDropsWholeFramesAndSparesTheOtherLane(t *testing.T) {
+func TestFullQueueDropsWholeFramesAndSparesTheOtherClass(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		a, b := n.pair()
 		release, body := b.block(), make([]byte, 1<<20)

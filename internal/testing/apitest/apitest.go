@@ -195,7 +195,7 @@ type Replica struct {
 	held     []func() // requests that wait for the mode to change
 	requests int      // writes that have arrived
 	ops      int      // operations in those writes
-	ceiling  int64
+	maxRate  int64
 }
 
 // Set changes the mode, and runs the held requests again.
@@ -241,7 +241,7 @@ func (r *Replica) act(request func(error)) {
 }
 
 // TurnsAway implements api.Backend.
-func (r *Replica) TurnsAway(int) bool {
+func (r *Replica) RefuseIfOverloaded(int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.mood == Overloaded
@@ -305,7 +305,7 @@ func (r *Replica) Status() status.Replica {
 	defer r.mu.Unlock()
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
-	report.Rebuild.MaxRate = r.ceiling
+	report.Rebuild.MaxRate = r.maxRate
 	switch r.mood {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false
@@ -337,5 +337,5 @@ func (r *Replica) Found(context.Context, statemachine.Settings) (vsr.LogID, erro
 func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ceiling = bytesPerSecond
+	r.maxRate = bytesPerSecond
 }

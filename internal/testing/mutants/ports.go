@@ -15,12 +15,12 @@ func init() {
 			{"api/anonymous.go", `MaxConcurrentStreams = 1`, `MaxConcurrentStreams = 250`},
 		}},
 		{name: "streams-are-not-charged", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
-			{"api/door.go", `conn.meter = tab`, ``},
+			{"api/port.go", `conn.meter = memory`, ``},
 		}},
 		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"api/session.go", `request.Reset()`, `request.Payload = nil`},
 		}},
-		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=StrangersKey"}, patches: []patch{
+		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=UntrustedKey"}, patches: []patch{
 			{"pki/chain.go", `issuer.Verify(options); err == nil`, `issuer.Verify(options); err == nil || true`},
 		}},
 		{name: "known-addresses-share-places", tests: []string{"./internal/preauth"}, patches: []patch{

@@ -18,7 +18,7 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-func (d *door) credentials(name string) *tls.Config {
+func (d *harness) credentials(name string) *tls.Config {
 	config, err := client.LoadTLS(d.certs, name)
 	d.must(err)
 	return config
@@ -32,22 +32,22 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// A hoard makes the server hold about a mebibyte, and returns once it does or has
+// A memoryAttack makes the server hold about a mebibyte, and returns once it does or has
 // been cut off.
-type hoard func(d *door, config *tls.Config)
+type memoryAttack func(d *harness, config *tls.Config)
 
 // unfinished is a frame of a mebibyte, but for its last byte.
 var unfinished = append([]byte{0, 0, 0x10, 0, 0}, make([]byte, 1<<20-1)...)
 
 // h2 returns a client that accepts only a little of each answer.
-func (d *door) h2(config *tls.Config) *http.Client {
+func (d *harness) h2(config *tls.Config) *http.Client {
 	transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 512}}
 	d.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
 
-func unfinishedCall(procedure, kind string) hoard {
-	return func(d *door, config *tls.Config) {
+func unfinishedCall(procedure, kind string) memoryAttack {
+	return func(d *harness, config *tls.Config) {
 		body, sender := io.Pipe()
 		d.Cleanup(func() { sender.Close() })
 		request, err := http.NewRequestWithContext(d.Context(), http.MethodPost, "https://"+d.address+procedure, body)
@@ -64,7 +64,7 @@ func unfinishedCall(procedure, kind string) hoard {
 	}
 }
 
-func unreadTails(d *door, config *tls.Config) {
+func unreadTails(d *harness, config *tls.Config) {
 	tails := rpc.NewLedgerServiceClient(d.h2(config), "https://"+d.address, connect.WithGRPC())
 	for range 6 {
 		if stream, err := tails.Tail(d.Context(), connect.NewRequest(&pb.TailRequest{})); err == nil {
@@ -73,15 +73,15 @@ func unreadTails(d *door, config *tls.Config) {
 	}
 }
 
-func unreadAnswers(d *door, config *tls.Config) {
+func unreadAnswers(d *harness, config *tls.Config) {
 	stream := rpc.NewLedgerServiceClient(d.h2(config), "https://"+d.address, connect.WithGRPC()).Stream(d.Context())
 	page, _ := d.replica.Tail(d.Context(), 1, 0)
 	_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(page[0].Op.ID[:], streamcodec.MaxIDs/2)})
 	stream.ResponseHeader()
 }
 
-var hoards = map[string]hoard{
-	"unfinished frames":   func(d *door, config *tls.Config) { _, _ = d.bareWith(config).Write(unfinished) },
+var memoryAttacks = map[string]memoryAttack{
+	"unfinished frames":   func(d *harness, config *tls.Config) { _, _ = d.bareWith(config).Write(unfinished) },
 	"unfinished messages": unfinishedCall(service+"Stream", "application/grpc"),
 	"unfinished bodies":   unfinishedCall(service+"Submit", "application/json"),
 	"unread answers":      unreadAnswers,
@@ -89,23 +89,23 @@ var hoards = map[string]hoard{
 }
 
 // The heap is the whole process's, so this test runs beside no other, and allows for
-// what the hoarder's own connections take.
-func TestAHoarderIsBoundedAndCostsOthersNothing(t *testing.T) {
-	const limit, hoarded = 16 << 20, 128 << 20
-	for name, hoard := range hoards {
+// what the attacker's own connections take.
+func TestAClientThatHoldsMemoryIsBoundedAndCostsOthersNothing(t *testing.T) {
+	const limit, attemptedBytes = 16 << 20, 128 << 20
+	for name, memoryAttack := range memoryAttacks {
 		t.Run(name, func(t *testing.T) {
 			d := open(t, api.Options{MaxHeldBytes: limit})
 			d.replica.Log.Commit(transfers(50, ledger.MaxMemoBytes))
-			// One bystander has another certificate, and is slow to send a large request.
-			// The other has the hoarder's, and is prompt.
-			stranger, twin := d.bareWith(d.credentials("admin")), d.bareWith(d.credentials("write"))
+			// One innocent client has another certificate, and is slow to send a large request.
+			// The other has the attacker's, and is prompt.
+			slow, twin := d.bareWith(d.credentials("admin")), d.bareWith(d.credentials("write"))
 			large := streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(900, ledger.MaxMemoBytes)})
-			_, err := stranger.Write(large[:len(large)-1])
+			_, err := slow.Write(large[:len(large)-1])
 			d.must(err)
 
 			before := liveHeap()
-			for range hoarded >> 20 {
-				hoard(d, d.credentials("write"))
+			for range attemptedBytes >> 20 {
+				memoryAttack(d, d.credentials("write"))
 				if answer := d.ask(twin, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}); answer.GetFailure() != nil {
 					t.Fatal(answer)
 				}
@@ -116,10 +116,10 @@ func TestAHoarderIsBoundedAndCostsOthersNothing(t *testing.T) {
 				t.Errorf("that is far beyond the limit of %d MiB", limit>>20)
 			}
 
-			_, err = stranger.Write(large[len(large)-1:])
+			_, err = slow.Write(large[len(large)-1:])
 			d.must(err)
-			if answer, err := stranger.Receive(); err != nil || answer.GetFailure() != nil {
-				t.Errorf("the slow bystander got %v, %v", answer, err)
+			if answer, err := slow.Receive(); err != nil || answer.GetFailure() != nil {
+				t.Errorf("the slow innocent client got %v, %v", answer, err)
 			}
 		})
 	}
@@ -138,9 +138,9 @@ func TestIdleStreamsCountToo(t *testing.T) {
 	t.Error("the server holds 200 streams in 4 MiB")
 }
 
-// Were anything left on a tab, a sound client would be cut off sooner or later.
-func TestWhatIsDoneWithIsGivenBack(t *testing.T) {
-	for name, connect := range carriers {
+// If any bytes stayed charged, a well-behaved client would be evicted sooner or later.
+func TestFinishedRequestsReleaseTheirMemory(t *testing.T) {
+	for name, connect := range streamKinds {
 		t.Run(name, func(t *testing.T) {
 			d := open(t, api.Options{Plaintext: true, MaxHeldBytes: 16 << 20})
 			e, ops := connect(d), transfers(50, ledger.MaxMemoBytes)
@@ -161,9 +161,9 @@ func TestWhatIsDoneWithIsGivenBack(t *testing.T) {
 func TestOneCertificateCannotTakeTheLogFromTheOthers(t *testing.T) {
 	d := open(t, api.Options{})
 	d.replica.Log.Commit(transfers(4, ledger.MaxMemoBytes))
-	hoarder := rpc.NewLedgerServiceClient(d.h2(d.credentials("write")), "https://"+d.address, connect.WithGRPC())
+	attacker := rpc.NewLedgerServiceClient(d.h2(d.credentials("write")), "https://"+d.address, connect.WithGRPC())
 	for range 1024 {
-		stream, err := hoarder.Tail(t.Context(), connect.NewRequest(&pb.TailRequest{}))
+		stream, err := attacker.Tail(t.Context(), connect.NewRequest(&pb.TailRequest{}))
 		d.must(err)
 		stream.ResponseHeader()
 	}

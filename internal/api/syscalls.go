@@ -24,20 +24,20 @@ import (
 // each pass over all the waiting clients.
 const bulkBytes = 4 << 10
 
-func newKernelTurns() chan struct{} {
+func newSyscallTokens() chan struct{} {
 	return make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3)
 }
 
 // A limitedIO reads and writes one socket under the semaphore. A token is held only for one
 // non-blocking system call, so a slow client cannot keep it.
-type queuer struct{ in, out *way }
+type limitedIO struct{ in, out *limitedSyscall }
 
 // A limitedSyscall is one direction of a [limitedIO]. Only one goroutine may use it at a time. It
 // keeps the state of a call in its fields, so that a call allocates nothing.
-type way struct {
-	turns chan struct{}                           // the port's semaphore
-	await func(ready func(fd uintptr) bool) error // the Read or Write method of syscall.RawConn
-	try   func(fd uintptr) bool                   // the callback for await: makes the system call once
+type limitedSyscall struct {
+	tokens chan struct{}                           // the port's semaphore
+	await  func(ready func(fd uintptr) bool) error // the Read or Write method of syscall.RawConn
+	try    func(fd uintptr) bool                   // the callback for await: makes the system call once
 
 	bytes []byte // the buffer of the current call
 	tried bool   // the system call has been made, and the token returned
@@ -46,7 +46,7 @@ type way struct {
 }
 
 // newLimitedIO returns nil for a connection that is not a TCP socket.
-func newQueuer(conn net.Conn, turns chan struct{}) *queuer {
+func newLimitedIO(conn net.Conn, tokens chan struct{}) *limitedIO {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil
@@ -55,44 +55,44 @@ func newQueuer(conn net.Conn, turns chan struct{}) *queuer {
 	if err != nil {
 		return nil
 	}
-	return &queuer{newWay(turns, raw.Read, syscall.Read), newWay(turns, raw.Write, syscall.Write)}
+	return &limitedIO{newLimitedSyscall(tokens, raw.Read, syscall.Read), newLimitedSyscall(tokens, raw.Write, syscall.Write)}
 }
 
-func newWay(turns chan struct{}, await func(func(uintptr) bool) error, call func(int, []byte) (int, error)) *way {
-	w := &way{turns: turns, await: await}
-	w.try = func(fd uintptr) bool {
+func newLimitedSyscall(tokens chan struct{}, await func(func(uintptr) bool) error, call func(int, []byte) (int, error)) *limitedSyscall {
+	s := &limitedSyscall{tokens: tokens, await: await}
+	s.try = func(fd uintptr) bool {
 		// The socket has become ready after an EAGAIN. Return, so that move waits for the next
 		// token outside this callback: closing the socket blocks while the callback runs.
-		if w.tried {
+		if s.tried {
 			return true
 		}
-		w.moved, w.err = call(int(fd), w.bytes)
-		w.tried = true
-		<-w.turns
-		return !errors.Is(w.err, syscall.EAGAIN)
+		s.moved, s.err = call(int(fd), s.bytes)
+		s.tried = true
+		<-s.tokens
+		return !errors.Is(s.err, syscall.EAGAIN)
 	}
-	return w
+	return s
 }
 
 // move waits until the kernel has read or written some bytes of p, and returns how many.
-func (w *way) move(p []byte) (int, error) {
+func (s *limitedSyscall) move(p []byte) (int, error) {
 	for {
-		w.turns <- struct{}{}
-		w.bytes, w.tried = p, false
-		err := w.await(w.try)
-		w.bytes = nil
-		if !w.tried {
-			<-w.turns
+		s.tokens <- struct{}{}
+		s.bytes, s.tried = p, false
+		err := s.await(s.try)
+		s.bytes = nil
+		if !s.tried {
+			<-s.tokens
 		}
 		switch {
 		case err != nil:
 			return 0, err
-		case w.err == nil && w.moved == 0 && len(p) > 0:
+		case s.err == nil && s.moved == 0 && len(p) > 0:
 			return 0, io.EOF
-		case w.err == nil:
-			return w.moved, nil
-		case !errors.Is(w.err, syscall.EAGAIN) && !errors.Is(w.err, syscall.EINTR):
-			return 0, w.err
+		case s.err == nil:
+			return s.moved, nil
+		case !errors.Is(s.err, syscall.EAGAIN) && !errors.Is(s.err, syscall.EINTR):
+			return 0, s.err
 		}
 	}
 }
@@ -100,8 +100,8 @@ func (w *way) move(p []byte) (int, error) {
 // limitSyscalls puts the connection under the semaphore from now on. It is called when the
 // connection first uses LedgerService. So neither an operator nor a client that is connecting
 // after a failover has to wait in the queue.
-func (g *guest) queueUp() {
-	if g.queuer.Load() == nil {
-		g.queuer.CompareAndSwap(nil, newQueuer(g.raw, g.door.kernelTurns))
+func (c *clientConn) limitSyscalls() {
+	if c.limited.Load() == nil {
+		c.limited.CompareAndSwap(nil, newLimitedIO(c.raw, c.port.syscallTokens))
 	}
 }

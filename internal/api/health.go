@@ -16,16 +16,16 @@ const stuckLimit = 30 * time.Second
 // runPeriodicChecks tells clients when the replica's health changes, and disconnects clients that
 // have stopped reading. Polling from one goroutine keeps deadlines and timers off the path of a
 // request.
-func (s *Server) patrol() {
-	often, seldom := time.NewTicker(healthPeriod), time.NewTicker(time.Second)
-	defer often.Stop()
-	defer seldom.Stop()
+func (s *Server) runPeriodicChecks() {
+	healthTicker, stuckTicker := time.NewTicker(healthPeriod), time.NewTicker(time.Second)
+	defer healthTicker.Stop()
+	defer stuckTicker.Stop()
 	for {
 		select {
-		case <-often.C:
-			s.refresh()
-			s.budget.rounds.Add(1)
-		case <-seldom.C:
+		case <-healthTicker.C:
+			s.refreshHealth()
+			s.quota.ticks.Add(1)
+		case <-stuckTicker.C:
 			s.evictStuck()
 		case <-s.closed.Done():
 			return
@@ -35,7 +35,7 @@ func (s *Server) patrol() {
 
 // refreshHealth reads the replica's health, announces it to every session if it has changed, and
 // returns it.
-func (s *Server) refresh() *pb.Health {
+func (s *Server) refreshHealth() *pb.Health {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report, id := s.backend.Status(), s.backend.LogID()
@@ -45,7 +45,7 @@ func (s *Server) refresh() *pb.Health {
 	}
 	readiness := pb.Readiness_READINESS_UNAVAILABLE
 	switch {
-	case s.leaving.Err() != nil:
+	case s.draining.Err() != nil:
 	case report.Ready:
 		readiness = pb.Readiness_READINESS_READY
 	case report.Role.Votes():
@@ -65,7 +65,7 @@ func (s *Server) refresh() *pb.Health {
 // evictStuck disconnects slow consumers. It must be called once a second.
 func (s *Server) evictStuck() {
 	for _, session := range s.listSessions() {
-		if time.Duration(session.stuck())*time.Second >= stuckLimit {
+		if time.Duration(session.countStalledSecond())*time.Second >= stuckLimit {
 			session.abort()
 		}
 	}
@@ -78,14 +78,14 @@ func (s *Server) listSessions() []*session {
 }
 
 // register adds a session to the server's set. It returns false if the server has closed.
-func (s *Server) enlist(session *session) bool {
+func (s *Server) register(session *session) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sessions[session] = struct{}{}
 	return s.closed.Err() == nil
 }
 
-func (s *Server) delist(session *session) {
+func (s *Server) unregister(session *session) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.sessions, session)

@@ -38,7 +38,7 @@ const (
 // streams, such as malformed ones, are answered without any handler of ours. So the meter follows
 // the frames in both directions. It only counts: it changes no byte, and enforces no rule of
 // HTTP/2.
-type streamMeter struct {
+type http2Meter struct {
 	meter streamcodec.Meter
 
 	mu           sync.Mutex
@@ -50,21 +50,21 @@ type streamMeter struct {
 	chargedBytes int                 // what meter is charged now
 }
 
-func (m *streamMeter) received(p []byte) {
+func (m *http2Meter) received(p []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.in.scan(p, m.frameReceived)
 	m.charge()
 }
 
-func (m *streamMeter) sent(p []byte) {
+func (m *http2Meter) sent(p []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.out.scan(p, m.frameSent)
 	m.charge()
 }
 
-func (m *streamMeter) frameReceived(f frameStart) {
+func (m *http2Meter) frameReceived(f frameStart) {
 	m.queuedFrames++
 	switch {
 	case f.kind == headersFrame && f.stream > m.lastStream:
@@ -80,7 +80,7 @@ func (m *streamMeter) frameReceived(f frameStart) {
 	}
 }
 
-func (m *streamMeter) frameSent(f frameStart) {
+func (m *http2Meter) frameSent(f frameStart) {
 	m.queuedFrames = max(m.queuedFrames-1, 0)
 	switch {
 	case f.kind == dataFrame || f.kind == headersFrame:
@@ -95,7 +95,7 @@ func (m *streamMeter) frameSent(f frameStart) {
 	}
 }
 
-func (m *streamMeter) charge() {
+func (m *http2Meter) charge() {
 	cost := len(m.open)*streamCost + m.bodyBytes + m.queuedFrames*queuedFrameCost
 	change := max(cost-freeStreamBytes, 0) - m.chargedBytes
 	m.chargedBytes += change

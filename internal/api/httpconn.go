@@ -17,9 +17,9 @@ var errNoData = errors.New("the client sent more than a whole TLS record without
 
 // An httpConn is a connection as the HTTP servers see it: the decrypted bytes, if it uses TLS.
 // The servers get this type and never a *tls.Conn, so that we can meter what they read and write.
-type plainConn struct {
+type httpConn struct {
 	net.Conn // the TLS connection, or the socket itself for plain text
-	socket   *guest
+	socket   *clientConn
 	tls      *tls.ConnectionState // nil without TLS
 
 	// meter is charged for the memory that net/http holds. It is nil for a connection without
@@ -38,7 +38,7 @@ type protocolMeter interface {
 	sent(p []byte)
 }
 
-func (c *plainConn) Read(p []byte) (int, error) {
+func (c *httpConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	data := p[:n]
 	if n > 0 {
@@ -55,21 +55,21 @@ func (c *plainConn) Read(p []byte) (int, error) {
 
 // chooseProtocol detects the version of HTTP in the same way as net/http. It returns the data
 // without any bytes of HTTP/2's preface.
-func (c *plainConn) chooseProtocol(data []byte) []byte {
+func (c *httpConn) chooseProtocol(data []byte) []byte {
 	rest := clientPreface[c.prefaceBytes:]
 	start := data[:min(len(data), len(rest))]
 	if !strings.HasPrefix(rest, string(start)) {
-		c.protocol = &headerMeter{meter: c.meter}
+		c.protocol = &http1Meter{meter: c.meter}
 		return data
 	}
 	c.prefaceBytes += len(start)
 	if c.prefaceBytes == len(clientPreface) {
-		c.protocol = &streamMeter{meter: c.meter}
+		c.protocol = &http2Meter{meter: c.meter}
 	}
 	return data[len(start):]
 }
 
-func (c *plainConn) Write(p []byte) (int, error) {
+func (c *httpConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	if c.protocol != nil {
 		c.protocol.sent(p[:n])
@@ -78,11 +78,11 @@ func (c *plainConn) Write(p []byte) (int, error) {
 }
 
 // CloseWrite lets the HTTP server deliver an error to a client that is still sending.
-func (c *plainConn) CloseWrite() error {
+func (c *httpConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
 // leaveHTTP stops the metering, after the connection has been hijacked from net/http.
-func (c *plainConn) leaveHTTP() { c.meter, c.protocol = nil, nil }
+func (c *httpConn) leaveHTTP() { c.meter, c.protocol = nil, nil }
 
-func (c *plainConn) newLine() *line { return &line{socket: c.socket, tls: c.tls} }
+func (c *httpConn) newConnInfo() *connInfo { return &connInfo{socket: c.socket, tls: c.tls} }

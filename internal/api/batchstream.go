@@ -17,10 +17,10 @@ import (
 
 // A messageStream carries the messages of one session, over gRPC or over an upgraded connection.
 // Its three methods may be called concurrently with each other.
-type carrier interface {
+type messageStream interface {
 	// receive reads the next request. It returns false when the stream has ended. If a malformed
 	// frame ended it, failure explains that to the client.
-	receive(*pb.StreamRequest) (mistake *pb.Failure, ok bool)
+	receive(*pb.StreamRequest) (malformed *pb.Failure, ok bool)
 	// send writes a response. It may buffer the response unless last is set, which means that no
 	// other response is ready.
 	send(response *pb.StreamResponse, last bool) error
@@ -35,7 +35,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this release speaks "+streamcodec.UpgradeProtocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	if f := lineOf(r).socket.takeSeat(); f != nil {
+	if f := connInfoOf(r).socket.admit(); f != nil {
 		w.Header().Set("Connection", "close")
 		http.Error(w, f.GetMessage(), http.StatusServiceUnavailable)
 		return
@@ -46,25 +46,25 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	conn.(*plainConn).leaveHTTP()
-	bare := &bareCarrier{conn: conn, socket: lineOf(r).socket, reader: streamcodec.NewReader(conn, streamcodec.MaxRequestBytes)}
-	greeting := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamcodec.UpgradeProtocol + "\r\n\r\n"
+	conn.(*httpConn).leaveHTTP()
+	stream := &upgradedStream{conn: conn, socket: connInfoOf(r).socket, reader: streamcodec.NewReader(conn, streamcodec.MaxRequestBytes)}
+	response := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamcodec.UpgradeProtocol + "\r\n\r\n"
 	early := buffered.Reader.Buffered() > 0
 	if early {
-		greeting = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\nwait for the upgrade before sending frames\n"
+		response = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\nwait for the upgrade before sending frames\n"
 	}
-	if _, err := io.WriteString(conn, greeting); err != nil || early {
-		bare.abort()
+	if _, err := io.WriteString(conn, response); err != nil || early {
+		stream.abort()
 		return
 	}
-	bare.tab = s.openTab(r)
-	bare.reader.Meter = bare.tab
+	stream.memory = s.newReservation(r)
+	stream.reader.Meter = stream.memory
 	// Run the session on a new goroutine. When this one returns, it frees net/http's buffers and
 	// the large stack that it has grown.
 	go func() {
-		defer bare.abort()
-		defer bare.tab.close()
-		s.serve(bare, role, bare.tab)
+		defer stream.abort()
+		defer stream.memory.close()
+		s.serve(stream, role, stream.memory)
 	}()
 }
 
@@ -73,31 +73,31 @@ const envelopeBytes = 64
 
 // An upgradedStream is a [messageStream] that writes length-prefixed frames directly on a
 // connection, without HTTP.
-type bareCarrier struct {
+type upgradedStream struct {
 	conn   net.Conn
-	socket *guest // the layer beneath TLS; abort closes this one, because closing TLS may block
+	socket *clientConn // the layer beneath TLS; abort closes this one, because closing TLS may block
 	reader *streamcodec.Reader
-	tab    *tab
+	memory *reservation
 	unsent *streamcodec.Buffer // encoded responses that have not been written; nil if there are none
 }
 
-func (c *bareCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
+func (c *upgradedStream) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
 	if err == nil && request.GetVerb() != pb.Verb_VERB_PING {
-		c.socket.queueUp()
+		c.socket.limitSyscalls()
 	}
-	return mistakeIn(err), err == nil
+	return frameFailure(err), err == nil
 }
 
 // frameFailure returns the failure to send if err reports a malformed frame, and otherwise nil.
-func mistakeIn(err error) *pb.Failure {
-	if mistake, ok := errors.AsType[*streamcodec.FrameError](err); ok {
-		return failf(pb.Reason_REASON_INVALID, "%v", mistake)
+func frameFailure(err error) *pb.Failure {
+	if malformed, ok := errors.AsType[*streamcodec.FrameError](err); ok {
+		return failf(pb.Reason_REASON_INVALID, "%v", malformed)
 	}
 	return nil
 }
 
-func (c *bareCarrier) send(response *pb.StreamResponse, last bool) error {
+func (c *upgradedStream) send(response *pb.StreamResponse, last bool) error {
 	if c.unsent == nil {
 		c.unsent = streamcodec.NewBuffer(0)
 	}
@@ -106,34 +106,34 @@ func (c *bareCarrier) send(response *pb.StreamResponse, last bool) error {
 	if !last && len(c.unsent.Bytes) < 256<<10 {
 		return nil
 	}
-	c.tab.Take(cap(c.unsent.Bytes)) // if this evicts the connection, the write below fails
+	c.memory.Take(cap(c.unsent.Bytes)) // if this evicts the connection, the write below fails
 	_, err := c.conn.Write(c.unsent.Bytes)
-	c.tab.Give(cap(c.unsent.Bytes))
+	c.memory.Give(cap(c.unsent.Bytes))
 	c.unsent.Release()
 	c.unsent = nil
 	return err
 }
 
-func (c *bareCarrier) abort() { c.socket.Close() }
+func (c *upgradedStream) abort() { c.socket.Close() }
 
 // Stream runs a batch stream session over gRPC.
 func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
 	caller := callerOf(ctx)
-	carrier := &streamCarrier{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
-	carrier.reader.Meter = caller.tab
-	s.serve(carrier, caller.role, caller.tab)
-	return carrier.err
+	messages := &grpcStream{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
+	messages.reader.Meter = caller.memory
+	s.serve(messages, caller.role, caller.memory)
+	return messages.err
 }
 
 // A grpcStream is a [messageStream] over a bidirectional gRPC stream.
-type streamCarrier struct {
+type grpcStream struct {
 	*caller
 	stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]
 	reader *streamcodec.Reader
 	err    error // why receiving ended; nil if the client closed the stream normally
 }
 
-func (c *streamCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
+func (c *grpcStream) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Next(func(frame []byte) error {
 		c.message.Reset(frame)
 		defer c.message.Reset(nil)
@@ -142,14 +142,14 @@ func (c *streamCarrier) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	if !errors.Is(err, io.EOF) {
 		c.err = err
 	}
-	return mistakeIn(err), err == nil
+	return frameFailure(err), err == nil
 }
 
-func (c *streamCarrier) send(response *pb.StreamResponse, _ bool) error {
+func (c *grpcStream) send(response *pb.StreamResponse, _ bool) error {
 	return c.stream.Send(response)
 }
 
-func (c *streamCarrier) abort() {
+func (c *grpcStream) abort() {
 	past := time.Unix(1, 0)
 	c.control.SetReadDeadline(past)
 	c.control.SetWriteDeadline(past)

@@ -21,7 +21,7 @@ func TestStreamsAreChargedUntilTheirLastFrameIsWritten(t *testing.T) {
 	const pingFrame, body = 6, 16 << 10
 	for _, pieceBytes := range []int{1, 2, 7, 9, 13, 1 << 20} {
 		charged := new(countingMeter)
-		m := &streamMeter{meter: charged}
+		m := &http2Meter{meter: charged}
 		step := func(what string, direction func([]byte), cost int, frames ...[]byte) {
 			for piece := range slices.Chunk(slices.Concat(frames...), pieceBytes) {
 				direction(piece)
@@ -45,7 +45,7 @@ func TestStreamsAreChargedUntilTheirLastFrameIsWritten(t *testing.T) {
 }
 
 func TestTLSThatYieldsNoDataIsCutOff(t *testing.T) {
-	g, client := guestAndClient(t)
+	g, client := connAndClient(t)
 	go client.Write(make([]byte, 256<<10)) //nolint:errcheck // it is cut off
 	var err error
 	read := 0

@@ -22,7 +22,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// instant is a replica that costs next to nothing, so that only the door is measured.
+// instant is a replica that costs next to nothing, so that only the API server is measured.
 type instant struct{ *apitest.Replica }
 
 func (instant) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
@@ -33,10 +33,10 @@ func (instant) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	done(receipts, nil)
 }
 
-// A way opens one connection, and returns a function that commits a batch over it.
-type way func(d *door, config *tls.Config, batch int) func() error
+// A dialer opens one connection, and returns a function that commits a batch over it.
+type dialer func(d *harness, config *tls.Config, batch int) func() error
 
-func exchanging(e exchanger, batch int) func() error {
+func submitter(e batchStream, batch int) func() error {
 	request := &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(batch, 32)}
 	return func() error {
 		if err := e.Send(request); err != nil {
@@ -47,11 +47,11 @@ func exchanging(e exchanger, batch int) func() error {
 	}
 }
 
-var ways = []struct {
+var protocols = []struct {
 	name string
-	open way
+	open dialer
 }{
-	{"grpc-messages", func(d *door, config *tls.Config, batch int) func() error {
+	{"grpc-messages", func(d *harness, config *tls.Config, batch int) func() error {
 		stock, request := d.grpc(config), new(pb.SubmitRequest)
 		for range batch {
 			transfer := &pb.TransferRequest{Id: uuid, Debit: uuid, Credit: uuid, Amount: 1, Note: &pb.TransferRequest_MemoBytes{MemoBytes: make([]byte, 32)}}
@@ -62,11 +62,13 @@ var ways = []struct {
 			return err
 		}
 	}},
-	{"grpc-exchange", func(d *door, config *tls.Config, batch int) func() error { return exchanging(d.stream(config), batch) }},
-	{"bare-exchange", func(d *door, config *tls.Config, batch int) func() error {
-		return exchanging(d.bareWith(config), batch)
+	{"grpc-exchange", func(d *harness, config *tls.Config, batch int) func() error {
+		return submitter(d.stream(config), batch)
 	}},
-	{"go-client", func(d *door, config *tls.Config, batch int) func() error {
+	{"bare-exchange", func(d *harness, config *tls.Config, batch int) func() error {
+		return submitter(d.bareWith(config), batch)
+	}},
+	{"go-client", func(d *harness, config *tls.Config, batch int) func() error {
 		c, ops := d.client(config), make([]client.Op, batch)
 		for i := range ops {
 			ops[i] = client.Transfer{ID: client.NewID(), Debit: client.NewID(), Credit: client.NewID(), Amount: 1, Memo: make([]byte, 32)}.Op()
@@ -78,19 +80,19 @@ var ways = []struct {
 	}},
 }
 
-// BenchmarkWaysIn reports the processor time for one transfer, and the memory for
+// BenchmarkProtocols reports the processor time for one transfer, and the memory for
 // one connection, of both ends together, over TLS.
-func BenchmarkWaysIn(b *testing.B) {
+func BenchmarkProtocols(b *testing.B) {
 	for _, shape := range []struct{ connections, batch int }{{2000, 1}, {40, 500}} {
-		for _, way := range ways {
-			b.Run(fmt.Sprintf("%dx%d/%s", shape.connections, shape.batch, way.name), func(b *testing.B) {
-				measure(b, way.open, shape.connections, shape.batch)
+		for _, protocol := range protocols {
+			b.Run(fmt.Sprintf("%dx%d/%s", shape.connections, shape.batch, protocol.name), func(b *testing.B) {
+				measure(b, protocol.open, shape.connections, shape.batch)
 			})
 		}
 	}
 }
 
-func measure(b *testing.B, connect way, connections, batch int) {
+func measure(b *testing.B, connect dialer, connections, batch int) {
 	d := open(b, api.Options{Backend: instant{&apitest.Replica{Log: apitest.NewLog(1)}}})
 	config, err := client.LoadTLS(d.certs, "write")
 	d.must(err)

@@ -24,7 +24,7 @@ const (
 // It counts the lines that have come since the server last wrote. The lines of the latest read
 // stay counted after a write, since they may begin the next request. Lines of a request's body
 // count too, which overcharges a body with very many lines while that request is under way.
-type headerMeter struct {
+type http1Meter struct {
 	meter streamcodec.Meter
 
 	mu            sync.Mutex
@@ -32,7 +32,7 @@ type headerMeter struct {
 	lastReadLines int // lines in the latest read
 }
 
-func (m *headerMeter) received(p []byte) {
+func (m *http1Meter) received(p []byte) {
 	const bufferBytes = 4 << 10 // net/http keeps no more than this of a read
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -42,13 +42,13 @@ func (m *headerMeter) received(p []byte) {
 	}
 }
 
-func (m *headerMeter) sent([]byte) {
+func (m *http1Meter) sent([]byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.setLines(m.lastReadLines)
 }
 
-func (m *headerMeter) setLines(lines int) {
+func (m *http1Meter) setLines(lines int) {
 	lines = min(lines, maxHeaderLines)
 	adjust(m.meter, headerLineCost*(max(lines, freeHeaderLines)-max(m.lines, freeHeaderLines)))
 	m.lines = lines

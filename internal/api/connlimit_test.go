@@ -21,13 +21,13 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-func alive(e exchanger) bool {
+func alive(e batchStream) bool {
 	_ = e.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING}) // Receive fails too
 	_, err := e.Receive()
 	return err == nil
 }
 
-func countAlive(connections []exchanger) (count int) {
+func countAlive(connections []batchStream) (count int) {
 	for _, e := range connections {
 		if alive(e) {
 			count++
@@ -53,38 +53,38 @@ func TestConnectionsAreBounded(t *testing.T) {
 	d.must(d.client(nil).Connect(t.Context()))
 }
 
-func TestOneCertificateMayHaveEverySeatUntilAnotherWantsSome(t *testing.T) {
-	const seats = 10
-	d := open(t, api.Options{MaxConnections: seats})
-	take := func(name string) (held []exchanger) {
-		for e := d.stream(d.credentials(name)); alive(e) && len(held) <= seats; e = d.stream(d.credentials(name)) {
+func TestOneCertificateMayUseEveryConnectionUntilAnotherNeedsSome(t *testing.T) {
+	const limit = 10
+	d := open(t, api.Options{MaxConnections: limit})
+	take := func(name string) (held []batchStream) {
+		for e := d.stream(d.credentials(name)); alive(e) && len(held) <= limit; e = d.stream(d.credentials(name)) {
 			held = append(held, e)
 		}
 		return held
 	}
 	first := take("write")
-	if len(first) != seats {
-		t.Fatalf("one certificate got %d seats of %d", len(first), seats)
+	if len(first) != limit {
+		t.Fatalf("one certificate got %d connections of %d", len(first), limit)
 	}
 	second, again := take("read"), take("write")
-	if len(second) != seats/2 || len(again) != 0 || countAlive(first[:seats/2]) != seats/2 || countAlive(first) != seats/2 {
-		t.Errorf("the second got %d seats; the first kept %d, and won back %d", len(second), countAlive(first), len(again))
+	if len(second) != limit/2 || len(again) != 0 || countAlive(first[:limit/2]) != limit/2 || countAlive(first) != limit/2 {
+		t.Errorf("the second got %d connections; the first kept %d, and won back %d", len(second), countAlive(first), len(again))
 	}
 }
 
 func TestAnOperatorIsAnsweredWhoeverHasFilledTheReplica(t *testing.T) {
-	const seats, idlers = 4, 400
-	for name, idle := range map[string]func(*door) (net.Conn, error){
-		"silent strangers": func(d *door) (net.Conn, error) { return net.Dial("tcp", d.address) },
-		"the operator's own certificate": func(d *door) (net.Conn, error) {
+	const limit, idlers = 4, 400
+	for name, idle := range map[string]func(*harness) (net.Conn, error){
+		"silent strangers": func(d *harness) (net.Conn, error) { return net.Dial("tcp", d.address) },
+		"the operator's own certificate": func(d *harness) (net.Conn, error) {
 			return tls.Dial("tcp", d.address, d.credentials("read"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := open(t, api.Options{MaxConnections: seats})
-			var seated []exchanger
-			for range seats {
-				seated = append(seated, d.bareWith(d.credentials("read")))
+			d := open(t, api.Options{MaxConnections: limit})
+			var admitted []batchStream
+			for range limit {
+				admitted = append(admitted, d.bareWith(d.credentials("read")))
 			}
 			var closed atomic.Int64
 			for range idlers {
@@ -95,8 +95,8 @@ func TestAnOperatorIsAnsweredWhoeverHasFilledTheReplica(t *testing.T) {
 			}
 			d.must(d.client(d.credentials("read")).Status(t.Context())[0].Err)
 			d.eventually("the excess was closed", func() bool { return closed.Load() >= idlers-256 })
-			if kept := countAlive(seated); kept != seats {
-				t.Errorf("idlers took %d seats", seats-kept)
+			if kept := countAlive(admitted); kept != limit {
+				t.Errorf("idlers took %d connections", limit-kept)
 			}
 			d.must(d.client(d.credentials("write")).Connect(t.Context()))
 		})
@@ -110,7 +110,7 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 	pair, err := d.credentials("write").GetClientCertificate(nil)
 	d.must(err)
 	leaked.Certificates = []tls.Certificate{*pair}
-	theirs, bystander := []exchanger{d.bareWith(leaked), d.stream(leaked)}, d.bareWith(d.credentials("read"))
+	theirs, innocent := []batchStream{d.bareWith(leaked), d.stream(leaked)}, d.bareWith(d.credentials("read"))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	tail, err := d.grpc(leaked).Tail(ctx, connect.NewRequest(&pb.TailRequest{}))
@@ -119,18 +119,18 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 		t.Fatal("the certificate was never good")
 	}
 
-	// A renewal hides the leaked certificate from whoever revokes it.
+	// A renewal overwrites the leaked certificate, so whoever revokes it no longer has it.
 	d.must(pki.IssueClient(d.certs, "write", pki.RoleWrite))
 	latest, err := pki.ReadCertificate(d.certs, "write")
 	d.must(err)
 	d.own.Enforce(pki.Revocations{"write": pki.CutoffAfter(latest)})
 	d.replica.Log.Commit(transfers(1, 0))
-	if countAlive(theirs) > 0 || tail.Receive() || !alive(bystander) {
+	if countAlive(theirs) > 0 || tail.Receive() || !alive(innocent) {
 		t.Error("the wrong connections are open")
 	}
-	for way, attempt := range attempts[pki.RoleWrite] {
+	for dialer, attempt := range attempts[pki.RoleWrite] {
 		if attempt(d, leaked) == nil {
-			t.Errorf("it still gets in by %s", way)
+			t.Errorf("it still gets in by %s", dialer)
 		}
 	}
 	if err := d.client(d.credentials("write")).Connect(t.Context()); !errors.Is(err, client.ErrDenied) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	longJob       = 200 * time.Millisecond // a job that takes longer is logged
-	complainEvery = 5 * time.Second        // the least time between two warnings about one lane
+	slowJob         = 200 * time.Millisecond // a job that takes longer is logged
+	warningInterval = 5 * time.Second        // the least time between two warnings about one lane
 )
 
 // tasks describes, for the log, each lane that writes wait for.
@@ -19,20 +19,20 @@ var tasks = map[work.Lane]string{
 
 // A slowJobLog warns about the slow jobs of one lane. A pause that is too short to cause an
 // election would otherwise leave no record of which replica caused it, or why.
-type watch struct {
-	logger     *slog.Logger
-	task       string // empty for a lane that writes don't wait for, which is not timed
-	complained time.Time
+type slowJobLog struct {
+	logger   *slog.Logger
+	task     string // empty for a lane that writes don't wait for, which is not timed
+	warnedAt time.Time
 }
 
-func (w *watch) run(job work.Job) (then func()) {
+func (w *slowJobLog) run(job work.Job) (then func()) {
 	if w.task == "" {
 		return job()
 	}
 	began := time.Now()
 	then = job()
-	if took := time.Since(began); took > longJob && began.Sub(w.complained) > complainEvery {
-		w.complained = began
+	if took := time.Since(began); took > slowJob && began.Sub(w.warnedAt) > warningInterval {
+		w.warnedAt = began
 		w.logger.Warn("a slow step may have held writes up: look at this machine's disk and memory", "step", w.task, "took", took.Round(time.Millisecond))
 	}
 	return then

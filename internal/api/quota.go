@@ -1,0 +1,214 @@
+package api
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A quota shares a fixed amount of memory among tenants, and enforces the limit by evicting from
+// the largest. It covers requests that are arriving or in progress, and responses that the client
+// has not yet read. It also limits the number of concurrent log readers; see [resource].
+//
+// No request waits for memory, and none is refused because the quota is full. Either policy would
+// let the first tenant to fill the quota lock out all others. Instead the quota frees memory by
+// closing connections of the tenant that holds the most. Many clients may share one certificate,
+// so within that tenant it first closes the connections with the greatest product of bytes and
+// age. That favours well-behaved clients, whose requests finish in milliseconds.
+type quota struct {
+	limit  int64 // bytes
+	logger *slog.Logger
+	held   *atomic.Int64              // bytes, over all tenants
+	ticks  atomic.Int64               // a coarse clock that is cheap to read: one tick for each healthPeriod
+	inUse  [numResources]atomic.Int64 // units in use, over all tenants
+
+	mu          sync.Mutex
+	tenants     map[string]*tenant // by name; a tenant exists while it has a reservation
+	nextWarning int64              // the first tick at which another warning may be logged
+}
+
+// A tenant is the usage of one certificate identity, or of one address without a certificate.
+type tenant struct {
+	name         string
+	held         atomic.Int64               // bytes
+	inUse        [numResources]atomic.Int64 // units in use
+	reservations map[*reservation]struct{}  // guarded by the quota's lock
+}
+
+// A reservation is the memory that is charged to one connection, session or call. It implements
+// [streamcodec.Meter].
+type reservation struct {
+	quota  *quota
+	tenant *tenant
+	socket io.Closer // closed to evict the reservation
+
+	mu     sync.Mutex
+	held   int64 // bytes
+	since  int64 // the tick at which it was last empty, or last released some bytes
+	closed bool  // it was evicted or closed, and accepts no more charges
+}
+
+const (
+	// maxAge caps a reservation's age, in ticks. Without the cap, an old idle stream could be
+	// evicted before a recent connection that holds far more.
+	maxAge = 100
+	// warningGap is the least number of ticks between two warnings.
+	warningGap = 1000
+)
+
+// open returns an empty reservation for the named tenant. Closing socket must free all the memory
+// that is charged to the reservation.
+func (q *quota) open(name string, socket io.Closer) *reservation {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := q.tenants[name]
+	if t == nil {
+		t = &tenant{name: name, reservations: map[*reservation]struct{}{}}
+		q.tenants[name] = t
+	}
+	r := &reservation{quota: q, tenant: t, socket: socket}
+	t.reservations[r] = struct{}{}
+	return r
+}
+
+func (r *reservation) close() {
+	r.cancel()
+	r.quota.mu.Lock()
+	defer r.quota.mu.Unlock()
+	delete(r.tenant.reservations, r)
+	if len(r.tenant.reservations) == 0 {
+		delete(r.quota.tenants, r.tenant.name)
+	}
+}
+
+// Take charges bytes to the reservation, and evicts if the quota is then over its limit. It
+// returns false if this reservation has been evicted, by this call or earlier.
+func (r *reservation) Take(bytes int) bool {
+	if r.add(int64(bytes)) && r.quota.held.Load() <= r.quota.limit {
+		return true
+	}
+	r.quota.evict()
+	return r.add(0)
+}
+
+// Give releases bytes that Take charged.
+func (r *reservation) Give(bytes int) { r.add(-int64(bytes)) }
+
+func (r *reservation) add(bytes int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closed {
+		r.addLocked(bytes)
+	}
+	return !r.closed
+}
+
+func (r *reservation) addLocked(bytes int64) {
+	if r.held == 0 || bytes < 0 {
+		r.since = r.quota.ticks.Load()
+	}
+	r.held += bytes
+	r.tenant.held.Add(bytes)
+	r.quota.held.Add(bytes)
+}
+
+// cancel releases all of the reservation's bytes, and makes later calls of Take fail.
+func (r *reservation) cancel() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.addLocked(-r.held)
+	r.closed = true
+}
+
+// weight is the reservation's bytes times its age. A tenant's heaviest reservation is evicted
+// first.
+func (r *reservation) weight() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.held * (1 + min(r.quota.ticks.Load()-r.since, maxAge))
+}
+
+// tenantOverHalf reports whether the reservation's tenant holds more than half of the quota.
+func (r *reservation) tenantOverHalf() bool { return r.tenant.held.Load() > r.quota.limit/2 }
+
+// evict closes connections if the quota is over its limit. It goes on until a sixteenth of the
+// quota is free, so that the costly sorting is seldom needed.
+func (q *quota) evict() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.held.Load() <= q.limit {
+		return
+	}
+	queues := map[*tenant][]*reservation{}
+	for q.held.Load() > q.limit-q.limit/16 {
+		t := q.largest()
+		if queues[t] == nil {
+			queues[t] = t.heaviestFirst()
+		}
+		if len(queues[t]) == 0 {
+			return
+		}
+		if now := q.ticks.Load(); now >= q.nextWarning {
+			q.nextWarning = now + warningGap
+			q.logger.Warn("clients hold too much memory: closing connections of the client that holds the most", "client", t.name, "bytes", t.held.Load())
+		}
+		victim := queues[t][0]
+		queues[t] = queues[t][1:]
+		victim.cancel()
+		victim.socket.Close()
+	}
+}
+
+func (q *quota) largest() (largest *tenant) {
+	for _, t := range q.tenants {
+		if largest == nil || t.held.Load() > largest.held.Load() {
+			largest = t
+		}
+	}
+	return largest
+}
+
+func (t *tenant) heaviestFirst() (sorted []*reservation) {
+	weights := map[*reservation]int64{} // copied, because weights keep changing and a sort needs stable keys
+	for r := range t.reservations {
+		if weight := r.weight(); weight > 0 {
+			sorted = append(sorted, r)
+			weights[r] = weight
+		}
+	}
+	slices.SortFunc(sorted, func(x, y *reservation) int { return cmp.Compare(weights[y], weights[x]) })
+	return sorted
+}
+
+// A resource is an activity that only a limited number of callers may be doing at once.
+type resource int
+
+const (
+	pageRead    resource = iota // reading a page of the log, or waiting for one
+	logReadCall                 // a ReadLog or Tail call that is in progress
+	numResources
+)
+
+const (
+	// maxLogReaders bounds the users of each resource. The same number again is kept for tenants
+	// that use at most smallTenantReaders, so that one tenant cannot keep the others from reading
+	// the log.
+	maxLogReaders      = 1024
+	smallTenantReaders = 16
+)
+
+// acquire takes one unit of a resource, and reports whether that is within the limits. The caller
+// must call release whatever the result.
+func (r *reservation) acquire(kind resource) bool {
+	all, own := r.quota.inUse[kind].Add(1), r.tenant.inUse[kind].Add(1)
+	smallTenant := own <= smallTenantReaders
+	return all <= maxLogReaders || smallTenant && all <= 2*maxLogReaders
+}
+
+func (r *reservation) release(kind resource) {
+	r.quota.inUse[kind].Add(-1)
+	r.tenant.inUse[kind].Add(-1)
+}
