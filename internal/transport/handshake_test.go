@@ -59,16 +59,16 @@ func (n *network) intrude(name string, data []byte) (version uint8, reason strin
 }
 
 func TestHello(t *testing.T) {
-	good := hello{oldest: 4, newest: 4, size: 2}
+	good := hello{oldest: 5, newest: 5, size: 2}
 	for name, test := range map[string]struct {
 		holder string
 		hello  []byte
 		reason string
 	}{
 		"a replica":        {"replica-1", good.encode(), ""},
-		"the next release": {"replica-1", hello{oldest: 3, newest: 4, size: 2}.encode(), ""},
-		"a far release":    {"replica-1", hello{oldest: 5, newest: 6, size: 2}.encode(), "slot 1 speaks protocol versions 5 to 6"},
-		"an unknown class": {"replica-1", hello{oldest: 4, newest: 4, size: 2, class: numClasses}.encode(), "speaks protocol versions"},
+		"the next release": {"replica-1", hello{oldest: 4, newest: 5, size: 2}.encode(), ""},
+		"a far release":    {"replica-1", hello{oldest: 6, newest: 7, size: 2}.encode(), "slot 1 speaks protocol versions 6 to 7"},
+		"an unknown class": {"replica-1", hello{oldest: 5, newest: 5, size: 2, class: numClasses}.encode(), "speaks protocol versions"},
 		"a slot too many":  {"replica-2", good.encode(), "give them the same file"},
 		"HTTP":             {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
 		"a reader":         {"read", good.encode(), "is not a replica"},
@@ -80,7 +80,7 @@ func TestHello(t *testing.T) {
 				a := n.start(0)
 				version, reason := n.intrude(test.holder, append(test.hello, 4, 0, 0, 0, 'v', 'o', 't', 'e'))
 				heard := a.heard()
-				if test.reason == "" && (version != 4 || heard != "1:vote") ||
+				if test.reason == "" && (version != 5 || heard != "1:vote") ||
 					test.reason != "" && (version != 0 || heard != "" || !strings.Contains(reason, test.reason) || a.complaints(test.reason) != 1) {
 					t.Fatalf("answered %d, %q; heard %q; logged:\n%s", version, reason, heard, &a.logged)
 				}
@@ -122,7 +122,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 		b.Send(0, []byte("hello"))
 		expect(t, "the peer", a.heard(), "1:hello")
 
-		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 4, newest: 4, size: 2}.encode(), MaxFrameBytes+1))
+		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 5, newest: 5, size: 2}.encode(), MaxFrameBytes+1))
 		pass(handshakeTimeout)
 		expect(t, "unauthenticated connections left", waiting(), 0)
 		expect(t, "lines about noise", a.complaints("does not speak TLS"), 1)
@@ -131,7 +131,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 }
 
 func FuzzHandshake(f *testing.F) {
-	f.Add(hello{oldest: 4, newest: 4, size: 3}.encode(), uint8(1), true)
+	f.Add(hello{oldest: 5, newest: 5, size: 3}.encode(), uint8(1), true)
 	f.Add([]byte{0, 2, 'n', 'o'}, uint8(0), false)
 	f.Fuzz(func(t *testing.T, data []byte, slot uint8, replica bool) {
 		_, _, _ = readAnswer(bytes.NewReader(data))
