@@ -116,7 +116,6 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: the API does not talk to peers }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/config, desc: the server turns the configuration into options }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the API }
         wiring:
           files:

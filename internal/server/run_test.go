@@ -11,14 +11,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// A crowdedFS can make no file while full is set.
-type crowdedFS struct {
+// A fullFS can make no file while full is set.
+type fullFS struct {
 	vfs.FS
 	full     *atomic.Bool
 	refusals chan struct{}
 }
 
-func (fs crowdedFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+func (fs fullFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	if !fs.full.Load() {
 		return fs.FS.Create(name, mode)
 	}
@@ -32,12 +32,12 @@ func (fs crowdedFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 func TestAReplicaOnAFullDiskWaitsForSpaceInsteadOfExiting(t *testing.T) {
 	c := found(t)
 	c.stops[2]()
-	disk := crowdedFS{full: new(atomic.Bool), refusals: make(chan struct{})}
+	disk := fullFS{full: new(atomic.Bool), refusals: make(chan struct{})}
 	disk.full.Store(true)
 	ctx, stop := context.WithCancel(t.Context())
 	options := Options{
 		Config: c.config, Slot: 2, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		WrapFS: func(inner vfs.FS) vfs.FS { return crowdedFS{inner, disk.full, disk.refusals} },
+		WrapFS: func(inner vfs.FS) vfs.FS { return fullFS{inner, disk.full, disk.refusals} },
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, options) }()
