@@ -60,6 +60,23 @@ linters:
           files: ["**/internal/ledger/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire, github.com/ledgerlog/ledgerlog/internal/work]
+        rate: # pure controllers: samples and a time in, a limit out
+          files: ["**/internal/rebuild/rate/*.go"]
+          list-mode: strict
+          allow: [$gostd]
+        rebuild: # copies blobs and entries, whatever they mean
+          files: ["**/internal/rebuild/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/rebuild/rate
+            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/storage
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/work
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: a rebuild reaches the replica and the state machine only through its own interfaces }
         checker: # judges the server, so it shares none of its logic
           files: ["**/internal/history/*.go"]
           list-mode: lax

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -92,7 +92,8 @@ func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
 		from := n.commit
 		w.runFor(60 * time.Second)
 		n.down, n.behind, w.saturation = false, true, 100*time.Millisecond
-		n.agent.config.MinRate = Config{}.withDefaults().MinRate
+		minRate := Config{}.withDefaults().MinRate
+		n.agent.receiver.scheduler.Limits.MinRate, n.agent.donor.config.MinRate = minRate, minRate
 		n.rejoin(2 * time.Minute)
 		n.receivedAtMost(sizeOf(w.entries[from:n.commit]) * 11 / 10)
 	}
@@ -118,7 +119,7 @@ func TestACopyEndsThoughCheckpointsComeFasterThanRoundTrips(t *testing.T) {
 	w.nodes[4].rejoin(10 * time.Second)
 }
 
-func TestALinkSlowerThanTheLogIsReportedAndOutlasted(t *testing.T) {
+func TestALinkSlowerThanTheLogIsReportedAndTheCopyEndsOnceItRecovers(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	w.linkRate = 30_000
 	n := w.nodes[2]
@@ -142,10 +143,10 @@ func TestProgressSurvivesPowerCuts(t *testing.T) {
 
 func TestBadDonorsAreWorkedAround(t *testing.T) {
 	for name, spoil := range map[string]func(*node){
-		"dead":     func(n *node) { n.down = true },
-		"lying":    func(n *node) { n.lying = true },
-		"crawling": func(n *node) { n.sendRate = 2000 },
-		"hung":     func(n *node) { n.sendRate = 1 },
+		"dead":  func(n *node) { n.down = true },
+		"lying": func(n *node) { n.lying = true },
+		"slow":  func(n *node) { n.sendRate = 2000 },
+		"hung":  func(n *node) { n.sendRate = 1 },
 	} {
 		for _, spoiled := range [][]int{{2}, {1, 2, 4}} { // the near follower, or all but the primary
 			t.Run(fmt.Sprint(name, spoiled), func(t *testing.T) {
@@ -169,7 +170,7 @@ func TestACopyNeedsNoPrimaryAndNoTraffic(t *testing.T) {
 	w.nodes[1].rejoin(6 * time.Second)
 }
 
-func TestTheCeilingBindsAtEitherEndAndCanBeLifted(t *testing.T) {
+func TestTheMaximumRateBindsAtEitherEndAndCanBeLifted(t *testing.T) {
 	for _, capped := range [][]int{{3}, {0, 1, 2, 4}} {
 		w := newWorld(t, 1, usual, 50)
 		w.linkRate = 125e6
@@ -189,11 +190,11 @@ func TestTheCeilingBindsAtEitherEndAndCanBeLifted(t *testing.T) {
 	}
 }
 
-func TestReplicasWithDifferentRotMendEachOther(t *testing.T) {
+func TestReplicasWithDifferentCorruptChunksRepairEachOther(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	ref := w.plans[w.nodes[0].checkpoint.Manifest].Segments[0]
 	for slot, n := range w.nodes {
-		n.rot(ref, slot)
+		n.corrupt(ref, slot)
 	}
 	for _, n := range w.nodes {
 		w.runUntil("repair", 3*time.Second, func() bool { return n.blobs.Has(ref) })
@@ -203,13 +204,13 @@ func TestReplicasWithDifferentRotMendEachOther(t *testing.T) {
 	}
 }
 
-func TestDamageThatNobodyCanMendIsLeftBehind(t *testing.T) {
+func TestCorruptionThatNoPeerCanRepairIsEscapedByCopyingACheckpoint(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	n := w.nodes[2]
 	state := w.plans[n.checkpoint.Manifest].State
 	n.blocked, n.down = true, true
 	w.runFor(3 * time.Second)
-	n.rot(state[len(state)-1], 0)
+	n.corrupt(state[len(state)-1], 0)
 	n.down = false
 	w.runUntil("install", 5*time.Second, func() bool { return !n.blocked })
 }
@@ -234,7 +235,7 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 	donor := w.nodes[1]
 	local := donor.local()
 	local.Stored -= 3
-	request := logRequest{First: local.Stored, Last: local.Commit, Bytes: maxSpanBytes}
+	request := logRequest{First: local.Stored, Last: local.Commit, Bytes: maxRangeBytes}
 	w.must(donor.agent.Receive(w.now, local, 2, request.encode(kindLogRequest)))
 	w.runFor(tick)
 	if want := len(w.entries[local.Stored-1].Encoded()); donor.servedTo[2] != want {
@@ -244,11 +245,11 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 
 // FuzzReceive gives any message to a donor and to a replica in mid-copy.
 func FuzzReceive(f *testing.F) {
-	f.Add(probe{Sent: 1, Rate: 2}.encode())
-	f.Add(offer{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, First: 1, Last: 1 << 61, Live: 1 << 61}.encode())
+	f.Add(poll{Sent: 1, Rate: 2}.encode())
+	f.Add(inventory{First: 1, Last: 1 << 61, Report: rate.Report{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, LogRate: 1 << 61}}.encode())
 	f.Add(pieceRequest{Piece: tablePiece}.encode(kindPieceRequest))
 	f.Add(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}.header())
-	f.Add(append(pieceReply{pieceRequest: pieceRequest{Blob: blob.Sum([]byte("x"), 1)}, Held: true, Packed: true}.header(), 0xff, 0xff, 0xff, 0xff, 0x07))
+	f.Add(append(pieceReply{pieceRequest: pieceRequest{Blob: blob.Sum([]byte("x"), 1)}, Held: true, Compressed: true}.header(), 0xff, 0xff, 0xff, 0xff, 0x07))
 	f.Add(logRequest{First: 1, Last: 1 << 61}.encode(kindLogRequest))
 	f.Add(append(logRequest{First: 1, Last: 1}.encode(kindLogReply), vsr.Entry{Point: vsr.Point{Index: 1}, Kind: vsr.KindNoop}.Seal().Encoded()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -262,8 +263,8 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-// With no writes there is no log to be outrun by, however slow the followers are.
-func TestThePrimaryHelpsCrawlingFollowersInAnIdleCluster(t *testing.T) {
+// With no writes the log doesn't grow, so a copy never falls behind it, however slow the followers are.
+func TestThePrimaryHelpsVerySlowFollowersInAnIdleCluster(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	w.entryBytes = 0
 	w.runFor(time.Second)
@@ -273,19 +274,18 @@ func TestThePrimaryHelpsCrawlingFollowersInAnIdleCluster(t *testing.T) {
 }
 
 // At a low rate, requests are seconds apart.
-func TestAProbeChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
+func TestAPollChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	donor := w.nodes[1]
-	request := logRequest{ticket: ticket{Rate: leastRate}, First: donor.commit, Last: donor.commit}
+	request := logRequest{requestHeader: requestHeader{Rate: rate.MinFlowRate}, First: donor.commit, Last: donor.commit}
 	w.must(donor.agent.Receive(w.now, donor.local(), 2, request.encode(kindLogRequest)))
 	w.runFor(2 * time.Second)
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, probe{Rate: 1e6}.encode()))
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, poll{Rate: 1e6}.encode()))
 	if donor.pace[2] != 1e6 {
 		t.Errorf("the pace is %d", donor.pace[2])
 	}
 }
 
-// What the floor then does is in TestACopyAtItsFloorGainsWhatThePrimaryGivesUp.
 func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
 	for _, c := range []struct {
 		since   int64 // percent of the interval
@@ -293,28 +293,29 @@ func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
 		want    int
 	}{{50, false, 1}, {50, true, 0}, {5, false, 0}, {98, false, 0}} {
 		w := newWorld(t, 1, usual, 50)
-		primary := w.nodes[0].agent
+		primary := w.nodes[0].agent.donor
 		primary.local.Leading = true
-		primary.state = statemachine.State{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, Settings: statemachine.Settings{CheckpointBytes: 100 << 20}}
-		primary.heed(welcome)
+		primary.local.Store = StoreState{Checkpointing: c.writing, SinceCheckpoint: c.since << 20, CheckpointBytes: 100 << 20}
+		primary.onCheckpointRequest(checkpointWanted)
 		if w.probes["asked for a checkpoint"] != c.want {
 			t.Errorf("%+v: it asked for %d", c, w.probes["asked for a checkpoint"])
 		}
 	}
 }
 
-func TestACopyHearsThatThePrimaryRests(t *testing.T) {
+// The effect on the copy's rate is tested in package rate, by TestACopyAtItsMinimumRateGainsWhatThePrimaryGivesUp.
+func TestAReceiverLearnsThatThePrimaryThrottlesWrites(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
-	w.nodes[0].resting = true
+	w.nodes[0].catchUpThrottled = true
 	n := w.nodes[3]
 	n.wipe()
-	w.runUntil("it has heard", time.Second, func() bool { return n.agent.peers.find(0).offer.Resting })
+	w.runUntil("it has heard", time.Second, func() bool { return n.agent.receiver.peers.find(0).inventory.CatchUpThrottled })
 }
 
 func TestChunksThatCompressTakeLessOfTheLink(t *testing.T) {
 	for _, lying := range []bool{false, true} {
 		s := usual
-		s.blank = 40
+		s.zeroBytes = 40
 		w := newWorld(t, 1, s, 50)
 		n := w.nodes[3]
 		w.nodes[2].lying = lying
@@ -325,16 +326,16 @@ func TestChunksThatCompressTakeLessOfTheLink(t *testing.T) {
 }
 
 func TestChunksThatDoNotCompressAreSeldomTried(t *testing.T) {
-	var k packer
+	var c compressor
 	random, text := make([]byte, 4096), bytes.Repeat([]byte("invoice "), 512)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
-	if _, packed := k.pack(text, 2*maxPackedRate); packed {
-		t.Error("a chunk was packed for a fast link")
+	if _, compressed := c.compress(text, 2*maxCompressedRate); compressed {
+		t.Error("a chunk was compressed for a fast link")
 	}
-	k.pack(random, 1e6)
-	for i := range untried + 2 {
-		if _, packed := k.pack(text, 1e6); packed != (i >= untried) {
-			t.Errorf("chunk %d after a random one: packed is %v", i, packed)
+	c.compress(random, 1e6)
+	for i := range skippedChunks + 2 {
+		if _, compressed := c.compress(text, 1e6); compressed != (i >= skippedChunks) {
+			t.Errorf("chunk %d after a random one: compressed is %v", i, compressed)
 		}
 	}
 }
@@ -350,15 +351,15 @@ func TestACopyDoesNotRunFarAheadOfItsIndexing(t *testing.T) {
 	n.rejoin(20 * time.Second)
 }
 
-func TestACopyThatIsGivenUpNoLongerSlowsThePull(t *testing.T) {
+func TestAnAbandonedCopyNoLongerSlowsThePull(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	n := w.nodes[3]
 	n.unindexed = maxUnindexed + 1
 	n.wipe()
-	w.runUntil("it is ahead of its indexing", time.Second, n.agent.copy.aheadOfIndexing)
-	n.agent.endCopy()
-	w.runUntil("its last job has ended", time.Second, func() bool { return !n.agent.copy.indexing })
-	if n.agent.copy.aheadOfIndexing() {
-		t.Error("whatever it fetches next would be held to the floor")
+	w.runUntil("it is ahead of its indexing", time.Second, n.agent.receiver.copy.indexer.backlogged)
+	n.agent.receiver.endCopy()
+	w.runUntil("its last job has ended", time.Second, func() bool { return !n.agent.receiver.copy.indexer.running })
+	if n.agent.receiver.copy.indexer.backlogged() {
+		t.Error("whatever it fetches next would be held to the minimum rate")
 	}
 }

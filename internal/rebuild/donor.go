@@ -7,230 +7,316 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
-	// leaseTimeouts is for how many timeouts a lease outlives its last renewal:
-	// long enough for its holder to restart.
+	// leaseTimeouts is how long a lease lasts after its last renewal, in timeouts. That is long
+	// enough for the lease's holder to restart.
 	leaseTimeouts = 40
-	// maxQueuedReads bounds one peer's requests that wait for the disk.
-	maxQueuedReads = 2 * maxRequests
-	// liveTime is the span over which the log's growth is measured.
-	liveTime = 500 * time.Millisecond
+	// cooldownTimeouts is the least time between checkpoints that receivers ask for, in timeouts.
+	cooldownTimeouts = 20
+	// maxQueuedReads bounds the requests of one receiver that wait for the disk.
+	maxQueuedReads = 2 * rate.MaxRequests
+	// logRatePeriod is the time over which the log's growth is measured.
+	logRatePeriod = 500 * time.Millisecond
 )
 
-// A donor is the serving side. It holds back one checkpoint's state and two
-// seconds of log at most, and never a segment, so no copy can make its disk grow.
-type donor struct {
-	borrowers [vsr.MaxSlots]borrower
-	leased    storage.Checkpoint
-	served    int64
+// A Donor is the server side of a rebuild. It answers polls, and reads pieces of blobs and
+// ranges of the log for any peer that asks. Each request stands alone, so there is no session.
+//
+// No copy can make a donor's disk grow without bound. A donor keeps back at most one leased
+// checkpoint's state and a little log (see keepLogAfter), and never a segment.
+type Donor struct {
+	config Config
+	host   Host
+	store  DonorStore
+	blobs  *blob.Store
+	log    Log
 
-	packer    packer
-	reserve   reserve
-	strain    strain
-	hardUntil time.Duration // somebody is copying hard
+	// These are as of the latest tick or message.
+	now   time.Duration
+	local Local
 
-	live      int64 // bytes a second
-	liveAt    time.Duration
-	liveBytes int64
+	receivers   [vsr.MaxSlots]receiverState // by slot
+	leased      storage.Checkpoint          // pinned for one or more receivers, or noCheckpoint
+	servedBytes int64                       // data sent since the process started
 
-	deafUntil time.Duration // to urges
+	compressor   compressor
+	diskLimit    rate.DiskLimit
+	latencyGuard rate.LatencyGuard
+	logRate      logRateMeter
 
-	probedUntil time.Duration
-	recent      [2]vsr.Index // the newest checkpoint at the start of this period, and of the last
-	recentAt    time.Duration
+	atSpeedUntil  time.Duration // until then some peer counts as copying at speed
+	polledUntil   time.Duration // until then some peer counts as fetching
+	cooldownUntil time.Duration // until then requests for a checkpoint are ignored
+
+	recentCheckpoints [2]vsr.Index  // the newest checkpoint at the start of this period, and of the last period
+	recentAt          time.Duration // when this period began
 }
 
-// A borrower is a peer, seen as a receiver.
-type borrower struct {
-	activeUntil time.Duration
-	leaseUntil  time.Duration
-	pace        int64
-	reads       int
+// receiverState is what a Donor knows about one peer as a receiver.
+type receiverState struct {
+	activeUntil time.Duration // until then the peer has a share of the donor's maximum rate
+	leaseUntil  time.Duration // until then the peer holds the lease
+	pace        int64         // bytes a second, as last given to Host.Pace
+	queuedReads int           // the peer's requests that wait for the disk
 }
 
-func (a *Agent) tickDonor() {
-	d := &a.donor
-	d.strain.observe(a.local.CommitLatency, a.CopyingAtSpeed())
-	// The least limit lets this donor alone gain on the log, whatever made reads slow.
-	reading := slices.ContainsFunc(d.borrowers[:], func(b borrower) bool { return b.reads > 0 })
-	d.reserve.observe(a.now, reading && !a.config.Unthrottled, d.served, 2*float64(d.live+a.config.MinRate))
-	if elapsed := a.now - d.liveAt; elapsed >= liveTime {
-		d.live = int64(float64(max(a.local.LiveBytes-d.liveBytes, 0)) / elapsed.Seconds())
-		d.liveAt, d.liveBytes = a.now, a.local.LiveBytes
+// A logRateMeter measures how fast the replica's log grows.
+type logRateMeter struct {
+	bytesPerSecond int64         // in the last period
+	periodAt       time.Duration // when this period began
+	bytesBefore    int64         // the total appended at periodAt
+}
+
+func (m *logRateMeter) observe(now time.Duration, appendedBytes int64) {
+	elapsed := now - m.periodAt
+	if elapsed < logRatePeriod {
+		return
 	}
-	if a.now-d.recentAt >= freshTimeouts*a.config.Timeout {
-		d.recent, d.recentAt = [2]vsr.Index{a.state.Checkpoint.Base.Index, d.recent[0]}, a.now
-	}
-	a.releaseLease()
+	m.bytesPerSecond = int64(float64(max(appendedBytes-m.bytesBefore, 0)) / elapsed.Seconds())
+	m.periodAt = now
+	m.bytesBefore = appendedBytes
 }
 
-// heed calls for a checkpoint if a peer has good reason to want one. Every
-// replica then has to write it, so that is not done often. Nor is it done close to one that
-// comes anyway, before or after: execution stops for as long as two are unwritten.
-func (a *Agent) heed(u urge) {
-	d, since, interval := &a.donor, a.state.SinceCheckpoint, a.state.Settings.CheckpointBytes
-	worthwhile := !a.state.Checkpointing && since > interval/8 && since < interval-interval/16
-	if a.local.Leading && a.now >= d.deafUntil && (u == needed || u == welcome && worthwhile) {
-		a.host.Probe("rebuild: called for a checkpoint")
-		d.deafUntil = a.now + 20*a.config.Timeout
-		a.host.Checkpoint()
-	}
+func newDonor(config Config, host Host, store DonorStore, log Log) *Donor {
+	return &Donor{config: config, host: host, store: store, blobs: store.Blobs(), log: log}
 }
 
-func (a *Agent) onProbe(from vsr.Slot, m probe) {
-	d := &a.donor
-	d.probedUntil = a.now + freshTimeouts*a.config.Timeout
-	if m.Hard {
-		d.hardUntil = a.now + 3*a.config.PollInterval
+func (d *Donor) update(now time.Duration, local Local) {
+	d.now = now
+	d.local = local
+}
+
+// tick samples the donor's condition, and expires the lease. copyingAtSpeed says whether any
+// replica is copying at speed, this one included.
+func (d *Donor) tick(copyingAtSpeed bool) {
+	d.latencyGuard.Observe(d.local.CommitLatency, copyingAtSpeed)
+
+	// Whatever made reads slow, the disk limit leaves enough for a receiver to gain on the log
+	// from this donor alone.
+	minLimit := 2 * float64(d.logRate.bytesPerSecond+d.config.MinRate)
+	reading := slices.ContainsFunc(d.receivers[:], func(r receiverState) bool { return r.queuedReads > 0 })
+	d.diskLimit.Observe(d.now, reading && !d.config.Unthrottled, d.servedBytes, minLimit)
+
+	d.logRate.observe(d.now, d.local.LiveBytes)
+	if d.now-d.recentAt >= rate.FreshTimeouts*d.config.Timeout {
+		d.recentCheckpoints = [2]vsr.Index{d.local.Store.Checkpoint.Base.Index, d.recentCheckpoints[0]}
+		d.recentAt = d.now
+	}
+	d.expireLease()
+}
+
+// commitsSlow reports whether copying has slowed this replica's commits.
+func (d *Donor) commitsSlow() bool { return d.latencyGuard.Tripped() }
+
+// peerAtSpeed reports whether a peer has recently said that it is copying at speed.
+func (d *Donor) peerAtSpeed() bool { return d.now < d.atSpeedUntil }
+
+// onPoll acts on a receiver's poll, and answers with an inventory. copying says whether this
+// replica is itself copying a checkpoint.
+func (d *Donor) onPoll(from vsr.Slot, m poll, copying bool) {
+	d.polledUntil = d.now + rate.FreshTimeouts*d.config.Timeout
+	if m.AtSpeed {
+		d.atSpeedUntil = d.now + 3*d.config.PollInterval
 	}
 	if m.Rate > 0 {
-		a.setPace(from, m.Rate)
+		d.setPace(from, m.Rate)
 	}
-	a.lease(from, m.Lease)
-	a.heed(m.Urge)
-	first, last := a.servable()
-	a.host.Send(from, offer{
-		Sent: m.Sent, First: first, Last: last, Checkpoint: a.state.Checkpoint, Leased: d.leased,
-		Live: d.live, Ceiling: a.ceilingFor(from),
-		Leading: a.local.Leading, Copying: a.copy.active() || a.local.Diverged, Strained: d.strain.strained(), Resting: a.local.CatchUpThrottled,
-		Bystander: a.local.OutsideQuorum,
+	d.renewLease(from, m.Lease)
+	d.onCheckpointRequest(m.NewCheckpoint)
+
+	first, last := d.servableEntries()
+	d.host.Send(from, inventory{
+		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased,
+		Report: rate.Report{
+			Sent:             m.Sent,
+			LogRate:          d.logRate.bytesPerSecond,
+			MaxRate:          d.maxRateFor(from),
+			Leading:          d.local.Leading,
+			Copying:          copying || d.local.Diverged,
+			CommitsSlow:      d.commitsSlow(),
+			CatchUpThrottled: d.local.CatchUpThrottled,
+			OutsideQuorum:    d.local.OutsideQuorum,
+		},
 	}.encode())
 }
 
-// servable returns the range of entries that may be read for a peer.
-func (a *Agent) servable() (first, last vsr.Index) {
-	return a.log.First(), min(a.local.Stored, a.log.Last())
+// onCheckpointRequest asks the cluster for a checkpoint, if this replica is the primary and a
+// receiver has good reason to want one. Every replica has to write that checkpoint, so there is
+// a cooldown. A checkpoint that is only wanted is also refused shortly before or after a regular
+// one, because execution stops for as long as two checkpoints are unwritten.
+func (d *Donor) onCheckpointRequest(request checkpointRequest) {
+	if !d.local.Leading || d.now < d.cooldownUntil {
+		return
+	}
+	store := &d.local.Store
+	since, interval := store.SinceCheckpoint, store.CheckpointBytes
+	farFromRegular := !store.Checkpointing && since > interval/8 && since < interval-interval/16
+	if request == checkpointNeeded || request == checkpointWanted && farFromRegular {
+		d.host.Probe("rebuild: called for a checkpoint")
+		d.cooldownUntil = d.now + cooldownTimeouts*d.config.Timeout
+		d.host.Checkpoint()
+	}
 }
 
-// lease keeps c for a peer, or a later checkpoint if c has already gone. If an
-// earlier one is kept for another peer, this one copies without a lease, or from
-// other donors, until its turn.
-func (a *Agent) lease(from vsr.Slot, c storage.Checkpoint) {
-	d, b := &a.donor, &a.donor.borrowers[from]
-	if c == noCheckpoint || c.Base.Index > d.leased.Base.Index {
-		b.leaseUntil = 0
-		a.releaseLease()
-		if c == noCheckpoint || d.leased != noCheckpoint {
+// servableEntries returns the range of entries that may be read for a peer.
+func (d *Donor) servableEntries() (first, last vsr.Index) {
+	return d.log.First(), min(d.local.Stored, d.log.Last())
+}
+
+// renewLease handles the checkpoint that a receiver's poll asks the donor to keep.
+//
+// If that checkpoint has already gone, the donor leases its newest instead. If the same or a
+// later checkpoint is already leased, the receiver shares that lease. If an earlier checkpoint is
+// leased to another receiver, this receiver gets no lease until the other has finished. It can
+// copy without a lease meanwhile, or from other donors.
+func (d *Donor) renewLease(from vsr.Slot, wanted storage.Checkpoint) {
+	receiver := &d.receivers[from]
+	if wanted == noCheckpoint || wanted.Base.Index > d.leased.Base.Index {
+		receiver.leaseUntil = 0
+		d.expireLease()
+		if wanted == noCheckpoint || d.leased != noCheckpoint {
 			return
 		}
-		switch newest := a.state.Checkpoint; {
-		case a.store.Pin(c):
-			d.leased = c
-		case newest.Base.Index > c.Base.Index && a.store.Pin(newest):
-			d.leased = newest
-		default:
+		d.leased = d.pinOrLater(wanted)
+		if d.leased == noCheckpoint {
 			return
 		}
 	}
-	b.leaseUntil = a.now + leaseTimeouts*a.config.Timeout
+	receiver.leaseUntil = d.now + leaseTimeouts*d.config.Timeout
 }
 
-// KeepLogAfter returns the last entry that may be trimmed. While a peer is
-// fetching, that is the checkpoint of a second or two ago, which makes a
+// pinOrLater pins the wanted checkpoint, or failing that a later one. It returns the checkpoint
+// that it pinned, or noCheckpoint.
+func (d *Donor) pinOrLater(wanted storage.Checkpoint) storage.Checkpoint {
+	if d.store.Pin(wanted) {
+		return wanted
+	}
+	newest := d.local.Store.Checkpoint
+	if newest.Base.Index > wanted.Base.Index && d.store.Pin(newest) {
+		return newest
+	}
+	return noCheckpoint
+}
+
+// expireLease unpins the leased checkpoint once no receiver holds the lease.
+func (d *Donor) expireLease() {
+	if d.leased == noCheckpoint {
+		return
+	}
+	for _, receiver := range d.receivers {
+		if d.now < receiver.leaseUntil {
+			return
+		}
+	}
+	d.store.Unpin(d.leased)
+	d.leased = noCheckpoint
+}
+
+// keepLogAfter returns the last entry that may be trimmed. While a peer is fetching, the donor
+// keeps the log after the checkpoint that was its newest a second or two ago. That makes a
 // difference only if checkpoints follow each other within a few round trips.
-func (a *Agent) KeepLogAfter() vsr.Index {
-	if d := &a.donor; a.now < d.probedUntil {
-		return d.recent[1]
+func (d *Donor) keepLogAfter() vsr.Index {
+	if d.now < d.polledUntil {
+		return d.recentCheckpoints[1]
 	}
 	return math.MaxUint64
 }
 
-// releaseLease lets the leased checkpoint go once nobody holds it.
-func (a *Agent) releaseLease() {
-	d := &a.donor
-	if d.leased == noCheckpoint {
-		return
-	}
-	for _, b := range d.borrowers {
-		if a.now < b.leaseUntil {
-			return
-		}
-	}
-	a.store.Unpin(d.leased)
-	d.leased = noCheckpoint
-}
-
-// ceilingFor returns a peer's equal share of the ceiling, or zero for no limit.
-func (a *Agent) ceilingFor(to vsr.Slot) int64 {
+// maxRateFor returns one receiver's equal share of the most that this donor serves in a
+// second, or zero for no limit.
+func (d *Donor) maxRateFor(to vsr.Slot) int64 {
 	sharers := int64(1)
-	for slot, b := range a.donor.borrowers {
-		if vsr.Slot(slot) != to && a.now < b.activeUntil {
+	for slot, receiver := range d.receivers {
+		if vsr.Slot(slot) != to && d.now < receiver.activeUntil {
 			sharers++
 		}
 	}
-	return (lowest(a.config.MaxRate, int64(a.donor.reserve.limit)) + sharers - 1) / sharers
+	return (stricter(d.config.MaxRate, int64(d.diskLimit.Limit())) + sharers - 1) / sharers
 }
 
-// lowest returns the stricter of two limits, where zero is none.
-func lowest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+// stricter returns the lower of two limits, where zero means no limit.
+func stricter(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-func (a *Agent) setPace(to vsr.Slot, asked int64) {
-	pace := lowest(asked, a.ceilingFor(to))
-	if b := &a.donor.borrowers[to]; pace != b.pace {
-		b.pace = pace
-		a.host.Pace(to, pace)
+// setPace paces the data for a receiver at the rate that it asked for, within the donor's own limit.
+func (d *Donor) setPace(to vsr.Slot, asked int64) {
+	pace := stricter(asked, d.maxRateFor(to))
+	if receiver := &d.receivers[to]; pace != receiver.pace {
+		receiver.pace = pace
+		d.host.Pace(to, pace)
 	}
 }
 
-// serve answers a request with what read returns, on the Serve lane.
-func (a *Agent) serve(to vsr.Slot, t ticket, read func() (header, data []byte, err error)) {
-	b := &a.donor.borrowers[to]
-	if b.reads >= maxQueuedReads {
+// serve runs read on the Serve lane, and sends the result as the reply to a request. Data that
+// is missing, corrupt or trimmed makes the reply a refusal: a header with no data. If the
+// receiver has too many reads queued, the request is dropped and will time out.
+func (d *Donor) serve(to vsr.Slot, request requestHeader, read func() (header, data []byte, err error)) {
+	receiver := &d.receivers[to]
+	if receiver.queuedReads >= maxQueuedReads {
 		return
 	}
-	b.reads++
-	b.activeUntil = a.now + restTime
-	a.setPace(to, t.Rate)
-	a.host.Go(work.Serve, func() func() {
+	receiver.queuedReads++
+	receiver.activeUntil = d.now + rate.IdleTime
+	d.setPace(to, request.Rate)
+	d.host.Go(work.Serve, func() func() {
 		header, data, err := read()
 		return func() {
-			b.reads--
+			receiver.queuedReads--
 			switch {
-			case err != nil && !isDamage(err) && !errors.Is(err, wal.ErrTrimmed) && !errors.Is(err, wal.ErrDamaged):
-				a.host.Fail(err)
+			case err != nil && !isUnavailable(err):
+				d.host.Fail(err)
 			case len(data) == 0:
-				a.host.Send(to, header) // a refusal need not wait behind data
+				d.host.Send(to, header) // a refusal need not wait behind data
 			default:
-				a.donor.served += int64(len(data))
-				a.host.SendBulk(to, header, data)
+				d.servedBytes += int64(len(data))
+				d.host.SendBulk(to, header, data)
 			}
 		}
 	})
 }
 
-func (a *Agent) onPieceRequest(from vsr.Slot, m pieceRequest) {
-	a.serve(from, m.ticket, func() (header, data []byte, err error) {
-		packed := false
+// isUnavailable reports whether a read failed only because this donor has no good copy of the data.
+func isUnavailable(err error) bool {
+	return isDamage(err) || errors.Is(err, wal.ErrTrimmed) || errors.Is(err, wal.ErrDamaged)
+}
+
+func (d *Donor) onPieceRequest(from vsr.Slot, m pieceRequest) {
+	d.serve(from, m.requestHeader, func() (header, data []byte, err error) {
+		compressed := false
 		if m.Piece == tablePiece {
-			data, err = a.blobs.ReadTable(m.Blob)
-		} else if data, err = a.blobs.ReadChunk(m.Blob, m.Piece); err == nil {
-			data, packed = a.donor.packer.pack(data, m.Rate)
+			data, err = d.blobs.ReadTable(m.Blob)
+		} else {
+			data, err = d.blobs.ReadChunk(m.Blob, m.Piece)
+			if err == nil {
+				data, compressed = d.compressor.compress(data, m.Rate)
+			}
 		}
-		return pieceReply{pieceRequest: m, Held: err == nil, Packed: packed}.header(), data, err
+		return pieceReply{pieceRequest: m, Held: err == nil, Compressed: compressed}.header(), data, err
 	})
 }
 
-func (a *Agent) onLogRequest(from vsr.Slot, m logRequest) {
-	_, last := a.servable()
+func (d *Donor) onLogRequest(from vsr.Slot, m logRequest) {
+	_, last := d.servableEntries()
 	last = min(last, m.Last)
-	a.serve(from, m.ticket, func() (header, data []byte, err error) {
-		data, err = a.readEntries(m.First, last, int(m.Bytes))
+	d.serve(from, m.requestHeader, func() (header, data []byte, err error) {
+		data, err = d.readEntries(m.First, last, int(m.Bytes))
 		return m.encode(kindLogReply), data, err
 	})
 }
 
-// readEntries runs on the Serve lane. It returns a prefix of the range, joined.
-func (a *Agent) readEntries(first, last vsr.Index, maxBytes int) (joined []byte, err error) {
+// readEntries returns the encodings of a prefix of the range, joined. It runs on the Serve lane.
+func (d *Donor) readEntries(first, last vsr.Index, maxBytes int) (joined []byte, err error) {
 	if first > last {
 		return nil, nil
 	}
-	entries, err := a.log.Read(first, maxBytes)
+	entries, err := d.log.Read(first, maxBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -5,89 +5,84 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// There are three questions, each with its answer. Only the data travels on the
-// bulk connection, so a probe meets the link's queue but not the donor's.
+// A receiver sends three kinds of request, and each has its own kind of reply. Only replies
+// with data travel on the bulk connection. So a poll waits in the link's queue, which it is
+// meant to measure, but not in the donor's queue of data.
 const (
-	kindProbe byte = iota + 1
-	kindOffer
+	kindPoll byte = iota + 1
+	kindInventory
 	kindPieceRequest
 	kindPieceReply
 	kindLogRequest
 	kindLogReply
 )
 
-// A probe asks a peer what it holds, and times the path.
-type probe struct {
-	Sent  time.Duration
-	Rate  int64 // at which the asker wants the data that it awaits; 0 changes nothing
-	Hard  bool  // the asker is copying at well above its floor
-	Urge  urge
-	Lease storage.Checkpoint // to keep for the asker, if not zero
+// A poll asks a peer for its inventory, and measures the round-trip time.
+type poll struct {
+	Sent          time.Duration      // by the receiver's clock
+	Rate          int64              // bytes a second for the data already requested; zero changes nothing
+	AtSpeed       bool               // the receiver is copying at well above its minimum rate
+	NewCheckpoint checkpointRequest  // only a primary acts on this
+	Lease         storage.Checkpoint // the checkpoint to keep for the receiver, or noCheckpoint
 }
 
-// An urge says how much the asker would like the primary to call for a checkpoint.
-type urge uint8
+// A checkpointRequest says how much a receiver wants the cluster to make a new checkpoint.
+type checkpointRequest uint8
 
 const (
-	noUrge  urge = iota
-	welcome      // it would have less log to execute
-	needed       // it is stuck, and none of those that exist would help
+	noCheckpointRequest checkpointRequest = iota
+	checkpointWanted                      // the receiver would have less log to execute
+	checkpointNeeded                      // the receiver is blocked, and no existing checkpoint helps
 )
 
-// An offer answers a probe.
-type offer struct {
-	Sent        time.Duration // the probe's
-	First, Last vsr.Index     // the committed entries that it can serve
-	Checkpoint  storage.Checkpoint
-	Leased      storage.Checkpoint // the one that it is keeping, for whomever
-	Live        int64              // how fast its log grows, in bytes a second
-	Ceiling     int64              // the most that it will send the asker; 0 is no limit
-	Leading     bool
-	Copying     bool // it is itself being rebuilt
-	Strained    bool // its commits have slowed since the copying began
-	Resting     bool // it is the primary, and takes fewer writes so that a replica can catch up
-	Bystander   bool // it is so far from the primary that commits go without it
+// An inventory answers a poll. It lists what the donor can serve, and reports the donor's condition.
+type inventory struct {
+	First, Last vsr.Index          // the range of committed entries
+	Checkpoint  storage.Checkpoint // the donor's newest
+	Leased      storage.Checkpoint // the checkpoint that the donor keeps for any receiver, or noCheckpoint
+	rate.Report
 }
 
-// A ticket goes out with a request and comes back with the reply.
-type ticket struct {
-	Number uint64
-	Sent   time.Duration
-	Rate   int64 // at which the asker wants data; 0 is no limit
+// A requestHeader starts every request for data, and comes back with the reply.
+type requestHeader struct {
+	rate.RequestID
+	Rate int64 // bytes a second at which the receiver wants data; zero for no limit
 }
 
-// tablePiece is the number by which a blob's table is asked for, as if it were a chunk.
+// tablePiece is the piece number of a blob's table of chunk hashes.
 const tablePiece = -1
 
+// A pieceRequest asks for one chunk of a blob, or for the blob's table.
 type pieceRequest struct {
-	ticket
+	requestHeader
 	Blob  blob.Ref
-	Piece int
+	Piece int // the chunk's number, or tablePiece
 }
 
 type pieceReply struct {
 	pieceRequest
-	Held   bool
-	Packed bool
-	Data   []byte
+	Held       bool // false if the donor has no good copy of the piece
+	Compressed bool // Data is compressed with S2
+	Data       []byte
 }
 
-// A logRequest asks for the entries from First to Last, or as many as fit in Bytes.
+// A logRequest asks for the entries from First to Last, or for as many as fit in about Bytes.
 type logRequest struct {
-	ticket
+	requestHeader
 	First, Last vsr.Index
 	Bytes       int64
 }
 
 type logReply struct {
 	logRequest
-	Entries []byte // none if the donor lacks the first
+	Entries []byte // encoded, starting with First; empty if the donor lacks that entry
 }
 
 func appendNumbers[N ~int64 | ~uint64](b []byte, numbers ...N) []byte {
@@ -97,85 +92,108 @@ func appendNumbers[N ~int64 | ~uint64](b []byte, numbers ...N) []byte {
 	return b
 }
 
-// readNumber leaves room above what it accepts, so that no sum overflows.
+// readNumber rejects numbers of 2^62 or more, so that adding two numbers can't overflow.
 func readNumber[N ~int64 | ~uint64](r *wire.Reader) N {
 	n := r.Uvarint()
 	r.Require(n < 1<<62)
 	return N(n)
 }
 
-func (m probe) encode() []byte {
-	b := appendNumbers([]byte{kindProbe}, int64(m.Sent), m.Rate)
-	return m.Lease.Append(append(wire.AppendBool(b, m.Hard), byte(m.Urge)))
+func (m poll) encode() []byte {
+	b := appendNumbers([]byte{kindPoll}, int64(m.Sent), m.Rate)
+	b = wire.AppendBool(b, m.AtSpeed)
+	b = append(b, byte(m.NewCheckpoint))
+	return m.Lease.Append(b)
 }
 
-func readProbe(r *wire.Reader) probe {
-	return probe{Sent: readNumber[time.Duration](r), Rate: readNumber[int64](r), Hard: r.Bool(), Urge: urge(r.Byte()), Lease: storage.ReadCheckpoint(r)}
-}
-
-func (m offer) encode() []byte {
-	b := appendNumbers(append(make([]byte, 0, 256), kindOffer), m.Sent)
-	b = m.Leased.Append(m.Checkpoint.Append(appendNumbers(b, m.First, m.Last)))
-	b = appendNumbers(b, m.Live, m.Ceiling)
-	b = wire.AppendBool(wire.AppendBool(b, m.Leading), m.Copying)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, m.Strained), m.Resting), m.Bystander)
-}
-
-func readOffer(r *wire.Reader) offer {
-	return offer{
-		Sent: readNumber[time.Duration](r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r),
-		Checkpoint: storage.ReadCheckpoint(r), Leased: storage.ReadCheckpoint(r),
-		Live: readNumber[int64](r), Ceiling: readNumber[int64](r),
-		Leading: r.Bool(), Copying: r.Bool(), Strained: r.Bool(), Resting: r.Bool(), Bystander: r.Bool(),
+func readPoll(r *wire.Reader) poll {
+	return poll{
+		Sent:          readNumber[time.Duration](r),
+		Rate:          readNumber[int64](r),
+		AtSpeed:       r.Bool(),
+		NewCheckpoint: checkpointRequest(r.Byte()),
+		Lease:         storage.ReadCheckpoint(r),
 	}
 }
 
-func (t ticket) encode(kind byte) []byte {
-	return appendNumbers(append(make([]byte, 0, 80), kind), int64(t.Number), int64(t.Sent), t.Rate)
+func (m inventory) encode() []byte {
+	b := append(make([]byte, 0, 256), kindInventory)
+	b = appendNumbers(b, m.Sent)
+	b = appendNumbers(b, m.First, m.Last)
+	b = m.Checkpoint.Append(b)
+	b = m.Leased.Append(b)
+	b = appendNumbers(b, m.LogRate, m.MaxRate)
+	for _, flag := range [...]bool{m.Leading, m.Copying, m.CommitsSlow, m.CatchUpThrottled, m.OutsideQuorum} {
+		b = wire.AppendBool(b, flag)
+	}
+	return b
 }
 
-func readTicket(r *wire.Reader) ticket {
-	return ticket{Number: readNumber[uint64](r), Sent: readNumber[time.Duration](r), Rate: readNumber[int64](r)}
+func readInventory(r *wire.Reader) (m inventory) {
+	m.Sent = readNumber[time.Duration](r)
+	m.First = readNumber[vsr.Index](r)
+	m.Last = readNumber[vsr.Index](r)
+	m.Checkpoint = storage.ReadCheckpoint(r)
+	m.Leased = storage.ReadCheckpoint(r)
+	m.LogRate = readNumber[int64](r)
+	m.MaxRate = readNumber[int64](r)
+	m.Leading = r.Bool()
+	m.Copying = r.Bool()
+	m.CommitsSlow = r.Bool()
+	m.CatchUpThrottled = r.Bool()
+	m.OutsideQuorum = r.Bool()
+	return m
 }
 
-// encode also starts the reply, which repeats the request before its data.
+func (h requestHeader) encode(kind byte) []byte {
+	return appendNumbers(append(make([]byte, 0, 80), kind), int64(h.Number), int64(h.Sent), h.Rate)
+}
+
+func readRequestHeader(r *wire.Reader) requestHeader {
+	id := rate.RequestID{Number: readNumber[uint64](r), Sent: readNumber[time.Duration](r)}
+	return requestHeader{RequestID: id, Rate: readNumber[int64](r)}
+}
+
+// encode encodes the request under the given kind. A reply starts with a copy of its request,
+// so the kind may also be the reply's.
 func (m pieceRequest) encode(kind byte) []byte {
-	return binary.AppendVarint(m.Blob.Append(m.ticket.encode(kind)), int64(m.Piece))
+	return binary.AppendVarint(m.Blob.Append(m.requestHeader.encode(kind)), int64(m.Piece))
 }
 
 func readPieceRequest(r *wire.Reader) pieceRequest {
-	m := pieceRequest{ticket: readTicket(r), Blob: blob.ReadRef(r), Piece: int(r.Varint())}
+	m := pieceRequest{requestHeader: readRequestHeader(r), Blob: blob.ReadRef(r), Piece: int(r.Varint())}
 	r.Require(m.Piece >= tablePiece && m.Piece < m.Blob.Chunks())
 	return m
 }
 
+// header encodes all of the reply but its data, which is sent as a separate part.
 func (m pieceReply) header() []byte {
-	return wire.AppendBool(wire.AppendBool(m.encode(kindPieceReply), m.Held), m.Packed)
+	return wire.AppendBool(wire.AppendBool(m.encode(kindPieceReply), m.Held), m.Compressed)
 }
 
 func readPieceReply(r *wire.Reader) pieceReply {
 	m := pieceReply{readPieceRequest(r), r.Bool(), r.Bool(), r.Take(r.Len())}
-	r.Require(!m.Packed || m.Piece != tablePiece)
+	r.Require(!m.Compressed || m.Piece != tablePiece)
 	return m
 }
 
 func (m logRequest) encode(kind byte) []byte {
-	return appendNumbers(appendNumbers(m.ticket.encode(kind), m.First, m.Last), m.Bytes)
+	return appendNumbers(appendNumbers(m.requestHeader.encode(kind), m.First, m.Last), m.Bytes)
 }
 
 func readLogRequest(r *wire.Reader) logRequest {
-	m := logRequest{ticket: readTicket(r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r), Bytes: readNumber[int64](r)}
-	r.Require(0 < m.First && m.First <= m.Last && m.Bytes <= 2*maxSpanBytes)
+	m := logRequest{requestHeader: readRequestHeader(r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r), Bytes: readNumber[int64](r)}
+	r.Require(0 < m.First && m.First <= m.Last && m.Bytes <= 2*maxRangeBytes)
 	return m
 }
 
 func decode(payload []byte) (m any, err error) {
 	r := wire.NewReader(payload)
 	switch r.Byte() {
-	case kindProbe:
-		m = readProbe(r)
-	case kindOffer:
-		m = readOffer(r)
+	case kindPoll:
+		m = readPoll(r)
+	case kindInventory:
+		m = readInventory(r)
 	case kindPieceRequest:
 		m = readPieceRequest(r)
 	case kindPieceReply:
@@ -194,10 +212,10 @@ func decode(payload []byte) (m any, err error) {
 func Describe(payload []byte) string {
 	m, err := decode(payload)
 	switch m := m.(type) {
-	case probe:
-		return fmt.Sprintf("probe at %d B/s, lease on %d", m.Rate, m.Lease.Base.Index)
-	case offer:
-		return fmt.Sprintf("offer of entries %d to %d, checkpoint %d, lease on %d", m.First, m.Last, m.Checkpoint.Base.Index, m.Leased.Base.Index)
+	case poll:
+		return fmt.Sprintf("poll at %d B/s, lease on %d", m.Rate, m.Lease.Base.Index)
+	case inventory:
+		return fmt.Sprintf("inventory of entries %d to %d, checkpoint %d, lease on %d", m.First, m.Last, m.Checkpoint.Base.Index, m.Leased.Base.Index)
 	case pieceRequest:
 		return fmt.Sprintf("request for piece %d of %.4x", m.Piece, m.Blob.Hash[:])
 	case pieceReply:

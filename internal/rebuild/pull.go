@@ -9,145 +9,186 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// maxLearnBytes bounds what the host is handed on one word that it has room.
+// maxLearnBytes bounds the entries that the host is given for one report of Local.Room.
 const maxLearnBytes = 4 << 20
 
-// A logPull fetches committed entries. They pass from spans, in order, through
-// the stage, to the host. Usually they go straight through. While a checkpoint's
-// state is being copied they are the entries that follow it, and wait on the stage.
+// A logPull is the pipeline that fetches committed entries:
+//
+//	donors → rangeQueue → stagingQueue → Host.Learn
+//
+// The [rangeQueue] requests ranges from several donors, and puts the replies back in order.
+// Entries usually pass straight through the [stagingQueue]. But while a checkpoint's state is
+// being copied, the pull fetches the entries that follow that checkpoint, and they wait in the
+// stagingQueue until the checkpoint is installed.
 type logPull struct {
-	spans spans
-	stage stage
+	ranges  rangeQueue
+	staging stagingQueue
 
-	active     bool
-	staged     vsr.Index // the checkpoint that the entries follow, until it is installed
-	installed  vsr.Index // the last checkpoint that was
-	caughtUpAt time.Duration
+	active         bool          // entries are being requested
+	stagedAfter    vsr.Index     // the index of the checkpoint that the entries wait for; zero if there is none
+	installed      vsr.Index     // the index of the last checkpoint that this Receiver installed
+	nextCaughtUpAt time.Duration // the earliest time at which an idle pull calls Host.CaughtUp again
+}
+
+// first returns the next entry that the pull will pass to the host.
+func (l *logPull) first() vsr.Index {
+	if !l.staging.empty() {
+		return l.staging.list[0].first
+	}
+	return l.ranges.first()
 }
 
 // learned returns the last entry that the replica has no need to fetch.
-func (a *Agent) learned() vsr.Index {
-	return max(a.local.Commit, a.state.Applied.Index, a.pull.installed)
+func (r *Receiver) learned() vsr.Index {
+	return max(r.local.Commit, r.local.Store.Applied, r.pull.installed)
 }
 
-// staging reports whether the log is wanted from a checkpoint that is not yet installed.
-func (a *Agent) staging() bool { return a.pull.staged > a.learned() }
+// staging reports whether the pulled entries must wait for a checkpoint to be installed.
+func (r *Receiver) staging() bool { return r.pull.stagedAfter > r.learned() }
 
-// steerPull points the pull at the right part of the log, and passes on what has come.
-func (a *Agent) steerPull() {
-	l, c := &a.pull, &a.copy
-	var staged vsr.Index
-	if c.final() && c.aim.Base.Index > a.learned() && (c.hasSegments() || l.staged == c.aim.Base.Index) {
-		staged = c.aim.Base.Index
+// checkpointToStageAfter returns the index of the copy's target, if the log that follows the
+// target should be pulled now. Otherwise it returns zero. Staging begins once the target is
+// final and its segments are on the disk, and goes on even if a segment has to be fetched again.
+func (r *Receiver) checkpointToStageAfter() vsr.Index {
+	c := &r.copy
+	index := c.target.Base.Index
+	if !c.final() || index <= r.learned() {
+		return 0
 	}
-	after := max(staged, a.learned())
-	active := a.peers.surveying && (staged != 0 || a.local.Behind)
+	if c.hasSegments() || r.pull.stagedAfter == index {
+		return index
+	}
+	return 0
+}
 
-	// What has been fetched is of use only if it joins what it is to follow.
-	first := l.spans.first()
-	if !l.stage.empty() {
-		first = l.stage.batches[0].first
-	}
-	if first > after+1 || staged != 0 && staged != l.staged {
-		a.clearStage()
-		l.spans.restart(after)
-	}
-	if l.active && !active && l.stage.empty() {
-		l.spans.restart(after)
-	}
-	l.active, l.staged = active, staged
-	l.spans.skip(after)
+// advancePull points the pull at the right part of the log, and passes on the entries that have come.
+func (r *Receiver) advancePull() {
+	l := &r.pull
+	stagedAfter := r.checkpointToStageAfter()
+	after := max(stagedAfter, r.learned())
+	active := r.peers.polling && (stagedAfter != 0 || r.local.Behind)
 
-	for a.stageHasRoom() {
-		r, ok := l.spans.take()
+	// The fetched entries are of no use if there is a gap before them, or if they were fetched
+	// for another checkpoint.
+	if l.first() > after+1 || stagedAfter != 0 && stagedAfter != l.stagedAfter {
+		l.staging.clear()
+		l.ranges.restart(after)
+	}
+	if l.active && !active && l.staging.empty() {
+		l.ranges.restart(after)
+	}
+	l.active = active
+	l.stagedAfter = stagedAfter
+	l.ranges.skipThrough(after)
+
+	for l.staging.hasRoom(r.staging(), r.unwrittenBytes()) {
+		next, ok := l.ranges.pop()
 		if !ok {
 			break
 		}
-		a.pushStage(r)
+		l.staging.push(next)
 	}
-	if !a.staging() {
-		a.learn()
+	if !r.staging() {
+		reachedEnd := r.deliverEntries()
+		r.reportIfCaughtUp(reachedEnd)
 	}
 }
 
-// learn hands the host the entries that are ready, and tells it when they are all.
-func (a *Agent) learn() {
-	l := &a.pull
-	caughtUp := false
-	// After an install, the host may take a moment to move its log.
-	for bytes := 0; a.local.Room && a.local.Commit >= a.learned() && bytes < maxLearnBytes; {
-		b := a.popStage()
-		if b == nil {
+// deliverEntries gives the host the entries that are ready. It reports whether they reach the
+// end of what the donors had when the entries were requested.
+func (r *Receiver) deliverEntries() (reachedEnd bool) {
+	staging := &r.pull.staging
+	// After an install, the host may take a moment to move its log. Until then Commit is below learned.
+	for bytes := 0; r.local.Room && r.local.Commit >= r.learned() && bytes < maxLearnBytes; {
+		next := staging.pop()
+		if next == nil {
 			break
 		}
-		if b.first > a.local.Commit+1 {
-			break // the next step starts afresh
+		if next.first > r.local.Commit+1 {
+			break // there is a gap, so the next advancePull restarts the pull
 		}
-		if b.last > a.local.Commit {
-			a.host.Learn(b.entries)
-			a.local.Commit = b.last
+		if next.last > r.local.Commit {
+			r.host.Learn(next.entries)
+			r.local.Commit = next.last
 		}
-		bytes, caughtUp = bytes+b.bytes, b.final && l.stage.empty()
+		bytes += next.bytes
+		reachedEnd = next.endsLog && staging.empty()
 	}
-	if !a.local.Behind || !l.active || a.local.Commit < a.learned() {
+	return reachedEnd
+}
+
+// reportIfCaughtUp tells the host if the donors have no more entries.
+func (r *Receiver) reportIfCaughtUp(reachedEnd bool) {
+	l := &r.pull
+	if !r.local.Behind || !l.active || r.local.Commit < r.learned() {
 		return
 	}
-	// With nothing fetched, only everyone's word will do. To stop at the first answer,
-	// or while the primary alone has more, would end the survey, and each later one
-	// would end the same way.
-	idle := l.stage.empty() && len(l.spans.list) == 0 && a.now >= l.caughtUpAt &&
-		a.peers.surveyed(a.now) && !a.peers.offersEntry(a.now, l.spans.next)
-	if caughtUp || idle && l.spans.exhausted(a.now, &a.peers) {
-		l.caughtUpAt = a.now + a.config.PollInterval/4
-		a.host.CaughtUp()
+	if reachedEnd || r.now >= l.nextCaughtUpAt && r.nothingToPull() {
+		l.nextCaughtUpAt = r.now + r.config.PollInterval/4
+		r.host.CaughtUp()
 	}
 }
 
-// stateGoesFirst reports whether blobs are to be asked for before entries.
-// Staged log is what donors will trim, so it usually can't wait. But when the
-// link is far faster than the log, the state is better had first: installing it
-// and pulling the log then overlap.
-func (a *Agent) stateGoesFirst() bool {
-	if !a.staging() {
-		return a.local.Blocked
+// nothingToPull reports whether the pull is empty, and no peer at all has the next entry.
+//
+// Every peer must have had its say, the primary included. Reporting CaughtUp ends the polling.
+// If the first answer were enough, the replica would find itself still behind, start to poll
+// again, and stop again at the same first answer, for ever.
+func (r *Receiver) nothingToPull() bool {
+	l := &r.pull
+	if !l.staging.empty() || len(l.ranges.list) > 0 {
+		return false
 	}
-	next := a.pull.spans.first()
-	endangered := a.peers.any(a.now, func(p *peer) bool { return p.offer.Checkpoint.Base.Index >= next })
-	return !endangered && a.progress.rate > 4*a.peers.live(a.now)
+	return r.peers.allPolled(r.now) && !r.peers.anyHasEntry(r.now, l.ranges.next) && l.ranges.exhausted(r.now, &r.peers)
 }
 
-// requestEntries asks p for one span, if there is one to ask of it.
-func (a *Agent) requestEntries(p *peer) bool {
-	if !a.pull.active || a.local.DiskFull {
+// blobsGoFirst reports whether pieces of blobs should be requested before entries.
+//
+// Entries that are being staged usually go first, because donors will trim them. But if no donor
+// has a checkpoint past those entries yet, and the link is far faster than the log grows, the
+// state goes first. Installing the state then overlaps with pulling the log.
+func (r *Receiver) blobsGoFirst() bool {
+	if !r.staging() {
+		return r.local.Blocked
+	}
+	next := r.pull.ranges.first()
+	mayBeTrimmed := r.peers.any(r.now, func(p *peer) bool { return p.inventory.Checkpoint.Base.Index >= next })
+	return !mayBeTrimmed && r.progress.throughput.Rate() > 4*r.scheduler.LogRate(r.now)
+}
+
+// requestEntries asks p for one range of entries. It returns false if there is no range to ask p for.
+func (r *Receiver) requestEntries(p *peer) bool {
+	if !r.pull.active || r.local.DiskFull {
 		return false
 	}
-	r := a.pull.spans.pick(a.now, &a.peers, p)
-	if r == nil {
+	next := r.pull.ranges.pick(r.now, &r.peers, p)
+	if next == nil {
 		return false
 	}
-	request := logRequest{First: r.first, Last: r.last, Bytes: int64(min(r.bytes*3/2, 2*maxSpanBytes))}
-	a.allowance.spend(int(request.Bytes))
-	request.ticket, r.claim = a.ask(p, r.bytes)
-	a.host.Send(p.slot, request.encode(kindLogRequest))
+	request := logRequest{First: next.first, Last: next.last, Bytes: int64(min(next.bytes*3/2, 2*maxRangeBytes))}
+	r.credit.spend(int(request.Bytes))
+	request.requestHeader, next.assignment = r.newRequest(p, next.bytes)
+	r.host.Send(p.slot, request.encode(kindLogRequest))
 	return true
 }
 
-func (a *Agent) onEntries(p *peer, m logReply) {
-	p.flow.answered(a.now, m.ticket, len(m.Entries), a.config.Timeout)
-	a.progress.received(a.now, p.slot, len(m.Entries))
+// onEntries handles a donor's entries, or its refusal to send them.
+func (r *Receiver) onEntries(p *peer, m logReply) {
+	p.flow.Answered(r.now, m.RequestID, len(m.Entries))
+	r.progress.received(r.now, p.slot, len(m.Entries))
 	entries, err := vsr.DecodeEntries(m.Entries)
 	if errors.Is(err, wire.ErrUnknownFormat) {
-		a.host.Fail(fmt.Errorf("the log copied from replica %d: %w", p.slot, err))
+		r.host.Fail(fmt.Errorf("the log copied from replica %d: %w", p.slot, err))
 		return
 	}
 	if len(entries) > 0 && entries[0].Index == m.First {
-		a.pull.spans.fill(entries)
+		r.pull.ranges.fill(entries)
 		return
 	}
 	if err != nil || len(entries) > 0 {
-		a.host.Probe("rebuild: a donor sent wrong entries")
-		a.peers.distrust(a.now, p)
+		r.host.Probe("rebuild: a donor sent wrong entries")
+		p.flow.Distrust(r.now)
 	}
-	a.peers.refuseEntries(a.now, p, m.First)
-	a.pull.spans.refuse(m.First, p.slot)
+	r.peers.noteRefusedEntry(r.now, p, m.First)
+	r.pull.ranges.unassign(m.First, p.slot)
 }

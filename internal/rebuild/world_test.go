@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -19,9 +18,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A world is five Agents on a modelled network, over real blob stores. In place
-// of the protocol it has one growing history, which sound nodes follow, and in
-// place of the ledger a state that is half constant and half new each time.
+// A world is five Agents on a simulated network, over real blob stores. In place of the
+// protocol there is one growing log, which every node follows unless it is behind. In place of the
+// ledger there is a state of random blobs, half of which change at each checkpoint.
 type world struct {
 	*testing.T
 	shape
@@ -46,7 +45,7 @@ type shape struct {
 	linkRate       int64         // into each node
 	distance       time.Duration // one way between sites, if more than 2 ms
 	loss           float64
-	blank          int           // of every 64 bytes in a blob, so many are zero
+	zeroBytes      int           // how many of every 64 bytes in a blob are zero, which makes it compress
 	saturation     time.Duration // the longest that a job or a message waits for a processor
 }
 
@@ -137,25 +136,25 @@ func (w *world) appendEntry() {
 	if len(w.entries)%w.segmentEntries != 0 {
 		return
 	}
-	plan := storage.Plan{Segments: []blob.Ref{w.invent(w.segmentEntries * w.entryBytes)}}
+	plan := storage.Plan{Segments: []blob.Ref{w.randomBlob(w.segmentEntries * w.entryBytes)}}
 	var last storage.Plan
 	if n := len(w.checkpoints); n > 0 {
 		last = w.plans[w.checkpoints[n-1].Manifest]
 	}
 	plan.Segments = append(plan.Segments, last.Segments[:min(len(last.Segments), w.retained-1)]...)
 	for plan.State = slices.Clone(last.State[:len(last.State)/2]); len(plan.State) < w.stateParts; {
-		plan.State = append(plan.State, w.invent(partBytes))
+		plan.State = append(plan.State, w.randomBlob(partBytes))
 	}
-	c := storage.Checkpoint{Base: vsr.Base{Point: w.entries[len(w.entries)-1].Point}, Manifest: w.invent(100)}
+	c := storage.Checkpoint{Base: vsr.Base{Point: w.entries[len(w.entries)-1].Point}, Manifest: w.randomBlob(100)}
 	w.checkpoints, w.plans[c.Manifest] = append(w.checkpoints, c), plan
 }
 
-func (w *world) invent(size int) blob.Ref {
+func (w *world) randomBlob(size int) blob.Ref {
 	var data []byte
 	for len(data) < size {
 		data = binary.LittleEndian.AppendUint64(data, w.rng.Uint64())
 		if len(data)%64 == 0 {
-			clear(data[len(data)-w.blank:])
+			clear(data[len(data)-w.zeroBytes:])
 		}
 	}
 	ref := blob.Sum(data, chunkBytes)
@@ -188,13 +187,13 @@ type node struct {
 	blobs *blob.Store
 	life  int
 
-	leading, resting, down, behind, blocked bool
-	lying                                   bool
-	sendRate                                int64 // if set, all that it can send
-	unindexed                               int
+	leading, catchUpThrottled, down, behind, blocked bool
+	lying                                            bool
+	sendRate                                         int64 // if set, the rate at which the node sends data, whatever the pace
+	unindexed                                        int
 
-	first, commit           vsr.Index
-	checkpoint, aim, pinned storage.Checkpoint
+	first, commit              vsr.Index
+	checkpoint, target, pinned storage.Checkpoint
 
 	pace, sentUntil [vsr.MaxSlots]int64
 	readUntil       [vsr.MaxSlots][2]time.Duration // for small messages and for data
@@ -203,7 +202,7 @@ type node struct {
 }
 
 func (n *node) wipe() {
-	n.fs, n.first, n.commit, n.checkpoint, n.aim = memfs.New(), 1, 0, noCheckpoint, noCheckpoint
+	n.fs, n.first, n.commit, n.checkpoint, n.target = memfs.New(), 1, 0, noCheckpoint, noCheckpoint
 	n.restart()
 }
 
@@ -219,11 +218,12 @@ func (n *node) restart() {
 func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Commit: n.commit, Stored: n.commit, Behind: n.behind, Blocked: n.blocked, Room: true,
-		Leading: n.leading, CatchUpThrottled: n.resting, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+		Leading: n.leading, CatchUpThrottled: n.catchUpThrottled, LiveBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+		Store: StoreState{Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())},
 	}
 }
 
-// follow takes the live log, makes the checkpoint that is due, and trims to the one before.
+// follow keeps up with the log, makes the checkpoint that is due, and trims the log to the checkpoint before.
 func (n *node) follow() {
 	if !n.behind {
 		n.commit = n.head()
@@ -245,7 +245,7 @@ func (n *node) follow() {
 }
 
 func (n *node) collect() {
-	keep := slices.Concat(n.refs(n.checkpoint), n.refs(n.aim))
+	keep := slices.Concat(n.refs(n.checkpoint), n.refs(n.target))
 	if n.pinned != noCheckpoint {
 		keep = append(keep, n.refs(n.pinned)[:1+n.stateParts]...)
 	}
@@ -336,7 +336,7 @@ func (n *node) Learn(committed []*vsr.Entry) {
 	}
 }
 
-// CaughtUp succeeds if the primary still has the rest in memory.
+// CaughtUp ends the pull if the node is within 50 entries of the head, which stands for what the primary keeps in memory.
 func (n *node) CaughtUp() { n.behind = n.behind && n.commit+50 < n.head() }
 
 func (n *node) Install(c storage.Checkpoint, done func(error)) {
@@ -346,7 +346,7 @@ func (n *node) Install(c storage.Checkpoint, done func(error)) {
 				n.Fatalf("slot %d installs without %v: %v", n.slot, ref, err)
 			}
 		}
-		n.checkpoint, n.aim, n.blocked = c, noCheckpoint, false
+		n.checkpoint, n.target, n.blocked = c, noCheckpoint, false
 		if n.commit < c.Base.Index {
 			n.first, n.commit = c.Base.Index+1, c.Base.Index
 		}
@@ -354,12 +354,8 @@ func (n *node) Install(c storage.Checkpoint, done func(error)) {
 	})
 }
 
-func (n *node) State() statemachine.State {
-	return statemachine.State{Applied: n.checkpoint.Base, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())}
-}
-
 func (n *node) Damaged() []blob.Ref {
-	if n.aim != noCheckpoint && !n.blocked {
+	if n.target != noCheckpoint && !n.blocked {
 		return nil
 	}
 	return slices.DeleteFunc(n.refs(n.checkpoint), n.blobs.Has)
@@ -379,7 +375,7 @@ func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 	if !n.blobs.Has(c.Manifest) {
 		return storage.Plan{}, blob.ErrMissing
 	}
-	n.aim = c
+	n.target = c
 	n.collect()
 	return n.plans[c.Manifest], nil
 }
@@ -387,7 +383,7 @@ func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 func (n *node) Blobs() *blob.Store            { return n.blobs }
 func (n *node) Unpin(storage.Checkpoint)      { n.pinned = noCheckpoint }
 func (n *node) ReleaseBefore(ledger.Position) {}
-func (n *node) AbortInstall()                 { n.aim = noCheckpoint }
+func (n *node) AbortInstall()                 { n.target = noCheckpoint }
 func (n *node) First() vsr.Index              { return n.first }
 func (n *node) Last() vsr.Index               { return n.commit }
 
@@ -425,11 +421,11 @@ func (n *node) received() (bytes int) {
 	return bytes
 }
 
-// rot damages one chunk of a blob, and lets the store find out.
-func (n *node) rot(ref blob.Ref, chunk int) {
+// corrupt damages one chunk of a blob, and tells the blob store.
+func (n *node) corrupt(ref blob.Ref, chunk int) {
 	file, err := n.fs.Open(ref.Path(), 0)
 	n.must(err)
-	_, err = file.WriteAt([]byte("rot"), int64(chunk*chunkBytes))
+	_, err = file.WriteAt([]byte("bad"), int64(chunk*chunkBytes))
 	n.must(err)
 	n.blobs.MarkDamaged(ref)
 }

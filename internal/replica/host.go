@@ -36,5 +36,16 @@ func (r *Replica) local() rebuild.Local {
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.repairing(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
 		LiveBytes: s.AppendedBytes, CommitLatency: r.front.worstLatency, OutsideQuorum: r.gossip.bystander,
+		Store: r.rebuildStoreState(),
+	}
+}
+
+// rebuildStoreState is the part of the store's state that a rebuild needs.
+func (r *Replica) rebuildStoreState() rebuild.StoreState {
+	s := r.store.State()
+	return rebuild.StoreState{
+		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
+		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
+		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
 	}
 }

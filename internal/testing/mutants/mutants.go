@@ -40,7 +40,7 @@ var mutants = []mutant{
 	{name: "no-ballast", tests: []string{"./internal/testing/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
 	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/space.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
 	{name: "nothing-expires-without-writes", tests: []string{"./internal/testing/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
-	{name: "full-replica-never-deletes", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/space.go", `a.makeRoom()`, ``}}},
+	{name: "full-replica-never-deletes", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/disk_space.go", `r.releaseExpiredSegments()`, ``}}},
 	{name: "full-voter-keeps-its-vote", tests: []string{"./internal/testing/sim", "-run=Powerless"}, patches: []patch{{"vsr/replica.go", "\tr.tickFullDisk()\n", ``}}},
 	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/space.go", "\t\ts.queue[0] = proposal{}\n", "\t\tif r.protocol.Accepting() { r.protocol.Propose(p.Kind, p.Body) }\n"}}},
 
@@ -173,7 +173,7 @@ var mutants = []mutant{
 	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `= draft, open.Stored`, `= draft, 2*open.Stored`}}},
 	{name: "draft-is-begun-again-with-a-hole", patches: []patch{{"storage/blob/write.go", `chunkBytes, s.fs.Open)`, `chunkBytes, s.fs.Create)`}}},
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
-	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(a.local.Stored, a.log.Last())`, `a.log.Last()`}}},
+	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.Stored, d.log.Last())`, `d.log.Last()`}}},
 
 	// Stalls. The last seven were real.
 	{name: "bookmark-outruns-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
@@ -188,13 +188,13 @@ var mutants = []mutant{
 	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {
 		return covers(opening.Roster, r.slots)`, `if true {
 		return covers(opening.Roster, opening.Roster.Seated())`}}},
-	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `a.peers.surveyed(a.now) && !a.peers.offersEntry`, `!a.peers.offersEntry`}}},
+	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `r.peers.allPolled(r.now) && !r.peers.anyHasEntry`, `!r.peers.anyHasEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
-	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `>= (vsr.Membership{Slots: len(a.config.Sites)}).Quorum() {`, `> 0 {`}}},
+	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
 	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
 		{"replica/courtesy.go", "\t\tc.owed = 0\n", ""}, {"replica/courtesy.go", `max(c.owed-elapsed, 0)`, `max(c.owed, 0)`},
 	}},
-	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/checkpoint.go", `(leading || a.peers`, `(leading && false || a.peers`}}},
+	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/copy.go", `(leading || r.peers`, `(leading && false || r.peers`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/pipeline.go", `point.Index > head; n--`, `point.Index == 0; n--`}}},
 }

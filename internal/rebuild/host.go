@@ -1,0 +1,152 @@
+package rebuild
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A Host is the replica that an [Agent] runs in.
+type Host interface {
+	work.Runner
+	// Send and SendBulk may lose, repeat or reorder messages. The host makes sure that
+	// messages pass only between replicas of the same log.
+	Send(to vsr.Slot, parts ...[]byte)
+	SendBulk(to vsr.Slot, parts ...[]byte)
+	// Pace sets how fast bulk messages leave for a peer. Zero is no limit.
+	Pace(to vsr.Slot, bytesPerSecond int64)
+	// Learn takes consecutive committed entries that continue or overlap Local.Commit.
+	// Every later Local.Commit must include those entries.
+	Learn(committed []*vsr.Entry)
+	// CaughtUp says that the donors had no more entries, so the primary may push from here on.
+	CaughtUp()
+	// Install installs a checkpoint whose blobs are all on the disk, and moves the log to it.
+	Install(c storage.Checkpoint, done func(error))
+	// Checkpoint asks the cluster to make a checkpoint. It is called only on a primary.
+	Checkpoint()
+	// Fail stops the process.
+	Fail(error)
+	// Probe notes that a rare path was reached.
+	Probe(name string)
+}
+
+// A Store holds the replica's checkpoints and blobs.
+type Store interface {
+	DonorStore
+	ReceiverStore
+}
+
+// A DonorStore is what a [Donor] needs of the store.
+type DonorStore interface {
+	Blobs() *blob.Store
+	// Pin keeps a checkpoint's state on the disk until Unpin. It returns false if the checkpoint has gone.
+	Pin(storage.Checkpoint) bool
+	Unpin(storage.Checkpoint)
+}
+
+// A ReceiverStore is what a [Receiver] needs of the store.
+type ReceiverStore interface {
+	Blobs() *blob.Store
+	// Damaged lists the blobs that need repair.
+	Damaged() []blob.Ref
+	// BeginInstall makes a checkpoint the target of the copy, and lists its blobs. The
+	// checkpoint's manifest must be on the disk.
+	BeginInstall(storage.Checkpoint) (storage.Plan, error)
+	// ReleaseBefore allows the replica's old segments before a position to be deleted.
+	ReleaseBefore(before ledger.Position)
+	// IndexCopied indexes the ids of some copied segments, and returns how many segments were waiting.
+	IndexCopied(storage.InMemorySegments) (waiting int, err error)
+	// AbortInstall forgets the target of the copy.
+	AbortInstall()
+}
+
+// A Log is what a [Donor] needs of the write-ahead log.
+type Log interface {
+	First() vsr.Index
+	Last() vsr.Index
+	Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error)
+}
+
+// Local is the replica's own condition. The host supplies it with every tick and every message.
+type Local struct {
+	Log    vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
+	Commit vsr.Index // the last entry that the replica holds and knows to be committed
+	// Stored is the last entry that is both committed and durable in the log. Between Stored
+	// and Commit, the disk may still hold older entries that were never committed.
+	Stored vsr.Index
+	Store  StoreState
+
+	Behind  bool // the replica must pull the log
+	Blocked bool // execution can't go on without a repair or a newer checkpoint
+	Room    bool // Host.Learn can take more entries
+	Leading bool // the replica is the primary
+	// DiskFull says that there is no space to copy anything but a manifest.
+	DiskFull bool
+	// DiskFreeBytes is the disk's free space. It matters only while DiskFull is set.
+	DiskFreeBytes int64
+	// CatchUpThrottled says that this primary takes fewer writes so that a replica can catch up.
+	CatchUpThrottled bool
+	// Diverged says that the replica's state is being repaired. What the replica serves is still
+	// sound, since it is all confirmed or committed, but peers should prefer other donors.
+	Diverged bool
+	// OutsideQuorum says that the replica is so far from the primary that commits don't wait for it.
+	OutsideQuorum bool
+
+	// LiveBytes is the total size of all entries appended so far.
+	LiveBytes int64
+	// CommitLatency is the worst latency of a commit since the last tick, or zero if there was no commit.
+	CommitLatency time.Duration
+}
+
+// StoreState is the condition of the replica's [Store].
+type StoreState struct {
+	Applied    vsr.Index       // the last entry executed
+	Oldest     ledger.Position // the first position that is retained
+	HasHistory bool            // at least one operation has been executed
+	Damaged    int             // the number of blobs that need repair
+
+	Checkpoint      storage.Checkpoint // the newest checkpoint that peers may copy
+	Checkpointing   bool               // a checkpoint is being written
+	SinceCheckpoint int64              // bytes of log executed since the last checkpoint
+	CheckpointBytes int64              // bytes of log between regular checkpoints
+}
+
+// Config sets up an Agent. Zero sizes and times take the defaults.
+type Config struct {
+	Self  vsr.Slot
+	Sites []string // each replica's site, by slot
+
+	// MaxRate bounds what this replica fetches, and separately what it serves, in bytes a
+	// second. By default there is no bound. MaxRate overrides MinRate.
+	MaxRate int64
+	// MinRate is how much faster than the log's growth a copy may always run, in bytes a second.
+	MinRate int64
+	// Unthrottled turns off all rate control except MaxRate.
+	Unthrottled bool
+
+	// Timeout is the shortest wait before a request is taken for lost.
+	Timeout time.Duration
+	// PollInterval is how often peers are asked what they hold, while anything is needed.
+	PollInterval time.Duration
+	// StageMemoryBytes is how much pulled log may wait in memory for a checkpoint to be
+	// installed. StageBytes is how much more may wait on the disk.
+	StageMemoryBytes, StageBytes int64
+
+	// Repairs, if set, is told of each file that is repaired from a peer.
+	Repairs *repair.Recorder
+}
+
+func (c Config) withDefaults() Config {
+	c.MinRate = cmp.Or(c.MinRate, 4<<20)
+	c.Timeout = cmp.Or(c.Timeout, 250*time.Millisecond)
+	c.PollInterval = cmp.Or(c.PollInterval, 100*time.Millisecond)
+	c.StageMemoryBytes = cmp.Or(c.StageMemoryBytes, 64<<20)
+	c.StageBytes = cmp.Or(c.StageBytes, 64<<30)
+	return c
+}

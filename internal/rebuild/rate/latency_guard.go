@@ -1,0 +1,86 @@
+package rate
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// guardTicks is the number of ticks in one period of a LatencyGuard.
+	guardTicks = 32
+	// slowPeriods in a row trip the guard. A checkpoint or a garbage collection slows commits
+	// too, but passes by itself. With a guard that tripped after one period, other programs' noise
+	// took the copy to its minimum rate again and again (journal/throttle.md).
+	slowPeriods = 3
+	// A copy counts as new if it follows at least quietPeriods without a copy at speed.
+	quietPeriods = 16
+	// latencyAllowance is the fixed part of the rise in latency that a copy may cause.
+	latencyAllowance = 700 * time.Microsecond
+)
+
+// A LatencyGuard detects that a copy is slowing this replica's commits. It covers what round
+// trips don't show, such as a busy disk. The zero value is ready to use.
+//
+// The guard compares the present latency with a baseline, which it learns while no copy runs
+// at speed. If commits have slowed for some other reason, the guard corrects itself: the copy
+// falls toward its minimum rate, the baseline rises to the new latency, and the copy speeds up again.
+//
+// The commonest other reason is the loss of the very replica that is now copying, since commits
+// must then wait for a slower replica. So the baseline also takes in the latency at the start
+// of a new copy, while that copy is still slow.
+type LatencyGuard struct {
+	samples [guardTicks]time.Duration // the worst commit latency in each tick of this period
+	ticks   int                       // the number of samples so far
+
+	baseline  time.Duration // moving average of the periods' median latencies
+	deviation time.Duration // moving average of the medians' distance from the baseline
+
+	slowRun  int // periods in a row that were too slow
+	copyRun  int // periods in a row with a copy at speed; zero if the last period had none
+	quietRun int // the length, in periods, of the latest run without a copy at speed
+}
+
+// Tripped reports whether copies should slow down.
+func (g *LatencyGuard) Tripped() bool { return g.slowRun >= slowPeriods }
+
+// Observe takes the worst commit latency of one tick, or zero if nothing committed.
+func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
+	g.samples[g.ticks] = latency
+	g.ticks++
+	if g.ticks < guardTicks {
+		return
+	}
+	g.ticks = 0
+	switch {
+	case copyingAtSpeed:
+		g.copyRun++
+	case g.copyRun > 0:
+		g.copyRun = 0
+		g.quietRun = 1
+	default:
+		g.quietRun++
+	}
+	slices.Sort(g.samples[:])
+	idleTicks, _ := slices.BinarySearch(g.samples[:], 1)
+	if idleTicks > guardTicks*3/4 { // too few commits to judge by
+		g.slowRun = 0
+		return
+	}
+	median := g.samples[(idleTicks+guardTicks)/2]
+	switch {
+	case g.baseline == 0:
+		g.baseline = median
+	case g.copyRun == 2 && g.quietRun >= quietPeriods:
+		// This is a new copy's second period. Its first may have begun before the replica was lost.
+		g.baseline = max(g.baseline, median)
+	case !copyingAtSpeed:
+		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 16
+		g.baseline += (median - g.baseline) / 3
+	}
+	limit := g.baseline + g.baseline/10 + latencyAllowance + 2*g.deviation
+	if copyingAtSpeed && median > limit {
+		g.slowRun++
+	} else {
+		g.slowRun = 0
+	}
+}

@@ -1,0 +1,216 @@
+package rate
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxRequests and maxWindowBytes bound what is outstanding at one donor.
+	MaxRequests    = 128
+	maxWindowBytes = 8 << 20
+	// windowSlack is how long a donor should be able to go on sending without new requests.
+	windowSlack = 40 * time.Millisecond
+	// delayMultiple scales a poll's extra delay up to a request's. On a saturated machine, a
+	// message waits for a processor at each stage of its way, and a request has more stages than
+	// a poll: it also needs a disk read and a turn at the pacer.
+	delayMultiple = 4
+	// maxResponseTimeouts caps one sample of the response time, in timeouts. Without the cap, a
+	// run of very late replies, as after a pause, makes the next lost request wait for hours.
+	maxResponseTimeouts = 32
+
+	// deliveryPeriod is the shortest time over which the delivery rate is measured.
+	deliveryPeriod = 300 * time.Millisecond
+	// A donor that delivers less than the fraction shortfall of its rate counts as slow.
+	shortfall = 0.7
+	// penaltyTime is how long a donor counts as slow, or as busy, after the last sign of it.
+	penaltyTime = 8 * time.Second
+
+	// maxCompressionSaving caps the saving that a window counts on. It thus bounds how far the
+	// window overshoots when chunks stop compressing.
+	maxCompressionSaving = 0.75
+)
+
+// A RequestID identifies a request. The donor returns it with the reply.
+type RequestID struct {
+	Number uint64        // counts the requests that this process has sent to the donor
+	Sent   time.Duration // by the receiver's clock
+}
+
+func (id RequestID) before(other RequestID) bool {
+	return id.Sent < other.Sent || id.Sent == other.Sent && id.Number < other.Number
+}
+
+// A Request is one request for data in a [Window].
+type Request struct {
+	RequestID
+	// Deadline is when the request is taken for lost. The Window moves it as it learns more.
+	Deadline time.Duration
+	bytes    int // the expected size of the reply on the wire
+}
+
+// A Window is a sliding window of requests to one donor. The donor paces its replies at the
+// [Controller]'s rate, and the Window keeps just enough requests outstanding that the donor
+// never runs out of work. The Window also times requests out, and lowers the rate if the donor
+// delivers much less than it was asked to.
+//
+// Invariant: bytes is the sum of the pending requests' bytes.
+type Window struct {
+	controller Controller
+	timeout    time.Duration // the shortest wait before a request is taken for lost
+
+	pending    []*Request // oldest first
+	bytes      int        // expected on the wire for the pending requests
+	lastNumber uint64     // the Number of the latest request
+
+	requestedAt  time.Duration // when the latest request was sent
+	repliedAt    time.Duration // when the latest reply came
+	lastAnswered RequestID     // the newest request for which data has come
+	responseTime time.Duration // moving average of the time from request to reply
+	extraDelay   time.Duration // moving average of the round trip above its base, over about a second
+
+	compressionSaving float64 // moving average of the fraction of a chunk that compression saves
+
+	deliveryAt    time.Duration // when the delivery period began; reset to zero whenever the window has room
+	deliveryBytes int           // received in the delivery period
+	deliveryRate  float64       // the controller's rate when the delivery period began
+	slowUntil     time.Duration // until then the donor counts as slow
+}
+
+// Rate returns the rate that the donor should send at.
+func (w *Window) Rate() float64 { return w.controller.rate }
+
+// Busy reports whether any request is outstanding.
+func (w *Window) Busy() bool { return len(w.pending) > 0 }
+
+// HasRoom reports whether another request may be sent. The oldest request is left out of the
+// count of bytes, since part of its reply has usually arrived.
+func (w *Window) HasRoom() bool {
+	if !w.Busy() {
+		return true
+	}
+	lead := w.controller.baseTrip() + max(windowSlack, delayMultiple*w.extraDelay)
+	limit := min(w.controller.rate*lead.Seconds(), maxWindowBytes)
+	return len(w.pending) < MaxRequests && float64(w.bytes-w.pending[0].bytes) < limit
+}
+
+// ReplyTimeout returns how long a reply may take before something is probably wrong.
+func (w *Window) ReplyTimeout() time.Duration { return max(w.timeout, 3*w.responseTime) }
+
+// WireBytes estimates the size of a chunk after compression.
+func (w *Window) WireBytes(size int) int { return size - int(w.compressionSaving*float64(size)) }
+
+// ObserveCompression notes that a chunk of the given size took wireBytes on the wire.
+func (w *Window) ObserveCompression(wireBytes, size int) {
+	if size > 0 {
+		saving := min(max(1-float64(wireBytes)/float64(size), 0), maxCompressionSaving)
+		w.compressionSaving += (saving - w.compressionSaving) / 8
+	}
+}
+
+// observe takes one sample of the round-trip time.
+func (w *Window) observe(now, trip time.Duration) {
+	w.controller.observe(now, trip)
+	w.extraDelay += (trip - w.controller.baseTrip() - w.extraDelay) / 64
+}
+
+// deadline returns the time by which every pending reply should have come, at the present rate.
+func (w *Window) deadline(now time.Duration) time.Duration {
+	sending := time.Duration(float64(w.bytes) / w.controller.rate * float64(time.Second))
+	return now + w.ReplyTimeout() + 2*sending
+}
+
+// add records a new request, whose reply is expected to have the given size.
+func (w *Window) add(now time.Duration, bytes int) *Request {
+	w.lastNumber++
+	w.bytes += bytes
+	w.requestedAt = now
+	r := &Request{RequestID: RequestID{Number: w.lastNumber, Sent: now}, Deadline: w.deadline(now), bytes: bytes}
+	w.pending = append(w.pending, r)
+	return r
+}
+
+// Answered records a reply with so many bytes of data. Replies to requests that have timed out
+// count too: they are the only evidence that a link is too slow for the timeout.
+func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
+	if id.Sent > now { // an earlier process sent the request
+		return
+	}
+	w.measureDelivery(now, bytes)
+	w.repliedAt = now
+	if i := slices.IndexFunc(w.pending, func(r *Request) bool { return r.Number == id.Number }); i >= 0 {
+		w.bytes -= w.pending[i].bytes
+		w.pending = slices.Delete(w.pending, i, i+1)
+	}
+	// Data arrives in the order of the requests. A refusal doesn't wait its turn, and a duplicate
+	// is out of order, so neither says anything about the response time.
+	if bytes == 0 || !w.lastAnswered.before(id) {
+		return
+	}
+	w.lastAnswered = id
+	maxResponse := maxResponseTimeouts * w.timeout
+	w.responseTime += (min(now-id.Sent, 2*w.ReplyTimeout(), maxResponse) - w.responseTime) / 4
+	// Later requests are queued behind this one, and not lost, so extend their deadlines.
+	// Retrying them would lengthen the queue, until a slow link carried nothing but duplicates.
+	for _, r := range w.pending {
+		if id.before(r.RequestID) {
+			r.Deadline = max(r.Deadline, min(now+w.ReplyTimeout(), r.Sent+maxResponse))
+		}
+	}
+}
+
+// measureDelivery keeps the rate close to what the donor delivers. A rate that had grown far
+// beyond a slow donor's would flood the path as soon as the donor recovered.
+//
+// If the base round trip has risen too, the cause may be a queue of our own, which the minimum
+// rate kept standing for so long that it became part of the base. The rate is then set below
+// what is delivered, which drains that queue.
+func (w *Window) measureDelivery(now time.Duration, bytes int) {
+	w.deliveryBytes += bytes
+	if w.deliveryAt != 0 {
+		if now-w.deliveryAt < deliveryPeriod {
+			return
+		}
+		delivered := float64(w.deliveryBytes) / (now - w.deliveryAt).Seconds()
+		if delivered < shortfall*min(w.deliveryRate, w.controller.rate) {
+			multiple := 1 / shortfall
+			if w.controller.baseHasRisen() {
+				multiple = shortfall
+			}
+			w.slowUntil = now + penaltyTime
+			w.controller.cut(multiple * delivered / w.controller.rate)
+		}
+	}
+	w.deliveryAt = now
+	w.deliveryBytes = 0
+	w.deliveryRate = w.controller.rate
+}
+
+// expire drops the requests that are past their deadlines. It reports a stall if the donor
+// has sent nothing at all since one of the dropped requests was made.
+func (w *Window) expire(now time.Duration) (stalled bool) {
+	if w.HasRoom() {
+		w.deliveryAt = 0 // a donor that may run out of requests can't be blamed for delivering little
+	}
+	if !w.Busy() {
+		return false
+	}
+	// A request that was made at a low rate must not keep its distant deadline once the rate has risen.
+	latest := w.deadline(now)
+	w.pending = slices.DeleteFunc(w.pending, func(r *Request) bool {
+		r.Deadline = min(r.Deadline, latest)
+		if now < r.Deadline {
+			return false
+		}
+		w.bytes -= r.bytes
+		stalled = stalled || w.repliedAt <= r.Sent
+		return true
+	})
+	return stalled
+}
+
+// rateLimited reports whether only the rate holds the flow back: the window is full, and the
+// donor is still replying.
+func (w *Window) rateLimited(now time.Duration) bool {
+	return !w.HasRoom() && now-max(w.repliedAt, w.pending[0].Sent) < deliveryPeriod+w.responseTime
+}

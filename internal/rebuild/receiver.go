@@ -1,0 +1,187 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// maxUnwrittenBytes bounds the received data that waits in memory for the disk.
+const maxUnwrittenBytes = 16 << 20
+
+// A Receiver is the client side of a rebuild. It works out what the replica lacks, and fetches
+// that from donors.
+//
+// A Receiver is a reconciliation loop. At every tick and after every reply, advance compares what
+// the replica holds with what the peers hold, and takes whichever steps are possible. So a lost
+// message, or a donor that has died, needs no handling of its own: the request times out, and
+// a later pass sends it again.
+type Receiver struct {
+	config Config // as at the start; scheduler.Limits has the rate limits that are in force
+	host   Host
+	store  ReceiverStore
+	blobs  *blob.Store
+
+	// These are as of the latest tick or message.
+	now   time.Duration
+	local Local
+
+	scheduler *rate.Scheduler // how fast to fetch from each peer
+	peers     peerSet         // what each peer holds
+
+	copy    checkpointCopy // the checkpoint that is being copied, if any
+	repairs []blob.Ref     // the replica's own blobs that are corrupt or missing
+	pull    logPull        // the entries that are being fetched
+
+	downloads    downloadQueue // the blobs that the copy and the repairs still need
+	storingBytes int           // the size of the pieces that have arrived, and are not yet on the disk
+	credit       diskCredit    // how much more may be requested before the disk is measured again
+
+	progress progress
+}
+
+func newReceiver(config Config, host Host, store ReceiverStore) *Receiver {
+	limits := rate.Limits{MinRate: config.MinRate, MaxRate: config.MaxRate, Unthrottled: config.Unthrottled}
+	scheduler := rate.NewScheduler(limits, config.Timeout)
+	blobs := store.Blobs()
+	return &Receiver{
+		config: config, host: host, store: store, blobs: blobs,
+		scheduler: scheduler,
+		peers:     newPeerSet(config, scheduler),
+		pull:      logPull{staging: newStagingQueue(config, host, blobs)},
+	}
+}
+
+// update takes in the time and the replica's condition.
+func (r *Receiver) update(now time.Duration, local Local) {
+	spaceChanged := r.local.DiskFull != local.DiskFull
+	r.now = now
+	r.local = local
+	if spaceChanged {
+		r.refreshDownloads()
+	}
+}
+
+// tick does the periodic work. commitsSlow says whether copying has slowed this replica's commits.
+func (r *Receiver) tick(commitsSlow bool) {
+	r.refreshRepairs()
+	r.advance()
+	if r.peers.polling {
+		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/2 || r.copy.indexer.backlogged()
+		r.peers.tick(r.now)
+		r.scheduler.Tick(r.now, commitsSlow || backlogged)
+		r.sendPolls()
+	}
+	donorsTooSlow := r.progress.throughput.Tick(r.now, r.scheduler, r.progress.rebuilding)
+	if donorsTooSlow {
+		r.host.Probe("rebuild: asked the primary, as the followers were too slow")
+		r.scheduler.FallBackOnPrimary(r.now)
+	}
+}
+
+// onReply handles a donor's answer to a poll or to a request.
+func (r *Receiver) onReply(from *peer, m any) {
+	switch m := m.(type) {
+	case inventory:
+		r.peers.onInventory(r.now, from, m)
+	case pieceReply:
+		r.onPiece(from, m)
+	case logReply:
+		r.onEntries(from, m)
+	}
+	r.advance()
+}
+
+// advance takes every step that the present state allows.
+func (r *Receiver) advance() {
+	r.peers.setPolling(r.now, r.lacksData() && r.local.Log != vsr.LogID{})
+	r.advanceCopy()
+	r.advancePull()
+	r.progress.setPhase(r.now, r.reportedPhase())
+	r.fillWindows()
+}
+
+// lacksData reports whether there is anything to fetch.
+func (r *Receiver) lacksData() bool {
+	return r.local.Behind || r.local.Blocked || r.copy.active() || len(r.repairs) > 0
+}
+
+// sendPolls polls each peer that is due. A donor with requests outstanding is polled at every
+// tick, because its congestion controller needs the round-trip times.
+func (r *Receiver) sendPolls() {
+	m := poll{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
+	m.NewCheckpoint = r.requestCheckpoint()
+	for _, p := range r.peers.all {
+		if !p.flow.Busy() && r.now < p.pollAt {
+			continue
+		}
+		p.pollAt = r.now + r.config.PollInterval
+		m.Rate = 0
+		if p.flow.Busy() {
+			m.Rate = r.scheduler.Pace(p.flow)
+		}
+		r.host.Send(p.slot, m.encode())
+	}
+}
+
+// fillWindows sends each donor as many requests as its window allows, nearest donor first.
+func (r *Receiver) fillWindows() {
+	if !r.peers.polling {
+		return
+	}
+	first, second := r.requestEntries, r.requestPiece
+	if r.blobsGoFirst() {
+		first, second = second, first
+	}
+	for _, p := range r.peers.all {
+		// A copy that has once lost its target has no time to see what a near donor can do alone.
+		if !p.flow.Fresh(r.now) || !r.copy.everLostTarget && r.scheduler.MustWait(r.now, p.flow) {
+			continue
+		}
+		for p.flow.HasRoom() && r.diskHasRoom() && (first(p) || second(p)) {
+		}
+	}
+}
+
+// newRequest adds a request for about size bytes to p's window. It returns the header to send,
+// and the assignment to record on the piece or range that is requested.
+func (r *Receiver) newRequest(p *peer, size int) (requestHeader, assignment) {
+	request := r.scheduler.Request(r.now, p.flow, size)
+	header := requestHeader{RequestID: request.RequestID, Rate: r.scheduler.Pace(p.flow)}
+	return header, assignment{donor: p.slot, request: request}
+}
+
+// atSpeed reports whether this replica is copying at well above its minimum rate.
+func (r *Receiver) atSpeed() bool { return r.peers.polling && r.scheduler.AtSpeed(r.now) }
+
+// unwrittenBytes returns how much received data is waiting to be written to the disk.
+func (r *Receiver) unwrittenBytes() int { return r.storingBytes + r.pull.staging.spillingBytes }
+
+func (r *Receiver) close() {
+	for _, d := range r.downloads.list {
+		d.close()
+	}
+	r.pull.staging.file.close()
+}
+
+// An assignment records which donor has been asked for a piece or a range. It expires with its
+// request, after which any donor may be asked again.
+type assignment struct {
+	donor   vsr.Slot
+	request *rate.Request // nil if no donor has been asked
+	arrived bool          // the data has come, and is being stored or waits for its turn
+}
+
+// free reports whether the data still has to be requested.
+func (a assignment) free(now time.Duration) bool {
+	return !a.arrived && (a.request == nil || now >= a.request.Deadline)
+}
+
+// stealable reports whether the donor thief should take the work over, because another donor
+// has already had it for longer than the thief would need.
+func (a assignment) stealable(now time.Duration, thief vsr.Slot, thiefNeeds time.Duration) bool {
+	outstanding := !a.arrived && a.request != nil
+	return outstanding && a.donor != thief && now-a.request.Sent >= thiefNeeds
+}
