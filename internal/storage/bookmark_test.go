@@ -150,7 +150,7 @@ func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
 		s := restart(t, fs, reached)
 		runUntilCut(t, s, entries[:stop])
 		fs = fs.Crash(rng)
-		fs.Rot(rng, func(name string) bool {
+		fs.Corrupt(rng, func(name string) bool {
 			for _, each := range s.flusher.unlisted {
 				if name == each.ref.Load().Path() {
 					return true
@@ -199,7 +199,7 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 				fs = fs.Crash(rng)
 			}
 			if rng.IntN(8) == 0 {
-				fs.Rot(rng, func(name string) bool {
+				fs.Corrupt(rng, func(name string) bool {
 					return strings.Contains(name, "bookmark") || strings.Contains(name, "segment-")
 				})
 			}

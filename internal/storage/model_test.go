@@ -200,7 +200,7 @@ func (r *trial) step() error {
 	case draw < 188:
 		r.fs.FailAfter(r.rng.IntN(30), errPowerCut)
 	case draw < 192 && r.rots:
-		r.fs.Rot(r.rng, nil)
+		r.fs.Corrupt(r.rng, nil)
 	case draw == 192 && r.rng.IntN(4) == 0:
 		return r.aimAt(r.truth.states[min(int(r.state().Applied.Index)+r.rng.IntN(30), len(r.truth.entries))].Checkpoint)
 	case draw == 193 && r.rng.IntN(4) == 0:

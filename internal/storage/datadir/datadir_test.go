@@ -49,12 +49,12 @@ func TestRotNeitherLocksOutNorLetsIn(t *testing.T) {
 	rng, disk := rand.New(rand.NewPCG(1, 0)), memfs.New()
 	claim(t, disk, cluster, 2, "")
 	for range 500 {
-		disk.Rot(rng, nil)
+		disk.Corrupt(rng, nil)
 		claim(t, disk, cluster, 3, "belongs to slot 2")
 		claim(t, disk, cluster, 2, "")
 	}
 	for _, name := range labelNames {
-		disk.Rot(rng, func(n string) bool { return n == name })
+		disk.Corrupt(rng, func(n string) bool { return n == name })
 	}
 	if _, err := Read(disk); !errors.Is(err, ErrNoLabel) {
 		t.Fatalf("two rotten labels gave %v", err)

@@ -64,8 +64,8 @@ func TestRandomIDsAreWrittenOnceAndAskFewFilters(t *testing.T) {
 	}
 	before := x.Stats()
 	check(t, x.Find(gatedHistory, 2*gatedHistory, ids[2*gatedHistory:], func(int, uint64) { t.Error("a new id has a candidate") }))
-	if after := x.Stats(); after.Probes-before.Probes > 12*20_000 || after.Reads-before.Reads > 60 {
-		t.Errorf("20,000 new ids cost %d probes and %d reads", after.Probes-before.Probes, after.Reads-before.Reads)
+	if after := x.Stats(); after.FilterChecks-before.FilterChecks > 12*20_000 || after.Reads-before.Reads > 60 {
+		t.Errorf("20,000 new ids cost %d probes and %d reads", after.FilterChecks-before.FilterChecks, after.Reads-before.Reads)
 	}
 	check(t, findAll(t, x, gatedHistory+1, ids[gatedHistory:2*gatedHistory]))
 }
@@ -181,8 +181,8 @@ func TestAMixedHistoryKeepsItsGatesToTheLimit(t *testing.T) {
 		}), gatedSegmentIDs)
 		x.Expire(uint64(max(at-history, 1)))
 	}
-	if stats := x.Stats(); stats.Gates == 0 || stats.WrittenBytes > 30*2*history {
-		t.Errorf("%d gates, and %d bytes written an id", stats.Gates, stats.WrittenBytes/(2*history))
+	if stats := x.Stats(); stats.SharedFilters == 0 || stats.WrittenBytes > 30*2*history {
+		t.Errorf("%d gates, and %d bytes written an id", stats.SharedFilters, stats.WrittenBytes/(2*history))
 	}
 }
 

@@ -90,7 +90,7 @@ func costOfAbsent(t testing.TB, x *Index, last uint64, ids [][16]byte) (probes, 
 	before := x.Stats()
 	check(t, x.Find(1, last, ids, func(i int, _ uint64) { t.Errorf("new id %x has a candidate", ids[i]) }))
 	after := x.Stats()
-	return float64(after.Probes-before.Probes) / float64(len(ids)), float64(after.Reads-before.Reads) / float64(len(ids))
+	return float64(after.FilterChecks-before.FilterChecks) / float64(len(ids)), float64(after.Reads-before.Reads) / float64(len(ids))
 }
 
 func TestOnARealDisk(t *testing.T) {

@@ -90,7 +90,7 @@ func (m *model) step(rot bool) error {
 	stats := m.index.Stats()
 	m.reached["damaged"] += int(stats.Damaged)
 	m.reached["evicted"] += stats.Evicted
-	m.reached["gated"] += stats.Gates
+	m.reached["gated"] += stats.SharedFilters
 	m.reached["merging"] += len(m.index.chores.merges)
 	switch choice := m.rng.IntN(100); {
 	case choice < 30:
@@ -117,7 +117,7 @@ func (m *model) step(rot bool) error {
 	case choice == 96:
 		m.jump()
 	case choice == 97 && rot:
-		m.fs.Rot(m.rng, func(string) bool { return true })
+		m.fs.Corrupt(m.rng, func(string) bool { return true })
 		m.rotted = true
 	case choice == 98 && len(m.segments) > 0: // a stretch that straddles what is there
 		end := m.segments[len(m.segments)-1].end

@@ -52,7 +52,7 @@ func scaleModel(b *testing.B, fullHistory int, fullMemory int64) {
 		}
 	}
 	after := x.Stats()
-	b.ReportMetric(float64(after.Probes)/float64(after.Finds), "probes/id")
+	b.ReportMetric(float64(after.FilterChecks)/float64(after.Finds), "probes/id")
 	b.ReportMetric(float64(after.Reads)/float64(after.Finds), "reads/id")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/history, "written-B/id")
 	b.ReportMetric(float64(disk)/samples/history, "disk-B/id")

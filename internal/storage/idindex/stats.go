@@ -8,15 +8,15 @@ type counters struct {
 
 // Stats describes an index, and counts what it has done since it was opened.
 type Stats struct {
-	Runs        int
-	Gates       int
-	Evicted     int   // filters left on disk for want of memory
-	IDs         int64 // held, including expired ones that share a run with others
-	MemoryBytes int64 // tables, gates, and the filters of finished runs
-	DiskBytes   int64 // finished runs
+	Runs          int
+	SharedFilters int
+	Evicted       int   // filters left on disk for want of memory
+	IDs           int64 // held, including expired ones that share a run with others
+	MemoryBytes   int64 // tables, gates, and the filters of finished runs
+	DiskBytes     int64 // finished runs
 
 	Finds        int64 // ids looked up
-	Probes       int64 // runs and gates asked
+	FilterChecks int64 // runs and gates asked
 	Reads        int64 // pages read for look-ups
 	WrittenBytes int64
 	Damaged      int64 // runs dropped because they had rotted
@@ -28,8 +28,8 @@ func (x *Index) Stats() Stats {
 	defer x.mu.RUnlock()
 	c := &x.counters
 	stats := Stats{
-		Runs: len(x.runs), Gates: len(x.gates), MemoryBytes: x.gateBytes(),
-		Finds: c.finds.Load(), Probes: c.probes.Load(), Reads: c.reads.Load(),
+		Runs: len(x.runs), SharedFilters: len(x.gates), MemoryBytes: x.gateBytes(),
+		Finds: c.finds.Load(), FilterChecks: c.probes.Load(), Reads: c.reads.Load(),
 		WrittenBytes: c.written.Load(), Damaged: c.damaged.Load(),
 	}
 	for _, t := range x.allTables() {

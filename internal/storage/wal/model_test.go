@@ -104,7 +104,7 @@ func (m *model) step() error {
 	case n < 80:
 		return m.log.Prepare()
 	case n < 83 && m.rots:
-		m.disk.Rot(m.rng, func(name string) bool { return strings.HasSuffix(name, liveSuffix) })
+		m.disk.Corrupt(m.rng, func(name string) bool { return strings.HasSuffix(name, liveSuffix) })
 		m.rotten = true
 		return nil
 	default:
@@ -276,7 +276,7 @@ func (m *model) adopt(found vsr.Disk) error {
 // checkDurable cuts the power straight after Open, and rots the promise too.
 func (m *model) checkDurable() error {
 	disk := m.disk.Crash(m.rng)
-	disk.Rot(m.rng, func(name string) bool { return name == controlName })
+	disk.Corrupt(m.rng, func(name string) bool { return name == controlName })
 	_, found, err := Open(disk, baseOf(m.checkpoint), m.options)
 	if err != nil || found.Head() != m.head() || found.HardState != m.promise {
 		return fmt.Errorf("Open gave %v with %+v, and after a power cut %v with %+v: %w", m.head(), m.promise, found.Head(), found.HardState, err)

@@ -68,12 +68,12 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 
 // A Report is what [Open] would find.
 type Report struct {
-	Disk          vsr.Disk
-	First         vsr.Index // as [Log.First]
-	Stranded      int       // as [Log.Stranded]
-	PromiseCopies int       // 2 on a sound disk that has stored one
-	Files         int
-	Bytes         int64
+	Disk            vsr.Disk
+	First           vsr.Index // as [Log.First]
+	Stranded        int       // as [Log.Stranded]
+	HardStateCopies int       // 2 on a sound disk that has stored one
+	Files           int
+	Bytes           int64
 }
 
 // Inspect verifies the log of a stopped replica, and changes nothing.
@@ -82,7 +82,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Disk: found.disk, First: l.first, Stranded: l.stranded, PromiseCopies: l.control.copies, Files: len(l.files)}
+	report := Report{Disk: found.disk, First: l.first, Stranded: l.stranded, HardStateCopies: l.control.copies, Files: len(l.files)}
 	for _, file := range l.files {
 		report.Bytes += file.size
 	}

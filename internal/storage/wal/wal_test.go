@@ -288,7 +288,7 @@ func TestInspectChangesNothing(t *testing.T) {
 	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: entries}))
 	flip(t, disk, l.current.name, l.places[2].offset)
 	for range 2 {
-		if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Disk.Head().Index != 2 || report.Stranded != 2 || report.PromiseCopies != 2 {
+		if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Disk.Head().Index != 2 || report.Stranded != 2 || report.HardStateCopies != 2 {
 			t.Fatalf("got %+v, %v", report, err)
 		}
 	}

@@ -136,10 +136,10 @@ func scramble(rng *rand.Rand, b []byte) {
 	}
 }
 
-// Rot damages one sector of one file that is not empty and whose name matches,
+// Corrupt damages one sector of one file that is not empty and whose name matches,
 // and returns that name. Mostly it flips a bit, and otherwise it zeroes or
 // scrambles the sector. A nil match accepts every name.
-func (m *FS) Rot(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
+func (m *FS) Corrupt(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	name, at, ok := m.chooseByte(rng, match)

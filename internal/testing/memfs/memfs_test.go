@@ -148,7 +148,7 @@ func TestCopiesAreIndependentAndRepeatable(t *testing.T) {
 	for seed := range 50 {
 		for _, pair := range [][2]*FS{{m.Clone(), m.Clone()}, {m.Crash(seeded(seed)), m.Crash(seeded(seed))}} {
 			for _, disk := range pair {
-				disk.Rot(seeded(seed), nil)
+				disk.Corrupt(seeded(seed), nil)
 				must(must(disk.Open("f", vfs.Cached)).WriteAt(sectors("z"), 0))
 			}
 			if sketch(pair[0]) != sketch(pair[1]) || sketch(m) != before {
@@ -164,7 +164,7 @@ func TestRotChangesOneMatchingFile(t *testing.T) {
 	check(vfs.WriteFileAtomic(m, "g", make([]byte, SectorSize)))
 	for seed := range 100 {
 		disk := m.Clone()
-		if name, _ := disk.Rot(seeded(seed), func(name string) bool { return name == "g" }); name != "g" || sketch(disk) != "f=a g=?" {
+		if name, _ := disk.Corrupt(seeded(seed), func(name string) bool { return name == "g" }); name != "g" || sketch(disk) != "f=a g=?" {
 			t.Fatalf("seed %d rotted %q and left %s", seed, name, sketch(disk))
 		}
 	}

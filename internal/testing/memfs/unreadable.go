@@ -32,7 +32,7 @@ func (n *inode) makeUnreadable(offset int) {
 	n.bad = append(slices.Clip(n.bad), offset&^(SectorSize-1))
 }
 
-// MakeAnyUnreadable is [FS.MakeUnreadable] for a sector that is chosen as [FS.Rot] chooses one.
+// MakeAnyUnreadable is [FS.MakeUnreadable] for a sector that is chosen as [FS.Corrupt] chooses one.
 func (m *FS) MakeAnyUnreadable(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

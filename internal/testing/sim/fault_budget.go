@@ -118,7 +118,7 @@ func (w *world) restore(m *machine, image *disk) {
 
 // corruptSector damages a sector of a file in a directory, or in any if that is empty.
 func (w *world) corruptSector(m *machine, dir string) bool {
-	name, ok := m.disk.fs.Rot(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
+	name, ok := m.disk.fs.Corrupt(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
 	if !ok {
 		return false
 	}
