@@ -87,7 +87,7 @@ func TestAPowerCutAtAnyCallLeavesTheBlobWholeOrAbsent(t *testing.T) {
 	}
 }
 
-func TestADownloadRefusesLiesAndResumes(t *testing.T) {
+func TestADownloadRejectsWrongDataAndResumes(t *testing.T) {
 	fs, from := memfs.New(), must(Open(memfs.New()))
 	ref := must(from.Put(noise(1000), 100))
 	to, table := must(Open(fs)), must(from.ReadTable(ref))
@@ -107,22 +107,22 @@ func TestADownloadRefusesLiesAndResumes(t *testing.T) {
 }
 
 func TestARepairFetchesOnlyBadChunksIntoANewFile(t *testing.T) {
-	for _, rot := range []struct{ offset, chunk, fetched int }{{250, 2, 1}, {vfs.BlockSize + 40, 0, 0}} { // data, table
+	for _, damage := range []struct{ offset, chunk, fetched int }{{250, 2, 1}, {vfs.BlockSize + 40, 0, 0}} { // data, table
 		fs, from := memfs.New(), must(Open(memfs.New()))
 		s, ref := must(Open(fs)), must(from.Put(noise(1000), 100))
 		must(s.Put(noise(1000), 100))
 		must(s.ReadChunk(ref, 1))
 		link := must(fs.Open(ref.Path(), vfs.Cached))
-		must(link.WriteAt([]byte("rot"), int64(rot.offset)))
-		if _, err := s.ReadChunk(ref, rot.chunk); !errors.Is(err, ErrDamaged) || s.Has(ref) {
-			t.Fatalf("rot at %d gave %v", rot.offset, err)
+		must(link.WriteAt([]byte("rot"), int64(damage.offset)))
+		if _, err := s.ReadChunk(ref, damage.chunk); !errors.Is(err, ErrDamaged) || s.Has(ref) {
+			t.Fatalf("rot at %d gave %v", damage.offset, err)
 		}
-		if fetched := must(download(from, s, ref)); fetched != rot.fetched || !s.Has(ref) {
-			t.Errorf("the repair fetched %d chunks, want %d", fetched, rot.fetched)
+		if fetched := must(download(from, s, ref)); fetched != damage.fetched || !s.Has(ref) {
+			t.Errorf("the repair fetched %d chunks, want %d", fetched, damage.fetched)
 		}
-		must(s.ReadChunk(ref, rot.chunk))
+		must(s.ReadChunk(ref, damage.chunk))
 		old := make([]byte, 3)
-		must(link.ReadAt(old, int64(rot.offset)))
+		must(link.ReadAt(old, int64(damage.offset)))
 		if string(old) != "rot" {
 			t.Error("the repair wrote to the old file")
 		}

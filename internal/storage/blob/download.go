@@ -66,14 +66,14 @@ func (d *Download) prepare(resumed bool) error {
 		return err
 	}
 	if resumed {
-		if err := d.salvage(d.file, func(i int, _ []byte) error { d.mark(i); return nil }); err != nil {
+		if err := d.scanIntactChunks(d.file, func(i int, _ []byte) error { d.markPresent(i); return nil }); err != nil {
 			return err
 		}
 	}
-	if d.store.condition(d.ref) == absent {
+	if d.store.state(d.ref) == absent {
 		return nil
 	}
-	err := d.store.read(d.ref, vfs.Direct, func(r *reader) error { return d.salvage(r.file, d.keep) })
+	err := d.store.read(d.ref, vfs.Direct, func(r *reader) error { return d.scanIntactChunks(r.file, d.writeChunk) })
 	if errors.Is(err, ErrMissing) {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (d *Download) prepare(resumed bool) error {
 }
 
 // salvage passes found each missing chunk that is sound in file.
-func (d *Download) salvage(file vfs.File, found func(i int, chunk []byte) error) error {
+func (d *Download) scanIntactChunks(file vfs.File, found func(i int, chunk []byte) error) error {
 	for _, i := range d.Missing() {
 		chunk, err := readChunk(file, d.ref, d.table, i)
 		if err == nil {
@@ -117,7 +117,7 @@ type Chunk struct {
 // Verify checks data against the hash of chunk i. A wrong one is [ErrDamaged]. Unlike
 // the other methods, it may be called at any time and from any goroutine.
 func (d *Download) Verify(i int, data []byte) (Chunk, error) {
-	if i < 0 || i >= d.ref.Chunks() || !d.table.accepts(i, data) {
+	if i < 0 || i >= d.ref.Chunks() || !d.table.verifies(i, data) {
 		return Chunk{}, fmt.Errorf("chunk %d of %v: %w", i, d.ref, ErrDamaged)
 	}
 	return Chunk{i, data}, nil
@@ -128,10 +128,10 @@ func (d *Download) Write(c Chunk) error {
 	if d.present[c.number] {
 		return nil
 	}
-	return d.keep(c.number, c.data)
+	return d.writeChunk(c.number, c.data)
 }
 
-func (d *Download) keep(i int, chunk []byte) error {
+func (d *Download) writeChunk(i int, chunk []byte) error {
 	offset, _ := d.ref.Chunk(i)
 	if d.direct() {
 		chunk = d.blocks(chunk)
@@ -139,11 +139,11 @@ func (d *Download) keep(i int, chunk []byte) error {
 	if _, err := d.file.WriteAt(chunk, offset); err != nil {
 		return err
 	}
-	d.mark(i)
+	d.markPresent(i)
 	return nil
 }
 
-func (d *Download) mark(i int) { d.present[i], d.missing = true, d.missing-1 }
+func (d *Download) markPresent(i int) { d.present[i], d.missing = true, d.missing-1 }
 
 // blocks returns b, aligned and padded, in a buffer that the next call reuses.
 func (d *Download) blocks(b []byte) []byte {

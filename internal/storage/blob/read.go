@@ -79,7 +79,7 @@ func (s *Store) ReadInto(earlier []byte, ref Ref) (data []byte, err error) {
 		}
 		// One huge read would hold up the log's syncs for as long as it took. Hashing
 		// between small ones leaves the disk free half of the time.
-		blocks, sum := earlier[:size], newSummer(int(ref.ChunkBytes))
+		blocks, sum := earlier[:size], newChunkHasher(int(ref.ChunkBytes))
 		for at := int64(0); at < ref.Size; at += maxTransferBytes {
 			if err := readFull(r.file, blocks[at:min(at+maxTransferBytes, int64(len(blocks)))], at); err != nil {
 				return err
@@ -137,7 +137,7 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 			return r, nil
 		}
 	}
-	held, drops := s.held[ref] != absent, s.drops
+	held, readerDrops := s.held[ref] != absent, s.readerDrops
 	s.mu.Unlock()
 	if !held {
 		return nil, ErrMissing
@@ -152,7 +152,7 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 
 	var evicted *reader
 	s.mu.Lock()
-	if s.drops == drops { // or else this may be a file that has just been replaced
+	if s.readerDrops == readerDrops { // or else this may be a file that has just been replaced
 		r.users.Add(1)
 		s.readers = append(s.readers, r)
 		if len(s.readers) > maxReaders {
@@ -170,7 +170,7 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 func (s *Store) dropReaders(match func(*reader) bool) {
 	var dropped []*reader
 	s.mu.Lock()
-	s.drops++
+	s.readerDrops++
 	for _, r := range s.readers {
 		if match(r) {
 			dropped = append(dropped, r)
@@ -186,7 +186,7 @@ func (s *Store) dropReaders(match func(*reader) bool) {
 func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
 	offset, length := ref.Chunk(i)
 	chunk, err := readBlocks(file, offset, length)
-	if err == nil && !table.accepts(i, chunk) {
+	if err == nil && !table.verifies(i, chunk) {
 		return nil, ErrDamaged
 	}
 	return chunk, err

@@ -34,23 +34,25 @@ type Ref struct {
 
 // Sum returns the name that data would be stored under.
 func Sum(data []byte, chunkBytes int) Ref {
-	sum := newSummer(chunkBytes)
+	sum := newChunkHasher(chunkBytes)
 	sum.write(data)
 	_, ref := sum.finish()
 	return ref
 }
 
 // A summer names a blob that it sees a piece at a time.
-type summer struct {
+type chunkHasher struct {
 	chunkBytes int
 	size       int64
 	chunk      hash.Hash // of the chunk that is being filled
 	table      Table
 }
 
-func newSummer(chunkBytes int) summer { return summer{chunkBytes: chunkBytes, chunk: sha256.New()} }
+func newChunkHasher(chunkBytes int) chunkHasher {
+	return chunkHasher{chunkBytes: chunkBytes, chunk: sha256.New()}
+}
 
-func (s *summer) write(p []byte) {
+func (s *chunkHasher) write(p []byte) {
 	for len(p) > 0 {
 		room := s.chunkBytes - int(s.size%int64(s.chunkBytes))
 		n := min(room, len(p))
@@ -63,7 +65,7 @@ func (s *summer) write(p []byte) {
 	}
 }
 
-func (s *summer) finish() (Table, Ref) {
+func (s *chunkHasher) finish() (Table, Ref) {
 	table := s.table
 	if s.size%int64(s.chunkBytes) != 0 {
 		table = s.chunk.Sum(table)
@@ -142,7 +144,7 @@ func (t Table) Describes(ref Ref) bool {
 	return len(t) == ref.tableBytes() && t.ref(ref.Size, ref.ChunkBytes) == ref
 }
 
-func (t Table) accepts(i int, chunk []byte) bool {
+func (t Table) verifies(i int, chunk []byte) bool {
 	return sha256.Sum256(chunk) == Hash(t[i*sha256.Size:])
 }
 

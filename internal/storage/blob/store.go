@@ -42,22 +42,22 @@ type Store struct {
 
 	// naming is held while a name is made or removed, so that a collection and a
 	// commit of the same blob cannot interleave. It is taken before mu.
-	naming sync.Mutex
+	namesMu sync.Mutex
 
-	mu      sync.Mutex // never held during I/O
-	held    map[Ref]condition
-	writing map[string]bool // the paths of open Writers and Downloads
-	temps   int
-	readers []*reader // least recently used first
-	changes uint64    // how often held has changed
-	drops   int       // how often readers were dropped
+	mu          sync.Mutex // never held during I/O
+	held        map[Ref]blobState
+	writing     map[string]bool // the paths of open Writers and Downloads
+	tempCount   int
+	readers     []*reader // least recently used first
+	changes     uint64    // how often held has changed
+	readerDrops int       // how often readers were dropped
 }
 
-type condition uint8
+type blobState uint8
 
 const (
-	absent condition = iota
-	sound            // as far as anyone has looked
+	absent blobState = iota
+	intact           // as far as anyone has looked
 	damaged
 )
 
@@ -73,10 +73,10 @@ func Open(fs vfs.FS) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the %s directory: %w", dir, err)
 	}
-	s := &Store{fs: fs, held: make(map[Ref]condition, len(names)), writing: map[string]bool{}}
+	s := &Store{fs: fs, held: make(map[Ref]blobState, len(names)), writing: map[string]bool{}}
 	for _, name := range names {
 		if ref, ok := parseName(name); ok {
-			s.held[ref] = sound
+			s.held[ref] = intact
 		}
 	}
 	return s, nil
@@ -84,7 +84,7 @@ func Open(fs vfs.FS) (*Store, error) {
 
 // Has reports whether the store holds a blob and knows of no damage to it. It
 // never waits for the disk.
-func (s *Store) Has(ref Ref) bool { return s.condition(ref) == sound }
+func (s *Store) Has(ref Ref) bool { return s.state(ref) == intact }
 
 // Changes returns a number that differs whenever Has may give another answer.
 func (s *Store) Changes() uint64 {
@@ -93,7 +93,7 @@ func (s *Store) Changes() uint64 {
 	return s.changes
 }
 
-func (s *Store) condition(ref Ref) condition {
+func (s *Store) state(ref Ref) blobState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held[ref]
@@ -105,7 +105,7 @@ func (s *Store) condition(ref Ref) condition {
 func (s *Store) MarkDamaged(ref Ref) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held[ref] == sound {
+	if s.held[ref] == intact {
 		s.held[ref] = damaged
 		s.changes++
 	}
@@ -122,8 +122,8 @@ func (s *Store) Collect(keep func(Hash) bool) error {
 }
 
 func (s *Store) collect(name string, keep func(Hash) bool) error {
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	base, partial := strings.CutSuffix(name, partialSuffix)
 	ref, named := parseName(base)
 	if named && keep(ref.Hash) && !(partial && s.Has(ref)) || !named && !strings.HasSuffix(name, tempSuffix) {
@@ -148,8 +148,8 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 // create opens a file for writing, and shields it from collection until
 // [Store.release].
 func (s *Store) create(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	file, err := open()
 	if err == nil {
 		s.mu.Lock()
@@ -171,20 +171,20 @@ func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	if err := s.fs.Rename(path, ref.Path()); err != nil {
 		return err
 	}
 	if err := s.fs.SyncDir(dir); err != nil {
 		return err
 	}
-	s.replaced(ref, sound)
+	s.replaced(ref, intact)
 	return nil
 }
 
 // replaced records that the file which had a blob's name has it no longer.
-func (s *Store) replaced(ref Ref, now condition) {
+func (s *Store) replaced(ref Ref, now blobState) {
 	s.mu.Lock()
 	s.changes++
 	s.held[ref] = now

@@ -17,7 +17,7 @@ type Writer struct {
 	store   *Store
 	path    string
 	file    vfs.File // nil once ended
-	sum     summer
+	sum     chunkHasher
 	buffer  []byte // aligned; what is not yet written
 	written int64
 
@@ -27,8 +27,8 @@ type Writer struct {
 // Create starts a blob whose name is not yet known.
 func (s *Store) Create(chunkBytes int) (*Writer, error) {
 	s.mu.Lock()
-	s.temps++
-	path := tempPath(fmt.Sprint(s.temps))
+	s.tempCount++
+	path := tempPath(fmt.Sprint(s.tempCount))
 	s.mu.Unlock()
 	return s.newWriter(path, chunkBytes, s.fs.Create)
 }
@@ -36,12 +36,12 @@ func (s *Store) Create(chunkBytes int) (*Writer, error) {
 // Draft is Create for a blob whose beginning a later process may want, and can have
 // from [Store.StreamDraft] until the next collection. That process says how many bytes
 // it has found sound. It must write the same ones, but they don't go to the disk again.
-func (s *Store) Draft(name string, chunkBytes int, sound int64) (*Writer, error) {
+func (s *Store) Draft(name string, chunkBytes int, intact int64) (*Writer, error) {
 	path := tempPath(name)
-	if sound > 0 {
+	if intact > 0 {
 		w, err := s.newWriter(path, chunkBytes, s.fs.Open)
 		if err == nil {
-			w.inherited = sound
+			w.inherited = intact
 		}
 		if !errors.Is(err, iofs.ErrNotExist) {
 			return w, err
@@ -61,7 +61,7 @@ func (s *Store) newWriter(path string, chunkBytes int, open func(string, vfs.Mod
 		return nil, err
 	}
 	n := padded(min(8*chunkBytes, maxTransferBytes))
-	return &Writer{store: s, path: path, file: file, sum: newSummer(chunkBytes), buffer: vfs.Aligned(n)[:0:n]}, nil
+	return &Writer{store: s, path: path, file: file, sum: newChunkHasher(chunkBytes), buffer: vfs.Aligned(n)[:0:n]}, nil
 }
 
 // Put stores data durably, unless the store already holds it.

@@ -71,7 +71,7 @@ func label(disk vfs.FS, want Label, repairs *repair.Recorder) error {
 			absent = append(absent, name)
 		} else if err != nil {
 			return err
-		} else if err := found.admit(want); err != nil {
+		} else if err := found.checkMatches(want); err != nil {
 			return err
 		}
 	}
@@ -87,7 +87,7 @@ func label(disk vfs.FS, want Label, repairs *repair.Recorder) error {
 	return disk.SyncDir(".")
 }
 
-func (l Label) admit(want Label) error {
+func (l Label) checkMatches(want Label) error {
 	switch {
 	case l.Format != want.Format:
 		return fmt.Errorf("the data directory has format version %d, and this release reads only version %d; "+

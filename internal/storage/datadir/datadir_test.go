@@ -45,7 +45,7 @@ func TestRefusals(t *testing.T) {
 	claim(t, disk, cluster, 2, "format version 2")
 }
 
-func TestRotNeitherLocksOutNorLetsIn(t *testing.T) {
+func TestACorruptLabelNeitherLocksOutNorLetsIn(t *testing.T) {
 	rng, disk := rand.New(rand.NewPCG(1, 0)), memfs.New()
 	claim(t, disk, cluster, 2, "")
 	for range 500 {

@@ -9,66 +9,67 @@ import (
 )
 
 const (
-	// pieceIDs is how much of a batch is handled under the lock at once.
+	// pieceIDs is the most ids of a batch that are handled during one hold of the lock.
 	pieceIDs = 1024
-	// maxReaders is the queue depth that one Find puts to the disk.
+	// maxReaders is the most concurrent disk reads for one Find.
 	maxReaders = 32
-	// minParallelIDs keeps reads of tiny runs, the simulator's, in a fixed order.
+	// minParallelIDs is the size of run from which reads are concurrent. The simulator's runs are
+	// smaller, so its reads happen in a deterministic order.
 	minParallelIDs = 1 << 14
 )
 
-// A candidate is a position at which the id with this index may be.
+// A candidate is a position at which an id may have been used.
 type candidate struct {
-	index    int
+	index    int // the id's index in the piece
 	position uint64
 }
 
-// A question is one id put to the runs of its class.
-type question struct {
-	index int
+// A lookup is one id to be found in the runs.
+type lookup struct {
+	index int // the id's index in the piece
 	hash  key
-	tick  tick
+	time  timeBucket // has meaning only for a time-ordered id
 }
 
-// A probe is one question put to one run.
-type probe struct {
+// A filterCheck is one lookup to be tested against the filters of one run.
+type filterCheck struct {
 	run   *run
 	hash  key
-	index int
+	index int // the id's index in the piece
 }
 
-// A read is a look on disk that no filter could rule out.
+// A read is a lookup that passed all of a run's filters, and so must read the run's file.
 type read struct {
 	run       *run
-	index     int // in the batch
+	index     int // the id's index in the whole batch
 	key       key
-	positions []uint64
+	positions []uint64 // the result
 	err       error
 }
 
-// A search is the working memory for one piece of a batch.
+// A search is the working memory of one Find, which handles its batch one piece at a time.
 type search struct {
-	start     int // of the piece, in the batch
-	keys      []key
-	questions [classes][]question
-	times     timeline   // of the timed questions
-	admitted  []question // by a gate
-	timely    []question
-	pending   []probe // all of one class
-	found     []candidate
-	reads     []read
-	probes    int
-	pages     [maxReaders]page
+	start      int               // the index in the batch at which the piece starts
+	keys       []key             // the piece's keys
+	lookups    [classes][]lookup // the piece's lookups
+	times      timeline          // the times of the time-ordered lookups
+	matches    []lookup          // scratch: the lookups that passed a shared filter
+	inTimeline []lookup          // scratch: the lookups whose time is in a run's timeline
+	pending    []filterCheck     // queued checks, all of one class
+	found      []candidate       // the piece's candidates from memtables
+	reads      []read            // disk reads still to do, which may be from several pieces
+	checks     int               // the piece's contribution to Stats.FilterChecks
+	pages      [maxReaders]page  // a buffer for each concurrent reader
 }
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
-// Find calls visit, on the caller's goroutine, with each position from first to
-// last at which ids[i] may be. A position can be named twice.
+// Find calls visit, on the caller's goroutine, with each position from first to last at which
+// ids[i] may have been used. It may report a position twice.
 //
-// A nil error means that no true position was left out. Find checks that the span
-// is covered as it looks, and returns ErrDamaged if not, because rot may take a run
-// away at any moment after a call of Covers.
+// A nil error means that no true position was left out. Find returns [ErrDamaged] if the range is
+// not wholly indexed. Calling Covers first does not rule that out, because a corrupt run may be
+// dropped at any moment.
 func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
 	within := through(first, last)
 	s := searches.Get().(*search)
@@ -81,7 +82,7 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 				visit(start+c.index, c.position)
 			}
 		}
-		// The pieces' reads are saved up, so as to wait for the disk only once.
+		// Collect the reads of several pieces, so as to wait for the disk only once.
 		if !complete || start+pieceIDs >= len(ids) || len(s.reads) >= pieceIDs {
 			if err := x.searchDisk(s, within, visit); err != nil {
 				return err
@@ -94,134 +95,143 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	return nil
 }
 
-// PossiblyOnDisk returns, in order, the places of the ids for which Find would read the disk.
-// It may run beside Close.
-func (x *Index) PossiblyOnDisk(ids [][16]byte) (places []int) {
+// PossiblyOnDisk returns, in ascending order, the indexes of the ids for which Find would read the
+// disk. It does no I/O, and may run concurrently with Close.
+func (x *Index) PossiblyOnDisk(ids [][16]byte) (indexes []int) {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
 		s.prepare(x.disk.seed, ids, start)
 		x.mu.RLock()
-		s.askRuns(x.runs)
+		s.checkRuns(x.runs)
 		x.mu.RUnlock()
 	}
 	for _, r := range s.reads {
-		places = append(places, r.index)
+		indexes = append(indexes, r.index)
 	}
 	s.reads = slices.Delete(s.reads, 0, len(s.reads))
-	slices.Sort(places)
-	return slices.Compact(places)
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
-// prepare begins the piece that starts at a place in the batch.
+// prepare resets the search for the piece that begins at ids[start].
 func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 	ids = ids[start:min(start+pieceIDs, len(ids))]
-	s.start, s.keys, s.found, s.probes = start, s.keys[:0], s.found[:0], 0
-	for c := range s.questions {
-		s.questions[c] = s.questions[c][:0]
+	s.start = start
+	s.keys = s.keys[:0]
+	s.found = s.found[:0]
+	s.checks = 0
+	for c := range s.lookups {
+		s.lookups[c] = s.lookups[c][:0]
 	}
 	for i := range ids {
 		k := keyOf(seed, &ids[i])
 		s.keys = append(s.keys, k)
-		s.questions[k.class()] = append(s.questions[k.class()], question{i, k.hash(), tickOf(&ids[i])})
+		s.lookups[k.class()] = append(s.lookups[k.class()], lookup{i, k.hash(), timeBucketOf(&ids[i])})
 	}
 	s.times = s.times[:0]
-	for _, q := range s.questions[timed] {
-		s.times.add(q.tick)
+	for _, q := range s.lookups[timeOrdered] {
+		s.times.add(q.time)
 	}
 }
 
-// searchMemory asks the tables and the filters, and lists the reads that remain.
+// searchMemory searches the memtables, checks the runs' filters, and lists the disk reads that
+// remain. Each listed read keeps its run open until searchDisk has done the read. It reports
+// whether the index covers the whole span, and does nothing if not.
 func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if !covered(within, x.runs, x.tables) {
+	if !covered(within, x.runs, x.memtables) {
 		return false
 	}
-	for _, t := range x.tables {
+	for _, t := range x.memtables {
 		if t.span().overlaps(within) {
 			s.found = t.find(s.keys, s.found)
 		}
 	}
 	earlier := len(s.reads)
-	s.askRuns(overlapping(x.runs, within))
+	s.checkRuns(overlapping(x.runs, within))
 	for _, r := range s.reads[earlier:] {
 		r.run.readers.Add(1)
 	}
 	x.counters.finds.Add(int64(len(s.keys)))
-	x.counters.probes.Add(int64(s.probes))
+	x.counters.checks.Add(int64(s.checks))
 	return true
 }
 
-func (s *search) askRuns(runs []*run) {
-	if len(s.questions[scattered]) > 0 {
-		s.askThroughGates(runs)
-		s.resolve(scattered)
+// checkRuns checks the piece's lookups against the runs' filters, and appends to s.reads.
+func (s *search) checkRuns(runs []*run) {
+	if len(s.lookups[random]) > 0 {
+		s.checkRandomIDs(runs)
+		s.runQueuedChecks(random)
 	}
 	if len(s.times) == 0 {
 		return
 	}
-	for _, r := range since(runs, s.times[0].from) {
+	for _, r := range runsSince(runs, s.times[0].from) {
 		if s.times.idsDuring(r.times) == 0 {
 			continue
 		}
-		s.timely = s.timely[:0]
-		for _, q := range s.questions[timed] {
-			if r.times.has(q.tick) {
-				s.timely = append(s.timely, q)
+		s.inTimeline = s.inTimeline[:0]
+		for _, q := range s.lookups[timeOrdered] {
+			if r.times.has(q.time) {
+				s.inTimeline = append(s.inTimeline, q)
 			}
 		}
-		s.ask(r, timed, s.timely)
+		s.queueChecks(r, timeOrdered, s.inTimeline)
 	}
-	s.resolve(timed)
+	s.runQueuedChecks(timeOrdered)
 }
 
-// askThroughGates puts the scattered questions to each run that no gate rules out.
-func (s *search) askThroughGates(runs []*run) {
+// checkRandomIDs queues the random lookups for each run, except where a shared filter rules them
+// out.
+func (s *search) checkRandomIDs(runs []*run) {
 	for len(runs) > 0 {
-		questions, rest := s.questions[scattered], runs[1:]
-		if g := runs[0].gate; g != nil {
-			s.probes += len(questions)
-			for i := range g.filters {
-				s.admitted = g.filters[i].sift(s.admitted[:0], questions)
-				questions = s.admitted
+		lookups, rest := s.lookups[random], runs[1:]
+		if sf := runs[0].shared; sf != nil {
+			s.checks += len(lookups)
+			for i := range sf.filters {
+				s.matches = sf.filters[i].keepMatches(s.matches[:0], lookups)
+				lookups = s.matches
 			}
-			rest = reaching(runs, g.span.end)
+			rest = endingAfter(runs, sf.span.end)
 		}
-		for i := 0; i < len(runs)-len(rest) && len(questions) > 0; i++ {
-			s.ask(runs[i], scattered, questions)
+		for i := 0; i < len(runs)-len(rest) && len(lookups) > 0; i++ {
+			s.queueChecks(runs[i], random, lookups)
 		}
 		runs = rest
 	}
 }
 
-// ask puts questions to a run's section. They may wait for others, until resolve.
-func (s *search) ask(r *run, c class, questions []question) {
+// queueChecks queues a check of each lookup against one section of a run. The caller must end with
+// runQueuedChecks.
+func (s *search) queueChecks(r *run, c class, lookups []lookup) {
 	if r.sections[c].ids == 0 {
 		return
 	}
-	for i := range questions {
-		s.pending = append(s.pending, probe{r, questions[i].hash, questions[i].index})
+	for i := range lookups {
+		s.pending = append(s.pending, filterCheck{r, lookups[i].hash, lookups[i].index})
 	}
 	if len(s.pending) >= pieceIDs {
-		s.resolve(c)
+		s.runQueuedChecks(c)
 	}
 }
 
-// resolve lists reads for the pending probes that pass all their sections' filters.
-func (s *search) resolve(c class) {
+// runQueuedChecks empties the queue, and lists a read for each check that passes all the filters of
+// its section.
+func (s *search) runQueuedChecks(c class) {
 	passed := s.pending
 	for number := 0; number < maxFilters && len(passed) > 0; number++ {
-		passed = siftProbes(passed, c, number)
+		passed = keepMatchingChecks(passed, c, number)
 	}
 	for _, p := range passed {
 		s.reads = append(s.reads, read{run: p.run, index: s.start + p.index, key: s.keys[p.index]})
 	}
-	s.probes += len(s.pending)
+	s.checks += len(s.pending)
 	s.pending = s.pending[:0]
 }
 
-// searchDisk does the reads, side by side, with no lock held.
+// searchDisk does the listed reads concurrently, with no lock held, and reports their candidates.
 func (x *Index) searchDisk(s *search, within span, visit func(i int, position uint64)) (err error) {
 	if len(s.reads) == 0 {
 		return nil
@@ -243,12 +253,13 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 
 	for _, r := range s.reads {
 		r.run.readers.Done()
-		// A failing disk matters more to the caller than rot, which it can repair.
-		if damaged := x.dropIfDamaged(r.run, r.err); r.err != nil && (err == nil || !damaged) {
+		// An I/O error takes precedence over corruption, which the caller can repair.
+		damaged := x.dropIfDamaged(r.run, r.err)
+		if r.err != nil && (err == nil || !damaged) {
 			err = r.err
 		}
 		if len(r.positions) == 0 {
-			x.pacer.wasted(x.disk.blockBytes)
+			x.pacer.earnForFalsePositive(x.disk.blockBytes)
 		}
 		for _, position := range r.positions {
 			if within.contains(position) {

@@ -14,10 +14,11 @@ func DiskBytes(ids int64) int64 { return ids * diskBytesPerID }
 
 // A Footprint is the disk space that an index may still come to use.
 type Footprint struct {
-	// UnwrittenBytes must be written before more ids can be added: the tables, and one gate.
+	// UnwrittenBytes must be written before more ids can be added: the memtables, and one shared
+	// filter.
 	UnwrittenBytes int64
-	// MergeBytes is what merges may borrow, beyond what they have written so far. A merge
-	// keeps its inputs until its output is whole.
+	// MergeBytes is the temporary space that compactions may need, beyond what they have written so
+	// far. A compaction keeps its inputs until its output is complete.
 	MergeBytes int64
 }
 
@@ -25,62 +26,62 @@ type Footprint struct {
 func (x *Index) Footprint() Footprint {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	var tableIDs, largestGate, runBytes int64
-	for _, t := range x.tables {
-		tableIDs += t.count.Load()
+	var memtableIDs, largestSharedFilter, runBytes int64
+	for _, t := range x.memtables {
+		memtableIDs += t.count.Load()
 	}
-	for _, g := range x.gates {
-		largestGate = max(largestGate, g.bytes)
+	for _, sf := range x.sharedFilters {
+		largestSharedFilter = max(largestSharedFilter, sf.bytes)
 	}
 	for _, r := range x.runs {
 		runBytes += r.blocks() * int64(r.blockBytes)
 	}
 	return Footprint{
-		UnwrittenBytes: DiskBytes(tableIDs) + int64(len(x.tables)*blocksPerRun*x.disk.blockBytes) + largestGate,
-		MergeBytes:     max(runBytes/minShares-x.mergedBytes.Load(), 0),
+		UnwrittenBytes: DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes) + largestSharedFilter,
+		MergeBytes:     max(runBytes/runCapDivisor-x.compactedBytes.Load(), 0),
 	}
 }
 
-// LimitMerges says how many more bytes merges may write. No merge begins that would not
-// fit, and a negative limit abandons those under way. Until it is called there is no limit.
+// LimitMerges says how many more bytes compactions may write. No compaction begins that would not
+// fit, and a negative limit abandons the unfinished ones. There is no limit until the first call.
 func (x *Index) LimitMerges(bytes int64) {
-	x.mergeLimit.Store(&bytes)
-	if bytes < 0 && x.mergedBytes.Load() > 0 {
+	x.compactionLimit.Store(&bytes)
+	if bytes < 0 && x.compactedBytes.Load() > 0 {
 		x.changed.Store(true)
 	}
 }
 
-// mergeableIDs returns how many ids, at most so many, a new merge has the disk space for.
-func (x *Index) mergeableIDs(most uint64) uint64 {
-	limit := x.mergeLimit.Load()
+// compactableIDs returns how many ids a new compaction has disk space for, up to most.
+func (x *Index) compactableIDs(most uint64) uint64 {
+	limit := x.compactionLimit.Load()
 	if limit == nil {
 		return most
 	}
-	bytes := *limit + x.mergedBytes.Load()
-	for _, b := range x.chores.merges {
+	bytes := *limit + x.compactedBytes.Load()
+	for _, b := range x.background.compactions {
 		bytes -= int64(b.run.span.size()) * diskBytesPerID
 	}
 	return min(most, uint64(max(bytes, 0)/diskBytesPerID))
 }
 
-// dropMerges abandons the merges under way if the disk needs their space back.
-func (x *Index) dropMerges() (more bool, err error) {
-	limit := x.mergeLimit.Load()
-	if limit == nil || *limit >= 0 || len(x.chores.merges) == 0 {
+// abortCompactions abandons all unfinished compactions if the disk needs their space back.
+func (x *Index) abortCompactions() (more bool, err error) {
+	limit := x.compactionLimit.Load()
+	if limit == nil || *limit >= 0 || len(x.background.compactions) == 0 {
 		return false, nil
 	}
-	for _, b := range x.chores.merges {
+	for _, b := range x.background.compactions {
 		err = errors.Join(err, b.abandon())
 	}
-	x.chores.merges = nil
+	x.background.compactions = nil
 	return true, err
 }
 
-// countMergedBytes publishes how much the merges under way have written.
-func (x *Index) countMergedBytes() {
+// countCompactedBytes publishes how much the unfinished compactions have written.
+func (x *Index) countCompactedBytes() {
 	var blocks int64
-	for _, b := range x.chores.merges {
+	for _, b := range x.background.compactions {
 		blocks += b.next
 	}
-	x.mergedBytes.Store(blocks * int64(x.disk.blockBytes))
+	x.compactedBytes.Store(blocks * int64(x.disk.blockBytes))
 }

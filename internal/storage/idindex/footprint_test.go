@@ -10,12 +10,12 @@ import (
 func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 	const segmentIDs = 5000
 	fs, ids := memfs.New(), randomIDs(newRand(), 80*segmentIDs)
-	x, first := openUngated(t, fs, Options{Secret: 1}), uint64(1)
+	x, first := openWithoutSharedFilters(t, fs, Options{Secret: 1}), uint64(1)
 	for segment := range slices.Chunk(ids, segmentIDs) {
 		x.Add(first, segment)
 		x.Seal()
 		first += segmentIDs
-		// As in a replica, merges may use only what the headroom sets aside for them.
+		// As in a replica, compactions may use only what the headroom sets aside for them.
 		footprint := x.Footprint()
 		x.LimitMerges(footprint.MergeBytes)
 		fs.SetCapacity(fs.Bytes() + footprint.UnwrittenBytes + footprint.MergeBytes)
@@ -24,18 +24,18 @@ func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 			x.LimitMerges(x.Footprint().MergeBytes)
 		}
 	}
-	if runs := x.Stats().Runs; runs > crowdedBurden+1 {
-		t.Errorf("merges had too little space: there are %d runs", runs)
+	if runs := x.Stats().Runs; runs > urgentReadAmp+1 {
+		t.Errorf("compactions had too little space: there are %d runs", runs)
 	}
 }
 
-func TestMergesGiveTheirSpaceBack(t *testing.T) {
+func TestCompactionsGiveTheirSpaceBack(t *testing.T) {
 	fs, ids := memfs.New(), randomIDs(newRand(), 200_000)
-	x := openUngated(t, fs, Options{Secret: 1, StepBytes: 8 << 10})
+	x := openWithoutSharedFilters(t, fs, Options{Secret: 1, StepBytes: 8 << 10})
 	x.LimitMerges(0)
 	feed(t, x, 1, ids, 5000)
 	if runs := x.Stats().Runs; runs < 40 {
-		t.Fatalf("with no space for merges, 40 segments became %d runs", runs)
+		t.Fatalf("with no space for compactions, 40 segments became %d runs", runs)
 	}
 	before := fs.Bytes()
 	x.LimitMerges(1 << 30)
@@ -43,9 +43,9 @@ func TestMergesGiveTheirSpaceBack(t *testing.T) {
 		check(t, x.Work())
 	}
 	x.LimitMerges(-1)
-	settle(t, x)
+	finishWork(t, x)
 	if fs.Bytes() != before {
-		t.Errorf("the index took %d bytes before a merge, and %d after abandoning it", before, fs.Bytes())
+		t.Errorf("the index took %d bytes before a compaction, and %d after abandoning it", before, fs.Bytes())
 	}
 	check(t, findAll(t, x, 1, ids))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // FuzzRun gives arbitrary blocks valid checksums, to reach the decoding behind
-// them. No contents may make opening, searching, scrubbing or merging panic or hang.
+// them. No contents may make opening, searching, scrubbing or compacting panic or hang.
 func FuzzRun(f *testing.F) {
 	const blockBytes, segmentIDs = 256, 40
 	options := Options{BlockBytes: blockBytes, StepBytes: 512}
@@ -30,7 +30,7 @@ func FuzzRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, image []byte) {
 		image = slices.Clone(image)
 		for number := range len(image) / blockBytes {
-			victim.stamp(image[number*blockBytes:][:blockBytes], int64(number))
+			victim.setChecksum(image[number*blockBytes:][:blockBytes], int64(number))
 		}
 		fs := sound.Clone()
 		check(t, vfs.WriteFileAtomic(fs, victim.path(), image))
@@ -40,9 +40,9 @@ func FuzzRun(f *testing.F) {
 		}
 		_, err := x.Scrub(1 << 20)
 		check(t, err)
-		settle(t, x)
+		finishWork(t, x)
 		x.Add(uint64(len(ids)+1), ids)
-		settle(t, x)
+		finishWork(t, x)
 	})
 }
 
@@ -51,18 +51,18 @@ func FuzzTimeline(f *testing.F) {
 	f.Add([]byte("a few arbitrary bytes, of which each three are a tick and its scale"), uint8(3))
 	f.Fuzz(func(t *testing.T, data []byte, limit uint8) {
 		var halves [2]timeline
-		var ticks []tick
+		var times []timeBucket
 		for i := 0; i+3 <= len(data); i += 3 {
-			ticks = append(ticks, tick(binary.LittleEndian.Uint16(data[i:]))<<(data[i+2]%23))
-			halves[i%2].add(ticks[len(ticks)-1])
+			times = append(times, timeBucket(binary.LittleEndian.Uint16(data[i:]))<<(data[i+2]%23))
+			halves[i%2].add(times[len(times)-1])
 		}
 		whole := slices.Concat(halves[0], halves[1]).simplified(int(limit) + 1)
 		if len(whole) > int(limit)+1 {
 			t.Fatalf("%d periods are left", len(whole))
 		}
-		for _, tick := range ticks {
-			if !whole.has(tick) {
-				t.Fatalf("tick %d is not in %v", tick, whole)
+		for _, timeBucket := range times {
+			if !whole.has(timeBucket) {
+				t.Fatalf("time %d is not in %v", timeBucket, whole)
 			}
 		}
 	})

@@ -1,29 +1,3 @@
-// Package idindex answers the question that every operation asks before it is
-// executed: has this id been used before, and at which position?
-//
-// The index is a local hint, derived from the log. It names candidate positions,
-// which the caller confirms against the records. A candidate may be false, but a
-// true one is never left out: where the index cannot be sure, it says so, and
-// the caller feeds it the missing segments again. So it needs no log of its own
-// and no manifest, and a file with more damage than its parity can mend (parity.go)
-// is just thrown away.
-//
-// Nearly every answer is "no", and the design is about giving that answer
-// without touching the disk:
-//
-//   - An id is reduced to a 48-bit hash (key.go).
-//   - The newest ids sit in hash tables in memory (table.go).
-//   - Older ones are in runs: immutable files, each covering a span of positions,
-//     in which a key's page is computed rather than searched for (run.go).
-//   - In front of each run stand filters that cost about one cache miss to ask
-//     (filter.go). Filters are the only memory that grows with history. When they
-//     no longer fit, the least useful stay on disk (budget.go).
-//   - While they do fit, neighbouring runs share their first filters, so that one
-//     miss answers for fifty (gate.go, widen.go).
-//   - Time-ordered ids are kept apart from the rest, and ask only the runs that
-//     hold ids from the same second (timeline.go).
-//   - Neighbouring runs are merged when there are still too many to ask (plan.go),
-//     in small steps that keep pace with the arrival of ids (work.go, pace.go).
 package idindex
 
 import (
@@ -33,73 +7,78 @@ import (
 	"sync/atomic"
 )
 
-// ErrDamaged reports that an answer would be incomplete, because a run has rotted
-// or some positions were never indexed. [Index.Covers] tells which segments to add.
+// ErrDamaged reports that an answer would be incomplete, because a run is corrupt or some positions
+// were never indexed. [Index.Covers] tells which segments to add again.
 var ErrDamaged = errors.New("id index is damaged or incomplete")
 
-// An Index maps ids to candidate positions. Add and Seal must be called from one
-// goroutine at a time, and so must Work, and so must Scrub. Everything else is
-// safe from anywhere, but nothing may run beside Close.
+// An Index is an LSM tree that maps ids to candidate positions, with no false negatives.
+//
+// Its methods fall into three groups that each allow one caller at a time: Add and Seal; Work; and
+// Scrub. The groups may run concurrently with each other, and the other methods may be called from
+// any goroutine, unless they say otherwise. Close must run alone.
 type Index struct {
-	disk     disk
-	budget   budget
-	gatedIDs int64 // as the budget has it
-	scratch  scratchpad
+	disk         disk
+	budget       budget
+	maxSharedIDs int64 // from the budget: shared filters are used up to this many random ids
+	scratch      keyPool
 
-	// mu is never held across I/O, nor for longer than one piece of a batch takes.
-	mu           sync.RWMutex
-	tables       []*table   // oldest first; all but the last are full or sealed
-	spare        *table     // empty, for Add to go on with
-	capacity     int        // of the next table
-	segmentBytes int64      // of the tables that were sealed last
-	runs         []*run     // by position; none lies wholly within another
-	gates        []*gate    // changed only by Work
-	redone       span       // takes in all that Add was given again; see narrowGates
-	surveys      uint64     // how often those have changed
-	scatteredIDs int64      // in the runs
-	recent       []*builder // of the newest runs, whose ids a gate may yet want
-	retired      []*run     // out of use, for Work to delete
-	expired      uint64     // positions before this are no longer wanted
-	copying      bool       // ids last came from AddSegment, not from Add
-	settled      uint64     // see Settle; zero if it was never called
+	// mu guards the next group of fields. It is never held during I/O, nor for longer than one
+	// piece of a batch takes (see pieceIDs).
+	mu               sync.RWMutex
+	memtables        []*memtable     // oldest first; all but the last are full or sealed
+	spare            *memtable       // an empty memtable that is ready for Add, or nil
+	memtableCapacity int             // ids that the next new memtable will hold
+	segmentBytes     int64           // memory of the memtables that the last seal closed
+	runs             []*run          // sorted by position; no run lies wholly within another
+	sharedFilters    []*sharedFilter // changed only by Work
+	readded          span            // positions that were added again; see truncateSharedFilters
+	generation       uint64          // counts the changes to runs and sharedFilters
+	randomIDCount    int64           // random ids in all runs
+	recentBuilders   []*builder      // builders of the newest runs; see keepSorter
+	retired          []*run          // runs that are out of use, for Work to delete
+	expired          uint64          // the first position that is still retained
+	rebuilding       bool            // the latest ids came from AddSegment, not from Add
+	settled          uint64          // the position last given to Settle, or zero
 
-	sequence atomic.Uint64 // numbers the files
-	changed  atomic.Bool   // Work has something to look at
+	sequence atomic.Uint64 // the highest file number so far
+	changed  atomic.Bool   // Work may have something to do
 	pacer    pacer
-	full     atomic.Bool
+	full     atomic.Bool // the write stall that Full reports
 	counters counters
 
-	mergeLimit  atomic.Pointer[int64] // see LimitMerges
-	mergedBytes atomic.Int64          // written by the merges under way
+	compactionLimit atomic.Pointer[int64] // bytes last given to LimitMerges, or nil
+	compactedBytes  atomic.Int64          // bytes that unfinished compactions have written
 
-	chores chores
-	rack   rack
-	scrub  scrubPlace
+	background  backgroundState
+	interleaved interleavedFilters
+	scrub       scrubCursor
 }
 
-// Add indexes ids at consecutive positions from first. It touches only memory.
+// Add indexes ids at consecutive positions, starting at first. It does no I/O.
 //
-// After a restart a run may cover these positions already. It is dropped, for it
-// would pass every id that is executed again through its filter, and each would
-// cost a read. What it held of earlier positions is then not covered; see Settle.
+// After a restart, a run may cover these positions already. Add retires such a run, because every
+// id that is executed again would match the run's filters and cost a disk read. Any earlier
+// positions in that run are then no longer covered; [Index.Settle] keeps this loss small.
 func (x *Index) Add(first uint64, ids [][16]byte) {
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
-		if piece := ids[:min(len(ids), pieceIDs)]; x.addBesideReaders(first, piece) {
+		piece := ids[:min(len(ids), pieceIDs)]
+		if x.addConcurrently(first, piece) {
 			first, ids = first+uint64(len(piece)), ids[len(piece):]
 			continue
 		}
 		x.mu.Lock()
-		t := x.tableFor(first)
+		t := x.memtableFor(first)
 		if t == nil {
-			// Work was too late with the spare. Its first touch must hold up no reader.
-			capacity := x.capacity
+			// Work did not prepare the spare in time. Make it here, but without the lock, because
+			// the first touch of fresh memory is slow.
+			capacity := x.memtableCapacity
 			x.mu.Unlock()
-			x.offerSpare(newTable(capacity))
+			x.keepOrFreeSpare(newMemtable(capacity))
 			continue
 		}
-		added := t.add(x.disk.seed, ids[:min(len(ids), pieceIDs)])
-		x.copying = false
+		added := t.add(x.disk.seed, piece)
+		x.rebuilding = false
 		x.growAfter(t)
 		x.retireOverlapping(span{first, first + uint64(added)})
 		x.mu.Unlock()
@@ -107,38 +86,46 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 	}
 }
 
-// addBesideReaders adds ids if that changes nothing but the newest table's contents,
-// as it nearly always does. Execution then waits for no search to end.
-func (x *Index) addBesideReaders(first uint64, ids [][16]byte) bool {
+// addConcurrently is the fast path of Add, which needs only the read lock and so waits for no
+// search. It applies if nothing has to change but the newest memtable's contents, and reports
+// whether it added the ids.
+func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if len(x.tables) == 0 || x.copying {
+	if len(x.memtables) == 0 || x.rebuilding {
 		return false
 	}
-	t, added := x.tables[len(x.tables)-1], span{first, first + uint64(len(ids))}
-	if t.sealed || t.span().end != first || t.room() < len(ids) || x.nextCapacity(t, len(t.keys)+len(ids)) > x.capacity ||
-		len(overlapping(x.runs, added)) > 0 {
+	t := x.memtables[len(x.memtables)-1]
+	fits := !t.sealed && t.span().end == first && t.room() >= len(ids)
+	if !fits || x.nextCapacity(t, len(t.keys)+len(ids)) > x.memtableCapacity {
+		return false
+	}
+	if added := (span{first, first + uint64(len(ids))}); len(overlapping(x.runs, added)) > 0 {
 		return false
 	}
 	t.add(x.disk.seed, ids)
 	return true
 }
 
+// retireOverlapping retires the runs that hold any position of s, and leaves a note for Work to
+// truncate the shared filters that cover any. The caller holds x.mu for writing.
 func (x *Index) retireOverlapping(s span) {
-	if len(overlapping(x.runs, s)) == 0 && !slices.ContainsFunc(x.gates, func(g *gate) bool { return g.span.overlaps(s) }) {
+	if len(overlapping(x.runs, s)) == 0 && !slices.ContainsFunc(x.sharedFilters, func(sf *sharedFilter) bool { return sf.span.overlaps(s) }) {
 		return
 	}
 	x.retire(func(r *run) bool { return r.span.overlaps(s) })
-	if x.redone.size() > 0 {
-		s = s.union(x.redone)
+	if x.readded.size() > 0 {
+		s = s.union(x.readded)
 	}
-	x.redone = s
+	x.readded = s
 	x.changed.Store(true)
 }
 
-// Settle says that a restart will add no position before end again. Once it has
-// been called, later runs are merged only if there are too many, so that a restart
-// can drop them without losing older ids too.
+// Settle promises that no restart will add a position before end again, because a checkpoint covers
+// those positions.
+//
+// Runs that reach past end are then compacted only when compaction is urgent. A restart retires
+// those runs (see [Index.Add]), and would lose older ids too if compaction had mixed them in.
 func (x *Index) Settle(end uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -148,12 +135,14 @@ func (x *Index) Settle(end uint64) {
 	}
 }
 
-// tableFor returns a table that has room for position as its next, or nil if that
-// would take much fresh memory. It takes a spare that has been outgrown, since a
-// segment may end just after the capacity has risen.
-func (x *Index) tableFor(position uint64) *table {
-	if n := len(x.tables); n > 0 && !x.tables[n-1].sealed {
-		if t := x.tables[n-1]; t.span().end != position {
+// memtableFor returns a memtable whose next free position is the given one. It returns nil if a
+// large memtable would have to be allocated, which the caller does without the lock.
+//
+// It uses the spare even if the spare is smaller than memtableCapacity, since a segment may end
+// just after the capacity has risen.
+func (x *Index) memtableFor(position uint64) *memtable {
+	if n := len(x.memtables); n > 0 && !x.memtables[n-1].sealed {
+		if t := x.memtables[n-1]; t.span().end != position {
 			x.seal()
 		} else if t.room() > 0 {
 			return t
@@ -161,80 +150,82 @@ func (x *Index) tableFor(position uint64) *table {
 	}
 	t := x.spare
 	x.spare = nil
-	switch {
-	case t != nil:
-	case x.capacity*tableBytesPerID >= minMappedBytes:
-		return nil
-	default:
-		t = newTable(x.capacity)
+	if t == nil {
+		if x.memtableCapacity*memtableBytesPerID >= minMappedBytes {
+			return nil
+		}
+		t = newMemtable(x.memtableCapacity)
 	}
 	t.first = position
-	x.tables = append(x.tables, t)
+	x.memtables = append(x.memtables, t)
 	x.wantSpare()
 	return t
 }
 
-// growAfter makes the next table larger if t looks like filling up. So tables grow
-// until one holds a segment, and none is ever rehashed.
-func (x *Index) growAfter(t *table) {
-	if larger := x.nextCapacity(t, len(t.keys)); larger > x.capacity {
-		x.capacity = larger
+// growAfter raises the capacity of the next memtable if t is likely to fill up. So each memtable is
+// larger than the last until one holds a whole segment, and none is ever rehashed.
+func (x *Index) growAfter(t *memtable) {
+	if larger := x.nextCapacity(t, len(t.keys)); larger > x.memtableCapacity {
+		x.memtableCapacity = larger
 		x.wantSpare()
 	}
 }
 
-// nextCapacity returns what should follow t once it holds this many ids.
-func (x *Index) nextCapacity(t *table, ids int) int {
+// nextCapacity returns the capacity for the memtable after t, once t holds the given number of ids.
+// It returns zero if t is still too empty to call for growth.
+func (x *Index) nextCapacity(t *memtable, ids int) int {
 	filling := len(t.all) / 4 * 3
 	if t.memory.mapped {
-		filling = len(t.all) / 4 // the next takes long to get ready
+		filling = len(t.all) / 4 // decide early: a large memtable takes long to prepare
 	}
 	if ids <= filling {
 		return 0
 	}
-	return min(len(t.all)*tableGrowth, x.budget.tableIDs())
+	return min(len(t.all)*memtableGrowth, x.budget.memtableIDs())
 }
 
-// Warm gets a table of the largest size ready. It is for a caller who knows that
-// ids will come fast from the start, faster than growing tables could be prepared.
+// Warm prepares a memtable of the largest size. Call it if ids will arrive from the start faster
+// than a series of growing memtables could be prepared.
 func (x *Index) Warm() {
 	x.mu.Lock()
-	x.capacity = x.budget.tableIDs()
+	x.memtableCapacity = x.budget.memtableIDs()
 	x.mu.Unlock()
-	_, _ = x.prepareSpare() // it touches only memory
+	_, _ = x.prepareSpare() // it does no I/O, so it cannot fail
 }
 
-// lacksSpare reports whether Work should get the next table ready. The first touch
-// of fresh memory can take 4 ms a MiB in a virtual machine, which Add cannot afford.
-// A sealed table will do, as it becomes the spare once it has been written out.
+// lacksSpare reports whether Work should prepare the next memtable. The first touch of fresh memory
+// can take 4 ms a MiB in a virtual machine, which is too slow for Add. A sealed memtable of the
+// right size counts as a spare, because it is recycled after its flush.
 func (x *Index) lacksSpare() bool {
-	willDo := func(t *table) bool { return len(t.all) == x.capacity && (t.sealed || t == x.spare) }
-	return x.capacity*tableBytesPerID >= minMappedBytes && !slices.ContainsFunc(x.allTables(), willDo)
+	willDo := func(t *memtable) bool { return len(t.all) == x.memtableCapacity && (t.sealed || t == x.spare) }
+	return x.memtableCapacity*memtableBytesPerID >= minMappedBytes && !slices.ContainsFunc(x.allMemtables(), willDo)
 }
 
+// wantSpare makes Work due if a spare memtable is needed.
 func (x *Index) wantSpare() {
 	if x.lacksSpare() {
 		x.changed.Store(true)
 	}
 }
 
-// allTables includes the spare.
-func (x *Index) allTables() []*table {
+// allMemtables returns the memtables in use and the spare.
+func (x *Index) allMemtables() []*memtable {
 	if x.spare == nil {
-		return x.tables
+		return x.memtables
 	}
-	return append(slices.Clip(x.tables), x.spare)
+	return append(slices.Clip(x.memtables), x.spare)
 }
 
-// Seal marks the end of a segment: what was added so far may be written out.
-// If that is much, it goes bit by bit as further ids arrive.
+// Seal marks the end of a segment. It makes the memtables immutable, so that Work may flush them.
+// The flush of a large memtable is paced by the arrival of further ids.
 func (x *Index) Seal() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	// A checkpoint can end a segment just after the last, whose table has yet to
-	// become the spare. Add would then stop for as long as a new one takes to make.
-	if n := len(x.tables); n > 1 && x.spare == nil && x.tables[n-2].sealed {
-		if t := x.tables[n-1]; t.memory.mapped && t.room() > len(t.keys) {
+	// A checkpoint can end a segment very soon after the previous one, whose memtable has not been
+	// flushed and recycled yet. Sealing now would stall Add while a new memtable is allocated. So a
+	// large memtable that is less than half full stays open.
+	if n := len(x.memtables); n > 1 && x.spare == nil && x.memtables[n-2].sealed {
+		if t := x.memtables[n-1]; t.memory.mapped && t.room() > len(t.keys) {
 			return
 		}
 	}
@@ -243,7 +234,7 @@ func (x *Index) Seal() {
 
 func (x *Index) seal() {
 	x.segmentBytes = 0
-	for _, t := range x.tables {
+	for _, t := range x.memtables {
 		if !t.sealed {
 			t.sealed = true
 			x.segmentBytes += t.bytes()
@@ -253,12 +244,12 @@ func (x *Index) seal() {
 	x.changed.Store(true)
 }
 
-// noteBacklog works out what Full reports. Only sealed tables count, because only
-// those can be relieved by waiting. One segment's are always allowed, or else
-// a small budget would stop Add at every seal.
+// noteBacklog updates the write stall that Full reports. Only sealed memtables count, because a
+// flush can free only those. The memtables of one segment are always allowed, or else a small
+// budget would stall Add at every seal.
 func (x *Index) noteBacklog() {
 	var bytes int64
-	for _, t := range x.tables {
+	for _, t := range x.memtables {
 		if t.sealed {
 			bytes += t.bytes()
 		}
@@ -266,8 +257,8 @@ func (x *Index) noteBacklog() {
 	x.full.Store(bytes > max(x.budget.backlogBytes(), x.segmentBytes))
 }
 
-// AddSegment durably indexes a whole segment, whose first id is at position first.
-// Segments may come in any order, and more than once.
+// AddSegment durably indexes a whole segment, whose first id is at position first. It writes a run
+// directly, like RocksDB's file ingestion. Segments may come in any order, and more than once.
 func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 	return x.ScanSegment(first, len(ids), func(take func([][16]byte)) error {
 		take(ids)
@@ -275,7 +266,8 @@ func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 	})
 }
 
-// ScanSegment is [Index.AddSegment] for a number of ids that scan hands over a few at a time.
+// ScanSegment is [Index.AddSegment] for a segment that is read in parts. The function scan must
+// call take with consecutive parts, which hold count ids in all.
 func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
 	if count == 0 || x.onDisk(span{first, first + uint64(count)}) {
 		return nil
@@ -286,7 +278,7 @@ func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][
 		return err
 	}
 	x.mu.Lock()
-	x.copying = true
+	x.rebuilding = true
 	x.mu.Unlock()
 	b, err := x.buildFromList(&segment)
 	for done := false; !done && err == nil; {
@@ -295,7 +287,8 @@ func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][
 	return err
 }
 
-// Ahead reports whether a run holds a position and also the next, as after a restart.
+// Ahead reports whether one run holds both a position and the next. If the position is the last one
+// executed, the index is ahead of execution, as it can be after a restart.
 func (x *Index) Ahead(position uint64) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -307,17 +300,18 @@ func (x *Index) Ahead(position uint64) bool {
 func (x *Index) Covers(first, last uint64) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return covered(through(first, last), x.runs, x.tables)
+	return covered(through(first, last), x.runs, x.memtables)
 }
 
+// onDisk reports whether the runs alone cover s.
 func (x *Index) onDisk(s span) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	return covered(s, x.runs, nil)
 }
 
-// Expire gives up the positions before the given one. Work deletes each run once
-// all of it has expired.
+// Expire says that the positions before the given one are no longer retained. Work deletes a run
+// once all of its positions have expired.
 func (x *Index) Expire(before uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -332,5 +326,6 @@ func (x *Index) Due() bool {
 	return x.changed.Load() || x.pacer.due()
 }
 
-// Full reports that Add should wait for Work to write tables out. It never blocks.
+// Full reports a write stall: the caller should not call Add until Work has flushed some memtables.
+// It never blocks.
 func (x *Index) Full() bool { return x.full.Load() }

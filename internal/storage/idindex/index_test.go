@@ -28,11 +28,12 @@ func open(t testing.TB, fs vfs.FS, options Options) *Index {
 	return x
 }
 
-// openUngated opens an index that merges as one must whose history is too long for gates.
-func openUngated(t testing.TB, fs vfs.FS, options Options) *Index {
+// openWithoutSharedFilters opens an index that behaves as if its history were too long for shared
+// filters, and so must compact.
+func openWithoutSharedFilters(t testing.TB, fs vfs.FS, options Options) *Index {
 	t.Helper()
 	x := open(t, fs, options)
-	x.gatedIDs = 0
+	x.maxSharedIDs = 0
 	return x
 }
 
@@ -66,7 +67,7 @@ func feed(t testing.TB, x *Index, first uint64, ids [][16]byte, segmentIDs int) 
 	for segment := range slices.Chunk(ids, segmentIDs) {
 		x.Add(first, segment)
 		x.Seal()
-		settle(t, x)
+		finishWork(t, x)
 		first += uint64(len(segment))
 	}
 }
@@ -84,8 +85,8 @@ func findAll(t testing.TB, x *Index, first uint64, ids [][16]byte) error {
 	return err
 }
 
-// costOfAbsent returns the runs asked and the pages read for each of some new ids.
-func costOfAbsent(t testing.TB, x *Index, last uint64, ids [][16]byte) (probes, reads float64) {
+// costOfAbsent returns the mean number of filter checks and of disk reads for some new ids.
+func costOfAbsent(t testing.TB, x *Index, last uint64, ids [][16]byte) (checks, reads float64) {
 	t.Helper()
 	before := x.Stats()
 	check(t, x.Find(1, last, ids, func(i int, _ uint64) { t.Errorf("new id %x has a candidate", ids[i]) }))
@@ -112,8 +113,8 @@ func TestNewIDsSeldomCostARead(t *testing.T) {
 	for name, ids := range map[string][][16]byte{"random": randomIDs(newRand(), 400_000), "counter": generate(400_000, counter)} {
 		x := open(t, memfs.New(), Options{})
 		feed(t, x, 1, ids[:200_000], 10_000)
-		if probes, reads := costOfAbsent(t, x, 200_000, ids[200_000:]); reads > probes/5000 {
-			t.Errorf("%s ids: %.5f reads for %.1f probes an id", name, reads, probes)
+		if checks, reads := costOfAbsent(t, x, 200_000, ids[200_000:]); reads > checks/5000 {
+			t.Errorf("%s ids: %.5f reads for %.1f checks an id", name, reads, checks)
 		}
 	}
 }
@@ -136,54 +137,54 @@ func TestTimeOrderedIDsSkipOldRunsDespiteBadClocks(t *testing.T) {
 	}), 5_000)
 	for _, later := range []uint64{2_000, hour / 2, 2 * hour} {
 		ids := generate(1000, func(i int) [16]byte { return v7(rng, testEpoch+history+later+uint64(i)) })
-		if probes, _ := costOfAbsent(t, x, history, ids); probes > 0 {
-			t.Errorf("ids from %d ms after the history asked %.2f runs each", later, probes)
+		if checks, _ := costOfAbsent(t, x, history, ids); checks > 0 {
+			t.Errorf("ids from %d ms after the history checked %.2f runs each", later, checks)
 		}
 	}
 }
 
-func TestRunsAreMergedOnlyWhenNewIDsWouldAskTooMany(t *testing.T) {
+func TestRunsAreCompactedOnlyWhenReadAmplificationIsHigh(t *testing.T) {
 	const segmentIDs = 200
 	rng := newRand()
 	for name, load := range map[string]struct {
-		id        func(i int) [16]byte
-		tolerable int // runs
+		id         func(i int) [16]byte
+		targetRuns int // runs
 	}{
-		"random":        {func(int) [16]byte { return v4(rng) }, tolerableBurden - 2},
-		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, tolerableBurden - 2},
-		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (tolerableBurden - 2) / leastBurden},
+		"random":        {func(int) [16]byte { return v4(rng) }, targetReadAmp - 2},
+		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, targetReadAmp - 2},
+		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (targetReadAmp - 2) / minReadAmp},
 	} {
-		x, few := openUngated(t, memfs.New(), Options{BlockBytes: 256}), load.tolerable*segmentIDs
+		x, few := openWithoutSharedFilters(t, memfs.New(), Options{BlockBytes: 256}), load.targetRuns*segmentIDs
 		ids := generate(5*few+1, load.id)
 		feed(t, x, 1, ids[:few], segmentIDs)
-		if len(x.runs) < load.tolerable {
-			t.Errorf("%s: %d segments left %d runs", name, load.tolerable, len(x.runs))
+		if len(x.runs) < load.targetRuns {
+			t.Errorf("%s: %d segments left %d runs", name, load.targetRuns, len(x.runs))
 		}
 		feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs)
-		if len(x.runs) > 2*load.tolerable {
-			t.Errorf("%s: %d runs were left unmerged", name, len(x.runs))
+		if len(x.runs) > 2*load.targetRuns {
+			t.Errorf("%s: %d runs were left uncompacted", name, len(x.runs))
 		}
-		if probes, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); probes > 2*tolerableBurden {
-			t.Errorf("%s: a new id asks %.0f runs", name, probes)
+		if checks, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); checks > 2*targetReadAmp {
+			t.Errorf("%s: a new id checks %.0f runs", name, checks)
 		}
 		check(t, findAll(t, x, 1, ids[:5*few]))
 	}
 }
 
-func TestOneRunTooManySetsOffOneMerge(t *testing.T) {
+func TestOneRunTooManyTriggersOneCompaction(t *testing.T) {
 	const segmentIDs = 2000
 	rng, x := newRand(), open(t, memfs.New(), Options{BlockBytes: 256, StepBytes: 256})
-	for n := uint64(0); len(x.chores.merges) == 0; n += segmentIDs {
+	for n := uint64(0); len(x.background.compactions) == 0; n += segmentIDs {
 		feed(t, x, n+1, generate(segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+n+uint64(i)) }), segmentIDs)
 	}
 	x.pacer.earn(segmentIDs)
-	settle(t, x)
-	if len(x.chores.merges) > 1 {
-		t.Errorf("%d merges began", len(x.chores.merges))
+	finishWork(t, x)
+	if len(x.background.compactions) > 1 {
+		t.Errorf("%d compactions began", len(x.background.compactions))
 	}
 }
 
-func TestTheNewestTimedRunIsTheLastToLoseFilters(t *testing.T) {
+func TestTheNewestTimeOrderedRunIsTheLastToLoseFilters(t *testing.T) {
 	const segmentIDs, segments = 2000, 40
 	rng := newRand()
 	x := open(t, memfs.New(), Options{BlockBytes: 256, MemoryBytes: segments * segmentIDs})
@@ -204,9 +205,9 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 		reads     float64
 	}{{32, 0.005}, {16, 0.05}, {8, 1}, {2, 6}} {
 		options := Options{MemoryBytes: limit.bitsPerID * history / 8, BlockBytes: 512}
-		// One has lost memory that it had, and puts itself in order without any new id.
+		// The first index has less memory than before, and must compact without any new id.
 		reduced := open(t, plenty.Clone(), options)
-		settle(t, reduced)
+		finishWork(t, reduced)
 		// The other never had more, and must be in order the moment that it opens.
 		fs := memfs.New()
 		feed(t, open(t, fs, options), 1, ids[:history], 2_000)
@@ -220,14 +221,14 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	}
 }
 
-func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
+func TestFalsePositivesEarnCreditForCompaction(t *testing.T) {
 	const history = 50_000
 	ids, fs := randomIDs(newRand(), history+20_000), memfs.New()
-	feed(t, openUngated(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
+	feed(t, openWithoutSharedFilters(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
 	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512, StepBytes: 512})
 	var costs []float64
 	for absent := range slices.Chunk(ids[history:], 1000) {
-		settle(t, x)
+		finishWork(t, x)
 		_, reads := costOfAbsent(t, x, history, absent)
 		costs = append(costs, reads)
 	}
@@ -236,7 +237,7 @@ func TestFalseAlarmsPayForTheMergesThatEndThem(t *testing.T) {
 	}
 }
 
-func TestAMergeBuildsNoFiltersThatCouldNeverStay(t *testing.T) {
+func TestACompactionBuildsNoFiltersThatCouldNeverStayInMemory(t *testing.T) {
 	const history = 200_000
 	fs := memfs.New()
 	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, randomIDs(newRand(), history), history/40)
@@ -244,24 +245,24 @@ func TestAMergeBuildsNoFiltersThatCouldNeverStay(t *testing.T) {
 	b, err := x.buildFromRuns(x.runs[len(x.runs)-3:])
 	check(t, err)
 	defer func() { check(t, b.abandon()) }()
-	if filters := b.run.sections[scattered].filterCount; filters != 2 {
-		t.Errorf("with memory for 1.3 filters of each run, a merge builds %d", filters)
+	if filters := b.run.sections[random].filterCount; filters != 2 {
+		t.Errorf("with memory for 1.3 filters of each run, a compaction builds %d", filters)
 	}
 }
 
 func TestRetentionBoundsEverything(t *testing.T) {
 	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
 	rng, fs := newRand(), memfs.New()
-	x := openUngated(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
+	x := openWithoutSharedFilters(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
 	next := uint64(1)
 	for next < 5*retained {
 		ids := mixedIDs(rng, segmentIDs/2+rng.IntN(segmentIDs))
 		feed(t, x, next, ids, len(ids))
 		next += uint64(len(ids))
 		x.Expire(max(next, retained) - retained)
-		settle(t, x)
+		finishWork(t, x)
 		stats := x.Stats()
-		if used := stats.MemoryBytes + x.chores.filterBytes(); used > memory || stats.Runs > 20 || fs.Bytes() > 24*retained {
+		if used := stats.MemoryBytes + x.background.filterBytes(); used > memory || stats.Runs > 20 || fs.Bytes() > 24*retained {
 			t.Fatalf("at position %d: %d bytes of memory, %d runs, %d bytes of disk", next, used, stats.Runs, fs.Bytes())
 		}
 	}
@@ -269,7 +270,7 @@ func TestRetentionBoundsEverything(t *testing.T) {
 		t.Errorf("wrote %d bytes an id", written/int64(next))
 	}
 	x.Expire(next)
-	settle(t, x)
+	finishWork(t, x)
 	if fs.Bytes() != 0 {
 		t.Errorf("%d bytes are left after everything expired", fs.Bytes())
 	}
@@ -278,10 +279,10 @@ func TestRetentionBoundsEverything(t *testing.T) {
 func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 	const segments, segmentIDs = 400, 100
 	ids := mixedIDs(newRand(), segments*segmentIDs)
-	x := openUngated(t, memfs.New(), Options{BlockBytes: 256})
+	x := openWithoutSharedFilters(t, memfs.New(), Options{BlockBytes: 256})
 	add := func(segment int) {
 		check(t, x.AddSegment(uint64(segment*segmentIDs+1), ids[segment*segmentIDs:][:segmentIDs]))
-		settle(t, x)
+		finishWork(t, x)
 	}
 	for old, young := 299, 300; old >= 0; old-- {
 		add(old)
@@ -291,34 +292,34 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs, asked := x.Stats().Runs, weigh(x.runs); runs > 2*crowdedBurdenCopying || asked > crowdedBurdenCopying {
-		t.Errorf("%d runs are left, of which a new id asks %.0f", runs, asked)
+	if runs, checksPerID := x.Stats().Runs, updateReadAmp(x.runs); runs > 2*urgentReadAmpRebuilding || checksPerID > urgentReadAmpRebuilding {
+		t.Errorf("%d runs are left, of which a new id checks %.0f", runs, checksPerID)
 	}
 }
 
 func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	const stepBytes, batchIDs, segmentIDs = 16 << 10, 100, 70_000
-	x := openUngated(t, memfs.New(), Options{StepBytes: stepBytes})
+	x := openWithoutSharedFilters(t, memfs.New(), Options{StepBytes: stepBytes})
 	rng, next := newRand(), uint64(1)
-	for next < 2*tolerableBurden*segmentIDs {
+	for next < 2*targetReadAmp*segmentIDs {
 		x.Add(next, randomIDs(rng, batchIDs))
 		next += batchIDs
 		if next%segmentIDs == 1 {
 			x.Seal()
 		}
 		before := x.counters.written.Load()
-		settle(t, x)
-		// Until a table holds a whole segment there are small ones, which are not paced.
+		finishWork(t, x)
+		// Until a memtable holds a whole segment there are small ones, which are not paced.
 		if written := x.counters.written.Load() - before; next > 3*segmentIDs && written > batchIDs*creditPerID+stepBytes {
 			t.Fatalf("the batch before position %d set off %d bytes of writing", next, written)
 		}
 	}
-	if runs := x.Stats().Runs; runs > tolerableBurden+6 || !x.onDisk(span{1, next - segmentIDs}) {
-		t.Errorf("the writing fell behind: %d runs, %d tables", runs, len(x.tables))
+	if runs := x.Stats().Runs; runs > targetReadAmp+6 || !x.onDisk(span{1, next - segmentIDs}) {
+		t.Errorf("the writing fell behind: %d runs, %d memtables", runs, len(x.memtables))
 	}
 }
 
-func TestAShortSegmentNeedsNoNewTable(t *testing.T) {
+func TestAShortSegmentNeedsNoNewMemtable(t *testing.T) {
 	x, ids := open(t, memfs.New(), Options{MemoryBytes: 256 << 20}), randomIDs(newRand(), 2*minPacedIDs)
 	x.Warm()
 	at := 0
@@ -328,8 +329,8 @@ func TestAShortSegmentNeedsNoNewTable(t *testing.T) {
 		x.Add(uint64(2+at), ids[at+1:at+segment])
 		x.Seal()
 		at += segment
-		if x.spare == nil && x.tables[len(x.tables)-1].sealed {
-			t.Fatalf("after %d ids, the next would have to wait for a table", at)
+		if x.spare == nil && x.memtables[len(x.memtables)-1].sealed {
+			t.Fatalf("after %d ids, the next would have to wait for a memtable", at)
 		}
 	}
 	check(t, findAll(t, x, 1, ids[:at]))
@@ -342,13 +343,13 @@ func TestAFullIndexDrainsWithoutFurtherIDs(t *testing.T) {
 		x.Add(next, randomIDs(rng, 4*minPacedIDs))
 		x.Seal()
 	}
-	settle(t, x)
+	finishWork(t, x)
 	if x.Full() {
 		t.Error("Add would wait for Work, and Work for Add")
 	}
 }
 
-// TestAnyDamagedBlockIsCaught harms each block of a run in turn, in each of three ways.
+// TestAnyDamagedBlockIsCaught damages each block of a run in turn, in each of three ways.
 func TestAnyDamagedBlockIsCaught(t *testing.T) {
 	const blockBytes = 256
 	options := Options{BlockBytes: blockBytes}
@@ -364,9 +365,9 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 		flipped, misplaced := slices.Clone(image), slices.Clone(image)
 		flipped[at+at/blockBytes*7%blockBytes] ^= 4
 		copy(misplaced[at:at+blockBytes], image[(at+blockBytes)%len(image):])
-		for _, harmed := range [][]byte{flipped, misplaced, image[:at]} {
+		for _, damaged := range [][]byte{flipped, misplaced, image[:at]} {
 			fs := sound.Clone()
-			check(t, vfs.WriteFileAtomic(fs, path, harmed))
+			check(t, vfs.WriteFileAtomic(fs, path, damaged))
 			if err := findAll(t, open(t, fs.Clone(), options), 1, ids); err != nil && !errors.Is(err, ErrDamaged) {
 				t.Fatal(err)
 			}
@@ -385,10 +386,10 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 func TestAPowerCutLosesNoRun(t *testing.T) {
 	rng, fs := newRand(), memfs.New()
 	ids := mixedIDs(rng, 4000)
-	x := openUngated(t, fs, Options{BlockBytes: 256})
-	for end := 100; end <= len(ids); end += 100 { // enough to set off merges
+	x := openWithoutSharedFilters(t, fs, Options{BlockBytes: 256})
+	for end := 100; end <= len(ids); end += 100 { // enough to set off compactions
 		check(t, x.AddSegment(uint64(end-99), ids[end-100:end]))
-		settle(t, x)
+		finishWork(t, x)
 		check(t, findAll(t, open(t, fs.Clone().Crash(rng), Options{BlockBytes: 256}), 1, ids[:end]))
 	}
 }
@@ -420,7 +421,7 @@ func TestCollidingIDsSpillOverManyPages(t *testing.T) {
 	check(t, findAll(t, x, 1, ids))
 }
 
-func TestAFailingDiskIsNotMistakenForRot(t *testing.T) {
+func TestAFailingDiskIsNotMistakenForCorruption(t *testing.T) {
 	ids := randomIDs(newRand(), 100)
 	fs := memfs.New()
 	x := open(t, fs, Options{})
@@ -433,7 +434,7 @@ func TestAFailingDiskIsNotMistakenForRot(t *testing.T) {
 }
 
 // TestAllLanesAtOnce is for the race detector, and for memory freed while in use:
-// its tables are large enough to be mapped, and its filters keep being evicted.
+// its memtables are large enough to be mapped, and its filters keep being evicted.
 func TestAllLanesAtOnce(t *testing.T) {
 	const copied, segmentIDs = 200_000, 20_000
 	ids := mixedIDs(newRand(), 600_000)
@@ -507,7 +508,7 @@ func BenchmarkFindAndAdd(b *testing.B) {
 					x.Seal()
 					x.Expire(max(next, history) - history)
 				}
-				settle(b, x)
+				finishWork(b, x)
 			}
 			for next < history {
 				step()

@@ -9,20 +9,22 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// A region is zeroed memory that is fit for direct I/O. Large ones come straight
-// from the system: on the Go heap, a gigabyte of filters would entitle the
-// collector to another gigabyte of garbage.
+// A region is zeroed memory that is aligned for direct I/O. Large regions are mapped outside the Go
+// heap. The collector lets garbage grow in proportion to the live heap, so a gigabyte of filters
+// there would cost another gigabyte of garbage.
 type region struct {
 	bytes  []byte
-	mapped bool
+	mapped bool // the memory is from mmap, and must be freed explicitly
 }
 
 const (
+	// minMappedBytes is the size from which a memtable is mapped.
 	minMappedBytes = 1 << 20
-	// Filters last, and may be many and small.
+	// minMappedFilterBytes is lower, because filters live long and there may be many small ones.
 	minMappedFilterBytes = 128 << 10
 )
 
+// allocate returns a region of size bytes, which it maps if size is at least mapFrom.
 func allocate(size, mapFrom int) region {
 	if size >= mapFrom {
 		if bytes, ok := mapMemory(size); ok {
@@ -32,7 +34,7 @@ func allocate(size, mapFrom int) region {
 	return region{bytes: buffer(size)}
 }
 
-// free gives the memory back. Nothing may refer to it any more.
+// free releases the memory. No slice of it may be used afterwards.
 func (r *region) free() {
 	if r.mapped {
 		unmapMemory(r.bytes)
@@ -40,9 +42,9 @@ func (r *region) free() {
 	*r = region{}
 }
 
-// clear zeroes the memory a piece at a time. The runtime cannot interrupt a single
-// clear, which on untouched memory may take 200 ms, and a garbage collection that
-// began meanwhile would hold every goroutine in the process until it had ended.
+// clear zeroes the memory in pieces. The runtime cannot preempt one call of clear, which may take
+// 200 ms on untouched memory. A garbage collection that began meanwhile would stop every goroutine
+// in the process until that call had ended.
 func (r *region) clear() {
 	for piece := range slices.Chunk(r.bytes, 256<<10) {
 		clear(piece)
@@ -60,12 +62,12 @@ func buffer(size int) []byte {
 	return vfs.Aligned(size)
 }
 
-// view treats memory as an array of integers.
-func view[T key | uint32 | uint64](bytes []byte) []T {
+// asWords reinterprets bytes as a slice of integers, without copying.
+func asWords[T key | uint32 | uint64](bytes []byte) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&bytes[0])), uintptr(len(bytes))/unsafe.Sizeof(T(0)))
 }
 
-// prefetch starts to bring the memory at p, which is four-byte aligned, into the
-// cache. Go has no prefetch instruction, but it never optimises an atomic load
-// away, and the processor runs ahead of a load whose result nothing uses.
+// prefetch starts to load the cache line at p, which must be four-byte aligned. Go has no prefetch
+// instruction. But the compiler never removes an atomic load, and the processor does not wait for a
+// load whose result is unused.
 func prefetch[T any](p *T) { atomic.LoadUint32((*uint32)(unsafe.Pointer(p))) }

@@ -7,8 +7,8 @@ func mapMemory(size int) ([]byte, bool) {
 	if err != nil {
 		return nil, false
 	}
-	// Probes are random, so with small pages each would also miss the TLB. This
-	// is only advice, and a kernel without huge pages may refuse it.
+	// Accesses are random, so with small pages each would also miss the TLB. This call is only
+	// advice, and a kernel without huge pages may refuse it.
 	_ = syscall.Madvise(bytes, syscall.MADV_HUGEPAGE)
 	return bytes, true
 }

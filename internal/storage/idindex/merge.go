@@ -2,26 +2,29 @@ package idindex
 
 import "math"
 
-// A cursor yields one sorted list of entries: from a sorter, or from a run's section.
+// A cursor is an iterator over entries in order of hash. Its source is either a sorter or one
+// section of a run.
 type cursor struct {
-	entries   []entry // ready to be taken
-	decoded   []entry // the memory for those
-	next, end int64   // partitions still to sort, or blocks still to read
+	entries   []entry // decoded entries that have not been consumed
+	decoded   []entry // the memory behind entries, which each refill reuses
+	next, end int64   // the partitions still to sort, or the blocks still to read
 
+	// This is set if the source is a sorter.
 	sorter *sorter
 
+	// These are set if the source is a run.
 	run    *run
-	from   uint64 // earlier positions come from another cursor
-	unread []byte // pages read, but not yet decoded
+	from   uint64 // entries before this position are skipped, as an overlapping run has them
+	unread []byte // pages in buffer that have not been decoded
 	buffer []byte
 }
 
-// cursor returns one over a section's entries, without those before a position.
+// cursor returns a cursor over a section's entries at or after a position.
 func (r *run) cursor(c class, from uint64) cursor {
 	return cursor{run: r, from: from, next: r.firstPage(c), end: r.firstPage(c) + r.sections[c].pages}
 }
 
-// refill makes entries non-empty, unless the list has ended.
+// refill makes c.entries non-empty, unless the source has ended.
 func (c *cursor) refill(stepBytes int) error {
 	for len(c.entries) == 0 && (len(c.unread) > 0 || c.next < c.end) {
 		if c.sorter != nil {
@@ -45,7 +48,8 @@ func (c *cursor) decodePage(stepBytes int) error {
 		if err := c.run.read(c.buffer[:size], c.next); err != nil {
 			return err
 		}
-		c.unread, c.next = c.buffer[:size], c.next+size/int64(blockBytes)
+		c.unread = c.buffer[:size]
+		c.next += size / int64(blockBytes)
 	}
 	p, decoded := page(c.unread[:blockBytes]), c.decoded[:0]
 	for i := range p.count() {
@@ -53,25 +57,25 @@ func (c *cursor) decodePage(stepBytes int) error {
 			decoded = append(decoded, entry{p.hash(i), position})
 		}
 	}
-	c.decoded, c.unread = decoded, c.unread[blockBytes:]
+	c.decoded = decoded
+	c.unread = c.unread[blockBytes:]
 	return nil
 }
 
-// A merger yields the entries of a few cursors in order of hash.
-//
-// Each head is a cursor's next hash with the cursor's number in its spare low
-// bits. For so few, a minimum without branches is quicker than a heap.
-type merger struct {
+// A mergingIterator is a k-way merge: it yields the entries of a few cursors in order of hash. For
+// so few cursors, a linear scan without branches is quicker than a heap.
+type mergingIterator struct {
 	cursors   []cursor
-	heads     []key
-	stepBytes int
-	failed    *run // the input that could not be read
+	heads     []key // each cursor's next hash, with the cursor's index in the unused low bits
+	stepBytes int   // the size of one read from an input
+	failed    *run  // the input that could not be read, or nil
 }
 
+// exhausted is the head of a cursor that has ended.
 const exhausted key = math.MaxUint64
 
 // start must be called before least or take.
-func (m *merger) start() error {
+func (m *mergingIterator) start() error {
 	m.heads = make([]key, len(m.cursors))
 	for i := range m.cursors {
 		if err := m.load(i); err != nil {
@@ -82,7 +86,7 @@ func (m *merger) start() error {
 }
 
 // least returns the smallest head, which is exhausted if no entries are left.
-func (m *merger) least() key {
+func (m *mergingIterator) least() key {
 	least := exhausted
 	for _, head := range m.heads {
 		least = min(least, head)
@@ -90,8 +94,8 @@ func (m *merger) least() key {
 	return least
 }
 
-// take removes the entry that a head stands for.
-func (m *merger) take(head key) (entry, error) {
+// take consumes and returns the entry for a head that least returned.
+func (m *mergingIterator) take(head key) (entry, error) {
 	i := int(head &^ hashMask)
 	c := &m.cursors[i]
 	e := c.entries[0]
@@ -103,7 +107,8 @@ func (m *merger) take(head key) (entry, error) {
 	return e, nil
 }
 
-func (m *merger) load(i int) error {
+// load refills cursor i and sets its head.
+func (m *mergingIterator) load(i int) error {
 	c := &m.cursors[i]
 	if err := c.refill(m.stepBytes); err != nil {
 		m.failed = c.run

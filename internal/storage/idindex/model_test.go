@@ -44,16 +44,16 @@ type model struct {
 	options Options
 	index   *Index
 
-	history  [][16]byte // by position; the zeroth is unused
-	segments []span     // the sealed ones
-	oldest   uint64
-	next     uint64 // to be added; behind the history after a restart
-	rotted   bool
-	reached  map[string]int
+	history   [][16]byte // by position; the zeroth is unused
+	segments  []span     // the sealed ones
+	oldest    uint64
+	next      uint64 // to be added; behind the history after a restart
+	corrupted bool
+	reached   map[string]int
 }
 
-// TestAgainstModel checks the one promise, that Find either names every true
-// position or says that it cannot, under crashes at any call, rot and expiry.
+// TestAgainstModel checks the index's guarantee: Find either reports every true position or returns
+// an error. The faults are crashes at any call, corruption and expiry.
 func TestAgainstModel(t *testing.T) {
 	reached := map[string]int{}
 	seeds := uint64(80)
@@ -79,19 +79,19 @@ func TestAgainstModel(t *testing.T) {
 		m.restart()
 		m.checkEverything()
 	}
-	for _, path := range []string{"crash", "refused", "damaged", "evicted", "merging", "jump", "full", "overlap", "gated", "gate loaded"} {
+	for _, path := range []string{"crash", "refused", "damaged", "evicted", "compacting", "jump", "full", "overlap", "shared filter", "shared filter loaded"} {
 		if reached[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
 	}
 }
 
-func (m *model) step(rot bool) error {
+func (m *model) step(corrupt bool) error {
 	stats := m.index.Stats()
 	m.reached["damaged"] += int(stats.Damaged)
 	m.reached["evicted"] += stats.Evicted
-	m.reached["gated"] += stats.SharedFilters
-	m.reached["merging"] += len(m.index.chores.merges)
+	m.reached["shared filter"] += stats.SharedFilters
+	m.reached["compacting"] += len(m.index.background.compactions)
 	switch choice := m.rng.IntN(100); {
 	case choice < 30:
 		m.add()
@@ -116,9 +116,9 @@ func (m *model) step(rot bool) error {
 		m.fs.FailAfter(m.rng.IntN(40), errCrash)
 	case choice == 96:
 		m.jump()
-	case choice == 97 && rot:
+	case choice == 97 && corrupt:
 		m.fs.Corrupt(m.rng, func(string) bool { return true })
-		m.rotted = true
+		m.corrupted = true
 	case choice == 98 && len(m.segments) > 0: // a stretch that straddles what is there
 		end := m.segments[len(m.segments)-1].end
 		first := 1 + m.rng.Uint64N(end-1)
@@ -201,7 +201,7 @@ func (m *model) restart() {
 	if m.index, err = Open(m.fs, testKey, m.options); err != nil {
 		m.t.Fatal(err)
 	}
-	m.reached["gate loaded"] += len(m.index.gates)
+	m.reached["shared filter loaded"] += len(m.index.sharedFilters)
 	m.next = m.unsealedFrom()
 	if back := m.rng.IntN(4); back > 0 && back <= len(m.segments) {
 		m.next = max(m.oldest, m.segments[len(m.segments)-back].first)
@@ -235,7 +235,7 @@ func (m *model) findSome() error {
 		return err
 	}
 	m.reached["refused"]++
-	if wasCovered && !m.rotted {
+	if wasCovered && !m.corrupted {
 		m.t.Errorf("refused without cause: %v", err)
 	}
 	return nil
@@ -252,7 +252,7 @@ func (m *model) find(ids [][16]byte) error {
 		want[id] = nil
 	}
 	for position := m.oldest; position < m.next; position++ {
-		if positions, asked := want[m.history[position]]; asked {
+		if positions, checksPerID := want[m.history[position]]; checksPerID {
 			want[m.history[position]] = append(positions, position)
 		}
 	}
@@ -276,13 +276,13 @@ func (m *model) checkEverything() {
 	if err := m.reindex(len(m.segments)); err != nil {
 		m.t.Fatal(err)
 	}
-	settle(m.t, m.index)
+	finishWork(m.t, m.index)
 	if err := errors.Join(m.find(m.history), m.index.Close()); err != nil {
 		m.t.Fatal(err)
 	}
 }
 
-func settle(t testing.TB, x *Index) {
+func finishWork(t testing.TB, x *Index) {
 	t.Helper()
 	for x.Due() {
 		if err := x.Work(); err != nil {

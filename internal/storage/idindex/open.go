@@ -14,20 +14,21 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// Options are an index's sizes. Zero means the default.
+// Options configure an index. A zero size means the default.
 type Options struct {
-	// MemoryBytes bounds tables, filters and buffers. The ids of the newest two
-	// segments, at 16 bytes each, may be held whatever it says. Default 1.5 GiB.
+	// MemoryBytes bounds memtables, filters and buffers. The memtables for the newest two segments,
+	// at 16 bytes an id, may exceed the bound. Default 1.5 GiB.
 	MemoryBytes int64
 	// BlockBytes is the unit of reading and checksumming: a power of two from
 	// 256 to the default, 4096. Smaller blocks forgo direct I/O, and are for tests.
 	BlockBytes int
 	// StepBytes is how much one call of Work writes. Default 256 KiB.
 	StepBytes int
-	// Secret should be random. It keys the hashing, so that a client cannot slow the
-	// index down with ids chosen to collide. An index that has runs keeps theirs.
+	// Secret should be random. It seeds the hash of ids, so that a client cannot slow the index
+	// down with ids that are chosen to collide. An index that already has runs keeps the seed of
+	// those runs.
 	Secret uint64
-	// Repairs, if set, is told of each block that is mended and each run that is dropped.
+	// Repairs, if set, is told of each block that is repaired and each run that is dropped.
 	Repairs *repair.Recorder
 }
 
@@ -45,19 +46,26 @@ func (o Options) withDefaults() (Options, error) {
 	return o, nil
 }
 
-// Open opens the index in the directory "index". The key names the log; files
-// that were written under another key, or are damaged, are deleted.
+// Open opens the index in the directory "index". The key identifies the log. Open deletes files
+// that are corrupt or were written under another key.
 func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 	options, err := options.withDefaults()
 	if err != nil {
 		return nil, err
 	}
 	x := &Index{
-		disk:     disk{fs: fs, owner: xxh3.Hash(key[:]), seed: options.Secret, blockBytes: options.BlockBytes, stepBytes: options.StepBytes, repairs: options.Repairs},
-		budget:   budget(options.MemoryBytes),
-		gatedIDs: budget(options.MemoryBytes).gatedIDs(),
-		capacity: minTableIDs,
-		scratch:  newScratchpad(),
+		disk: disk{
+			fs:         fs,
+			owner:      xxh3.Hash(key[:]),
+			seed:       options.Secret,
+			blockBytes: options.BlockBytes,
+			stepBytes:  options.StepBytes,
+			repairs:    options.Repairs,
+		},
+		budget:           budget(options.MemoryBytes),
+		maxSharedIDs:     budget(options.MemoryBytes).maxSharedIDs(),
+		memtableCapacity: minMemtableIDs,
+		scratch:          newKeyPool(),
 	}
 	if err := x.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open id index: %w", err), x.Close())
@@ -66,8 +74,9 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 	return x, nil
 }
 
-// recover finds the runs and loads their filters. A crash during a merge leaves
-// either a temporary file, or inputs that lie within the output; both are dropped.
+// recover finds the runs and the shared filters, and loads the filters that fit in memory. A crash
+// during a compaction leaves either a temporary file, which is deleted, or inputs that lie within
+// the output, which are retired.
 func (x *Index) recover() error {
 	if err := x.disk.fs.MkdirAll(directory); err != nil {
 		return err
@@ -76,33 +85,35 @@ func (x *Index) recover() error {
 	if err != nil {
 		return err
 	}
-	var gates []*run
+	var sharedFilters []*run
 	for i := 0; i < len(names) && err == nil; i++ {
 		var r *run
-		if r, err = x.disk.openRun(names[i]); err == nil && r.suffix == gateSuffix {
-			gates = append(gates, r)
+		r, err = x.disk.openRun(names[i])
+		if err == nil && r.suffix == sharedFilterSuffix {
+			sharedFilters = append(sharedFilters, r)
 		} else if err == nil {
 			err = x.adopt(r)
 		}
 		if errors.Is(err, ErrDamaged) {
-			if suffix := path.Ext(names[i]); suffix == runSuffix || suffix == gateSuffix { // not a temporary file
+			if suffix := path.Ext(names[i]); suffix == runSuffix || suffix == sharedFilterSuffix { // not a temporary file
 				x.disk.repairs.Record(directory+"/"+names[i], dropRemedy)
 			}
 			err = x.disk.fs.Remove(directory + "/" + names[i])
 		}
 	}
-	err = errors.Join(err, x.loadGates(gates))
+	err = errors.Join(err, x.loadSharedFilters(sharedFilters))
 	x.prune()
 	for more := true; more && err == nil; {
 		more, err = x.balanceFilters(openStepFactor * x.disk.stepBytes)
 	}
-	// Only gates let runs become so many, and now there is too little memory for those.
-	x.chores.hurried = !x.roomy() && weigh(x.runs) > 2*crowdedBurden
+	// So many runs can build up only under shared filters. If those no longer fit in memory,
+	// compaction must catch up at once.
+	x.background.unpaced = !x.sharedFiltersFit() && updateReadAmp(x.runs) > 2*urgentReadAmp
 	return err
 }
 
-// adopt takes a run into use. The first settles how ids are hashed, and any that
-// disagrees, having been copied in from another replica, counts as damaged.
+// adopt puts a run that Open found into use. The first run decides the seed for hashing ids. A run
+// with another seed was copied from another replica, and is treated as corrupt.
 func (x *Index) adopt(r *run) error {
 	if len(x.runs) > 0 && r.seed != x.disk.seed {
 		return cmp.Or(r.close(), ErrDamaged)
@@ -113,24 +124,26 @@ func (x *Index) adopt(r *run) error {
 	return nil
 }
 
-// openStepFactor lengthens the reads at start-up, when there is no log to disturb.
+// openStepFactor multiplies the size of reads during Open, when there are no log writes to delay.
 const openStepFactor = 32
 
-// Close releases files and memory. It writes nothing out: whatever was only in
-// memory is found uncovered after the next Open.
+// Close releases files and memory. It does not flush, so the positions that were only in memtables
+// are not covered after the next Open.
 func (x *Index) Close() error {
-	errs := []error{x.chores.abandon()}
+	errs := []error{x.background.abandon()}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, t := range x.allTables() {
+	for _, t := range x.allMemtables() {
 		t.free()
 	}
 	for _, r := range slices.Concat(x.runs, x.retired) {
 		errs = append(errs, r.close())
 	}
-	for _, g := range x.gates {
-		x.freeGate(g)
+	for _, sf := range x.sharedFilters {
+		x.freeSharedFilter(sf)
 	}
-	x.tables, x.spare, x.runs, x.retired, x.gates, x.recent = nil, nil, nil, nil, nil, nil
+	x.memtables, x.spare = nil, nil
+	x.runs, x.retired = nil, nil
+	x.sharedFilters, x.recentBuilders = nil, nil
 	return errors.Join(errs...)
 }

@@ -5,24 +5,27 @@ import (
 	"fmt"
 )
 
-// A run that is lost takes as long to make again as its segments take to read, and
-// nothing is executed meanwhile. That may be a third of history, for one bad sector.
+// Parity lets a run repair a corrupt block in place, as RAID 5 does. Without it, one bad sector
+// would lose the whole run. A run may hold a third of history, and nothing is executed until all of
+// its segments have been read again.
 //
-// So a run's blocks are dealt in turn into groups, and the last of each group is the
-// exclusive or of the others. Any one block can then be made from the rest of its group.
-// Neighbours are in different groups, so a stretch of bad sectors is no worse than one.
+// Block n belongs to parity group n mod groups, and the last block of each group is the XOR of the
+// others. So any one block can be computed from the rest of its group. Adjacent blocks are in
+// different groups, so a short stretch of bad sectors can be repaired too. The trailer is in no
+// group.
 const (
+	// groupBlocks is the usual number of blocks that one parity block protects.
 	groupBlocks = 32
 	// maxGroups bounds a builder's memory. Larger runs have larger groups.
 	maxGroups = 1024
 )
 
-// A parity is the exclusive or of each group's blocks so far.
+// A parity holds one block for each group: the XOR of the group's blocks so far.
 type parity []byte
 
 func groupsFor(blocks int64) int64 { return min(ceilDivide(blocks, groupBlocks), maxGroups) }
 
-// of returns the part for the group that a block is in.
+// of returns the parity of the group to which the block with this number belongs.
 func (p parity) of(block []byte, number int64) []byte {
 	return p[number*int64(len(block))%int64(len(p)):][:len(block)]
 }
@@ -32,12 +35,13 @@ func (p parity) add(block []byte, number int64) {
 	subtle.XORBytes(sum, sum, block)
 }
 
-// mend makes a rotten block again and writes it back, unless another in its group is rotten
-// too. That needs no sync: if a crash undoes it or tears it, the block is mended again.
-func (r *run) mend(block []byte, number int64) error {
+// repairBlock recomputes a corrupt block from its group, and writes the block back. It fails if
+// another block of the group is corrupt too. The write needs no sync: if a crash loses it or tears
+// it, the next read repairs the block again.
+func (r *run) repairBlock(block []byte, number int64) error {
 	trailer := r.blocks() - 1
 	if r.groups == 0 || number >= trailer {
-		return r.rotten(number)
+		return r.checksumError(number)
 	}
 	clear(block)
 	other := buffer(r.blockBytes)
@@ -47,12 +51,12 @@ func (r *run) mend(block []byte, number int64) error {
 		}
 		if err := r.readUnchecked(other, each); err != nil {
 			return err
-		} else if !r.sound(other, each) {
-			return r.rotten(each)
+		} else if !r.checksumOK(other, each) {
+			return r.checksumError(each)
 		}
 		subtle.XORBytes(block, block, other)
 	}
-	r.stamp(block, number)
+	r.setChecksum(block, number)
 	if _, err := r.file.WriteAt(block, number*int64(r.blockBytes)); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
-func TestRotCostsARunOnlyIfItStrikesOneGroupTwice(t *testing.T) {
+func TestCorruptionCostsARunOnlyIfItHitsOneParityGroupTwice(t *testing.T) {
 	const blockBytes = 256
 	options, ids, sound := Options{BlockBytes: blockBytes}, mixedIDs(newRand(), 3000), memfs.New()
 	x := open(t, sound, options)
@@ -21,9 +21,9 @@ func TestRotCostsARunOnlyIfItStrikesOneGroupTwice(t *testing.T) {
 
 	for stretch, survives := range map[int]bool{1: true, groups: true, groups + 1: false, 4 * groups: false} {
 		for at := 0; at+stretch*blockBytes < len(image); at += blockBytes {
-			fs, harmed := sound.Clone(), slices.Clone(image)
-			clear(harmed[at:][:stretch*blockBytes])
-			check(t, vfs.WriteFileAtomic(fs, path, harmed))
+			fs, damaged := sound.Clone(), slices.Clone(image)
+			clear(damaged[at:][:stretch*blockBytes])
+			check(t, vfs.WriteFileAtomic(fs, path, damaged))
 			x := open(t, fs, options)
 			if err := findAll(t, x, 1, ids); err != nil && (survives || !errors.Is(err, ErrDamaged)) {
 				t.Fatalf("%d bad blocks at byte %d: %v", stretch, at, err)

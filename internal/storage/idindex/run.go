@@ -17,23 +17,24 @@ import (
 )
 
 const (
-	directory     = "index"
-	nameFormat    = "%016x-%016x-%x%s" // first, end, sequence, suffix
-	runSuffix     = ".run"
-	gateSuffix    = ".gate"
-	formatVersion = 3
-	checksumBytes = 4
-	entryBytes    = 10        // 48 bits of hash, 32 of offset from the run's first position
-	maxRunSpan    = 1<<32 - 1 // so that offsets fit
+	directory          = "index"
+	nameFormat         = "%016x-%016x-%x%s" // first, end, sequence, suffix
+	runSuffix          = ".run"
+	sharedFilterSuffix = ".gate"
+	formatVersion      = 3
+	checksumBytes      = 4
+	entryBytes         = 10        // 48 bits of hash, 32 of offset from the run's first position
+	maxRunSpan         = 1<<32 - 1 // the most positions in a run, so that offsets fit in 32 bits
 )
 
-// disk is where runs live, and what all of them have in common.
+// disk holds the file system, and the parameters that all of an index's runs share.
 type disk struct {
-	fs                    vfs.FS
-	owner                 uint64 // stands for the log
-	seed                  uint64 // of the ids' hashes
-	blockBytes, stepBytes int
-	repairs               *repair.Recorder
+	fs         vfs.FS
+	owner      uint64 // a hash of the key that names the log; it salts the checksums
+	seed       uint64 // the seed for hashing ids
+	blockBytes int    // see Options.BlockBytes
+	stepBytes  int    // see Options.StepBytes
+	repairs    *repair.Recorder
 }
 
 func (d *disk) mode() vfs.Mode {
@@ -43,43 +44,45 @@ func (d *disk) mode() vfs.Mode {
 	return vfs.Cached
 }
 
-// A run is an immutable file that indexes a span of positions. It is made of blocks:
+// A run is a sorted run, or SST file: an immutable file that indexes one span of positions. It is a
+// sequence of blocks:
 //
-//	scattered pages | timed pages | scattered filters | timed filters | parity | trailer
+//	random pages | time-ordered pages | random filters | time-ordered filters | parity | trailer
 //
-// Every block ends in a CRC that also depends on the index's key, the format
-// version, the file's name and the block's number, so a block that is sound but in
-// the wrong place fails like a rotten one. Nothing is believed without that check.
+// Every block ends in a CRC, which is verified on every read. The CRC also depends on the index's
+// key, the format version, the file's name and the block's number. So a misdirected write is
+// detected like any other corruption.
 //
-// A section's entries are in order of hash, and each is on the page that its hash
-// gives (its home) or, if that was full, as soon after as there was room. So a
-// look-up is one read, and needs no directory of pages, which at 15 billion ids
-// would take a fifth of the default memory.
+// A section's entries are sorted by hash. Each entry is on its home page, which is computed from
+// the hash, or on the next page that had room. So a lookup is normally one read, and needs no index
+// of pages. At 15 billion ids such an index would take a fifth of the default memory.
 type run struct {
 	span       span
-	sequence   uint64
-	suffix     string // a gate is saved in the same form
-	seed       uint64
+	sequence   uint64 // the file's number
+	suffix     string // runSuffix, or sharedFilterSuffix for a saved shared filter
+	seed       uint64 // the seed with which the ids were hashed
 	sections   [classes]section
-	times      timeline
+	times      timeline // the times of the time-ordered ids
 	blockBytes int
-	groups     int64 // of blocks, each with one of parity
-	salt       uint32
+	groups     int64  // parity groups, each of which has one parity block
+	salt       uint32 // seeds the blocks' checksums
 	file       vfs.File
 	repairs    *repair.Recorder
-	readers    sync.WaitGroup // joined under Index.mu, while the run is in use
+	// readers counts the reads in progress, which close waits for. A reader may join only while it
+	// holds Index.mu and the run is in Index.runs.
+	readers sync.WaitGroup
 
-	neighbourhood        // guarded by Index.mu
-	demand        demand // Work's own
+	runLinks                // guarded by Index.mu
+	lookupShare lookupShare // used only by Work
 }
 
 // A section is the part of a run that holds one class of ids.
 type section struct {
 	ids          int64
-	homes        int64 // pages that hashes are spread over
-	pages        int64 // homes, and any that the last of them spilled into
-	filterBlocks int64 // in each filter
-	filterCount  int64
+	homes        int64              // home pages, over which the hashes are spread
+	pages        int64              // the home pages, and any overflow pages after them
+	filterBlocks int64              // blocks in each filter
+	filterCount  int64              // filters in the file, whether or not they are in memory
 	filters      [maxFilters]filter // guarded by Index.mu; changed only by Work
 }
 
@@ -97,6 +100,8 @@ func (r *run) name() string {
 
 func (r *run) path() string { return directory + "/" + r.name() }
 
+// firstPage returns the block at which a class's pages start. For classes, it returns the block
+// after all pages.
 func (r *run) firstPage(c class) (block int64) {
 	for earlier := range c {
 		block += r.sections[earlier].pages
@@ -104,6 +109,8 @@ func (r *run) firstPage(c class) (block int64) {
 	return block
 }
 
+// firstFilterBlock returns the block at which a class's filters start. For classes, it returns the
+// first parity block.
 func (r *run) firstFilterBlock(c class) int64 {
 	block := r.firstPage(classes)
 	for earlier := range c {
@@ -112,16 +119,20 @@ func (r *run) firstFilterBlock(c class) int64 {
 	return block
 }
 
+// blocks returns the size of the file in blocks.
 func (r *run) blocks() int64 { return r.firstFilterBlock(classes) + r.groups + 1 }
 
-// openRun reads a run's trailer. A file that is not a sound run gives ErrDamaged.
+// openRun opens a file and reads its trailer. It returns ErrDamaged if the name or the trailer is
+// not valid.
 func (d *disk) openRun(name string) (*run, error) {
 	var s span
 	var sequence uint64
 	var suffix string
 	_, err := fmt.Sscanf(name, nameFormat, &s.first, &s.end, &sequence, &suffix)
 	r := d.newRun(s, sequence, suffix)
-	if err != nil || r.name() != name || s.first >= s.end || suffix != gateSuffix && (suffix != runSuffix || s.size() > maxRunSpan) {
+	wellFormed := err == nil && r.name() == name && s.first < s.end
+	knownKind := suffix == sharedFilterSuffix || suffix == runSuffix && s.size() <= maxRunSpan
+	if !wellFormed || !knownKind {
 		return nil, ErrDamaged
 	}
 	if r.file, err = d.fs.Open(r.path(), d.mode()); err != nil {
@@ -138,7 +149,8 @@ func (r *run) readTrailer() error {
 	if err != nil {
 		return err
 	}
-	blocks, trailer := size/int64(r.blockBytes), buffer(r.blockBytes)
+	blocks := size / int64(r.blockBytes)
+	trailer := buffer(r.blockBytes)
 	if blocks == 0 {
 		return ErrDamaged
 	}
@@ -152,11 +164,13 @@ func (r *run) readTrailer() error {
 	return nil
 }
 
+// fields lists what the trailer stores for a section, in order.
 func (s *section) fields() []*int64 {
 	return []*int64{&s.ids, &s.homes, &s.pages, &s.filterBlocks, &s.filterCount}
 }
 
-// trailerPeriods is how long a timeline has room beside the sections' fields.
+// trailerPeriods returns how many periods of a timeline fit in the trailer, after the seed and the
+// sections' fields.
 func trailerPeriods(blockBytes int) int { return (blockBytes - 96) / 24 }
 
 func (r *run) appendTrailer(b []byte) []byte {
@@ -187,13 +201,14 @@ func (r *run) decodeTrailer(b []byte) error {
 		}
 		in.Require(s.homes <= s.pages && s.filterCount <= maxFilters)
 		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
-		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)) || r.suffix == gateSuffix)
+		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)) || r.suffix == sharedFilterSuffix)
 	}
-	// A file that is cut short ends in some other sound block, which may be all but zeros.
-	in.Require(uint64(r.sections[scattered].ids+r.sections[timed].ids) == r.span.size() || r.suffix == gateSuffix)
+	// A truncated file ends in some other block with a valid checksum. If that block is mostly
+	// zeros, it would otherwise pass for the trailer of an empty run.
+	in.Require(uint64(r.sections[random].ids+r.sections[timeOrdered].ids) == r.span.size() || r.suffix == sharedFilterSuffix)
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {
-		r.times[i] = period{tick(in.Uint64()), tick(in.Uint64()), in.Uint64()}
+		r.times[i] = period{timeBucket(in.Uint64()), timeBucket(in.Uint64()), in.Uint64()}
 		in.Require(r.times[i].from <= r.times[i].to && (i == 0 || r.times[i-1].to < r.times[i].from))
 	}
 	return in.Err()
@@ -205,24 +220,25 @@ func (r *run) checksum(block []byte, number int64) uint32 {
 	return crc32.Update(r.salt+uint32(number), castagnoli, block[:len(block)-checksumBytes])
 }
 
-func (r *run) stamp(block []byte, number int64) {
+func (r *run) setChecksum(block []byte, number int64) {
 	binary.LittleEndian.PutUint32(block[len(block)-checksumBytes:], r.checksum(block, number))
 }
 
-func (r *run) sound(block []byte, number int64) bool {
+func (r *run) checksumOK(block []byte, number int64) bool {
 	return binary.LittleEndian.Uint32(block[len(block)-checksumBytes:]) == r.checksum(block, number)
 }
 
-func (r *run) rotten(number int64) error {
+func (r *run) checksumError(number int64) error {
 	return fmt.Errorf("%w: block %d of %s fails its checksum", ErrDamaged, number, r.path())
 }
 
-// read fills p with whole blocks, starting at the given one, and verifies or mends them.
+// read fills p with whole blocks, starting at the given block. It verifies each block, and repairs
+// a corrupt one from parity if it can.
 func (r *run) read(p []byte, number int64) error {
 	err := r.readUnchecked(p, number)
 	for ; len(p) > 0 && err == nil; p, number = p[r.blockBytes:], number+1 {
-		if block := p[:r.blockBytes]; !r.sound(block, number) {
-			err = r.mend(block, number)
+		if block := p[:r.blockBytes]; !r.checksumOK(block, number) {
+			err = r.repairBlock(block, number)
 		}
 	}
 	return err
@@ -239,10 +255,10 @@ func (r *run) readUnchecked(p []byte, number int64) error {
 	}
 }
 
-// find appends the positions of a key's entries. It reads into the given page.
+// find appends the position of each entry with the key's hash. It uses p as its read buffer.
 func (r *run) find(k key, p page, positions []uint64) ([]uint64, error) {
 	s, hash := &r.sections[k.class()], k.hash()
-	for number := k.among(s.homes); number < s.pages; number++ {
+	for number := k.bucket(s.homes); number < s.pages; number++ {
 		if err := r.read(p, r.firstPage(k.class())+number); err != nil {
 			return positions, err
 		}
@@ -254,13 +270,13 @@ func (r *run) find(k key, p page, positions []uint64) ([]uint64, error) {
 			positions = append(positions, r.span.first+p.offset(i))
 		}
 		if count < pageEntries(len(p)) {
-			break // nothing spilled from here
+			break // the page is not full, so nothing overflowed to the next
 		}
 	}
 	return positions, nil
 }
 
-// close waits out the reads that began while the run was in use, and frees it.
+// close waits for the reads in progress, frees the run's filters and closes its file.
 func (r *run) close() error {
 	r.readers.Wait()
 	for c := range r.sections {
@@ -276,7 +292,8 @@ type page []byte
 
 func pageEntries(blockBytes int) int { return (blockBytes - 2 - checksumBytes) / entryBytes }
 
-// homesFor leaves pages 94% full on average, so that few entries spill.
+// homesFor returns the number of home pages for so many ids. Pages are 94% full on average, so that
+// few entries overflow.
 func homesFor(ids int64, blockBytes int) int64 {
 	return ceilDivide(ids*100, int64(pageEntries(blockBytes))*94)
 }

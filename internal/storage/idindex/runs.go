@@ -7,60 +7,62 @@ import (
 	"sort"
 )
 
-// There may be a thousand runs, of which a time-ordered id asks one or two. So each
-// knows enough of its neighbours for a search to go straight to those.
-type neighbourhood struct {
-	unbrokenTo uint64 // the runs from this one on leave no gap before this position
-	latest     tick   // in this run or any before it
-	gate       *gate  // that it is behind, if any
+// runLinks caches what a search needs to know about a run's neighbours. There may be a thousand
+// runs, of which a time-ordered id checks one or two, so a search must be able to find those
+// without visiting the others.
+type runLinks struct {
+	contiguousTo uint64        // this run and later ones leave no gap before this position
+	latest       timeBucket    // the latest time in this run or any earlier run
+	shared       *sharedFilter // the shared filter that covers this run, or nil
 }
 
-// survey must follow every change to the runs or the gates.
-func (x *Index) survey() {
-	var latest tick
-	x.scatteredIDs = 0
+// reindexRuns recomputes all that is derived from the lists of runs and shared filters. Call it
+// after every change to either list, with x.mu held for writing.
+func (x *Index) reindexRuns() {
+	var latest timeBucket
+	x.randomIDCount = 0
 	for _, r := range x.runs {
-		x.scatteredIDs += r.sections[scattered].ids
+		x.randomIDCount += r.sections[random].ids
 		if n := len(r.times); n > 0 {
 			latest = max(latest, r.times[n-1].to)
 		}
 		r.latest = latest
 	}
 	for i, r := range slices.Backward(x.runs) {
-		r.unbrokenTo = r.span.end
+		r.contiguousTo = r.span.end
 		if i+1 < len(x.runs) && x.runs[i+1].span.first <= r.span.end {
-			r.unbrokenTo = x.runs[i+1].unbrokenTo
+			r.contiguousTo = x.runs[i+1].contiguousTo
 		}
 	}
-	x.surveyGates()
-	x.surveys++
+	x.linkSharedFilters()
+	x.generation++
 }
 
-// reaching returns the runs that end after a position.
-func reaching(runs []*run, position uint64) []*run {
+// endingAfter returns the runs that end after a position.
+func endingAfter(runs []*run, position uint64) []*run {
 	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].span.end > position }):]
 }
 
 // overlapping returns the runs that hold any of a span.
 func overlapping(runs []*run, s span) []*run {
-	runs = reaching(runs, s.first)
+	runs = endingAfter(runs, s.first)
 	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].span.first >= s.end })]
 }
 
-// since leaves out the first runs, for as long as all their ids are from before t.
-func since(runs []*run, t tick) []*run {
+// runsSince skips the leading runs whose time-ordered ids are all from before t.
+func runsSince(runs []*run, t timeBucket) []*run {
 	return runs[sort.Search(len(runs), func(i int) bool { return runs[i].latest >= t }):]
 }
 
-// covered reports whether the runs and the tables hold all of s between them.
-func covered(s span, runs []*run, tables []*table) bool {
+// covered reports whether the runs and the memtables together hold every position in s.
+func covered(s span, runs []*run, memtables []*memtable) bool {
 	for s.first < s.end {
 		before := s.first
-		runs = reaching(runs, s.first)
+		runs = endingAfter(runs, s.first)
 		if len(runs) > 0 && runs[0].span.contains(s.first) {
-			s.first = runs[0].unbrokenTo
+			s.first = runs[0].contiguousTo
 		}
-		for _, t := range tables {
+		for _, t := range memtables {
 			if t.span().contains(s.first) {
 				s.first = t.span().end
 			}
@@ -72,7 +74,8 @@ func covered(s span, runs []*run, tables []*table) bool {
 	return true
 }
 
-// prune puts the runs in order, and retires those that add nothing.
+// prune sorts the runs by position. It retires each run that has expired or adds no position to the
+// runs before it.
 func (x *Index) prune() {
 	slices.SortFunc(x.runs, func(a, b *run) int {
 		return cmp.Or(cmp.Compare(a.span.first, b.span.first), cmp.Compare(b.span.end, a.span.end),
@@ -80,13 +83,14 @@ func (x *Index) prune() {
 	})
 	reached := x.expired
 	x.retire(func(r *run) bool {
-		needless := r.span.end <= reached
+		redundant := r.span.end <= reached
 		reached = max(reached, r.span.end)
-		return needless
+		return redundant
 	})
 }
 
-// retire takes runs out of use. It asks about each once, in order.
+// retire moves the unwanted runs to the list that Work deletes. It calls unwanted once for each
+// run, in order.
 func (x *Index) retire(unwanted func(*run) bool) {
 	kept := x.runs[:0]
 	for _, r := range x.runs {
@@ -99,12 +103,12 @@ func (x *Index) retire(unwanted func(*run) bool) {
 	}
 	clear(x.runs[len(kept):])
 	x.runs = kept
-	x.survey()
+	x.reindexRuns()
 }
 
 const dropRemedy = "dropped this file of the id index, which is made again from the segments"
 
-// dropIfDamaged takes r out of use if err says that it has rotted.
+// dropIfDamaged retires r if err says that r is corrupt, and reports whether err says so.
 func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 	if !errors.Is(err, ErrDamaged) {
 		return false

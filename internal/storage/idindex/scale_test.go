@@ -52,16 +52,16 @@ func scaleModel(b *testing.B, fullHistory int, fullMemory int64) {
 		}
 	}
 	after := x.Stats()
-	b.ReportMetric(float64(after.FilterChecks)/float64(after.Finds), "probes/id")
+	b.ReportMetric(float64(after.FilterChecks)/float64(after.Finds), "checks/id")
 	b.ReportMetric(float64(after.Reads)/float64(after.Finds), "reads/id")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/history, "written-B/id")
 	b.ReportMetric(float64(disk)/samples/history, "disk-B/id")
 	b.ReportMetric(float64(peakDisk)/history, "peak-disk-B/id")
 }
 
-// TestGatesMakeWayForLargeMerges has a quarter more random ids than gates can serve. If they
-// lingered beside the first large merges, no memory would be left for the runs' own filters.
-func TestGatesMakeWayForLargeMerges(t *testing.T) {
+// TestSharedFiltersMakeWayForLargeCompactions has a quarter more random ids than shared filters can serve. If they
+// lingered beside the first large compactions, no memory would be left for the runs' own filters.
+func TestSharedFiltersMakeWayForLargeCompactions(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it indexes eight million ids")
 	}

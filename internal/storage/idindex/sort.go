@@ -5,31 +5,37 @@ import (
 	"slices"
 )
 
-// partitionBits sizes a partition, at up to 4,096 ids, to be sorted in the nearest cache.
+// partitionBits makes a partition hold up to about 4,096 ids, so that it is sorted within the
+// processor's cache.
 const partitionBits = 12
 
-// A sorter yields a list's entries in order of hash, a few thousand at a time.
+// A sorter is an incremental radix sort: it yields an idList's entries in order of hash, a few
+// thousand at a time.
 //
-// To sort a segment's million ids in one go misses the cache for each, and holds a
-// processor for tens of milliseconds. So they are only dealt into partitions, by their
-// hashes' top bits, and each partition is sorted when the run's pages have come to it.
+// Sorting a segment's million ids at once would miss the cache for each id, and hold a processor
+// for tens of milliseconds. So the ids are first only partitioned by the top bits of their hashes.
+// Each partition is sorted when the builder reaches it.
 type sorter struct {
-	first uint64
-	shift int // how many bits choose the partition
-	// dealt holds the partitions of one class and then of the other. A word is a hash
-	// without those bits, and in the room that leaves, the id's offset in the list.
-	dealt  []key
-	bounds []int // of the partitions in dealt
+	first uint64 // the position of the list's first id
+	shift int    // the number of hash bits that choose the partition
+	// partitioned holds the partitions of one class, and then those of the other. Each word is a
+	// hash shifted left to drop the partition's bits, with the id's offset in the list in the low
+	// bits.
+	partitioned []key
+	bounds      []int // partition n is partitioned[bounds[n]:bounds[n+1]]
 
+	// These are scratch space for sort.
 	counts []uint32
 	sorted []key
 }
 
-// newSorter deals a list into scratch, which must be as long.
+// newSorter partitions a list's keys into scratch, which must have the list's length.
 func newSorter(list *idList, scratch []key) *sorter {
 	shift := max(bits.Len(uint(len(list.keys)))-partitionBits, 0)
 	partitionOf := func(k key) key { return k&1<<shift | k>>(64-shift) }
-	// The counts are two places up, so that dealing moves each start on to the next bound.
+	// This is a counting sort. The size of partition n is counted in bounds[n+2], so the prefix
+	// sums leave its start in bounds[n+1]. Filling the partition moves that value to its end, which
+	// is the start of partition n+1.
 	bounds := make([]int, int(classes)<<shift+2)
 	for _, k := range list.keys {
 		bounds[partitionOf(k)+2]++
@@ -42,10 +48,10 @@ func newSorter(list *idList, scratch []key) *sorter {
 		scratch[*next] = k.hash()<<shift | key(offset)
 		*next++
 	}
-	return &sorter{first: list.first, shift: shift, dealt: scratch, bounds: bounds}
+	return &sorter{first: list.first, shift: shift, partitioned: scratch, bounds: bounds}
 }
 
-// cursor returns one over a class's entries.
+// cursor returns a cursor over a class's entries.
 func (s *sorter) cursor(c class) cursor {
 	return cursor{sorter: s, next: int64(c) << s.shift, end: int64(c+1) << s.shift}
 }
@@ -57,34 +63,35 @@ func (s *sorter) ids(c class) int64 {
 // appendPartition appends the entries of one partition, in order.
 func (s *sorter) appendPartition(entries []entry, number int64) []entry {
 	top, offsetMask := key(number)<<(64-s.shift), ^(hashMask << s.shift)
-	for _, word := range s.sort(s.dealt[s.bounds[number]:s.bounds[number+1]]) {
+	for _, word := range s.sort(s.partitioned[s.bounds[number]:s.bounds[number+1]]) {
 		entries = append(entries, entry{top | (word&^offsetMask)>>s.shift, s.first + uint64(word&offsetMask)})
 	}
 	return entries
 }
 
-// sort returns the words in order. They are uniform, so one pass of bucket sort
-// leaves only a few neighbours to put right.
+// sort returns the words in order. They are uniformly distributed, so after one pass of bucket
+// sort, an insertion sort has only a few neighbours to swap.
 func (s *sorter) sort(words []key) []key {
-	const crowdedBucket = 32
+	const largeBucket = 32
 	buckets := 2 * len(words)
 	s.counts, s.sorted = resized(s.counts, buckets+1), resized(s.sorted, len(words))
 	next, sorted, fullest := s.counts, s.sorted, uint32(0)
 	clear(next)
 	for _, word := range words {
-		next[word.among(int64(buckets))+1]++
+		next[word.bucket(int64(buckets))+1]++
 	}
 	total := uint32(0)
 	for i, count := range next {
-		total, fullest = total+count, max(fullest, count)
+		total += count
+		fullest = max(fullest, count)
 		next[i] = total
 	}
 	for _, word := range words {
-		place := &next[word.among(int64(buckets))]
-		sorted[*place] = word
-		*place++
+		slot := &next[word.bucket(int64(buckets))]
+		sorted[*slot] = word
+		*slot++
 	}
-	if fullest > crowdedBucket { // only if ids were chosen to collide
+	if fullest > largeBucket { // only if ids were chosen to collide
 		slices.Sort(sorted)
 	}
 	for i := 1; i < len(sorted); i++ {
@@ -95,8 +102,8 @@ func (s *sorter) sort(words []key) []key {
 	return sorted
 }
 
-// resized returns a slice of the given length, whose contents are arbitrary. A new one
-// has room to spare, since no two segments or partitions are quite the same size.
+// resized returns a slice of the given length with arbitrary contents, and reuses s if it can. A
+// new slice gets spare capacity, since segments and partitions vary a little in size.
 func resized[T any](s []T, length int) []T {
 	if cap(s) < length {
 		return make([]T, length, length+length/8)
@@ -104,13 +111,13 @@ func resized[T any](s []T, length int) []T {
 	return s[:length]
 }
 
-// A scratchpad lends out lists of keys, and keeps the two that a segment needs. A rebuild
-// would otherwise leave the collector, and the system's page faults, 30 MB a second.
-type scratchpad chan []key
+// A keyPool is a free list of key slices. It keeps the two that indexing one segment needs. Without
+// it, a rebuild would make 30 MB of garbage a second, and the page faults that go with that.
+type keyPool chan []key
 
-func newScratchpad() scratchpad { return make(scratchpad, 2) }
+func newKeyPool() keyPool { return make(keyPool, 2) }
 
-func (p scratchpad) borrow(length int) (keys []key) {
+func (p keyPool) borrow(length int) (keys []key) {
 	select {
 	case keys = <-p:
 	default:
@@ -118,7 +125,7 @@ func (p scratchpad) borrow(length int) (keys []key) {
 	return resized(keys, length)
 }
 
-func (p scratchpad) giveBack(keys []key) {
+func (p keyPool) giveBack(keys []key) {
 	select {
 	case p <- keys:
 	default:

@@ -2,24 +2,25 @@ package idindex
 
 import "sync/atomic"
 
+// counters are the running totals behind [Stats].
 type counters struct {
-	finds, probes, reads, written, damaged atomic.Int64
+	finds, checks, reads, written, damaged atomic.Int64
 }
 
 // Stats describes an index, and counts what it has done since it was opened.
 type Stats struct {
 	Runs          int
 	SharedFilters int
-	Evicted       int   // filters left on disk for want of memory
-	IDs           int64 // held, including expired ones that share a run with others
-	MemoryBytes   int64 // tables, gates, and the filters of finished runs
-	DiskBytes     int64 // finished runs
+	Evicted       int   // filters that are left on disk for lack of memory
+	IDs           int64 // ids held, including expired ids in runs that have not wholly expired
+	MemoryBytes   int64 // memory of memtables, shared filters, and the filters of finished runs
+	DiskBytes     int64 // size of the finished runs
 
 	Finds        int64 // ids looked up
-	FilterChecks int64 // runs and gates asked
-	Reads        int64 // pages read for look-ups
-	WrittenBytes int64
-	Damaged      int64 // runs dropped because they had rotted
+	FilterChecks int64 // checks of one id against one run or one shared filter
+	Reads        int64 // checks that no filter ruled out, and so went to the disk
+	WrittenBytes int64 // bytes written by flushes, compactions, AddSegment and shared filters
+	Damaged      int64 // runs dropped because they were corrupt
 }
 
 // Stats returns the index's current figures.
@@ -28,18 +29,18 @@ func (x *Index) Stats() Stats {
 	defer x.mu.RUnlock()
 	c := &x.counters
 	stats := Stats{
-		Runs: len(x.runs), SharedFilters: len(x.gates), MemoryBytes: x.gateBytes(),
-		Finds: c.finds.Load(), FilterChecks: c.probes.Load(), Reads: c.reads.Load(),
+		Runs: len(x.runs), SharedFilters: len(x.sharedFilters), MemoryBytes: x.sharedFilterBytes(),
+		Finds: c.finds.Load(), FilterChecks: c.checks.Load(), Reads: c.reads.Load(),
 		WrittenBytes: c.written.Load(), Damaged: c.damaged.Load(),
 	}
-	for _, t := range x.allTables() {
+	for _, t := range x.allMemtables() {
 		stats.IDs += t.count.Load()
 		stats.MemoryBytes += t.bytes()
 	}
 	for _, r := range x.runs {
 		stats.DiskBytes += r.blocks() * int64(r.blockBytes)
-		stats.IDs += r.sections[scattered].ids + r.sections[timed].ids
-		for _, p := range r.places(nil) {
+		stats.IDs += r.sections[random].ids + r.sections[timeOrdered].ids
+		for _, p := range r.filterRefs(nil) {
 			stats.MemoryBytes += int64(len(p.filter().bytes))
 			if !p.filter().resident() {
 				stats.Evicted++

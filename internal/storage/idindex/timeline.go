@@ -6,30 +6,32 @@ import (
 	"slices"
 )
 
-// A tick is about a second of the clock in a UUIDv7.
-type tick uint64
+// A timeBucket is the timestamp of a UUIDv7, in units of 1,024 ms.
+type timeBucket uint64
 
-func tickOf(id *[16]byte) tick { return tick(binary.BigEndian.Uint64(id[:]) >> (16 + 10)) }
+func timeBucketOf(id *[16]byte) timeBucket {
+	return timeBucket(binary.BigEndian.Uint64(id[:]) >> (16 + 10))
+}
 
-// A period is the ticks from one to another, inclusive, and how many ids lie there.
+// A period is an inclusive range of time buckets, with the number of ids in that range.
 type period struct {
-	from, to tick
+	from, to timeBucket
 	ids      uint64
 }
 
-// A timeline lists, in order, periods that together hold the time of every
-// time-ordered id in a run. An id from any other time skips the run.
+// A timeline is a range filter on time: a sorted list of disjoint periods that together contain the
+// time of every time-ordered id in a run. A lookup for any other time skips the run.
 //
-// A minimum and a maximum would do if all clocks were right, but one id from next
-// year would then make its run worth asking for a year. Here it gets a period of
-// its own, and costs a probe for a second.
+// A minimum and a maximum would be enough if all clients' clocks were right. But then one id dated
+// next year would make lookups check its run for a year. In a timeline that id gets a period of its
+// own, and causes needless checks for only a second.
 type timeline []period
 
 // maxPeriods bounds a timeline in memory.
 const maxPeriods = 256
 
-// search returns the first period that does not end before t.
-func (l timeline) search(t tick) int {
+// search returns the index of the first period that does not end before t.
+func (l timeline) search(t timeBucket) int {
 	low, high := 0, len(l)
 	for low < high {
 		if middle := (low + high) / 2; l[middle].to < t {
@@ -42,12 +44,12 @@ func (l timeline) search(t tick) int {
 }
 
 // has reports whether any id may have this time.
-func (l timeline) has(t tick) bool {
+func (l timeline) has(t timeBucket) bool {
 	i := l.search(t)
 	return i < len(l) && l[i].from <= t
 }
 
-// idsDuring counts the ids in those of l's periods that overlap any of other's.
+// idsDuring counts the ids in each period of l that overlaps a period of other.
 func (l timeline) idsDuring(other timeline) (ids uint64) {
 	for len(l) > 0 && len(other) > 0 {
 		if other[0].to < l[0].from {
@@ -62,7 +64,8 @@ func (l timeline) idsDuring(other timeline) (ids uint64) {
 	return ids
 }
 
-func (l *timeline) add(t tick) {
+// add records one id with the given time.
+func (l *timeline) add(t timeBucket) {
 	i := l.search(t)
 	if i < len(*l) && (*l)[i].from <= t {
 		(*l)[i].ids++
@@ -74,12 +77,12 @@ func (l *timeline) add(t tick) {
 	}
 }
 
-// simplified returns at most limit periods, in order, that include all of l's,
-// which may be in any order and overlap.
+// simplified returns a timeline of at most limit periods that contains all of l's periods. The
+// periods of l may overlap, and may be in any order.
 //
-// To get there it closes the gaps that are smallest for their distance from the
-// busiest period. That period is "now" as most clients saw it, so the gaps near
-// it are the ones that later ids will fall in.
+// To meet the limit, it closes the gaps that are smallest in proportion to their distance from the
+// period with the most ids. That period is the present time as most clients saw it, so the gaps
+// near it are the most valuable: later ids will fall in them.
 func (l timeline) simplified(limit int) timeline {
 	l = slices.Clone(l)
 	slices.SortFunc(l, func(a, b period) int { return cmp.Compare(a.from, b.from) })
@@ -88,17 +91,17 @@ func (l timeline) simplified(limit int) timeline {
 		return l
 	}
 	now := slices.MaxFunc(l, func(a, b period) int { return cmp.Compare(a.ids, b.ids) }).to
-	worth := func(before, after period) float64 {
+	gapWeight := func(before, after period) float64 {
 		distance := max(after.from, now) - min(before.to, now)
 		return float64(after.from-before.to) / float64(distance)
 	}
-	worths := make([]float64, len(l)-1)
-	for i := range worths {
-		worths[i] = worth(l[i], l[i+1])
+	weights := make([]float64, len(l)-1)
+	for i := range weights {
+		weights[i] = gapWeight(l[i], l[i+1])
 	}
-	slices.Sort(worths)
-	threshold := worths[len(l)-limit-1]
-	return l.joined(func(before, after period) bool { return worth(before, after) <= threshold })
+	slices.Sort(weights)
+	threshold := weights[len(l)-limit-1]
+	return l.joined(func(before, after period) bool { return gapWeight(before, after) <= threshold })
 }
 
 // joined merges, in place, the neighbours for which join holds.

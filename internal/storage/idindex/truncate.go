@@ -1,34 +1,35 @@
 package idindex
 
-// Truncate durably forgets every position from end on, because other ids may come to hold those
-// positions. It also forgets all that is only in memory, and any run that reaches past end, so
-// some earlier positions may have to be added again.
+// Truncate durably removes every position from end on, because other ids may later take those
+// positions. It also discards all memtables, and the whole of any run that reaches past end. So the
+// caller may have to add some earlier positions again.
 //
-// It must not run beside Add, Seal or Work.
+// It must not run concurrently with Add, Seal or Work.
 func (x *Index) Truncate(end uint64) error {
-	if flush := x.chores.flush; flush != nil {
-		x.chores.flush = nil
+	if flush := x.background.flush; flush != nil {
+		x.background.flush = nil
 		if err := flush.abandon(); err != nil {
 			return err
 		}
 	}
 	x.mu.Lock()
-	tables, forgotten := x.tables, span{end, end + 1}
+	memtables := x.memtables
+	forgotten := span{end, end + 1}
 	for _, r := range x.runs {
 		forgotten.end = max(forgotten.end, r.span.end)
 	}
-	for _, g := range x.gates {
-		forgotten.end = max(forgotten.end, g.span.end)
+	for _, sf := range x.sharedFilters {
+		forgotten.end = max(forgotten.end, sf.span.end)
 	}
-	x.tables = nil
+	x.memtables = nil
 	x.noteBacklog()
 	x.retireOverlapping(forgotten)
 	x.mu.Unlock()
-	for _, t := range tables {
-		x.offerSpare(t)
+	for _, t := range memtables {
+		x.keepOrFreeSpare(t)
 	}
 
-	for _, step := range []func() (bool, error){x.narrowGates, x.deleteRetired} {
+	for _, step := range []func() (bool, error){x.truncateSharedFilters, x.deleteRetired} {
 		for more := true; more; {
 			var err error
 			if more, err = step(); err != nil {

@@ -19,12 +19,12 @@ func OS(dir string) (FS, error) {
 	if err := makeDurableDir(root); err != nil {
 		return nil, err
 	}
-	return osFS{root, new(reaper)}, nil
+	return osFS{root, new(pacedDeleter)}, nil
 }
 
 type osFS struct {
-	root   string // absolute
-	reaper *reaper
+	root    string // absolute
+	deleter *pacedDeleter
 }
 
 func (fs osFS) String() string { return fs.root }
@@ -56,7 +56,7 @@ func (fs osFS) open(name string, flags int, mode Mode) (File, error) {
 	return osFile{file}, nil
 }
 
-func (fs osFS) Remove(name string) error { return fs.reaper.remove(fs.path(name)) }
+func (fs osFS) Remove(name string) error { return fs.deleter.remove(fs.path(name)) }
 
 func (fs osFS) Rename(from, to string) error { return os.Rename(fs.path(from), fs.path(to)) }
 

@@ -11,9 +11,9 @@ import (
 const directFlag = 0
 
 // They also free a deleted file all at once.
-type reaper struct{}
+type pacedDeleter struct{}
 
-func (*reaper) remove(path string) error { return os.Remove(path) }
+func (*pacedDeleter) remove(path string) error { return os.Remove(path) }
 
 // allocate has no portable form, so replicas on other systems keep no ballast.
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }

@@ -100,12 +100,12 @@ func (l *Log) makeRoom(size int64) error {
 		return err
 	}
 	l.current, l.offset = file, 0
-	return l.enlist(file, number)
+	return l.assignNumber(file, number)
 }
 
 func (l *Log) takeNumber() uint64 {
-	l.numbered++
-	return l.numbered
+	l.highestNumber++
+	return l.highestNumber
 }
 
 // takeFree opens a free file, or else makes one whose name has this number.
@@ -129,7 +129,7 @@ func (l *Log) takeFree(number uint64) (*logFile, error) {
 
 // enlist gives a free file a new number. The name must be durable before any
 // frame carries that number.
-func (l *Log) enlist(file *logFile, number uint64) error {
+func (l *Log) assignNumber(file *logFile, number uint64) error {
 	name := fileName(number, liveSuffix)
 	if err := l.fs.Rename(file.name, name); err != nil {
 		return err
@@ -188,12 +188,12 @@ func (l *Log) growSpare() (err error) {
 	l.mu.Lock()
 	number := l.takeNumber()
 	l.mu.Unlock()
-	if err := l.enlist(file, number); err != nil {
+	if err := l.assignNumber(file, number); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if number == l.numbered { // else Write took a later one, and the next step renumbers this
+	if number == l.highestNumber { // else Write took a later one, and the next step renumbers this
 		l.spare, l.growing = file, nil
 	}
 	return nil
@@ -202,7 +202,7 @@ func (l *Log) growSpare() (err error) {
 func (l *Log) spareBytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.usualBytes > heavyWriteBytes {
+	if l.meanWriteBytes > heavyWriteBytes {
 		return 0
 	}
 	var used int64
@@ -219,10 +219,10 @@ func (l *Log) Trim(through vsr.Index) error {
 	through = min(through, l.next()-1)
 	if through >= l.first {
 		n := through + 1 - l.first
-		l.first, l.before, l.places = through+1, l.places[n-1].hash, l.places[n:]
+		l.first, l.before, l.locations = through+1, l.locations[n-1].hash, l.locations[n:]
 	}
 	// The last file stays even if it is spent: Write may be adding to it.
-	for len(l.files) > 1 && (len(l.places) == 0 || l.places[0].file != l.files[0]) {
+	for len(l.files) > 1 && (len(l.locations) == 0 || l.locations[0].file != l.files[0]) {
 		l.retired, l.files = append(l.retired, l.files[0]), l.files[1:]
 	}
 	l.mu.Unlock()

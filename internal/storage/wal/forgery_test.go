@@ -32,16 +32,16 @@ func forged(t *testing.T, options Options) (*memfs.FS, *Log, vsr.Base) {
 	return disk, l, baseOf(entries[:1])
 }
 
-func TestAGlanceAtALargeEntryDoesNotTakeItsBodyForFrames(t *testing.T) {
+func TestAPartialReadOfALargeEntryDoesNotTakeItsBodyForFrames(t *testing.T) {
 	disk, _, base := forged(t, Options{})
 	if again, _ := open(t, disk.Clone(), base, 0); again.Last() != 4 {
 		t.Errorf("the log ends at entry %d of 4", again.Last())
 	}
 }
 
-func TestClientsCannotForgeFramesForATornEntryToBringOut(t *testing.T) {
+func TestClientsCannotForgeFramesThatATornEntryWouldExpose(t *testing.T) {
 	disk, l, base := forged(t, Options{Secret: 0x9e3779b97f4a7c15})
-	torn := l.places[3]
+	torn := l.locations[3]
 	flip(t, disk, torn.file.name, torn.end()-1<<10)
 	if again, _ := open(t, disk.Clone(), base, 0); again.Last() != 3 {
 		t.Errorf("the log ends at entry %d, and the fourth was the first to be torn", again.Last())

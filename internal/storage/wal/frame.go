@@ -40,7 +40,7 @@ func mix(x uint64) uint64 {
 // lets a search run through empty space at full speed.
 func tag(number uint64) uint64 { return mix(number)<<8 | 0xd7 }
 
-func seal(number uint64, offset int64, hash vsr.Hash) uint64 {
+func frameCheck(number uint64, offset int64, hash vsr.Hash) uint64 {
 	return mix(mix(number)+uint64(offset)) ^ binary.LittleEndian.Uint64(hash[:])
 }
 
@@ -48,7 +48,7 @@ func seal(number uint64, offset int64, hash vsr.Hash) uint64 {
 func putFrame(b []byte, number uint64, offset int64, e *vsr.Entry) int {
 	b = b[:frameBytes(len(e.Encoded()))]
 	binary.LittleEndian.PutUint64(b, tag(number))
-	binary.LittleEndian.PutUint64(b[8:], seal(number, offset, e.Hash))
+	binary.LittleEndian.PutUint64(b[8:], frameCheck(number, offset, e.Hash))
 	n := copy(b[frameHeaderBytes:], e.Encoded())
 	clear(b[frameHeaderBytes+n:])
 	return len(b)
@@ -73,7 +73,7 @@ func frames(data []byte, number uint64) iter.Seq2[frame, error] {
 			}
 			// The seal comes first: without it, the bytes may be part of a client's memo.
 			encoded := data[at+frameHeaderBytes:]
-			if binary.LittleEndian.Uint64(data[at+8:]) != seal(number, int64(at), vsr.Hash(encoded)) {
+			if binary.LittleEndian.Uint64(data[at+8:]) != frameCheck(number, int64(at), vsr.Hash(encoded)) {
 				at++
 				continue
 			}

@@ -24,7 +24,7 @@ func TestModel(t *testing.T) {
 	for seed := range *seeds {
 		rng := rand.New(rand.NewPCG(uint64(seed), 0))
 		m := &model{
-			rng: rng, disk: memfs.New(), rots: seed%2 == 1, reached: reached,
+			rng: rng, disk: memfs.New(), corrupts: seed%2 == 1, reached: reached,
 			options: Options{FileBytes: 4096 << rng.IntN(5)}, written: map[vsr.Hash]bool{{}: true},
 		}
 		if err := m.run(150); err != nil {
@@ -41,8 +41,8 @@ func TestModel(t *testing.T) {
 
 // A state is all that a log stands for. It keeps even the trimmed entries.
 type state struct {
-	promise vsr.HardState
-	entries []*vsr.Entry
+	hardState vsr.HardState
+	entries   []*vsr.Entry
 }
 
 func (s state) point(length int) vsr.Point {
@@ -55,11 +55,11 @@ func (s state) point(length int) vsr.Point {
 func (s state) head() vsr.Point { return s.point(len(s.entries)) }
 
 type model struct {
-	rng     *rand.Rand
-	disk    *memfs.FS
-	options Options
-	rots    bool
-	reached map[string]int
+	rng      *rand.Rand
+	disk     *memfs.FS
+	options  Options
+	corrupts bool
+	reached  map[string]int
 
 	log *Log
 	state
@@ -69,7 +69,7 @@ type model struct {
 	trimmed    vsr.Index
 	written    map[vsr.Hash]bool // every end that the log has had
 	lost       []*vsr.Entry      // the longer log that the last restart cut
-	rotten     bool              // since the last restart
+	corrupted  bool              // since the last restart
 }
 
 var errCrash = errors.New("crash")
@@ -103,9 +103,9 @@ func (m *model) step() error {
 		return m.log.Trim(m.trimmed)
 	case n < 80:
 		return m.log.Prepare()
-	case n < 83 && m.rots:
+	case n < 83 && m.corrupts:
 		m.disk.Corrupt(m.rng, func(name string) bool { return strings.HasSuffix(name, liveSuffix) })
-		m.rotten = true
+		m.corrupted = true
 		return nil
 	default:
 		return m.read(vsr.Index(1+m.rng.IntN(len(m.entries)+2)), m.rng.IntN(10_000))
@@ -122,7 +122,7 @@ func (m *model) grow(entries []*vsr.Entry, n int) []*vsr.Entry {
 		}
 		after := state{entries: entries}.head()
 		entries = append(entries, vsr.Entry{
-			Point: vsr.Point{Index: after.Index + 1, View: m.promise.View}, Parent: after.Hash,
+			Point: vsr.Point{Index: after.Index + 1, View: m.hardState.View}, Parent: after.Hash,
 			Kind: vsr.KindOperations, Commit: vsr.Index(m.commit), Time: m.rng.Int64(),
 		}.Seal(body))
 	}
@@ -131,9 +131,9 @@ func (m *model) grow(entries []*vsr.Entry, n int) []*vsr.Entry {
 
 // write adds entries after the first keep, and sometimes changes the promise.
 func (m *model) write(reset []*vsr.Entry, keep int) error {
-	w := vsr.Write{HardState: m.promise}
+	w := vsr.Write{HardState: m.hardState}
 	if m.rng.IntN(5) == 0 {
-		w.HardState = vsr.HardState{View: m.promise.View + 1, History: m.rng.IntN(2) == 0}
+		w.HardState = vsr.HardState{View: m.hardState.View + 1, History: m.rng.IntN(2) == 0}
 	}
 	m.maybe = []state{{w.HardState, m.entries}}
 	kept := m.entries
@@ -178,7 +178,7 @@ func (m *model) read(from vsr.Index, maxBytes int) error {
 		return fmt.Errorf("the log starts at %d, past the checkpoint", first)
 	case from < first && errors.Is(err, ErrTrimmed):
 		return nil
-	case m.rotten && errors.Is(err, ErrDamaged):
+	case m.corrupted && errors.Is(err, ErrDamaged):
 		m.reached["read damage"]++
 		return nil
 	case err != nil || from < first || (len(got) == 0) != (from > m.head().Index):
@@ -258,18 +258,18 @@ func (m *model) adopt(found vsr.Disk) error {
 		if len(s.entries) < len(m.checkpoint) || s.point(len(m.checkpoint)) != base {
 			s.entries = m.checkpoint
 		}
-		return s.promise == got.promise && s.head() == got.head()
+		return s.hardState == got.hardState && s.head() == got.head()
 	})
 	switch {
 	case match > 1 && match < len(allowed)-1:
 		m.reached["kept part of a write"]++
 	case match >= 0:
-	case m.rotten && (m.written[got.head().Hash] || got.head() == base) && (got.promise == m.promise || got.promise == allowed[len(allowed)-1].promise):
+	case m.corrupted && (m.written[got.head().Hash] || got.head() == base) && (got.hardState == m.hardState || got.hardState == allowed[len(allowed)-1].hardState):
 		m.reached["lost entries to rot"]++ // but it is a log that once was
 	default:
-		return fmt.Errorf("found %v with %+v; had %v with %+v and %d steps under way", got.head(), got.promise, m.head(), m.promise, len(m.maybe))
+		return fmt.Errorf("found %v with %+v; had %v with %+v and %d steps under way", got.head(), got.hardState, m.head(), m.hardState, len(m.maybe))
 	}
-	m.state, m.maybe, m.commit, m.rotten = got, nil, int(found.Base.Index), false
+	m.state, m.maybe, m.commit, m.corrupted = got, nil, int(found.Base.Index), false
 	return nil
 }
 
@@ -278,8 +278,8 @@ func (m *model) checkDurable() error {
 	disk := m.disk.Crash(m.rng)
 	disk.Corrupt(m.rng, func(name string) bool { return name == controlName })
 	_, found, err := Open(disk, baseOf(m.checkpoint), m.options)
-	if err != nil || found.Head() != m.head() || found.HardState != m.promise {
-		return fmt.Errorf("Open gave %v with %+v, and after a power cut %v with %+v: %w", m.head(), m.promise, found.Head(), found.HardState, err)
+	if err != nil || found.Head() != m.head() || found.HardState != m.hardState {
+		return fmt.Errorf("Open gave %v with %+v, and after a power cut %v with %+v: %w", m.head(), m.hardState, found.Head(), found.HardState, err)
 	}
 	return nil
 }

@@ -56,8 +56,8 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 		return nil, vsr.Disk{}, f.err
 	}
 	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, DefaultFileBytes))
-	l.numbered = max(l.numbered, options.Secret>>secretShift)
-	if err := l.settle(found); err != nil {
+	l.highestNumber = max(l.highestNumber, options.Secret>>secretShift)
+	if err := l.makeConsistent(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
 	if l.control.damaged {
@@ -95,7 +95,7 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("wal: %w", err)
 	}
-	l := &Log{fs: disk, control: control, numbered: control.state.firstFile}
+	l := &Log{fs: disk, control: control, highestNumber: control.state.firstFile}
 	found := &replay{base: base, disk: vsr.Disk{Base: base}}
 	first := 0
 	if err = l.list(); err == nil {
@@ -109,8 +109,8 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	}
 	covered, before := found.covered()
 	l.first, l.before = base.Index+1-vsr.Index(len(covered)), before
-	l.places, l.stranded = append(covered, found.places...), found.stranded
-	found.disk.HardState = control.state.promise
+	l.locations, l.stranded = append(covered, found.locations...), found.stranded
+	found.disk.HardState = control.state.hardState
 	if control.copies == 0 {
 		found.disk.View = found.disk.Head().View
 	}
@@ -124,7 +124,7 @@ func (l *Log) list() error {
 	}
 	for _, base := range names {
 		if number, ok := parseName(base, freeSuffix); ok {
-			l.numbered, l.free = max(l.numbered, number), append(l.free, dir+"/"+base)
+			l.highestNumber, l.free = max(l.highestNumber, number), append(l.free, dir+"/"+base)
 		}
 		number, ok := parseName(base, liveSuffix)
 		if !ok {
@@ -134,7 +134,7 @@ func (l *Log) list() error {
 		if err != nil {
 			return err
 		}
-		l.numbered = max(l.numbered, number)
+		l.highestNumber = max(l.highestNumber, number)
 		if number < l.control.state.firstFile {
 			l.retired = append(l.retired, file)
 		} else {
@@ -144,18 +144,18 @@ func (l *Log) list() error {
 	return nil
 }
 
-// settle makes the disk hold just what was found on it. Frames past the end of
+// makeConsistent makes the disk hold just what was found on it. Frames past the end of
 // the log don't join it today, but could once the hole before them was filled,
 // so they are cut off. For the same reason no file is written by two processes.
-func (l *Log) settle(found *replay) error {
+func (l *Log) makeConsistent(found *replay) error {
 	if err := l.fs.MkdirAll(dir); err != nil {
 		return err
 	}
 	state := l.control.state
-	state.promise = found.disk.HardState
+	state.hardState = found.disk.HardState
 	keep := 0
-	if len(l.places) > 0 {
-		last := l.places[len(l.places)-1]
+	if len(l.locations) > 0 {
+		last := l.locations[len(l.locations)-1]
 		keep = slices.Index(l.files, last.file) + 1
 		last.file.size = min(last.file.size, last.end())
 		if err := last.file.Truncate(last.file.size); err != nil {
@@ -167,7 +167,7 @@ func (l *Log) settle(found *replay) error {
 	} else if len(l.files) > 0 {
 		state.firstFile = l.lastFile() + 1
 	}
-	if err := l.control.settle(l.fs, state); err != nil {
+	if err := l.control.ensureTwoCopies(l.fs, state); err != nil {
 		return err
 	}
 	l.retired, l.files = append(l.retired, l.files[keep:]...), l.files[:keep:keep]
@@ -179,16 +179,16 @@ func (l *Log) settle(found *replay) error {
 
 // A replay goes through the frames in the order in which they were written.
 type replay struct {
-	base     vsr.Base
-	disk     vsr.Disk
-	places   []place // of the entries after base
-	earlier  []link  // every frame at or before base's index
-	stranded int
-	buffer   []byte
+	base      vsr.Base
+	disk      vsr.Disk
+	locations []location     // of the entries after base
+	earlier   []coveredFrame // every frame at or before base's index
+	stranded  int
+	buffer    []byte
 }
 
-type link struct {
-	place
+type coveredFrame struct {
+	location
 	parent vsr.Hash
 }
 
@@ -235,11 +235,11 @@ func (r *replay) scan(file *logFile) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", file.name, err)
 		}
-		r.add(f.entry, place{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash})
+		r.add(f.entry, location{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash})
 	}
 	// The uncommitted tail outlives the buffer.
 	tail := r.disk.Tail
-	for i, p := range r.places[len(r.places)-len(tail):] {
+	for i, p := range r.locations[len(r.locations)-len(tail):] {
 		if p.file == file {
 			if tail[i], _, err = vsr.DecodeEntry(bytes.Clone(tail[i].Encoded())); err != nil {
 				return err
@@ -249,13 +249,13 @@ func (r *replay) scan(file *logFile) error {
 	return nil
 }
 
-func (r *replay) add(e *vsr.Entry, p place) {
+func (r *replay) add(e *vsr.Entry, p location) {
 	switch {
 	case e.Index <= r.base.Index: // it replaced whatever followed base until then
-		r.earlier = append(r.earlier, link{p, e.Parent})
-		r.disk, r.places, r.stranded = vsr.Disk{Base: r.base}, r.places[:0], 0
+		r.earlier = append(r.earlier, coveredFrame{p, e.Parent})
+		r.disk, r.locations, r.stranded = vsr.Disk{Base: r.base}, r.locations[:0], 0
 	case r.disk.Replay(e):
-		r.places, r.stranded = append(r.places[:e.Index-r.base.Index-1], p), 0
+		r.locations, r.stranded = append(r.locations[:e.Index-r.base.Index-1], p), 0
 	default:
 		r.stranded++
 	}
@@ -263,15 +263,15 @@ func (r *replay) add(e *vsr.Entry, p place) {
 
 // covered returns the unbroken run of entries that ends at base, which peers may
 // still ask for, and the hash before it. It follows parents back from base.
-func (r *replay) covered() (places []place, before vsr.Hash) {
+func (r *replay) covered() (locations []location, before vsr.Hash) {
 	before = r.base.Hash
 	for _, l := range slices.Backward(r.earlier) {
 		if l.hash == before {
-			places, before = append(places, l.place), l.parent
-		} else if len(places) == 0 {
+			locations, before = append(locations, l.location), l.parent
+		} else if len(locations) == 0 {
 			break // the log had moved to another branch
 		}
 	}
-	slices.Reverse(places)
-	return places, before
+	slices.Reverse(locations)
+	return locations, before
 }

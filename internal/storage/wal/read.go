@@ -23,19 +23,19 @@ const (
 // reaches that far, and more while they fit in maxBytes. It stops short of a
 // damaged entry, and gives [ErrDamaged] only if that is the first.
 func (l *Log) Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error) {
-	places, err := l.locate(from, maxBytes)
-	if len(places) == 0 {
+	locations, err := l.locate(from, maxBytes)
+	if len(locations) == 0 {
 		return nil, err
 	}
-	entries := make([]*vsr.Entry, 0, len(places))
-	for len(entries) < len(places) && err == nil {
-		entries, err = readSpan(entries, span(places[len(entries):]))
+	entries := make([]*vsr.Entry, 0, len(locations))
+	for len(entries) < len(locations) && err == nil {
+		entries, err = readSpan(entries, span(locations[len(entries):]))
 	}
 	if err == nil {
 		return entries, nil
 	}
 	// No lock was held, so the file may have been closed or reused meanwhile.
-	if l.gone(places[len(entries)].file) {
+	if l.isRetired(locations[len(entries)].file) {
 		err = ErrTrimmed
 	} else if !errors.Is(err, ErrDamaged) {
 		return nil, fmt.Errorf("wal: %w", err)
@@ -46,7 +46,7 @@ func (l *Log) Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error) {
 	return nil, err
 }
 
-func (l *Log) locate(from vsr.Index, maxBytes int) ([]place, error) {
+func (l *Log) locate(from vsr.Index, maxBytes int) ([]location, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if from < l.first {
@@ -55,46 +55,46 @@ func (l *Log) locate(from vsr.Index, maxBytes int) ([]place, error) {
 	if from >= l.next() {
 		return nil, nil
 	}
-	places := l.places[from-l.first:]
-	n, total := 1, places[0].size
-	for n < min(len(places), maxReadEntries) && total+places[n].size <= maxBytes {
-		n, total = n+1, total+places[n].size
+	locations := l.locations[from-l.first:]
+	n, total := 1, locations[0].size
+	for n < min(len(locations), maxReadEntries) && total+locations[n].size <= maxBytes {
+		n, total = n+1, total+locations[n].size
 	}
-	return slices.Clone(places[:n]), nil
+	return slices.Clone(locations[:n]), nil
 }
 
-func (l *Log) gone(file *logFile) bool {
+func (l *Log) isRetired(file *logFile) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return !slices.Contains(l.files, file)
 }
 
 // span returns the leading places that one disk read can cover.
-func span(places []place) []place {
-	first, n := places[0], 1
-	for n < len(places) && places[n].file == first.file && places[n].end()-first.offset <= spanBytes {
+func span(locations []location) []location {
+	first, n := locations[0], 1
+	for n < len(locations) && locations[n].file == first.file && locations[n].end()-first.offset <= spanBytes {
 		n++
 	}
-	return places[:n]
+	return locations[:n]
 }
 
 // spanBuffers hold blocks on their way from the disk. Entries are copied out,
 // so that a small one doesn't keep its padding and its neighbours alive.
 var spanBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func readSpan(entries []*vsr.Entry, places []place) ([]*vsr.Entry, error) {
-	start := places[0].offset &^ (vfs.BlockSize - 1)
-	size := int(vfs.RoundUp(places[len(places)-1].end()) - start)
+func readSpan(entries []*vsr.Entry, locations []location) ([]*vsr.Entry, error) {
+	start := locations[0].offset &^ (vfs.BlockSize - 1)
+	size := int(vfs.RoundUp(locations[len(locations)-1].end()) - start)
 	buffer := spanBuffers.Get().(*[]byte)
 	defer spanBuffers.Put(buffer)
 	if len(*buffer) < size {
 		*buffer = vfs.Aligned(size)
 	}
-	n, err := places[0].file.ReadAt((*buffer)[:size], start)
+	n, err := locations[0].file.ReadAt((*buffer)[:size], start)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return entries, err
 	}
-	for _, p := range places {
+	for _, p := range locations {
 		at := int(p.offset-start) + frameHeaderBytes
 		if at+p.size > n {
 			return entries, ErrDamaged

@@ -47,7 +47,7 @@ func TestAnEntryOfAnUnknownKindIsNotDamage(t *testing.T) {
 	}
 }
 
-func TestAPromiseInAnUnknownFormatIsNotDamage(t *testing.T) {
+func TestAHardStateInAnUnknownFormatIsNotDamage(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 7, History: true}}))
@@ -71,7 +71,7 @@ func TestClientsCannotStopAReplicaWithAnUnknownKindInAMemo(t *testing.T) {
 	putFrame(memo, l.files[0].number, 0, futureEntry(first.Point))
 	e := vsr.Entry{Point: vsr.Point{Index: 2, View: 1}, Parent: first.Hash, Kind: vsr.KindOperations}.Seal(memo)
 	check(t, l.Write(vsr.Write{Entries: []*vsr.Entry{e}}))
-	flip(t, disk, l.files[0].name, l.places[1].end()-100)
+	flip(t, disk, l.files[0].name, l.locations[1].end()-100)
 	if again, _ := open(t, disk.Clone(), vsr.Base{}, 0); again.Last() != 1 {
 		t.Errorf("the log ends at entry %d, and the second was torn", again.Last())
 	}

@@ -61,7 +61,7 @@ func TestAReadStopsAtTheUnreadableEntry(t *testing.T) {
 	for _, e := range chain(vsr.Point{View: 1}, 3, 100) {
 		check(t, l.Write(vsr.Write{Entries: []*vsr.Entry{e}}))
 	}
-	disk.MakeUnreadable(l.places[1].file.name, int(l.places[1].offset))
+	disk.MakeUnreadable(l.locations[1].file.name, int(l.locations[1].offset))
 	for from, want := range map[vsr.Index]error{1: nil, 2: ErrDamaged, 3: nil} {
 		if entries, err := l.Read(from, 1<<20); !errors.Is(err, want) || want == nil && len(entries) != 1 {
 			t.Errorf("a read from %d gave %d entries and %v", from, len(entries), err)
@@ -70,7 +70,7 @@ func TestAReadStopsAtTheUnreadableEntry(t *testing.T) {
 }
 
 // Unlike corruption, a read error can end, and bring back what the block held.
-func TestAPromiseThatBecomesReadableAgainDoesNotUndoALaterOne(t *testing.T) {
+func TestAHardStateThatBecomesReadableAgainDoesNotUndoALaterOne(t *testing.T) {
 	for badBlocks := 1; badBlocks < 1<<controlBlocks; badBlocks++ {
 		for views := vsr.View(5); views <= 6; views++ { // odd and even versions
 			disk := memfs.New()

@@ -69,28 +69,28 @@ type Log struct {
 	// Prepare's own.
 	growing *logFile // the spare to be
 
-	mu       sync.Mutex // never held across I/O
-	first    vsr.Index  // of places[0]
-	before   vsr.Hash   // of the entry before the first
-	places   []place
-	files    []*logFile // those in use, oldest first
-	retired  []*logFile // out of use, but still named as if in use
-	free     []string   // names of files that wait to be reused
-	spare    *logFile   // ready to become current
-	numbered uint64     // the highest number that any file has had
+	mu            sync.Mutex // never held across I/O
+	first         vsr.Index  // of places[0]
+	before        vsr.Hash   // of the entry before the first
+	locations     []location
+	files         []*logFile // those in use, oldest first
+	retired       []*logFile // out of use, but still named as if in use
+	free          []string   // names of files that wait to be reused
+	spare         *logFile   // ready to become current
+	highestNumber uint64     // the highest number that any file has had
 
-	usualBytes int64 // of a write, lately
+	meanWriteBytes int64 // of a write, lately
 }
 
-// A place is where one entry's frame lies.
-type place struct {
+// A location is where one entry's frame lies.
+type location struct {
 	file   *logFile
 	offset int64
 	size   int // of the entry alone
 	hash   vsr.Hash
 }
 
-func (p place) end() int64 { return p.offset + int64(frameBytes(p.size)) }
+func (p location) end() int64 { return p.offset + int64(frameBytes(p.size)) }
 
 // First returns the index of the first entry held, or Last()+1 if there is none.
 func (l *Log) First() vsr.Index {
@@ -110,10 +110,10 @@ func (l *Log) Last() vsr.Index {
 func (l *Log) Has(p vsr.Point) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return p.Index >= l.first && p.Index < l.next() && l.places[p.Index-l.first].hash == p.Hash
+	return p.Index >= l.first && p.Index < l.next() && l.locations[p.Index-l.first].hash == p.Hash
 }
 
-func (l *Log) next() vsr.Index { return l.first + vsr.Index(len(l.places)) }
+func (l *Log) next() vsr.Index { return l.first + vsr.Index(len(l.locations)) }
 
 // Stranded returns how many intact entries [Open] gave up because they lay past
 // a hole. A power cut can strand part of the last write; any more means rot.
@@ -132,7 +132,7 @@ func (l *Log) Write(w vsr.Write) error {
 
 func (l *Log) write(w vsr.Write) error {
 	state := l.control.state
-	state.promise = w.HardState
+	state.hardState = w.HardState
 	if w.Reset != nil {
 		state.firstFile = max(state.firstFile, l.lastFile()+1)
 	}
@@ -167,7 +167,7 @@ func (l *Log) reset(after vsr.Point) {
 	l.current = nil
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.first, l.before, l.places = after.Index+1, after.Hash, nil
+	l.first, l.before, l.locations = after.Index+1, after.Hash, nil
 	l.retired, l.files = append(l.retired, l.files...), nil
 }
 
@@ -185,7 +185,7 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 	case e.Index > l.next():
 		return false
 	case e.Index > l.first:
-		return e.Parent == l.places[e.Index-l.first-1].hash
+		return e.Parent == l.locations[e.Index-l.first-1].hash
 	default: // below the first, a checkpoint overtook this write while it was queued
 		return e.Index < l.first || e.Parent == l.before
 	}
@@ -236,14 +236,14 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 		l.files = append(l.files, file)
 	}
 	file.size = max(file.size, l.offset)
-	l.usualBytes += (l.offset - offset - l.usualBytes) / 64
+	l.meanWriteBytes += (l.offset - offset - l.meanWriteBytes) / 64
 	if e := entries[0]; e.Index <= l.first {
 		l.first, l.before = e.Index, e.Parent
 	}
-	l.places = l.places[:entries[0].Index-l.first]
+	l.locations = l.locations[:entries[0].Index-l.first]
 	for _, e := range entries {
-		p := place{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash}
-		l.places, offset = append(l.places, p), p.end()
+		p := location{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash}
+		l.locations, offset = append(l.locations, p), p.end()
 	}
 }
 

@@ -59,7 +59,7 @@ func TestDamageCostsOnlyWhatItMust(t *testing.T) {
 	disk, entries := memfs.New(), chain(vsr.Point{View: 1}, 6, 7)
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{Entries: entries}))
-	for i, p := range l.places {
+	for i, p := range l.locations {
 		for offset := p.offset; offset < p.offset+int64(frameHeaderBytes+p.size); offset++ {
 			damaged := disk.Clone()
 			flip(t, damaged, p.file.name, offset)
@@ -108,7 +108,7 @@ func eachCut(disk *memfs.FS, samples int, act func(vfs.FS) error, examine func(v
 }
 
 // It takes thousands of cuts to garble both copies of a promise at once.
-func TestTornPromiseLeavesTheOneBefore(t *testing.T) {
+func TestTornHardStateLeavesThePreviousVersion(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}}))
@@ -119,8 +119,8 @@ func TestTornPromiseLeavesTheOneBefore(t *testing.T) {
 	for range 40_000 {
 		control, err := readControl(disk.Crash(rng))
 		check(t, err)
-		if control.state.promise.View < 2 {
-			t.Fatalf("the view fell to %d", control.state.promise.View)
+		if control.state.hardState.View < 2 {
+			t.Fatalf("the view fell to %d", control.state.hardState.View)
 		}
 	}
 }
@@ -183,7 +183,7 @@ func TestResetIsFinalEvenIfTheOldLogWouldJoin(t *testing.T) {
 }
 
 // A free file that takes a new number still holds intact frames.
-func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
+func TestRecycledFileShowsNoOldFrames(t *testing.T) {
 	disk, entries := memfs.New(), chain(vsr.Point{}, 5, 0)
 	l, _ := open(t, disk, vsr.Base{}, 4096)
 	check(t, l.Write(vsr.Write{Entries: entries}))
@@ -197,7 +197,7 @@ func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
 	}
 }
 
-func TestLostPromiseMeansNoHistory(t *testing.T) {
+func TestLostHardStateMeansNoHistory(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 9, History: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
@@ -286,7 +286,7 @@ func TestInspectChangesNothing(t *testing.T) {
 	}
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: entries}))
-	flip(t, disk, l.current.name, l.places[2].offset)
+	flip(t, disk, l.current.name, l.locations[2].offset)
 	for range 2 {
 		if report, err := Inspect(disk, vsr.Base{}); err != nil || report.Disk.Head().Index != 2 || report.Stranded != 2 || report.HardStateCopies != 2 {
 			t.Fatalf("got %+v, %v", report, err)
@@ -295,7 +295,7 @@ func TestInspectChangesNothing(t *testing.T) {
 }
 
 // On a real disk, with readers at the very edge of what is being reused.
-func TestLanesSideBySide(t *testing.T) {
+func TestConcurrentWritesReadsAndTrims(t *testing.T) {
 	disk, err := vfs.OS(t.TempDir())
 	check(t, err)
 	l, _ := open(t, disk, vsr.Base{}, 32<<10)

@@ -201,7 +201,7 @@ func report(latencies []time.Duration, before, after idindex.Stats) {
 	}
 	fmt.Printf("         a batch: p50 %v, p99 %v, p99.9 %v, worst %v\n", at(.5), at(.99), at(.999), at(1))
 	if finds := float64(after.Finds - before.Finds); finds > 0 {
-		fmt.Printf("         an id: %.2f probes, %.5f reads; at the end %d runs, %d filters evicted\n",
+		fmt.Printf("         an id: %.2f filter checks, %.5f reads; at the end %d runs, %d filters evicted\n",
 			float64(after.FilterChecks-before.FilterChecks)/finds, float64(after.Reads-before.Reads)/finds, after.Runs, after.Evicted)
 	}
 }

@@ -16,24 +16,24 @@ const SectorSize = 512
 func (m *FS) Clone() *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	twins := make(map[*inode]*inode, len(m.names))
-	twin := func(n *inode) *inode {
-		if twins[n] == nil {
+	copies := make(map[*inode]*inode, len(m.names))
+	copyOf := func(n *inode) *inode {
+		if copies[n] == nil {
 			n.shared = true
-			twins[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
+			copies[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
 		}
-		return twins[n]
+		return copies[n]
 	}
 	clone := m.emptyCopy()
 	clone.used = m.used
 	for name, n := range m.names {
-		clone.names[name] = twin(n)
+		clone.names[name] = copyOf(n)
 	}
 	for name, n := range m.durable {
-		clone.durable[name] = twin(n)
+		clone.durable[name] = copyOf(n)
 	}
 	for _, c := range m.unsynced {
-		clone.unsynced = append(clone.unsynced, nameChange{from: c.from, to: c.to, node: twin(c.node)})
+		clone.unsynced = append(clone.unsynced, nameChange{from: c.from, to: c.to, node: copyOf(c.node)})
 	}
 	return clone
 }
@@ -147,7 +147,7 @@ func (m *FS) Corrupt(rng *rand.Rand, match func(name string) bool) (name string,
 		return "", false
 	}
 	n := m.names[name]
-	n.own()
+	n.unshare()
 	from := at &^ (SectorSize - 1)
 	sector := n.data[from:min(len(n.data), from+SectorSize)]
 	before := bytes.Clone(sector)

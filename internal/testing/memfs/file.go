@@ -28,7 +28,7 @@ type dataChange struct {
 	old       []byte // what was at from; short where the file ended
 }
 
-func (n *inode) own() {
+func (n *inode) unshare() {
 	if n.shared {
 		n.data, n.shared = slices.Clone(n.data), false
 	}
@@ -36,7 +36,7 @@ func (n *inode) own() {
 
 // change records that [from, to) is about to change, and sets the size.
 func (n *inode) change(c dataChange, size int) {
-	n.own()
+	n.unshare()
 	c.oldSize = len(n.data)
 	if c.from < c.oldSize {
 		c.old = slices.Clone(n.data[c.from:min(c.to, c.oldSize)])

@@ -158,7 +158,7 @@ func TestCopiesAreIndependentAndRepeatable(t *testing.T) {
 	}
 }
 
-func TestRotChangesOneMatchingFile(t *testing.T) {
+func TestCorruptChangesOneMatchingFile(t *testing.T) {
 	m := New()
 	check(vfs.WriteFileAtomic(m, "f", sectors("a")))
 	check(vfs.WriteFileAtomic(m, "g", make([]byte, SectorSize)))

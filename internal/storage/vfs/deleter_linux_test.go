@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-func TestOnlyAFileThatNobodyCanReadIsShortened(t *testing.T) {
-	const size = 3 * reapBytes
+func TestOnlyAFileThatNobodyCanReadIsTruncated(t *testing.T) {
+	const size = 3 * truncateStepBytes
 	for name, keep := range map[string]func(path string) error{
 		"nobody":      func(string) error { return nil },
 		"a hard link": func(path string) error { return os.Link(path, path+".link") },
@@ -28,7 +28,7 @@ func TestOnlyAFileThatNobodyCanReadIsShortened(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		new(reaper).shorten(doomed{file, size})
+		new(pacedDeleter).truncateGradually(deletedFile{file, size})
 		left, err := osFile{file}.Size()
 		if want := leases && name == "nobody"; err != nil || (left < size) != want {
 			t.Errorf("kept by %s, the file has %d bytes left (%v)", name, left, err)

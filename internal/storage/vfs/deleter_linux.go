@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	reapBytes = 1 << 20 // at a step
+	truncateStepBytes = 1 << 20 // at a step
 	// After a step it rests this many times as long as the step took, and less
-	// in proportion once more than hurryBytes wait.
-	restFactor = 20
-	hurryBytes = 256 << 20
-	maxRest    = 100 * time.Millisecond
-	// Smaller files than minReapBytes, and any beyond maxReaping, are freed at once.
-	minReapBytes = 64 << 10
-	maxReaping   = 256
+	// in proportion once more than backlogBytes wait.
+	pauseFactor  = 20
+	backlogBytes = 256 << 20
+	maxPause     = 100 * time.Millisecond
+	// Smaller files than minPacedBytes, and any beyond maxQueuedFiles, are freed at once.
+	minPacedBytes  = 64 << 10
+	maxQueuedFiles = 256
 )
 
 // A reaper gives the blocks of deleted files back a few at a time.
@@ -27,75 +27,75 @@ const (
 // goes at once, but a handle is kept, through which the file is shortened in small
 // steps. What a step costs varies a hundredfold between disks, so the rests follow
 // it. If the process ends first, the kernel frees the rest.
-type reaper struct {
+type pacedDeleter struct {
 	mu    sync.Mutex
-	queue []doomed // the first is being shortened, by a goroutine that ends with the last
+	queue []deletedFile // the first is being shortened, by a goroutine that ends with the last
 	bytes int64
 }
 
-type doomed struct {
+type deletedFile struct {
 	file *os.File
 	size int64
 }
 
-func (r *reaper) remove(path string) error {
+func (p *pacedDeleter) remove(path string) error {
 	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() < minReapBytes {
+	if err != nil || !info.Mode().IsRegular() || info.Size() < minPacedBytes {
 		return os.Remove(path)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return os.Remove(path)
 	}
-	if err = os.Remove(path); err != nil || !r.enqueue(doomed{file, info.Size()}) {
+	if err = os.Remove(path); err != nil || !p.enqueue(deletedFile{file, info.Size()}) {
 		_ = file.Close() // nothing was written
 	}
 	return err
 }
 
-func (r *reaper) enqueue(d doomed) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.queue) == maxReaping {
+func (p *pacedDeleter) enqueue(d deletedFile) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.queue) == maxQueuedFiles {
 		return false
 	}
-	r.queue, r.bytes = append(r.queue, d), r.bytes+d.size
-	if len(r.queue) == 1 {
-		go r.run(d)
+	p.queue, p.bytes = append(p.queue, d), p.bytes+d.size
+	if len(p.queue) == 1 {
+		go p.run(d)
 	}
 	return true
 }
 
-func (r *reaper) run(d doomed) {
+func (p *pacedDeleter) run(d deletedFile) {
 	for d.file != nil {
-		r.shorten(d)
-		r.gently(d.file.Close)
-		r.mu.Lock()
-		r.queue, r.bytes = r.queue[1:], r.bytes-d.size
-		d = (doomed{})
-		if len(r.queue) > 0 {
-			d = r.queue[0]
+		p.truncateGradually(d)
+		p.stepAndPause(d.file.Close)
+		p.mu.Lock()
+		p.queue, p.bytes = p.queue[1:], p.bytes-d.size
+		d = (deletedFile{})
+		if len(p.queue) > 0 {
+			d = p.queue[0]
 		}
-		r.mu.Unlock()
+		p.mu.Unlock()
 	}
 }
 
 // gently takes a step and rests, and reports whether the step succeeded.
-func (r *reaper) gently(step func() error) bool {
+func (p *pacedDeleter) stepAndPause(step func() error) bool {
 	began := time.Now()
 	err := step()
-	rest := min(restFactor*time.Since(began), maxRest)
-	r.mu.Lock()
-	hurry := 1 + r.bytes/hurryBytes
-	r.mu.Unlock()
-	time.Sleep(rest / time.Duration(hurry))
+	pause := min(pauseFactor*time.Since(began), maxPause)
+	p.mu.Lock()
+	speedup := 1 + p.bytes/backlogBytes
+	p.mu.Unlock()
+	time.Sleep(pause / time.Duration(speedup))
 	return err == nil
 }
 
 // shorten empties a deleted file, unless anybody could still read it: by another
 // name, by an open handle, or after a power cut that brought the name back.
-func (r *reaper) shorten(d doomed) {
-	if d.size <= reapBytes {
+func (p *pacedDeleter) truncateGradually(d deletedFile) {
+	if d.size <= truncateStepBytes {
 		return
 	}
 	time.Sleep(4 * time.Millisecond) // for a reader that is about to let go
@@ -104,8 +104,8 @@ func (r *reaper) shorten(d doomed) {
 		syncDir(filepath.Dir(d.file.Name())) != nil {
 		return
 	}
-	for size := d.size - reapBytes; size > 0 && r.gently(func() error { return d.file.Truncate(size) }); {
-		size -= reapBytes
+	for size := d.size - truncateStepBytes; size > 0 && p.stepAndPause(func() error { return d.file.Truncate(size) }); {
+		size -= truncateStepBytes
 	}
 }
 

@@ -1,0 +1,98 @@
+package idindex
+
+import "sync/atomic"
+
+const (
+	offsetBits         = 21 // the bits of a slot that hold an offset into the list
+	offsetMask         = 1<<offsetBits - 1
+	minMemtableIDs     = 16
+	maxMemtableIDs     = 1 << offsetBits
+	memtableGrowth     = 4  // the factor from one memtable's capacity to the next
+	memtableBytesPerID = 16 // one 8-byte key and two 4-byte slots
+)
+
+// A memtable holds the newest ids in memory. It is a list of keys in order of position, indexed by
+// a hash table with linear probing that is at most half full. A slot has four bytes: a tag from the
+// hash, and an offset into the list. So a miss seldom reads more than one cache line.
+//
+// One goroutine adds to a memtable. Others may call span and find at the same time.
+type memtable struct {
+	idList
+	all    []key        // the list at its full capacity, so that readers need not read its length
+	count  atomic.Int64 // keys that are in the hash table, and so visible to readers
+	slots  []uint32     // the hash table
+	memory region       // backs all and slots
+	sealed bool         // immutable, and ready to flush
+}
+
+// newMemtable makes a memtable for capacity ids, which must be a power of two.
+func newMemtable(capacity int) *memtable {
+	memory := allocate(capacity*memtableBytesPerID, minMappedBytes)
+	half := len(memory.bytes) / 2
+	all := asWords[key](memory.bytes[:half])
+	return &memtable{
+		idList: idList{keys: all[:0]},
+		all:    all,
+		slots:  asWords[uint32](memory.bytes[half:]),
+		memory: memory,
+	}
+}
+
+func (t *memtable) span() span   { return span{t.first, t.first + uint64(t.count.Load())} }
+func (t *memtable) room() int    { return cap(t.keys) - len(t.keys) }
+func (t *memtable) bytes() int64 { return int64(len(t.memory.bytes)) }
+func (t *memtable) free()        { t.memory.free() }
+
+func (t *memtable) reset() {
+	t.memory.clear()
+	t.idList, t.sealed = idList{keys: t.keys[:0]}, false
+	t.count.Store(0)
+}
+
+// home returns the slot at which linear probing for a key starts.
+func (t *memtable) home(k key) int { return int(k.bucket(int64(len(t.slots)))) }
+
+// tagOf returns a key's tag, in the top bits of a slot. The tag uses bits of the hash that home
+// does not use. It is never zero, because zero marks an empty slot.
+func tagOf(k key) uint32 { return uint32(k>>16)<<offsetBits | 1<<31 }
+
+// add appends as many of the ids as fit, and returns how many that was.
+func (t *memtable) add(seed uint64, ids [][16]byte) int {
+	start := len(t.keys)
+	t.append(seed, ids[:min(len(ids), t.room())])
+	for _, k := range t.keys[start:] {
+		prefetch(&t.slots[t.home(k)])
+	}
+	mask := len(t.slots) - 1
+	for offset := start; offset < len(t.keys); offset++ {
+		k := t.keys[offset]
+		slot := t.home(k)
+		for t.slots[slot] != 0 {
+			slot = (slot + 1) & mask
+		}
+		atomic.StoreUint32(&t.slots[slot], tagOf(k)|uint32(offset))
+	}
+	t.count.Store(int64(len(t.keys)))
+	return len(t.keys) - start
+}
+
+// find appends each key's candidates to found, and returns the result.
+func (t *memtable) find(keys []key, found []candidate) []candidate {
+	for _, k := range keys {
+		prefetch(&t.slots[t.home(k)])
+	}
+	mask := len(t.slots) - 1
+	for i, k := range keys {
+		tag := tagOf(k)
+		for slot := t.home(k); ; slot = (slot + 1) & mask {
+			word := atomic.LoadUint32(&t.slots[slot])
+			if word == 0 {
+				break
+			}
+			if offset := word ^ tag; offset <= offsetMask && t.all[offset] == k {
+				found = append(found, candidate{i, t.first + uint64(offset)})
+			}
+		}
+	}
+	return found
+}
