@@ -115,7 +115,7 @@ func TestARepairFetchesOnlyBadChunksIntoANewFile(t *testing.T) {
 		link := must(fs.Open(ref.Path(), vfs.Cached))
 		must(link.WriteAt([]byte("rot"), int64(damage.offset)))
 		if _, err := s.ReadChunk(ref, damage.chunk); !errors.Is(err, ErrDamaged) || s.Has(ref) {
-			t.Fatalf("rot at %d gave %v", damage.offset, err)
+			t.Fatalf("corruption at %d gave %v", damage.offset, err)
 		}
 		if fetched := must(download(from, s, ref)); fetched != damage.fetched || !s.Has(ref) {
 			t.Errorf("the repair fetched %d chunks, want %d", fetched, damage.fetched)

@@ -8,25 +8,25 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// A Download is a blob whose name is known and whose chunks arrive in any
-// order. It is for one goroutine at a time, and must end with Commit or Close.
-// A blob may have only one Download open.
+// A Download is a resumable copy of a blob whose Ref is known, and whose chunks arrive in any
+// order. It allows one caller at a time, and must end with Commit or Close. A blob may have only
+// one open Download.
 //
-// It keeps no record of which chunks have arrived. Whoever opens it again hashes
-// what is there, which is right after any crash and costs no sync on the way.
+// Progress is not recorded on disk. A resumed Download hashes the partial file to find the chunks
+// that are there. That is correct after any crash, and needs no sync before Commit.
 type Download struct {
 	store   *Store
 	ref     Ref
 	table   Table
-	file    vfs.File // nil once ended
-	present []bool
-	missing int
-	buffer  []byte // aligned
+	file    vfs.File // the partial file; nil after Commit or Close
+	present []bool   // for each chunk, whether the file holds it
+	missing int      // chunks that are not present
+	buffer  []byte   // aligned memory for one write
 }
 
-// Download starts or resumes a copy. It begins with every sound chunk that an
-// earlier Download, or a damaged copy of the blob, has left on this disk. A
-// wrong table is [ErrDamaged].
+// Download starts or resumes a copy. It reuses every intact chunk that this disk has from an
+// earlier Download, or from a damaged copy of the blob. It returns [ErrDamaged] if the table does
+// not match ref.
 func (s *Store) Download(ref Ref, table Table) (*Download, error) {
 	if !table.Describes(ref) {
 		return nil, fmt.Errorf("table of %v: %w", ref, ErrDamaged)
@@ -58,9 +58,10 @@ func (s *Store) Download(ref Ref, table Table) (*Download, error) {
 
 func (d *Download) path() string { return d.ref.Path() + partialSuffix }
 
-// direct reports whether every chunk starts on a block.
+// direct reports whether every chunk starts on a block boundary, as direct I/O requires.
 func (d *Download) direct() bool { return d.ref.ChunkBytes%vfs.BlockSize == 0 }
 
+// prepare sizes the partial file, and finds the chunks that need not be fetched.
 func (d *Download) prepare(resumed bool) error {
 	if err := d.file.Truncate(d.ref.tableOffset() + int64(padded(len(d.table)))); err != nil {
 		return err
@@ -80,7 +81,7 @@ func (d *Download) prepare(resumed bool) error {
 	return err
 }
 
-// salvage passes found each missing chunk that is sound in file.
+// scanIntactChunks calls found with each missing chunk that is intact in file.
 func (d *Download) scanIntactChunks(file vfs.File, found func(i int, chunk []byte) error) error {
 	for _, i := range d.Missing() {
 		chunk, err := readChunk(file, d.ref, d.table, i)
@@ -108,13 +109,13 @@ func (d *Download) Missing() []int {
 // Complete reports whether every chunk has arrived.
 func (d *Download) Complete() bool { return d.missing == 0 }
 
-// A Chunk is one that has been verified.
+// A Chunk is a chunk's data that [Download.Verify] has accepted.
 type Chunk struct {
 	number int
 	data   []byte
 }
 
-// Verify checks data against the hash of chunk i. A wrong one is [ErrDamaged]. Unlike
+// Verify checks data against the hash of chunk i, and returns [ErrDamaged] if they differ. Unlike
 // the other methods, it may be called at any time and from any goroutine.
 func (d *Download) Verify(i int, data []byte) (Chunk, error) {
 	if i < 0 || i >= d.ref.Chunks() || !d.table.verifies(i, data) {
@@ -143,7 +144,10 @@ func (d *Download) writeChunk(i int, chunk []byte) error {
 	return nil
 }
 
-func (d *Download) markPresent(i int) { d.present[i], d.missing = true, d.missing-1 }
+func (d *Download) markPresent(i int) {
+	d.present[i] = true
+	d.missing--
+}
 
 // blocks returns b, aligned and padded, in a buffer that the next call reuses.
 func (d *Download) blocks(b []byte) []byte {
@@ -171,13 +175,13 @@ func (d *Download) Commit() error {
 	return d.store.publish(file, d.path(), d.ref)
 }
 
-// Close leaves what has arrived for a later Download, or for collection. After
+// Close keeps the partial file, for a later Download to resume or for collection to delete. After
 // Commit it does nothing.
 func (d *Download) Close() {
 	if d.file == nil {
 		return
 	}
-	_ = d.file.Close() // whoever resumes verifies every chunk
+	_ = d.file.Close() // an error is harmless: a resumed Download verifies every chunk
 	d.store.release(d.path())
 	d.file = nil
 }

@@ -14,14 +14,14 @@ import (
 // maxReaders bounds the files that are kept open between reads.
 const maxReaders = 256
 
-// A reader is an open blob. The store's list counts as one of its users, and
-// the last user closes it.
+// A reader is a reference-counted open file of a blob. The store's cache holds one reference, and
+// so does each read in progress. Releasing the last reference closes the file.
 type reader struct {
 	ref   Ref
 	mode  vfs.Mode
 	file  vfs.File
-	users atomic.Int32
-	table atomic.Pointer[Table] // verified
+	users atomic.Int32          // references
+	table atomic.Pointer[Table] // the verified table, or nil if it has not been read
 }
 
 func (r *reader) done() {
@@ -30,8 +30,8 @@ func (r *reader) done() {
 	}
 }
 
-// ReadAt fills p from the blob, through the page cache and without verifying
-// it: the caller has checksums of its own. It reads damaged blobs too.
+// ReadAt fills p from the blob, through the page cache. It does not verify the data, so the caller
+// must have checksums of its own. It also reads a blob that is marked as damaged.
 func (s *Store) ReadAt(ref Ref, p []byte, offset int64) error {
 	if offset < 0 || offset > ref.Size-int64(len(p)) {
 		return fmt.Errorf("%w: %v has no %d bytes at %d", ErrDamaged, ref, len(p), offset)
@@ -48,8 +48,8 @@ func (s *Store) ReadTable(ref Ref) (table Table, err error) {
 	return table, err
 }
 
-// ReadChunk reads chunk i from the disk and verifies it. Reading chunk 0 checks
-// the stored table afresh, so a pass over all chunks is a full scrub.
+// ReadChunk reads chunk i from the disk and verifies it. Reading chunk 0 also verifies the stored
+// table again, so a pass over all chunks is a full scrub.
 func (s *Store) ReadChunk(ref Ref, i int) (chunk []byte, err error) {
 	if i < 0 || i >= ref.Chunks() {
 		return nil, fmt.Errorf("%w: %v has no chunk %d", ErrMissing, ref, i)
@@ -70,15 +70,15 @@ func (s *Store) ReadChunk(ref Ref, i int) (chunk []byte, err error) {
 // ReadAll reads a whole blob and verifies it.
 func (s *Store) ReadAll(ref Ref) (data []byte, err error) { return s.ReadInto(nil, ref) }
 
-// ReadInto is ReadAll into the memory of an earlier result, if that has room.
+// ReadInto is ReadAll that reuses the memory of an earlier result, if that is large enough.
 func (s *Store) ReadInto(earlier []byte, ref Ref) (data []byte, err error) {
 	err = s.read(ref, vfs.Direct, func(r *reader) error {
 		size := int(padded(ref.Size))
 		if cap(earlier) < size {
 			earlier = vfs.Aligned(size)
 		}
-		// One huge read would hold up the log's syncs for as long as it took. Hashing
-		// between small ones leaves the disk free half of the time.
+		// One huge read would delay the log's syncs until it ended. Small reads, with hashing
+		// between them, leave the disk free half of the time.
 		blocks, sum := earlier[:size], newChunkHasher(int(ref.ChunkBytes))
 		for at := int64(0); at < ref.Size; at += maxTransferBytes {
 			if err := readFull(r.file, blocks[at:min(at+maxTransferBytes, int64(len(blocks)))], at); err != nil {
@@ -108,7 +108,8 @@ func (r *reader) loadTable() (Table, error) {
 	return table, nil
 }
 
-// read runs use on the open blob, and takes note of any damage that it finds.
+// read calls use with the open blob. It marks the blob as damaged if the file is missing or use
+// finds corruption.
 func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
 	r, err := s.openReader(ref, mode)
 	if err == nil {
@@ -127,6 +128,7 @@ func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
 	return nil
 }
 
+// openReader returns a reference to an open file of the blob, from the cache if possible.
 func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 	s.mu.Lock()
 	for i, r := range slices.Backward(s.readers) {
@@ -137,7 +139,8 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 			return r, nil
 		}
 	}
-	held, readerDrops := s.held[ref] != absent, s.readerDrops
+	held := s.held[ref] != absent
+	readerDrops := s.readerDrops
 	s.mu.Unlock()
 	if !held {
 		return nil, ErrMissing
@@ -152,7 +155,9 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 
 	var evicted *reader
 	s.mu.Lock()
-	if s.readerDrops == readerDrops { // or else this may be a file that has just been replaced
+	// If readers were dropped meanwhile, this file may just have been replaced, and must not be
+	// cached.
+	if s.readerDrops == readerDrops {
 		r.users.Add(1)
 		s.readers = append(s.readers, r)
 		if len(s.readers) > maxReaders {
@@ -167,6 +172,7 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 	return r, nil
 }
 
+// dropReaders removes the matching readers from the cache. Reads in progress can finish.
 func (s *Store) dropReaders(match func(*reader) bool) {
 	var dropped []*reader
 	s.mu.Lock()
@@ -192,7 +198,8 @@ func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
 	return chunk, err
 }
 
-// readBlocks reads any range of a direct file, by way of the blocks around it.
+// readBlocks reads any range of a file that is open for direct I/O, by reading the whole blocks
+// that contain the range.
 func readBlocks(file vfs.File, offset int64, length int) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
@@ -205,6 +212,7 @@ func readBlocks(file vfs.File, offset int64, length int) ([]byte, error) {
 	return b[skip : skip+length : skip+length], nil
 }
 
+// readFull fills p. A file that is too short counts as damaged.
 func readFull(file vfs.File, p []byte, offset int64) error {
 	n, err := file.ReadAt(p, offset)
 	switch {

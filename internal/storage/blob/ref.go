@@ -24,12 +24,12 @@ type Hash [sha256.Size]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
-// A Ref names a blob, and is all that is needed to verify any part of it. Its
+// A Ref is a blob's content address, and is all that is needed to verify any part of the blob. Its
 // hash covers the size, the chunk size and the blob's [Table].
 type Ref struct {
 	Hash       Hash
-	Size       int64
-	ChunkBytes int32
+	Size       int64 // bytes of data
+	ChunkBytes int32 // bytes in each chunk but the last
 }
 
 // Sum returns the name that data would be stored under.
@@ -40,12 +40,12 @@ func Sum(data []byte, chunkBytes int) Ref {
 	return ref
 }
 
-// A summer names a blob that it sees a piece at a time.
+// A chunkHasher computes a blob's table and Ref from a stream of its data.
 type chunkHasher struct {
 	chunkBytes int
-	size       int64
-	chunk      hash.Hash // of the chunk that is being filled
-	table      Table
+	size       int64     // bytes so far
+	chunk      hash.Hash // the hash of the unfinished chunk
+	table      Table     // the hashes of the finished chunks
 }
 
 func newChunkHasher(chunkBytes int) chunkHasher {
@@ -95,7 +95,7 @@ func (r Ref) Append(b []byte) []byte {
 	return binary.AppendUvarint(b, uint64(r.ChunkBytes))
 }
 
-// ReadRef decodes what [Ref.Append] wrote, the zero Ref included.
+// ReadRef decodes what [Ref.Append] wrote, which may be the zero Ref.
 func ReadRef(r *wire.Reader) (ref Ref) {
 	r.Fill(ref.Hash[:])
 	size, chunkBytes := r.Uvarint(), r.Uvarint()
@@ -111,8 +111,8 @@ func withinBounds(size, chunkBytes uint64) bool {
 	return chunkBytes <= MaxChunkBytes && size <= chunkBytes*MaxChunks
 }
 
-// Path returns the name of the blob's file in the data directory. It spells out
-// the whole Ref, so that a listing is all that [Open] has to read.
+// Path returns the name of the blob's file in the data directory. The name contains the whole Ref,
+// so [Open] only has to list the directory.
 func (r Ref) Path() string { return fmt.Sprintf("%s/%s-%d-%d", dir, r.Hash, r.Size, r.ChunkBytes) }
 
 // parseName is the inverse of [Ref.Path], for a base name.
@@ -136,7 +136,7 @@ func (r Ref) tableBytes() int    { return r.Chunks() * sha256.Size }
 
 func padded[N int | int64](n N) N { return (n + vfs.BlockSize - 1) / vfs.BlockSize * vfs.BlockSize }
 
-// A Table is the hashes of a blob's chunks, joined.
+// A Table is the concatenated hashes of a blob's chunks.
 type Table []byte
 
 // Describes reports whether t is the table of the named blob.
@@ -144,6 +144,7 @@ func (t Table) Describes(ref Ref) bool {
 	return len(t) == ref.tableBytes() && t.ref(ref.Size, ref.ChunkBytes) == ref
 }
 
+// verifies reports whether chunk has the hash that the table lists for chunk i.
 func (t Table) verifies(i int, chunk []byte) bool {
 	return sha256.Sum256(chunk) == Hash(t[i*sha256.Size:])
 }

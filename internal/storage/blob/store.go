@@ -1,16 +1,18 @@
-// Package blob keeps immutable files that are named by their contents:
-// segments, checkpoint parts and manifests.
+// Package blob is a content-addressed store of immutable files: segments, checkpoint parts and
+// manifests.
 //
-// A blob is cut into chunks of equal size. Its name is the hash of the table of
-// their hashes, so whoever knows a name can check the table, and then each chunk
-// by itself, whoever sent it and in whatever order. That is what lets a replica
-// copy one blob from several peers, trust none of them, and go on after a crash
-// with no record of progress other than the bytes themselves.
+// A blob is cut into chunks of equal size. Its [Table] lists the chunks' hashes, and its name, a
+// [Ref], holds the hash of that table. This is a Merkle tree of two levels, as in BitTorrent.
+// Whoever knows a name can verify the table, and then each chunk by itself. So a replica can copy
+// one blob from several peers in any order, without trusting them. It can also resume after a
+// crash, with no record of progress but the bytes themselves.
 //
-// A blob's file is written under another name, synced and renamed, and is never
-// written again. Even a repair makes a new file, so replicas may share blobs by
-// hard link. Bulk reads and writes bypass the page cache: write-back of a large
-// copy would otherwise delay the log's syncs.
+// A blob's file is written under a temporary name, synced and renamed, and is never written again.
+// Even a repair makes a new file, so replicas may share blobs by hard link. Bulk reads and writes
+// bypass the page cache, because the write-back of a large copy would delay the log's syncs.
+//
+// Start reading at ref.go for the names. write.go makes new blobs, download.go copies them from
+// peers, read.go and stream.go read them, and store.go lists and deletes them.
 package blob
 
 import (
@@ -26,7 +28,7 @@ import (
 const (
 	dir           = "blobs"
 	partialSuffix = ".part" // a download, which a later process may resume
-	tempSuffix    = ".tmp"  // a Writer's file; only a draft is of use to a later process
+	tempSuffix    = ".tmp"  // a Writer's file, which a later process can use only if it is a draft
 )
 
 var (
@@ -36,28 +38,30 @@ var (
 	ErrDamaged = errors.New("blob is damaged")
 )
 
-// A Store is one replica's blobs. It is safe for concurrent use.
+// A Store holds one replica's blobs. It is safe for concurrent use.
 type Store struct {
 	fs vfs.FS
 
-	// naming is held while a name is made or removed, so that a collection and a
-	// commit of the same blob cannot interleave. It is taken before mu.
+	// namesMu is held while a file is created, renamed or collected, so that the collection and the
+	// commit of one blob cannot interleave. It is taken before mu.
 	namesMu sync.Mutex
 
-	mu          sync.Mutex // never held during I/O
-	held        map[Ref]blobState
-	writing     map[string]bool // the paths of open Writers and Downloads
-	tempCount   int
-	readers     []*reader // least recently used first
-	changes     uint64    // how often held has changed
-	readerDrops int       // how often readers were dropped
+	// mu guards the remaining fields. It is never held during I/O.
+	mu          sync.Mutex
+	held        map[Ref]blobState // the blobs that have a file
+	writing     map[string]bool   // the paths of open Writers and Downloads
+	tempCount   int               // temporary files made so far, which numbers them
+	readers     []*reader         // an LRU cache of open files, least recently used first
+	changes     uint64            // counts the changes to held
+	readerDrops int               // counts the calls of dropReaders
 }
 
+// A blobState is what the store knows about one blob.
 type blobState uint8
 
 const (
 	absent blobState = iota
-	intact           // as far as anyone has looked
+	intact           // no read has found corruption so far
 	damaged
 )
 
@@ -86,7 +90,8 @@ func Open(fs vfs.FS) (*Store, error) {
 // never waits for the disk.
 func (s *Store) Has(ref Ref) bool { return s.state(ref) == intact }
 
-// Changes returns a number that differs whenever Has may give another answer.
+// Changes returns a counter that rises whenever Has may start to give a different answer for some
+// blob.
 func (s *Store) Changes() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,9 +104,9 @@ func (s *Store) state(ref Ref) blobState {
 	return s.held[ref]
 }
 
-// MarkDamaged makes Has false until the blob is stored again. Its sound chunks
-// can still be read, so two replicas with different damage can mend each other.
-// The mark is not stored: a later process finds the damage anew.
+// MarkDamaged makes Has false until the blob is stored again. The blob's intact chunks can still be
+// read, so two replicas with corruption in different chunks can repair each other. The mark is only
+// in memory: a later process must find the corruption again.
 func (s *Store) MarkDamaged(ref Ref) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,8 +116,9 @@ func (s *Store) MarkDamaged(ref Ref) {
 	}
 }
 
-// Collect deletes every blob and partial copy that keep rejects, but none that
-// is open for writing. It asks keep just before each deletion.
+// Collect is garbage collection. It deletes each blob and partial download that keep rejects, each
+// partial download of a blob that is already held, and each temporary file. It spares files that
+// are open for writing. It calls keep just before each deletion.
 func (s *Store) Collect(keep func(Hash) bool) error {
 	names, err := s.fs.List(dir)
 	for i := 0; err == nil && i < len(names); i++ {
@@ -126,7 +132,9 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 	defer s.namesMu.Unlock()
 	base, partial := strings.CutSuffix(name, partialSuffix)
 	ref, named := parseName(base)
-	if named && keep(ref.Hash) && !(partial && s.Has(ref)) || !named && !strings.HasSuffix(name, tempSuffix) {
+	wanted := named && keep(ref.Hash) && !(partial && s.Has(ref))
+	foreign := !named && !strings.HasSuffix(name, tempSuffix)
+	if wanted || foreign {
 		return nil
 	}
 	path := dir + "/" + name
@@ -145,8 +153,7 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 	return nil
 }
 
-// create opens a file for writing, and shields it from collection until
-// [Store.release].
+// create opens a file for writing, and protects the file from collection until [Store.release].
 func (s *Store) create(path string, open func() (vfs.File, error)) (vfs.File, error) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
@@ -165,7 +172,7 @@ func (s *Store) release(path string) {
 	delete(s.writing, path)
 }
 
-// publish closes a finished file and durably gives it its blob's name.
+// publish syncs and closes a finished file, and durably renames it to its blob's name.
 func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 	defer s.release(path)
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
@@ -183,7 +190,8 @@ func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 	return nil
 }
 
-// replaced records that the file which had a blob's name has it no longer.
+// replaced records that a blob's file was replaced or is being deleted, and closes the cached
+// readers of the old file.
 func (s *Store) replaced(ref Ref, now blobState) {
 	s.mu.Lock()
 	s.changes++

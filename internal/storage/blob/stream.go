@@ -12,15 +12,16 @@ import (
 // streamBytes bounds one read, and so how long a log sync can wait behind it.
 const streamBytes = 256 << 10
 
-// Stream reads a blob from start to end, past the page cache and without verifying
-// it: the caller has checksums of its own. It needs no closing.
+// Stream returns a sequential reader of a blob, which bypasses the page cache and needs no closing.
+// It does not verify the data, so the caller must have checksums of its own.
 func (s *Store) Stream(ref Ref) io.Reader {
 	return newStream(ref.Size, func(blocks []byte, offset int64) error {
 		return s.read(ref, vfs.Direct, func(r *reader) error { return readFull(r.file, blocks, offset) })
 	})
 }
 
-// StreamDraft is Stream for as much of a draft as [Writer.Sync] had reported.
+// StreamDraft is Stream for the first size bytes of a draft. The size must be one that
+// [Writer.Sync] returned.
 func (s *Store) StreamDraft(name string, size int64) (io.ReadCloser, error) {
 	file, err := s.fs.Open(tempPath(name), vfs.Direct)
 	if errors.Is(err, iofs.ErrNotExist) {
@@ -34,12 +35,13 @@ func (s *Store) StreamDraft(name string, size int64) (io.ReadCloser, error) {
 	}{newStream(size, func(blocks []byte, offset int64) error { return readFull(file, blocks, offset) }), file}, nil
 }
 
+// A stream is a buffered reader that reads only whole aligned blocks.
 type stream struct {
-	size   int64
+	size   int64 // bytes in the whole stream
 	fill   func(blocks []byte, offset int64) error
-	offset int64  // of the next read
-	buffer []byte // aligned
-	unread []byte
+	offset int64  // where the next disk read starts
+	buffer []byte // aligned memory for one disk read
+	unread []byte // the part of buffer that has not been returned yet
 }
 
 func newStream(size int64, fill func(blocks []byte, offset int64) error) *stream {
@@ -55,7 +57,8 @@ func (s *stream) Read(p []byte) (int, error) {
 		if err := s.fill(s.buffer[:padded(length)], s.offset); err != nil {
 			return 0, err
 		}
-		s.unread, s.offset = s.buffer[:length], s.offset+length
+		s.unread = s.buffer[:length]
+		s.offset += length
 	}
 	n := copy(p, s.unread)
 	s.unread = s.unread[n:]

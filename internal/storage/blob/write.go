@@ -11,17 +11,19 @@ import (
 // maxTransferBytes bounds one read or write, and so how long a log sync can wait behind it.
 const maxTransferBytes = 256 << 10
 
-// A Writer streams a new blob to the disk. It is for one goroutine at a time,
-// and must end with Commit, Abort or Leave.
+// A Writer streams a new blob to the disk. It allows one caller at a time, and must end with
+// Commit, Abort or Leave.
 type Writer struct {
 	store   *Store
-	path    string
-	file    vfs.File // nil once ended
+	path    string   // the temporary file's name
+	file    vfs.File // nil once the Writer has ended
 	sum     chunkHasher
-	buffer  []byte // aligned; what is not yet written
-	written int64
+	buffer  []byte // aligned memory, holding the bytes that are not in the file yet
+	written int64  // bytes in the file
 
-	synced, inherited int64 // of a draft
+	// These are used only for a draft.
+	synced    int64 // bytes that Sync has made durable
+	inherited int64 // bytes that an earlier process wrote, and that are not written again
 }
 
 // Create starts a blob whose name is not yet known.
@@ -33,9 +35,12 @@ func (s *Store) Create(chunkBytes int) (*Writer, error) {
 	return s.newWriter(path, chunkBytes, s.fs.Create)
 }
 
-// Draft is Create for a blob whose beginning a later process may want, and can have
-// from [Store.StreamDraft] until the next collection. That process says how many bytes
-// it has found sound. It must write the same ones, but they don't go to the disk again.
+// Draft is Create for a blob that a later process may resume. A draft's temporary file has a name
+// that the caller chooses, and survives a restart until the next collection.
+//
+// To resume, the later process reads the draft with [Store.StreamDraft], verifies it, and passes
+// the number of intact bytes here. It must then write those same bytes again. They are hashed, but
+// not written to the disk a second time.
 func (s *Store) Draft(name string, chunkBytes int, intact int64) (*Writer, error) {
 	path := tempPath(name)
 	if intact > 0 {
@@ -105,6 +110,7 @@ func (w *Writer) append(p []byte) error {
 	return nil
 }
 
+// pad fills the buffer with zeros up to the next block boundary.
 func (w *Writer) pad() {
 	n := len(w.buffer)
 	w.buffer = w.buffer[:padded(n)]
@@ -116,12 +122,13 @@ func (w *Writer) flush() (err error) {
 	if end > max(w.written, w.inherited) {
 		_, err = w.file.WriteAt(w.buffer, w.written)
 	}
-	w.written, w.buffer = end, w.buffer[:0]
+	w.written = end
+	w.buffer = w.buffer[:0]
 	return err
 }
 
-// Sync makes all of a draft durable but what is still in the buffer, and returns how
-// many bytes that is.
+// Sync makes a draft durable, except for the bytes that are still in the buffer. It returns the
+// number of durable bytes.
 func (w *Writer) Sync() (stored int64, err error) {
 	if w.written > w.synced {
 		err = w.file.Sync()
@@ -161,24 +168,24 @@ func (w *Writer) Abort() {
 	if w.file == nil {
 		return
 	}
-	// Whatever a failure here leaves behind goes with the next collection.
+	// If either call fails, the next collection deletes the file.
 	_ = w.file.Close()
 	_ = w.store.fs.Remove(w.path)
 	w.store.release(w.path)
 	w.file = nil
 }
 
-// Leave ends the writing of a draft, and keeps its file for a later process.
+// Leave closes a draft without committing it, and keeps its file for a later process.
 func (w *Writer) Leave() {
 	if w.file != nil {
-		_ = w.file.Close() // what matters has been synced
+		_ = w.file.Close() // a later process relies only on what Sync reported
 		w.store.release(w.path)
 		w.file = nil
 	}
 }
 
-// Scratch returns a direct file that has no name, and so vanishes when it is
-// closed or the process dies.
+// Scratch returns an anonymous temporary file for direct I/O. Its space is freed when it is closed
+// or the process ends.
 func (s *Store) Scratch() (vfs.File, error) {
 	w, err := s.Create(1)
 	if err != nil {

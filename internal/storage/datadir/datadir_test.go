@@ -57,7 +57,7 @@ func TestACorruptLabelNeitherLocksOutNorLetsIn(t *testing.T) {
 		disk.Corrupt(rng, func(n string) bool { return n == name })
 	}
 	if _, err := Read(disk); !errors.Is(err, ErrNoLabel) {
-		t.Fatalf("two rotten labels gave %v", err)
+		t.Fatalf("two corrupt labels gave %v", err)
 	}
 	claim(t, disk, cluster, 2, "")
 }

@@ -12,36 +12,40 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A file goes round this cycle, and all of it but the writing happens off the
-// commit path:
+// Files are recycled. Each goes through this cycle, of which only the writes to the current file
+// are on the path of a commit:
 //
 //	free -> growing -> spare -> current -> in use -> retired -> free
 //
-// It takes its new number, durably, on becoming the spare. If no spare is ready
-// in time, the writer extends the current file, which is slower but no less
-// safe, and in the end numbers a file itself.
+// A file gets its new number, durably, when it becomes the spare. If no spare is ready in time,
+// Write extends the current file, which is slower but just as safe. Once the current file has
+// reached its full size, Write prepares a file itself.
 const (
 	dir        = "wal"
 	liveSuffix = ".log"
 	freeSuffix = ".free"
-	// secretShift leaves 48 bits of a secret for a number, which then fits a name's 16 digits.
+	// secretShift cuts [Options.Secret] to 48 bits, so that a file's number fits in the 16 digits
+	// of its name.
 	secretShift = 16
 
-	// The spare is as large as the log in use, from firstFileBytes up to
-	// [Options.FileBytes], so that a small log takes little disk.
+	// firstFileBytes is the least size of a spare. A spare is as large as all the files in use, up
+	// to [Options.FileBytes], so that a small log takes little space.
 	firstFileBytes = 1 << 20
-	// prewriteBytes is one step of zeros: the most that a commit waits behind.
+	// prewriteBytes is how many zeros one call of Prepare writes, and so the most that a commit
+	// waits behind.
 	prewriteBytes = 256 << 10
-	// Zeros save each write about 0.1 ms, and double its bytes. A log whose writes are
-	// larger than this on average is short of bandwidth, and does better without.
+	// heavyWriteBytes is the mean size of write above which no zeros are written ahead. Zeros save
+	// each write about 0.1 ms but double its bytes, and a log with such large writes is limited by
+	// bandwidth (journal/fewer-bytes.md).
 	heavyWriteBytes = 32 << 10
 )
 
+// A logFile is one open file of entries.
 type logFile struct {
 	vfs.File
 	name   string
 	number uint64
-	size   int64 // once in use, changed only by Write and under the log's lock
+	size   int64 // bytes; once the file is in use, only Write changes this, under Log.mu
 	closed bool
 }
 
@@ -74,7 +78,9 @@ func openFile(fs vfs.FS, name string, number uint64) (*logFile, error) {
 	return &logFile{File: file, name: name, number: number, size: size}, nil
 }
 
-// makeRoom leaves a current file that is fit for a write of this size.
+// makeRoom chooses the file for a write of this size, and leaves that file in l.current. In order
+// of preference it is the current file if the write fits, a spare in which the write fits, the
+// current file if that may still grow, and any other file.
 func (l *Log) makeRoom(size int64) error {
 	if l.current != nil && l.offset+size <= l.current.size {
 		return nil
@@ -91,8 +97,8 @@ func (l *Log) makeRoom(size int64) error {
 		l.current, l.offset = file, 0
 		return nil
 	}
-	// The number is taken under the same lock, so that a spare that is about to
-	// be offered can tell that it has been overtaken.
+	// Take the number without releasing the lock. If growSpare is about to offer a spare with a
+	// lower number, it can then tell that it has been overtaken.
 	number := l.takeNumber()
 	l.mu.Unlock()
 	file, err := l.takeFree(number)
@@ -103,12 +109,14 @@ func (l *Log) makeRoom(size int64) error {
 	return l.assignNumber(file, number)
 }
 
+// takeNumber returns an unused file number. The caller holds l.mu.
 func (l *Log) takeNumber() uint64 {
 	l.highestNumber++
 	return l.highestNumber
 }
 
-// takeFree opens a free file, or else makes one whose name has this number.
+// takeFree opens a free file to recycle. If there is none, it creates a free file whose name has
+// this number.
 func (l *Log) takeFree(number uint64) (*logFile, error) {
 	var name string
 	l.mu.Lock()
@@ -127,8 +135,8 @@ func (l *Log) takeFree(number uint64) (*logFile, error) {
 	return &logFile{File: file, name: name}, nil
 }
 
-// enlist gives a free file a new number. The name must be durable before any
-// frame carries that number.
+// assignNumber renames a free file to a live file with the given number. The name must be durable
+// before any frame carries that number.
 func (l *Log) assignNumber(file *logFile, number uint64) error {
 	name := fileName(number, liveSuffix)
 	if err := l.fs.Rename(file.name, name); err != nil {
@@ -145,8 +153,8 @@ func (l *Log) Due() bool {
 	return l.spare == nil || len(l.retired) > 0
 }
 
-// Prepare takes one short step toward having the next file ready before Write
-// needs it. Only speed depends on its being called.
+// Prepare takes one short step toward having the next file ready before Write needs it. The log is
+// correct without Prepare, but slower.
 func (l *Log) Prepare() error {
 	err := l.release()
 	if err == nil && l.Due() {
@@ -158,10 +166,13 @@ func (l *Log) Prepare() error {
 	return nil
 }
 
-// zeros is made once. Memory that has only ever been read is the kernel's shared
-// page, and to reuse it for anything else interrupts every core, once for each page.
+// zeros is one shared buffer. The kernel backs memory that has only been read with its zero page,
+// and a later write to such memory interrupts every core, once for each page. A fresh buffer for
+// each step would leave that cost to the memory's next user (journal/pauses.md).
 var zeros = sync.OnceValue(func() []byte { return vfs.Aligned(prewriteBytes) })
 
+// growSpare writes one step of zeros to the next file. When the file is large enough, growSpare
+// syncs it, numbers it, and makes it the spare.
 func (l *Log) growSpare() (err error) {
 	if l.growing == nil {
 		l.mu.Lock()
@@ -193,12 +204,14 @@ func (l *Log) growSpare() (err error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if number == l.highestNumber { // else Write took a later one, and the next step renumbers this
+	// If Write has taken a higher number meanwhile, the next step numbers this file again.
+	if number == l.highestNumber {
 		l.spare, l.growing = file, nil
 	}
 	return nil
 }
 
+// spareBytes returns the size up to which the next file is filled with zeros.
 func (l *Log) spareBytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -212,16 +225,18 @@ func (l *Log) spareBytes() int64 {
 	return min(vfs.RoundUp(max(used, firstFileBytes)), l.fileBytes)
 }
 
-// Trim gives up the entries through this index, which a durable checkpoint must
-// cover. Files go whole, so [Open] may find some of those entries again.
+// Trim discards the entries up to and including this index, which a durable checkpoint must cover.
+// Only whole files are removed, so [Open] may find some of those entries again.
 func (l *Log) Trim(through vsr.Index) error {
 	l.mu.Lock()
 	through = min(through, l.next()-1)
 	if through >= l.first {
 		n := through + 1 - l.first
-		l.first, l.before, l.locations = through+1, l.locations[n-1].hash, l.locations[n:]
+		l.first, l.before = through+1, l.locations[n-1].hash
+		l.locations = l.locations[n:]
 	}
-	// The last file stays even if it is spent: Write may be adding to it.
+	// The last file stays even if all its entries are trimmed, because Write may be appending to
+	// it.
 	for len(l.files) > 1 && (len(l.locations) == 0 || l.locations[0].file != l.files[0]) {
 		l.retired, l.files = append(l.retired, l.files[0]), l.files[1:]
 	}
@@ -232,9 +247,9 @@ func (l *Log) Trim(through vsr.Index) error {
 	return nil
 }
 
-// release frees the retired files. It keeps about as many for reuse as the log
-// has in use, which is what it will need before the next trim, and deletes the
-// rest. Neither has to be durable.
+// release recycles or deletes the retired files. It keeps about as many for recycling as the log
+// has in use, which is what the log will need before the next trim. Neither a renaming nor a
+// deletion has to be durable here.
 func (l *Log) release() error {
 	for {
 		l.mu.Lock()
@@ -242,7 +257,8 @@ func (l *Log) release() error {
 			l.mu.Unlock()
 			return nil
 		}
-		file, wanted := l.retired[0], len(l.free) < len(l.files)+2
+		file := l.retired[0]
+		wanted := len(l.free) < len(l.files)+2
 		l.retired = slices.Delete(l.retired, 0, 1)
 		l.mu.Unlock()
 		if err := l.dispose(file, wanted); err != nil {

@@ -9,17 +9,16 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// An entry already carries its length and its checksum. A frame adds only what
-// ties it to this life of this file:
+// An entry already carries its length and its checksum. A frame adds only what ties the entry to
+// one offset in a file with one number:
 //
-//	tag    8 bytes, from the file's number
-//	seal   8 bytes, from that number, the frame's offset and the entry's hash
+//	tag    8 bytes, computed from the file's number
+//	check  8 bytes, computed from that number, the frame's offset and the entry's hash
 //	entry  as on the wire, then zeros up to a multiple of 16 bytes
 //
-// Frames are found by searching for the tag. So padding, stale data and damage
-// are all skipped alike, and no length is ever trusted to lead to the next one.
-// The alignment keeps a tag and its seal in one sector: a torn write cannot put
-// a new tag in front of an old seal.
+// Recovery finds frames by searching for the tag. So it skips padding, old frames and corruption in
+// the same way, and a corrupt length cannot hide the next frame. The alignment keeps a tag and its
+// check in one sector, so a torn write cannot put a new tag in front of an old check.
 const (
 	frameHeaderBytes = 16
 	frameAlignment   = 16
@@ -36,10 +35,11 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// tag marks the frames of one file number. Its first byte is not zero, which
-// lets a search run through empty space at full speed.
+// tag returns the marker that starts each frame in the file with this number. Its first byte is not
+// zero, so a search passes over zeros at full speed.
 func tag(number uint64) uint64 { return mix(number)<<8 | 0xd7 }
 
+// frameCheck returns the value that binds an entry to its file and offset.
 func frameCheck(number uint64, offset int64, hash vsr.Hash) uint64 {
 	return mix(mix(number)+uint64(offset)) ^ binary.LittleEndian.Uint64(hash[:])
 }
@@ -60,8 +60,8 @@ type frame struct {
 	entry  *vsr.Entry
 }
 
-// frames yields each intact frame in a file's contents, which the entries alias. It
-// skips damage. It ends with an error at an intact frame that this release can't read.
+// frames yields each intact frame in a file's contents, and skips everything else. The entries
+// alias data. At an intact frame that this release cannot decode, it yields an error and ends.
 func frames(data []byte, number uint64) iter.Seq2[frame, error] {
 	return func(yield func(frame, error) bool) {
 		pattern := binary.LittleEndian.AppendUint64(nil, tag(number))
@@ -71,7 +71,8 @@ func frames(data []byte, number uint64) iter.Seq2[frame, error] {
 			if skip < 0 || len(data)-at < frameHeaderBytes+len(vsr.Hash{}) {
 				return
 			}
-			// The seal comes first: without it, the bytes may be part of a client's memo.
+			// Verify the check before decoding. Without it, these bytes may be part of a client's
+			// memo.
 			encoded := data[at+frameHeaderBytes:]
 			if binary.LittleEndian.Uint64(data[at+8:]) != frameCheck(number, int64(at), vsr.Hash(encoded)) {
 				at++

@@ -18,7 +18,7 @@ var seeds = flag.Int("seeds", 1000, "how many random lives TestModel runs")
 
 // TestModel drives a log as a replica would, beside a slice that says what it
 // should hold, and kills it or cuts its power at random disk calls, recovery's
-// among them. Odd seeds also rot the disk.
+// among them. Odd seeds also corrupt the disk.
 func TestModel(t *testing.T) {
 	reached := map[string]int{}
 	for seed := range *seeds {
@@ -32,7 +32,7 @@ func TestModel(t *testing.T) {
 		}
 	}
 	t.Log(reached)
-	for _, path := range []string{"replaced", "reset", "kept part of a write", "stranded", "lost entries to rot", "read damage", "crashed in Open", "offered lost entries"} {
+	for _, path := range []string{"replaced", "reset", "kept part of a write", "stranded", "lost entries to corruption", "read damage", "crashed in Open", "offered lost entries"} {
 		if reached[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -129,7 +129,7 @@ func (m *model) grow(entries []*vsr.Entry, n int) []*vsr.Entry {
 	return entries
 }
 
-// write adds entries after the first keep, and sometimes changes the promise.
+// write adds entries after the first keep, and sometimes changes the hard state.
 func (m *model) write(reset []*vsr.Entry, keep int) error {
 	w := vsr.Write{HardState: m.hardState}
 	if m.rng.IntN(5) == 0 {
@@ -265,7 +265,7 @@ func (m *model) adopt(found vsr.Disk) error {
 		m.reached["kept part of a write"]++
 	case match >= 0:
 	case m.corrupted && (m.written[got.head().Hash] || got.head() == base) && (got.hardState == m.hardState || got.hardState == allowed[len(allowed)-1].hardState):
-		m.reached["lost entries to rot"]++ // but it is a log that once was
+		m.reached["lost entries to corruption"]++ // but it is a log that once was
 	default:
 		return fmt.Errorf("found %v with %+v; had %v with %+v and %d steps under way", got.head(), got.hardState, m.head(), m.hardState, len(m.maybe))
 	}
@@ -273,7 +273,7 @@ func (m *model) adopt(found vsr.Disk) error {
 	return nil
 }
 
-// checkDurable cuts the power straight after Open, and rots the promise too.
+// checkDurable cuts the power straight after Open, and corrupts the hard state too.
 func (m *model) checkDurable() error {
 	disk := m.disk.Crash(m.rng)
 	disk.Corrupt(m.rng, func(name string) bool { return name == controlName })

@@ -13,20 +13,21 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Open returns the log that continues base, which is the newest checkpoint or
-// zero. A log that doesn't reach base, or doesn't match it, is reset to it, and
-// one that is torn or damaged after base ends at the damage. An intact entry or promise
-// in an unknown format is not damage: Open fails, and changes nothing.
+// Open recovers the log that continues base, which is the newest checkpoint or zero. A log that
+// does not reach base, or does not match it, is reset to base. A log that is torn or corrupt after
+// base ends before the damage. An intact entry or hard state in an unknown format is not damage:
+// Open then fails, and changes nothing.
 //
-// What Open returns is durable, and what it leaves out is gone for good. If no
-// copy of the promise is intact, the disk has no history, and its view is that
-// of its last entry.
+// What Open returns is durable, and no later Open finds an entry after base that this one left out.
+// If no copy of the hard state is intact, Open reports that the disk has no history, and takes the
+// view from the last entry.
 func Open(disk vfs.FS, base vsr.Base, options Options) (*Log, vsr.Disk, error) {
 	return Scan(disk, base).Open(options)
 }
 
-// A ScanResult is the half of [Open] that only reads, and so can be done on a guess at
-// the base. It must end with Open or Discard.
+// A ScanResult is the outcome of the read-only first half of [Open]. Since nothing has been
+// written, a caller may scan before it is sure of the base. The caller must then call Open or
+// Discard.
 type ScanResult struct {
 	log   *Log
 	found *replay
@@ -39,17 +40,17 @@ func Scan(disk vfs.FS, base vsr.Base) *ScanResult {
 	return &ScanResult{l, found, err}
 }
 
-// Err returns why the log cannot be opened, if the survey has shown that it cannot.
+// Err returns the scan's error, if there was one. The log cannot then be opened.
 func (f *ScanResult) Err() error { return f.err }
 
-// Discard closes the files, unchanged.
+// Discard closes the files without changing them.
 func (f *ScanResult) Discard() {
 	if f.err == nil {
 		_ = f.log.Close() // nothing was written
 	}
 }
 
-// Open does the rest of [Open].
+// Open does the second half of [Open], which writes.
 func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 	l, found := f.log, f.found
 	if f.err != nil {
@@ -61,7 +62,7 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
 	if l.control.damaged {
-		options.Repairs.Record(controlName, "wrote every copy of the promise again")
+		options.Repairs.Record(controlName, "wrote every copy of the hard state again")
 	}
 	return l, found.disk, nil
 }
@@ -71,9 +72,9 @@ type Report struct {
 	Disk            vsr.Disk
 	First           vsr.Index // as [Log.First]
 	Stranded        int       // as [Log.Stranded]
-	HardStateCopies int       // 2 on a sound disk that has stored one
-	Files           int
-	Bytes           int64
+	HardStateCopies int       // intact copies; 2 on a healthy disk that has stored a hard state
+	Files           int       // files in use
+	Bytes           int64     // their total size
 }
 
 // Inspect verifies the log of a stopped replica, and changes nothing.
@@ -89,7 +90,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	return report, l.Close()
 }
 
-// load reads all that is on disk, and writes nothing.
+// load reads the control file and replays the log's files. It writes nothing.
 func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	control, err := readControl(disk)
 	if err != nil {
@@ -98,7 +99,8 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	l := &Log{fs: disk, control: control, highestNumber: control.state.firstFile}
 	found := &replay{base: base, disk: vsr.Disk{Base: base}}
 	first := 0
-	if err = l.list(); err == nil {
+	err = l.list()
+	if err == nil {
 		first, err = found.firstNeeded(l.files)
 	}
 	for i := first; i < len(l.files) && err == nil; i++ {
@@ -109,7 +111,8 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	}
 	covered, before := found.covered()
 	l.first, l.before = base.Index+1-vsr.Index(len(covered)), before
-	l.locations, l.stranded = append(covered, found.locations...), found.stranded
+	l.locations = append(covered, found.locations...)
+	l.stranded = found.stranded
 	found.disk.HardState = control.state.hardState
 	if control.copies == 0 {
 		found.disk.View = found.disk.Head().View
@@ -117,6 +120,7 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	return l, found, nil
 }
 
+// list sorts the directory's files into those that are in use, retired and free.
 func (l *Log) list() error {
 	names, err := l.fs.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -124,7 +128,8 @@ func (l *Log) list() error {
 	}
 	for _, base := range names {
 		if number, ok := parseName(base, freeSuffix); ok {
-			l.highestNumber, l.free = max(l.highestNumber, number), append(l.free, dir+"/"+base)
+			l.highestNumber = max(l.highestNumber, number)
+			l.free = append(l.free, dir+"/"+base)
 		}
 		number, ok := parseName(base, liveSuffix)
 		if !ok {
@@ -144,9 +149,9 @@ func (l *Log) list() error {
 	return nil
 }
 
-// makeConsistent makes the disk hold just what was found on it. Frames past the end of
-// the log don't join it today, but could once the hole before them was filled,
-// so they are cut off. For the same reason no file is written by two processes.
+// makeConsistent durably removes all frames after the end of the recovered log. Those frames do not
+// attach to the log now, but they could once the gap before them was filled. For the same reason, a
+// process never appends to a file that an earlier process wrote.
 func (l *Log) makeConsistent(found *replay) error {
 	if err := l.fs.MkdirAll(dir); err != nil {
 		return err
@@ -177,32 +182,35 @@ func (l *Log) makeConsistent(found *replay) error {
 	return l.fs.SyncDir(dir)
 }
 
-// A replay goes through the frames in the order in which they were written.
+// A replay recovers the log by applying the frames in the order in which they were written.
 type replay struct {
 	base      vsr.Base
-	disk      vsr.Disk
-	locations []location     // of the entries after base
-	earlier   []coveredFrame // every frame at or before base's index
-	stranded  int
-	buffer    []byte
+	disk      vsr.Disk       // the log so far, as the protocol sees it
+	locations []location     // the locations of the entries after base
+	earlier   []coveredFrame // every frame read whose index is at most base's
+	stranded  int            // frames that did not attach, since the last frame that did
+	buffer    []byte         // aligned memory for reading a file
 }
 
+// A coveredFrame is a frame whose index the checkpoint covers.
 type coveredFrame struct {
 	location
 	parent vsr.Hash
 }
 
-// firstNeeded returns the last file that begins at or before base. Its first entry
-// replaced all that was written until then after base, so earlier files could add only
-// entries that the checkpoint covers. They are up to half of the log, and stay unread.
+// firstNeeded returns the index in files at which the replay can start: the last file whose first
+// entry is at or before base. That entry superseded everything after base that was written earlier.
+// So earlier files could add only entries that the checkpoint covers. Skipping them saves reading
+// up to half of the log.
 func (r *replay) firstNeeded(files []*logFile) (int, error) {
-	const peekBytes = 512 << 10 // nearly any entry
+	const peekBytes = 512 << 10 // enough for nearly any entry
 	for i, file := range slices.Backward(files) {
 		data, err := r.read(file, min(file.size, peekBytes))
 		if err != nil {
 			return 0, err
 		}
-		// Any later frame may be in the body of a first entry that the peek has cut short.
+		// Trust only a frame at offset 0. If the read has cut the first entry short, a later match
+		// may be inside the body of that entry.
 		for f, err := range frames(data, file.number) {
 			if err == nil && f.offset == 0 && f.entry.Index <= r.base.Index {
 				return i, nil
@@ -213,7 +221,7 @@ func (r *replay) firstNeeded(files []*logFile) (int, error) {
 	return 0, nil
 }
 
-// read returns the beginning of a file, which lasts until the next call.
+// read returns the first length bytes of a file, in a buffer that the next call reuses.
 func (r *replay) read(file *logFile, length int64) ([]byte, error) {
 	size := int(vfs.RoundUp(length))
 	if len(r.buffer) < size {
@@ -226,6 +234,7 @@ func (r *replay) read(file *logFile, length int64) ([]byte, error) {
 	return r.buffer[:n], err
 }
 
+// scan applies every frame of a file.
 func (r *replay) scan(file *logFile) error {
 	data, err := r.read(file, file.size)
 	if err != nil {
@@ -237,7 +246,7 @@ func (r *replay) scan(file *logFile) error {
 		}
 		r.add(f.entry, location{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash})
 	}
-	// The uncommitted tail outlives the buffer.
+	// The entries of the uncommitted tail alias the buffer, so copy them before it is reused.
 	tail := r.disk.Tail
 	for i, p := range r.locations[len(r.locations)-len(tail):] {
 		if p.file == file {
@@ -249,27 +258,31 @@ func (r *replay) scan(file *logFile) error {
 	return nil
 }
 
+// add applies one frame.
 func (r *replay) add(e *vsr.Entry, p location) {
 	switch {
-	case e.Index <= r.base.Index: // it replaced whatever followed base until then
+	case e.Index <= r.base.Index: // this entry supersedes everything after base so far
 		r.earlier = append(r.earlier, coveredFrame{p, e.Parent})
-		r.disk, r.locations, r.stranded = vsr.Disk{Base: r.base}, r.locations[:0], 0
+		r.disk = vsr.Disk{Base: r.base}
+		r.locations = r.locations[:0]
+		r.stranded = 0
 	case r.disk.Replay(e):
-		r.locations, r.stranded = append(r.locations[:e.Index-r.base.Index-1], p), 0
+		r.locations = append(r.locations[:e.Index-r.base.Index-1], p)
+		r.stranded = 0
 	default:
 		r.stranded++
 	}
 }
 
-// covered returns the unbroken run of entries that ends at base, which peers may
-// still ask for, and the hash before it. It follows parents back from base.
+// covered follows the hash chain back from base. It returns the locations of the consecutive
+// entries that end at base, which peers may still ask for, and the hash of the entry before those.
 func (r *replay) covered() (locations []location, before vsr.Hash) {
 	before = r.base.Hash
 	for _, l := range slices.Backward(r.earlier) {
 		if l.hash == before {
 			locations, before = append(locations, l.location), l.parent
 		} else if len(locations) == 0 {
-			break // the log had moved to another branch
+			break // the last of these frames is on another branch than the checkpoint
 		}
 	}
 	slices.Reverse(locations)

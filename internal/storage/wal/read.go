@@ -19,9 +19,9 @@ const (
 	spanBytes = 1 << 20
 )
 
-// Read returns durable entries from this index on: at least one if the log
-// reaches that far, and more while they fit in maxBytes. It stops short of a
-// damaged entry, and gives [ErrDamaged] only if that is the first.
+// Read returns durable entries, starting at this index. It returns at least one if the log reaches
+// that far, and more while they fit in maxBytes. It stops before a damaged entry, and returns
+// [ErrDamaged] only if the first entry is damaged.
 func (l *Log) Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error) {
 	locations, err := l.locate(from, maxBytes)
 	if len(locations) == 0 {
@@ -46,6 +46,7 @@ func (l *Log) Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error) {
 	return nil, err
 }
 
+// locate returns a copy of the locations of the entries that a Read should return.
 func (l *Log) locate(from vsr.Index, maxBytes int) ([]location, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -63,13 +64,14 @@ func (l *Log) locate(from vsr.Index, maxBytes int) ([]location, error) {
 	return slices.Clone(locations[:n]), nil
 }
 
+// isRetired reports whether a file is no longer in use.
 func (l *Log) isRetired(file *logFile) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return !slices.Contains(l.files, file)
 }
 
-// span returns the leading places that one disk read can cover.
+// span returns the leading locations that one disk read can cover.
 func span(locations []location) []location {
 	first, n := locations[0], 1
 	for n < len(locations) && locations[n].file == first.file && locations[n].end()-first.offset <= spanBytes {
@@ -78,10 +80,12 @@ func span(locations []location) []location {
 	return locations[:n]
 }
 
-// spanBuffers hold blocks on their way from the disk. Entries are copied out,
-// so that a small one doesn't keep its padding and its neighbours alive.
+// spanBuffers is a pool of aligned read buffers. Entries are copied out of them, so that a small
+// entry does not keep a whole buffer alive.
 var spanBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// readSpan reads some locations in one file with one disk read, verifies their entries, and appends
+// those to entries.
 func readSpan(entries []*vsr.Entry, locations []location) ([]*vsr.Entry, error) {
 	start := locations[0].offset &^ (vfs.BlockSize - 1)
 	size := int(vfs.RoundUp(locations[len(locations)-1].end()) - start)

@@ -66,7 +66,7 @@ func TestClientsCannotStopAReplicaWithAnUnknownKindInAMemo(t *testing.T) {
 	l, _ := open(t, disk, vsr.Base{}, 0)
 	check(t, l.Write(vsr.Write{Entries: []*vsr.Entry{first}}))
 
-	// The memo has the file's own tag, but not the seal for its place.
+	// The memo has the file's own tag, but not the check for its offset.
 	memo := make([]byte, 1024)
 	putFrame(memo, l.files[0].number, 0, futureEntry(first.Point))
 	e := vsr.Entry{Point: vsr.Point{Index: 2, View: 1}, Parent: first.Hash, Kind: vsr.KindOperations}.Seal(memo)

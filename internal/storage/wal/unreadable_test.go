@@ -87,7 +87,7 @@ func TestAHardStateThatBecomesReadableAgainDoesNotUndoALaterOne(t *testing.T) {
 			check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 100}}))
 			disk.MakeAllReadable()
 			if _, found := open(t, disk, vsr.Base{}, 0); found.View != 100 {
-				t.Errorf("after blocks %04b were unreadable, the promise went back to view %d", badBlocks, found.View)
+				t.Errorf("after blocks %04b were unreadable, the hard state went back to view %d", badBlocks, found.View)
 			}
 		}
 	}

@@ -1,19 +1,22 @@
-// Package wal keeps the recent part of the log on disk, with the promise that
-// goes with it. Every acknowledgement that a replica sends waits for it.
+// Package wal is the write-ahead log. It stores the recent entries of the replicated log, and the
+// replica's hard state. A replica acknowledges an entry only after [Log.Write] has made that entry
+// durable.
 //
-// The log is a run of numbered files that are only ever appended to. Even a
-// replacement is an append: an entry supersedes whatever came before it at its
-// own index or above, so a crash leaves the old log or the new. Each write
-// starts on a fresh block, so it cannot tear one that was already synced.
+// The log is a sequence of numbered, append-only files. Even a replacement is an append: an entry
+// supersedes every earlier entry with the same or a higher index. So nothing is truncated in normal
+// operation, and a crash leaves either the old entries or the new. Each write starts on a fresh
+// block, so a torn write cannot damage a block that was already synced.
 //
-// Syncing is cheapest when the file system has nothing of its own to record.
-// So writes bypass the page cache and land in space that was written before:
-// a trimmed file under a new number, or else, unless they are large, zeros. What
-// such a file held in its earlier life is harmless, because every entry is framed with the number
-// of the file that it was written to, and a file's number only rises.
+// A sync is cheapest when the file system has no metadata to update. So writes use direct I/O, and
+// go to space that was written before. That space is a recycled file, as in RocksDB, or else a new
+// file that was filled with zeros. Old frames in a recycled file are harmless: each frame is tied
+// to the number of its file, and a recycled file gets a higher number.
 //
-// The promise lives in a small file of its own, since it seldom changes and must
-// outlive damage to the log.
+// The hard state is in a small control file of its own, because it seldom changes and must survive
+// damage to the entries.
+//
+// Start reading at wal.go for writes and open.go for recovery. frame.go and control.go define the
+// formats, and files.go recycles the files.
 package wal
 
 import (
@@ -33,13 +36,14 @@ var (
 	ErrDamaged = errors.New("wal: the entry is damaged on disk")
 )
 
-// Options are a log's own. Zero means the default.
+// Options configure a log. A zero size means the default.
 type Options struct {
 	// FileBytes is the size at which the log moves on to another file. The first
 	// files are smaller, and one write is never split, so a file can be larger.
 	FileBytes int64
-	// Secret should be random. It keeps clients from guessing the files' numbers, and so
-	// from writing memos that would pass for frames in a torn entry or a reused file.
+	// Secret should be random. It makes the files' numbers unpredictable. A client that knew a
+	// number could write a memo that looks like a frame, and recovery might find that memo in a
+	// torn entry or a recycled file.
 	Secret uint64
 	// Repairs, if set, is told when damage to the control file is repaired.
 	Repairs *repair.Recorder
@@ -48,46 +52,48 @@ type Options struct {
 const (
 	// DefaultFileBytes is the default of [Options.FileBytes].
 	DefaultFileBytes = 32 << 20
-	// keptBufferBytes bounds the write buffer that outlives a call.
+	// keptBufferBytes is the largest write buffer that is kept for the next write.
 	keptBufferBytes = 16 << 20
 )
 
-// A Log is an open log. [Log.Write] belongs to one goroutine at a time, and
-// [Log.Trim] and [Log.Prepare] together to another. The rest are for any.
+// A Log is an open write-ahead log.
+//
+// [Log.Write] allows one caller at a time. So do [Log.Trim] and [Log.Prepare] together, and they
+// may run concurrently with Write. The other methods may be called from any goroutine.
 type Log struct {
 	fs        vfs.FS
-	fileBytes int64
-	stranded  int
+	fileBytes int64 // see Options.FileBytes
+	stranded  int   // see Log.Stranded
 
-	// Write's own.
+	// Only Write uses these fields.
 	control *controlFile
-	current *logFile // nil until the first write of this process, or after a reset
-	offset  int64    // of current's next write
-	buffer  []byte
-	failure error
+	current *logFile // the file being written; nil before the first write after Open or a reset
+	offset  int64    // where the next write goes in current
+	buffer  []byte   // aligned memory for one write
+	failure error    // the first failure, which every later Write returns
 
-	// Prepare's own.
-	growing *logFile // the spare to be
+	// Only Prepare uses this field.
+	growing *logFile // the file that is being made into the spare, or nil
 
-	mu            sync.Mutex // never held across I/O
-	first         vsr.Index  // of places[0]
-	before        vsr.Hash   // of the entry before the first
-	locations     []location
-	files         []*logFile // those in use, oldest first
-	retired       []*logFile // out of use, but still named as if in use
-	free          []string   // names of files that wait to be reused
-	spare         *logFile   // ready to become current
-	highestNumber uint64     // the highest number that any file has had
-
-	meanWriteBytes int64 // of a write, lately
+	// mu guards the remaining fields. It is never held during I/O.
+	mu             sync.Mutex
+	first          vsr.Index  // the index of the entry at locations[0]
+	before         vsr.Hash   // the hash of the entry before first
+	locations      []location // one for each entry held
+	files          []*logFile // the files in use, oldest first
+	retired        []*logFile // files out of use that have not been renamed or deleted yet
+	free           []string   // names of files that wait to be recycled
+	spare          *logFile   // a file that is ready to become current, or nil
+	highestNumber  uint64     // the highest number that any file has had
+	meanWriteBytes int64      // a moving average of the size of a write
 }
 
-// A location is where one entry's frame lies.
+// A location says where one entry's frame is stored.
 type location struct {
 	file   *logFile
-	offset int64
-	size   int // of the entry alone
-	hash   vsr.Hash
+	offset int64    // where the frame starts in the file, in bytes
+	size   int      // bytes in the entry, without the frame's header and padding
+	hash   vsr.Hash // the entry's hash
 }
 
 func (p location) end() int64 { return p.offset + int64(frameBytes(p.size)) }
@@ -106,7 +112,7 @@ func (l *Log) Last() vsr.Index {
 	return l.next() - 1
 }
 
-// Has reports whether the durable log passes through p.
+// Has reports whether the log holds an entry with p's index and hash.
 func (l *Log) Has(p vsr.Point) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -115,12 +121,13 @@ func (l *Log) Has(p vsr.Point) bool {
 
 func (l *Log) next() vsr.Index { return l.first + vsr.Index(len(l.locations)) }
 
-// Stranded returns how many intact entries [Open] gave up because they lay past
-// a hole. A power cut can strand part of the last write; any more means rot.
+// Stranded returns how many intact entries [Open] discarded because they came after a missing or
+// damaged entry. A power cut can strand part of the last write. Any more than that means
+// corruption.
 func (l *Log) Stranded() int { return l.stranded }
 
-// Write makes a change durable. After a failure nobody knows what the disk
-// holds, so every later call fails too.
+// Write durably stores the hard state, applies any reset, and appends the entries. After a failure
+// the contents of the disk are unknown, so every later call fails too.
 func (l *Log) Write(w vsr.Write) error {
 	if l.failure == nil {
 		if err := l.write(w); err != nil {
@@ -163,16 +170,19 @@ func (l *Log) lastFile() uint64 {
 	return l.files[len(l.files)-1].number
 }
 
+// reset retires all files, and makes the log continue after the given point.
 func (l *Log) reset(after vsr.Point) {
 	l.current = nil
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.first, l.before, l.locations = after.Index+1, after.Hash, nil
-	l.retired, l.files = append(l.retired, l.files...), nil
+	l.first, l.before = after.Index+1, after.Hash
+	l.locations = nil
+	l.retired = append(l.retired, l.files...)
+	l.files = nil
 }
 
-// joins reports whether Open would find these entries again. Better to stop now
-// than to acknowledge what a restart would lose.
+// joins reports whether the entries form a hash chain that attaches to the log. Open would discard
+// any others, and it is better to stop now than to acknowledge what a restart would lose.
 func (l *Log) joins(entries []*vsr.Entry) bool {
 	for i, e := range entries[1:] {
 		if !e.Follows(entries[i].Point) {
@@ -186,11 +196,12 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 		return false
 	case e.Index > l.first:
 		return e.Parent == l.locations[e.Index-l.first-1].hash
-	default: // below the first, a checkpoint overtook this write while it was queued
+	default: // an index below l.first means that Trim overtook this write while it was queued
 		return e.Index < l.first || e.Parent == l.before
 	}
 }
 
+// append stores the entries with one write and one sync.
 func (l *Log) append(entries []*vsr.Entry) error {
 	size := 0
 	for _, e := range entries {
@@ -218,6 +229,7 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	return nil
 }
 
+// blocks returns an aligned buffer of the given size, with arbitrary contents.
 func (l *Log) blocks(size int) []byte {
 	if size > keptBufferBytes {
 		return vfs.Aligned(size)
@@ -228,7 +240,7 @@ func (l *Log) blocks(size int) []byte {
 	return l.buffer[:size]
 }
 
-// publish shows durable entries to readers.
+// publish makes durable entries visible to readers, in place of any that they supersede.
 func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -243,11 +255,12 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 	l.locations = l.locations[:entries[0].Index-l.first]
 	for _, e := range entries {
 		p := location{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash}
-		l.locations, offset = append(l.locations, p), p.end()
+		l.locations = append(l.locations, p)
+		offset = p.end()
 	}
 }
 
-// Close releases the files. No other call may be under way, but for Read.
+// Close closes the files. Only Read may run concurrently with it.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	open := append([]*logFile{l.current, l.growing, l.spare}, l.files...)

@@ -107,7 +107,7 @@ func eachCut(disk *memfs.FS, samples int, act func(vfs.FS) error, examine func(v
 	}
 }
 
-// It takes thousands of cuts to garble both copies of a promise at once.
+// It takes thousands of cuts to garble both copies of a hard state at once.
 func TestTornHardStateLeavesThePreviousVersion(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)

@@ -165,7 +165,7 @@ func TestCorruptChangesOneMatchingFile(t *testing.T) {
 	for seed := range 100 {
 		disk := m.Clone()
 		if name, _ := disk.Corrupt(seeded(seed), func(name string) bool { return name == "g" }); name != "g" || sketch(disk) != "f=a g=?" {
-			t.Fatalf("seed %d rotted %q and left %s", seed, name, sketch(disk))
+			t.Fatalf("seed %d corrupted %q and left %s", seed, name, sketch(disk))
 		}
 	}
 }
