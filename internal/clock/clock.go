@@ -1,15 +1,16 @@
-// Package clock gives a replica two measures of time that the clocks of any f of
-// the 2f+1 replicas cannot move forward.
+// Package clock gives a replica two measures of time that wrong clocks on any f of the 2f+1
+// replicas cannot move forward.
 //
-// The cluster time is the time of day, and dates entries. It is a fault-tolerant
-// selection among the replicas' clocks, in the manner of Marzullo's algorithm: if f+1
-// clocks have reached a time, then a correct clock has reached that time.
+// The cluster time is the time of day, and gives entries their timestamps. It is a fault-tolerant
+// selection among the replicas' clocks, in the manner of Marzullo's algorithm: if f+1 clocks have
+// reached a time, then at least one correct clock has reached that time.
 //
-// The running time is a stopwatch, and ages history. It uses monotonic clocks alone, so
-// no setting of the time of day affects it. It stands still while no quorum is in touch.
+// The running time is elapsed time, and measures the age of history for retention. It uses only
+// monotonic clocks, so setting the time of day does not affect it. It stands still while this
+// replica is not in touch with a quorum.
 //
-// The package does no I/O and reads no clock. Replicas attach a [Reading] to the
-// messages that they exchange anyway. Nothing ever waits for clocks to agree.
+// The package does no I/O and reads no clock. Replicas attach a [Reading] to messages that they
+// exchange anyway. Nothing ever waits for clocks to agree. Start reading at [Clock].
 package clock
 
 import (
@@ -22,12 +23,14 @@ import (
 )
 
 const (
-	// MaxLead is how far a replica's own wall clock may be ahead of the time that f+1
-	// clocks are known to have reached, and still be used. That knowledge is late by up
-	// to a round trip, so this covers the round trip between distant sites.
+	// MaxLead is how far the cluster time may be ahead of the agreed time, which is the time that
+	// f+1 clocks are known to have reached. Within that bound a replica uses its own wall clock.
+	// The agreed time is late by up to a round trip, so the bound allows for the round trip between
+	// distant sites.
 	MaxLead = 100 * time.Millisecond
 
-	// updateInterval keeps the selection among clocks off the path of each message.
+	// updateInterval limits how often the agreed time is computed, so that most messages do not pay
+	// for it.
 	updateInterval = time.Millisecond
 )
 
@@ -51,39 +54,41 @@ func Decode(r *wire.Reader) Reading {
 	return Reading{Monotonic: time.Duration(r.Uint64()), Wall: int64(r.Uint64()), Holdover: int64(r.Uint64())}
 }
 
-// A Clock is one replica's estimate of the cluster time and of the running time.
+// A Clock is one replica's estimate of the cluster time and of the running time. It is not safe for
+// concurrent use.
 //
-// When all replicas are in touch, the time that f+1 wall clocks have reached is their
-// median. In a bare quorum it is the slowest clock, which may be wrong. So each replica also
-// keeps a holdover clock. That clock runs with the monotonic clock, and is corrected only
-// when f+1 clocks show it to be wrong. The cluster time is the latest time that f+1 wall
-// clocks, or f+1 holdover clocks, have reached.
+// When all replicas are in touch, the time that f+1 wall clocks have reached is their median. When
+// only a quorum is in touch, it is the slowest clock of that quorum, which may be wrong. So each
+// replica also keeps a holdover clock, like that of a time server that has lost its reference. The
+// holdover clock advances with the monotonic clock, and is corrected only when f+1 clocks show it
+// to be wrong. The agreed time is the latest time that f+1 wall clocks, or f+1 holdover clocks,
+// have reached.
 type Clock struct {
 	faults int           // f: how many replicas may have wrong clocks
 	expiry time.Duration // how long a peer's reading stays in use
 	peers  []peer        // by slot; this replica's own element stays empty
 
-	own       Reading
+	own       Reading       // this replica's clocks at the last Advance
 	agreed    int64         // the time that f+1 clocks had reached at updatedAt, in Unix nanoseconds
-	updatedAt time.Duration // on the monotonic clock
-	outdated  bool          // a peer's clocks have moved on since updatedAt
+	updatedAt time.Duration // when agreed was computed, on the monotonic clock
+	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
 }
 
 // A peer is what is known of another replica's clocks.
 type peer struct {
-	process uint64 // monotonic readings are comparable only within one process
-	latest  sample // a lower bound on its clocks, however long the message took
+	process uint64 // the peer's process; monotonic readings are comparable only within one
+	latest  sample // the newest reading: a lower bound on the peer's clocks, whatever its delay
 
-	timed     sample        // the last reading whose delay has a known limit
-	roundTrip time.Duration // that limit
+	timed     sample        // the newest reading whose delay has a known upper bound
+	roundTrip time.Duration // the upper bound on the delay of timed
 }
 
-// A sample is a reading, and when it arrived on this replica's monotonic clock.
+// A sample is a peer's reading, with the time of its arrival.
 type sample struct {
 	Reading
-	arrived time.Duration
-	valid   bool
+	arrived time.Duration // on this replica's monotonic clock
+	valid   bool          // false if there is no reading, or it must not be used
 }
 
 // New returns the clock of one member of a cluster. A peer that has been silent for
@@ -96,7 +101,8 @@ func New(members vsr.Membership, expiry time.Duration) *Clock {
 	}
 }
 
-// Advance takes in this replica's own clocks: monotonic, and in Unix nanoseconds.
+// Advance records this replica's own clocks: the monotonic clock, and the wall clock in Unix
+// nanoseconds.
 func (c *Clock) Advance(monotonic time.Duration, wall int64) {
 	c.own.Holdover += int64(monotonic - c.own.Monotonic)
 	c.own.Monotonic, c.own.Wall = monotonic, wall
@@ -106,29 +112,30 @@ func (c *Clock) Advance(monotonic time.Duration, wall int64) {
 	}
 }
 
-// Reading returns what to tell a peer, as of the last call of Advance.
+// Reading returns the reading to send to peers, as of the last call of Advance.
 func (c *Clock) Reading() Reading { return c.own }
 
-// Observe takes in a reading that has just arrived from a process in another slot.
+// Observe records a reading that has just arrived from a process in another slot.
 func (c *Clock) Observe(slot int, process uint64, r Reading) {
 	p := &c.peers[slot]
 	switch elapsed := r.Monotonic - p.latest.Monotonic; {
 	case !p.latest.valid || p.process != process:
 		c.stopwatch.restart(slot)
-		p.timed.valid, c.outdated = false, true
+		p.timed.valid = false
+		c.outdated = true
 	case elapsed < 0:
 		return // a later message has overtaken this one
 	default:
 		c.stopwatch.witness(slot, elapsed)
-		// The peer's clock measures these intervals too, in case this replica's has stopped.
+		// Expire the timed sample by the peer's clock too, in case this replica's has stopped.
 		p.timed.valid = p.timed.valid && r.Monotonic-p.timed.Monotonic <= c.expiry
 		c.outdated = c.outdated || r.Monotonic/updateInterval != p.latest.Monotonic/updateInterval
 	}
 	p.process, p.latest = process, sample{r, c.own.Monotonic, true}
 }
 
-// ObserveTimed is [Clock.Observe] for a reading that took at most roundTrip to arrive.
-// Only such a reading can show that the peer's clock has not yet reached some time.
+// ObserveTimed is [Clock.Observe] for a reading that took at most roundTrip to arrive. Only a
+// reading with a bounded delay gives an upper bound on the peer's clock.
 func (c *Clock) ObserveTimed(slot int, process uint64, r Reading, roundTrip time.Duration) {
 	c.Observe(slot, process, r)
 	if roundTrip <= c.expiry {
@@ -137,6 +144,7 @@ func (c *Clock) ObserveTimed(slot int, process uint64, r Reading, roundTrip time
 	}
 }
 
+// fresh reports whether a sample is valid and has not expired.
 func (c *Clock) fresh(s sample) bool { return s.valid && c.own.Monotonic-s.arrived <= c.expiry }
 
 // since returns the nanoseconds to add to a sample's clocks to bring them up to date.
@@ -144,9 +152,12 @@ func (c *Clock) since(s sample) int64 { return int64(c.own.Monotonic - s.arrived
 
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
-	c.updatedAt, c.outdated = c.own.Monotonic, false
-	var space [3][8]int64 // keeps the slices off the heap
-	walls, ceilings, holdovers := append(space[0][:0], c.own.Wall), append(space[1][:0], c.own.Wall), space[2][:0]
+	c.updatedAt = c.own.Monotonic
+	c.outdated = false
+	var space [3][8]int64                        // keeps the slices off the heap
+	walls := append(space[0][:0], c.own.Wall)    // lower bounds on the wall clocks
+	ceilings := append(space[1][:0], c.own.Wall) // upper bounds on the wall clocks
+	holdovers := space[2][:0]                    // lower bounds on the peers' holdover clocks
 	for i := range c.peers {
 		p := &c.peers[i]
 		if c.fresh(p.latest) {
@@ -164,8 +175,10 @@ func (c *Clock) update() {
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
 	if len(ceilings) > c.faults {
 		slices.Sort(ceilings)
-		notReached := ceilings[c.faults] // by f+1 wall clocks, and so by a correct one
-		c.agreed, c.own.Holdover = min(c.agreed, notReached), min(c.own.Holdover, notReached)
+		// f+1 wall clocks are not past this time, and so at least one correct clock is not.
+		notReached := ceilings[c.faults]
+		c.agreed = min(c.agreed, notReached)
+		c.own.Holdover = min(c.own.Holdover, notReached)
 	}
 }
 
@@ -175,9 +188,9 @@ func (c *Clock) reached(clocks []int64) int64 {
 	return clocks[len(clocks)-1-c.faults]
 }
 
-// Time returns the cluster time in Unix nanoseconds. It is this replica's own wall clock
-// if that agrees with the others. It goes back if f+1 wall clocks do, and it is near zero
-// until this replica has heard from a quorum.
+// Time returns the cluster time in Unix nanoseconds. That is this replica's own wall clock, limited
+// to between the agreed time and MaxLead after the agreed time. The cluster time goes back if f+1
+// wall clocks do. It is near zero until this replica has heard from a quorum.
 func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+int64(MaxLead)) }
 
 // Running returns the running time. It never goes back, and only its differences have meaning.

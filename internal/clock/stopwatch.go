@@ -5,25 +5,25 @@ import (
 	"time"
 )
 
-// A stopwatch counts the time that this replica and f of its peers have all seen pass on
-// their monotonic clocks. One of those f+1 clocks is correct, so the stopwatch does not
-// run fast. It may run slow, which only keeps history for longer.
+// A stopwatch measures the running time. It counts only time that this replica and f of its peers
+// have all seen pass on their monotonic clocks. At least one of those f+1 clocks is correct, so the
+// stopwatch does not run fast. It may run slow, which only keeps history for longer.
 //
-// It has a token bucket for each peer. The peer's clock fills the bucket, and the
-// stopwatch drains all buckets as it runs. It runs only while f buckets hold credit. A
-// bucket can go into debt, so that two peers cannot each pay for the same second.
+// It has a token bucket for each peer. The peer's clock fills the bucket, and the stopwatch drains
+// all buckets as it runs. It runs only while f buckets hold credit. A bucket can go into debt, so
+// that two peers who confirm the same second at different moments cannot make it count twice.
 type stopwatch struct {
 	witnesses int             // f: how many peers must confirm that time has passed
 	limit     time.Duration   // any longer step of a clock is a gap, and is not counted
-	credits   []time.Duration // by slot
-	elapsed   time.Duration
+	credits   []time.Duration // the buckets, by slot
+	elapsed   time.Duration   // the running time
 }
 
-// capacity bounds a bucket's credit and its debt. Beyond the true length of an interval, the
-// stopwatch can spend a full bucket and one late refill, which together are at most the limit.
+// capacity bounds a bucket's credit and its debt. Over any interval, the stopwatch can gain on the
+// true time by a full bucket and one late refill, which together are at most the limit.
 func (s *stopwatch) capacity() time.Duration { return s.limit / 2 }
 
-// witness notes that a peer's monotonic clock has moved on by a step.
+// witness notes that a peer's monotonic clock has advanced by a step.
 func (s *stopwatch) witness(slot int, step time.Duration) {
 	if step > s.limit {
 		s.restart(slot)

@@ -8,24 +8,25 @@ import (
 const (
 	trendWindow   = time.Hour
 	trendInterval = 2 * time.Second
-	// trendLeastSamples keeps a process that has just started from guessing.
+	// trendLeastSamples is the number of samples below which there is no forecast.
 	trendLeastSamples = 6
 	// longestForecast stands for "never", and keeps the arithmetic within a Duration.
 	longestForecast = 10 * 365 * 24 * time.Hour
 )
 
-// A Trend forecasts when a disk will be full, from its use during the last hour.
+// A Trend forecasts when a disk will be full, by linear extrapolation of the last hour.
 //
-// That use is a sawtooth: it rises between checkpoints, and falls when history expires or a
-// merge ends. So the trend compares the lowest use in each half of the window, and finds no
-// growth in a cluster whose retention keeps up. The zero Trend is empty.
+// Used space follows a sawtooth: it rises between checkpoints, and falls when history expires or a
+// compaction ends. So the trend compares the lowest use in each half of the window, and finds no
+// growth in a cluster whose retention keeps up. The zero Trend is ready to use.
 type Trend struct {
-	usedBytes      []int64 // one for each trendInterval, oldest first
-	next           time.Duration
-	bytesPerSecond float64
+	usedBytes      []int64       // one sample for each trendInterval, oldest first
+	next           time.Duration // when the next sample is due
+	bytesPerSecond float64       // the growth of used space
 }
 
-// Add offers a measurement, at a time on a monotonic clock.
+// Add offers a measurement, at a time on a monotonic clock. The trend keeps one for each
+// trendInterval, and ignores the others.
 func (t *Trend) Add(now time.Duration, usedBytes int64) {
 	if now < t.next {
 		return

@@ -1,9 +1,8 @@
-// Package wire holds the few primitives from which every private binary format
-// is built: little-endian integers, varints and length-prefixed bytes.
+// Package wire has the primitives from which every internal binary format is built, on the network
+// and on disk: little-endian integers, varints and length-prefixed bytes.
 //
-// Writing needs no help beyond encoding/binary's Append functions and the two
-// here. Reading goes through a [Reader], which remembers its first failure, so
-// that a decoder reads all its fields and then checks one error.
+// Encoders use encoding/binary's Append functions, and the two here. Decoders use a [Reader], whose
+// error is sticky, so that a decoder reads all its fields and then checks one error.
 package wire
 
 import (
@@ -22,15 +21,15 @@ func AppendBool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
-// AppendBytes appends v behind its length.
+// AppendBytes appends v with its length as a prefix.
 func AppendBytes(b, v []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(v))), v...)
 }
 
-// A Reader takes values off the front of a byte slice. After a failure every
-// method returns a zero value. It never panics, whatever the input.
+// A Reader decodes values from the front of a byte slice. After a failure, every read returns a
+// zero value. It never panics, whatever the input.
 type Reader struct {
-	rest   []byte
+	rest   []byte // the unread bytes
 	failed bool
 }
 
@@ -40,7 +39,7 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 
-// Require fails unless ok holds.
+// Require marks the input as malformed unless ok is true.
 func (r *Reader) Require(ok bool) {
 	if !ok {
 		r.Fail()
@@ -58,7 +57,7 @@ func (r *Reader) Err() error {
 	return nil
 }
 
-// Finish is Err, and also rejects unread bytes.
+// Finish is like Err, but also treats unread bytes as malformed input.
 func (r *Reader) Finish() error {
 	r.Require(len(r.rest) == 0)
 	return r.Err()
@@ -81,9 +80,9 @@ func (r *Reader) Fill(dst []byte) { copy(dst, r.Take(len(dst))) }
 // Bytes reads what [AppendBytes] wrote.
 func (r *Reader) Bytes() []byte { return r.Take(r.Count(1)) }
 
-// Count reads the length of a list whose items take at least itemBytes each.
-// It refuses one that the input is too short to hold, so a hostile count
-// cannot cause a large allocation.
+// Count reads the length of a list whose items take at least itemBytes each. It fails if the rest
+// of the input is too short for that many items, so a hostile count cannot cause a large
+// allocation.
 func (r *Reader) Count(itemBytes int) int {
 	n := r.Uvarint()
 	if n > uint64(len(r.rest)/itemBytes) {
@@ -135,7 +134,7 @@ func (r *Reader) Uvarint() uint64 {
 	return v
 }
 
-// Varint reads a signed varint.
+// Varint reads a signed varint, in zigzag encoding.
 func (r *Reader) Varint() int64 {
 	v := r.Uvarint()
 	return int64(v>>1) ^ -int64(v&1)

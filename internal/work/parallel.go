@@ -5,12 +5,13 @@ import (
 	"sync"
 )
 
-// Parallel shares the pieces of one job among some workers, and waits for them all.
-// A worker does every workers-th piece, in order. The first worker is the caller, so with
-// only one, as in the simulator, nothing is left to chance.
+// Parallel is a parallel for loop: it calls do for each piece from 0 to pieces-1, and waits for all
+// the calls. Worker w does pieces w, w+workers, and so on, in order. Worker 0 is the calling
+// goroutine, so with one worker, as in the simulator, the order is deterministic.
 //
-// Workers yield between pieces. A quick read of the disk keeps its processor, and dozens of
-// readers, each for a whole time slice, would keep a replica that has few from its heartbeats.
+// Workers yield between pieces. A goroutine keeps its processor during a quick disk read. So on a
+// machine with few processors, dozens of readers that each used a whole time slice would delay the
+// replica's heartbeats.
 func Parallel(workers, pieces int, do func(worker, piece int)) {
 	workers = max(min(workers, pieces), 1)
 	share := func(worker int) {

@@ -1,10 +1,9 @@
-// Package work is the one way in which a replica does two things at once.
+// Package work is a replica's model of concurrency: one event loop, and background queues.
 //
-// A replica's decisions are all made on one loop. Whatever blocks or takes long
-// is a job on a lane: jobs on one lane run one at a time and in order, and lanes
-// run beside each other and beside the loop. A server gives each lane a
-// goroutine. The simulator runs the very same jobs from its event queue, which
-// is why one seed gives one run.
+// A replica makes all its decisions on the loop. Anything that blocks or takes long is a [Job] on a
+// [Lane]. The jobs of one lane run one at a time and in order. Lanes run concurrently with each
+// other and with the loop. A server gives each lane a goroutine. The simulator runs the same jobs
+// from its event queue, which makes its runs deterministic.
 package work
 
 // A Lane is a queue of jobs that run one at a time.
@@ -14,13 +13,13 @@ type Lane uint8
 const (
 	Log      Lane = iota // writes and syncs the log
 	Apply                // executes committed entries
-	Prefetch             // looks for the ids of entries that have yet to commit
-	Precheck             // reads for the old retries among new requests
+	Prefetch             // looks up the ids of entries before those entries commit
+	Precheck             // checks on disk whether new requests are duplicates of old operations
 	Read                 // answers balance reads
 	Lookup               // answers look-ups by id, which may touch the disk
 	Flush                // writes segments and checkpoints
-	Compact              // writes and merges the id index
-	Scrub                // rereads stored data in search of rot
+	Compact              // flushes and compacts the id index
+	Scrub                // rereads stored data to find corruption
 	Serve                // reads bulk data for a peer, and verifies what comes from one
 	Receive              // stores bulk data from a peer
 	Index                // indexes the ids of copied segments
@@ -29,12 +28,13 @@ const (
 	Lanes // the number of lanes
 )
 
-// A Job runs off the loop, so it must not touch the loop's state. It returns
-// what the loop is to do next, or nil.
+// A Job runs off the loop, so it must not touch the loop's state. It returns a callback that will
+// run on the loop, or nil.
 type Job func() (then func())
 
 // A Runner runs jobs.
 type Runner interface {
-	// Go queues a job and returns at once. The caller bounds how many it queues.
+	// Go queues a job and returns at once. The queue has no bound, so the caller must limit how
+	// many jobs it has waiting.
 	Go(lane Lane, job Job)
 }

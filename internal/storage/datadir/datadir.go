@@ -1,9 +1,10 @@
-// Package datadir guards a data directory against being used by two processes
-// at once, by the wrong replica, or by a release that cannot read it.
+// Package datadir guards a data directory against use by two processes at once, by the wrong
+// replica, or by a release that cannot read it. Start reading at [Claim].
 //
-// The directory's label is plain text, so that an operator can read it with cat.
-// It is a check on mistakes and proves nothing to peers, so losing it must not
-// cost a replica its data: it is kept twice, and is rewritten when damaged.
+// The directory has a label, like Kafka's meta.properties, that gives its format version, cluster
+// and slot. The label is plain text, so that an operator can read it with cat. It only catches
+// mistakes, and proves nothing to peers. So a lost label must not cost a replica its data: the
+// label is stored twice, and a damaged copy is written again.
 package datadir
 
 import (
@@ -22,23 +23,23 @@ import (
 // Format is the version of every file in a data directory.
 const Format = 2
 
-// A Label says whose directory this is.
+// A Label says which replica a directory belongs to.
 type Label struct {
 	Format  int
-	Cluster string // this and Slot are known only if Format is the current one
+	Cluster string // Cluster and Slot are set only if Format is the current version
 	Slot    vsr.Slot
 }
 
 // ErrNoLabel reports a directory with no intact label.
 var ErrNoLabel = errors.New("no intact ledgerlog label: the directory is blank, damaged or not a replica's")
 
-// errDamagedLabel is the kind of [ErrNoLabel] in which the file exists.
+// errDamagedLabel is the case of [ErrNoLabel] in which the file exists but is not valid.
 var errDamagedLabel = fmt.Errorf("%w", ErrNoLabel)
 
 var labelNames = [...]string{"LABEL", "LABEL.copy"}
 
-// Every format keeps the heading and the checksum, so that any release can tell
-// a newer label from a rotten one.
+// Every format keeps the heading and the checksum, so that any release can tell a newer label from
+// a corrupt one.
 const (
 	headingLayout  = "ledgerlog data directory\nformat %d\n"
 	ownerLayout    = "cluster %q\nslot %d\n"
@@ -46,8 +47,8 @@ const (
 	checksumBytes  = len("checksum 00000000\n")
 )
 
-// Claim locks a directory for this replica until the result is closed. It labels
-// a blank one, and changes nothing in one that it refuses.
+// Claim locks a directory for this replica, until the result is closed. It labels a blank
+// directory. If it refuses a directory, it changes nothing there.
 func Claim(disk vfs.FS, cluster string, slot vsr.Slot, repairs *repair.Recorder) (io.Closer, error) {
 	lock, err := disk.Lock()
 	if errors.Is(err, vfs.ErrLocked) {
@@ -61,6 +62,8 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, repairs *repair.Recorder)
 	return lock, nil
 }
 
+// label checks each intact copy of the label against want, and then writes the copies that are
+// absent or damaged.
 func label(disk vfs.FS, want Label, repairs *repair.Recorder) error {
 	var absent, damaged []string
 	for _, name := range labelNames {
@@ -87,6 +90,7 @@ func label(disk vfs.FS, want Label, repairs *repair.Recorder) error {
 	return disk.SyncDir(".")
 }
 
+// checkMatches returns an error for the operator if l differs from want.
 func (l Label) checkMatches(want Label) error {
 	switch {
 	case l.Format != want.Format:

@@ -208,7 +208,7 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 		// The first index has less memory than before, and must compact without any new id.
 		reduced := open(t, plenty.Clone(), options)
 		finishWork(t, reduced)
-		// The other never had more, and must be in order the moment that it opens.
+		// The second never had more memory, and must meet the limits as soon as it opens.
 		fs := memfs.New()
 		feed(t, open(t, fs, options), 1, ids[:history], 2_000)
 		for name, x := range map[string]*Index{"reduced to": reduced, "reopened with": open(t, fs.Clone(), options)} {

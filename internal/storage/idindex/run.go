@@ -20,7 +20,7 @@ const (
 	directory          = "index"
 	nameFormat         = "%016x-%016x-%x%s" // first, end, sequence, suffix
 	runSuffix          = ".run"
-	sharedFilterSuffix = ".gate"
+	sharedFilterSuffix = ".gate" // the file of a sharedFilter
 	formatVersion      = 3
 	checksumBytes      = 4
 	entryBytes         = 10        // 48 bits of hash, 32 of offset from the run's first position

@@ -1,7 +1,8 @@
-// Package repair holds what all of a replica's files share in dealing with a bad disk: one
-// way to meet an unreadable sector, and one record of every repair.
+// Package repair is what all of a replica's storage shares in handling disk faults.
+// [UnreadableAsCorrupt] turns unreadable sectors into corruption, which checksums detect. A
+// [Recorder] logs and counts the repairs.
 //
-// The repairs themselves belong to the packages that own the files.
+// The repairs themselves are done by the packages that own the files.
 package repair
 
 import (
@@ -9,7 +10,7 @@ import (
 	"sync"
 )
 
-// maxRemembered bounds the unreadable blocks that a Recorder knows to have logged.
+// maxRemembered bounds the set of unreadable blocks that a Recorder remembers having logged.
 const maxRemembered = 4096
 
 // A Recorder logs and counts a replica's unreadable blocks and its repairs. It is safe
@@ -19,7 +20,7 @@ type Recorder struct {
 
 	mu     sync.Mutex
 	counts Counts
-	logged map[block]bool
+	logged map[block]bool // unreadable blocks that have been logged already
 }
 
 // Counts are totals since a [Recorder] was made.
@@ -38,7 +39,7 @@ func NewRecorder(logger *slog.Logger) *Recorder {
 	return &Recorder{logger: logger, logged: map[block]bool{}}
 }
 
-// Record notes that damage to a file has been dealt with. The remedy says how.
+// Record logs and counts the repair of a file. The remedy says what was done.
 func (r *Recorder) Record(file, remedy string) {
 	if r == nil {
 		return
@@ -49,14 +50,14 @@ func (r *Recorder) Record(file, remedy string) {
 	r.logger.Warn("repaired damage on this disk", "file", file, "remedy", remedy)
 }
 
-// Awaiting notes a damaged or missing file that only a peer can supply.
+// Awaiting logs that a file is damaged or missing, and that only a peer can supply it.
 func (r *Recorder) Awaiting(file string) {
 	if r != nil {
 		r.logger.Warn("a file is damaged or missing, and will be repaired from a peer", "file", file)
 	}
 }
 
-// unreadable notes a block once, although it may be read many times before it is repaired.
+// unreadable logs and counts a block once, however often the block is read before its repair.
 func (r *Recorder) unreadable(b block, cause error) {
 	if r == nil {
 		return

@@ -15,12 +15,12 @@ const poison = 0xEB
 // UnreadableAsCorrupt wraps a file system so that a latent sector error looks like silent
 // corruption: the read succeeds, and each block that the disk cannot read holds garbage.
 //
-// Every byte that a replica stores is under a checksum. So every reader already detects
-// such a block, gives up no more than it must, and has it repaired. No reader has a second
-// path for read errors, which could come to a different conclusion than the first.
+// Every byte that a replica stores is covered by a checksum. So every reader already detects a
+// block of garbage, discards no more than it must, and arranges a repair. No reader needs a second
+// path for read errors, which might disagree with its path for corruption.
 //
-// Only reads of a file's contents are affected. Any other failure is still an error. In
-// particular a failed write or sync is, since nobody then knows what the disk holds.
+// Only reads of a file's contents are affected. Any other failure is still an error. In particular,
+// so is a failed write or sync, after which the contents of the disk are unknown.
 func UnreadableAsCorrupt(disk vfs.FS, recorder *Recorder) vfs.FS { return poisoningFS{disk, recorder} }
 
 type poisoningFS struct {
@@ -46,7 +46,7 @@ func (fs poisoningFS) wrap(open func(string, vfs.Mode) (vfs.File, error), name s
 
 type poisoningFile struct {
 	vfs.File
-	name     string // when it was opened
+	name     string // the file's name when it was opened
 	recorder *Recorder
 }
 
@@ -82,7 +82,7 @@ func (f *poisoningFile) readEachBlock(p []byte, offset int64) (n int, err error)
 	return n, nil
 }
 
-// fillWithPoison imitates a read of a file that has so many bytes left.
+// fillWithPoison imitates a read into p that starts bytesLeft before the end of a file.
 func fillWithPoison(p []byte, bytesLeft int64) (n int, err error) {
 	n = int(min(int64(len(p)), max(bytesLeft, 0)))
 	for i := range n {

@@ -18,8 +18,8 @@ func RoundUp[N int | int64](n N) N { return (n + BlockSize - 1) &^ (BlockSize - 
 //
 //go:noinline
 func Aligned(n int) []byte {
-	// It is never inlined, so that the bytes are on the heap, where they stay put.
-	// The allocator aligns whole blocks by itself, though it does not promise to.
+	// This function is never inlined, so the bytes are on the heap and never move. Go's allocator
+	// aligns multiples of the block size in practice, but does not promise to.
 	if n%BlockSize == 0 {
 		if b := make([]byte, n); IsAligned(b) {
 			return b

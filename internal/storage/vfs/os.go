@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// OS returns the [FS] rooted at a real directory, which it makes if need be.
+// OS returns the [FS] that is rooted at a real directory. It creates the directory if necessary.
 func OS(dir string) (FS, error) {
 	root, err := filepath.Abs(dir)
 	if err != nil {
@@ -23,7 +23,7 @@ func OS(dir string) (FS, error) {
 }
 
 type osFS struct {
-	root    string // absolute
+	root    string // an absolute path
 	deleter *pacedDeleter
 }
 
@@ -93,8 +93,9 @@ func (fs osFS) Lock() (io.Closer, error) {
 	return nil, fmt.Errorf("%s: %w", fs, err)
 }
 
-// makeDurableDir syncs the parent even if dir exists, since whoever made it may
-// have been killed before doing so.
+// makeDurableDir creates dir and its parents, and syncs the directory that holds each. It syncs
+// dir's parent even if dir exists, since the process that made dir may have been killed before its
+// sync.
 func makeDurableDir(dir string) error {
 	parent := filepath.Dir(dir)
 	if _, err := os.Stat(parent); errors.Is(err, os.ErrNotExist) {
@@ -105,7 +106,7 @@ func makeDurableDir(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	// A parent that we may not read is the operator's, not one that we made.
+	// If this process may not read the parent, the operator made the parent, and no sync is owed.
 	if err := syncDir(parent); err != nil && !errors.Is(err, os.ErrPermission) {
 		return err
 	}
@@ -122,8 +123,8 @@ func syncDir(path string) error {
 
 type osFile struct{ *os.File }
 
-// pieceBytes bounds one read or write. Whatever else shares the disk, another
-// replica's log perhaps, waits for all of it.
+// pieceBytes bounds one read or write system call. Every other user of the disk, perhaps another
+// replica's log, has to wait for the whole call.
 const pieceBytes = 512 << 10
 
 func (f osFile) WriteAt(p []byte, offset int64) (n int, err error) {
@@ -142,7 +143,8 @@ func (f osFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		n += got
 	}
 	if n%BlockSize != 0 && errors.Is(err, syscall.EINVAL) {
-		// A direct read met the end of the file, and was retried from there.
+		// A direct read reached the end of the file within a block. The standard library then
+		// retried at that unaligned offset, which gave EINVAL.
 		err = io.EOF
 	}
 	return n, err

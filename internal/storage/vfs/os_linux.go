@@ -7,8 +7,8 @@ import (
 
 const directFlag = syscall.O_DIRECT
 
-// Sync is fdatasync, which spares the file system's journal when only the
-// modification time has changed.
+// Sync calls fdatasync, which skips the file system's journal when the only metadata to have
+// changed is the modification time.
 func (f osFile) Sync() error {
 	raw, err := f.SyscallConn()
 	if err != nil {
@@ -23,7 +23,7 @@ func (f osFile) Sync() error {
 	return nil
 }
 
-// allocate gives a file this many bytes of the disk, without writing them.
+// allocate reserves this many bytes of the disk for a file, without writing them.
 func allocate(file *os.File, bytes int64) error {
 	if err := syscall.Fallocate(int(file.Fd()), 0, 0, bytes); err != nil {
 		return &os.PathError{Op: "fallocate", Path: file.Name(), Err: err}

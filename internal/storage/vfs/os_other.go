@@ -7,10 +7,11 @@ import (
 	"os"
 )
 
-// Other systems go through the page cache, and use the standard library's Sync.
+// directFlag is zero, because other systems go through the page cache. They also use the standard
+// library's Sync.
 const directFlag = 0
 
-// They also free a deleted file all at once.
+// A pacedDeleter does no pacing on other systems: it frees a file all at once.
 type pacedDeleter struct{}
 
 func (*pacedDeleter) remove(path string) error { return os.Remove(path) }

@@ -9,15 +9,15 @@ import (
 // Space says how large a disk is, and how much of it is left.
 type Space struct {
 	TotalBytes   int64
-	FreeBytes    int64 // that can be written now
-	BallastBytes int64 // that become free if the ballast is dropped
+	FreeBytes    int64 // bytes that can be written now
+	BallastBytes int64 // bytes that the ballast holds; see [FS.SetBallast]
 }
 
-// UsableBytes is what could be written if the ballast were dropped.
+// UsableBytes returns how much could be written if the ballast were released.
 func (s Space) UsableBytes() int64 { return s.FreeBytes + s.BallastBytes }
 
-// BallastName is the file that holds the ballast in a real directory. It has no
-// contents that matter, so a copy of the directory may leave it out.
+// BallastName is the file that holds the ballast in a real directory. Its contents do not matter,
+// so a copy of the directory may leave it out.
 const BallastName = "BALLAST"
 
 // IsNoSpace reports whether an error comes from a full disk or an exhausted quota.
@@ -39,7 +39,7 @@ func (fs osFS) Space() (Space, error) {
 	} else if err != nil {
 		return Space{}, err
 	}
-	// A copy of the file may be sparse, and a hole frees nothing.
+	// Count allocated blocks, because a copy of the file may be sparse.
 	const statBlockBytes = 512
 	space.BallastBytes = min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*statBlockBytes)
 	return space, nil
@@ -47,7 +47,7 @@ func (fs osFS) Space() (Space, error) {
 
 func (fs osFS) SetBallast(bytes int64) error {
 	if bytes == 0 {
-		// Remove would give the blocks back slowly, and they are needed now.
+		// Bypass the paced deletion of [FS.Remove], because the space is needed now.
 		if err := os.Remove(fs.path(BallastName)); !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

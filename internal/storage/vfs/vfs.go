@@ -1,6 +1,9 @@
-// Package vfs is the seam between storage and the disk. Every byte that a
-// replica keeps goes through an [FS], so that the same storage code runs on a
-// real directory, on the simulator's crashable disk, and under the lab's faults.
+// Package vfs is the file system interface between storage and the disk, like Pebble's package of
+// the same name. Every byte that a replica stores goes through an [FS]. So the same storage code
+// runs on a real directory, on the simulator's in-memory disk, and under the lab's fault injection.
+//
+// Start reading at [FS], which says what is durable and when. os.go implements it for a real
+// directory.
 package vfs
 
 import "io"
@@ -12,13 +15,13 @@ import "io"
 // Nothing is durable until it is synced: contents by [File.Sync], and the
 // creation, renaming or removal of a name by SyncDir on its directory.
 type FS interface {
-	// Create makes a new empty file, replacing any of that name.
+	// Create makes a new empty file, in place of any file with that name.
 	Create(name string, mode Mode) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string, mode Mode) (File, error)
 	// Remove deletes a file. Handles that are open on it stay usable.
 	Remove(name string) error
-	// Rename moves a file atomically, replacing any at the new name.
+	// Rename moves a file atomically, in place of any file with the new name.
 	Rename(from, to string) error
 	// List returns the sorted base names in a directory; "." is the root.
 	List(dir string) ([]string, error)
@@ -26,12 +29,14 @@ type FS interface {
 	MkdirAll(dir string) error
 	// SyncDir makes a directory's names durable.
 	SyncDir(dir string) error
-	// Lock claims the whole FS for this process until the result is closed.
+	// Lock locks the whole FS for this process, until the result is closed. If another process
+	// holds the lock, the error matches [ErrLocked].
 	Lock() (io.Closer, error)
 	// Space measures the disk that holds the FS, which other programs may share.
 	Space() (Space, error)
-	// SetBallast keeps so many bytes of the disk from all use, until a later call gives
-	// them back. The ballast outlives the process.
+	// SetBallast sets the size of the ballast: disk space that is allocated to a file only to keep
+	// other programs from taking that space, as in CockroachDB. Shrinking the ballast frees space
+	// in an emergency. The ballast outlives the process.
 	SetBallast(bytes int64) error
 }
 

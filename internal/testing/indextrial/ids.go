@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// An idSource gives the id at any position, so that no history need be kept.
+// An idSource computes the id at any position, so that the trial need not store its history.
 type idSource func(position uint64) [16]byte
 
 func sourceNamed(name string) (idSource, error) {
@@ -44,8 +44,8 @@ func uuid(version byte, high, low uint64) (id [16]byte) {
 
 func randomID(position uint64) [16]byte { return uuid(4, scramble(position), scramble(^position)) }
 
-// orderedID mints 120,000 UUIDv7s a second on 1,000 clocks. Most agree to within
-// 100 ms, but one is five minutes slow, one is five minutes fast, and one is a year fast.
+// orderedID makes 120,000 UUIDv7s a second from 1,000 clocks. Most clocks agree to within 100 ms,
+// but one is five minutes slow, one is five minutes fast, and one is a year fast.
 func orderedID(position uint64) [16]byte {
 	const minute = 60_000
 	random := scramble(position)

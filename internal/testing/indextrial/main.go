@@ -1,11 +1,13 @@
-// Indextrial measures the id index on a real disk, through the life of a replica: it
-// indexes a history newest first, as a rebuild does; reopens the index; and then
-// looks up and adds new ids, with 1% retries, while the oldest expire: first at a
-// steady rate in batches of 100, and then as fast as it can in batches of 1,000.
+// Indextrial benchmarks the id index on a real disk. It follows the life of a replica:
+//  1. It indexes a history newest first, as a rebuild does.
+//  2. It reopens the index.
+//  3. It looks up and adds new ids at a steady rate, in batches of 100.
+//  4. It does the same as fast as it can, in batches of 1,000.
+//
+// In the last two phases 1% of the ids are retries, and the oldest ids expire. It fails if a retry
+// is not found.
 //
 //	go run ./internal/testing/indextrial -dir /var/tmp -ids mixed -history 220e6
-//
-// It fails if a retry is not found.
 package main
 
 import (
@@ -45,7 +47,7 @@ func main() {
 	}
 }
 
-// A trial is an open index, with a goroutine that does its work as a replica's would.
+// A trial is an open index, with a goroutine that calls Work as a replica's lane would.
 type trial struct {
 	dir    string
 	source idSource
@@ -53,7 +55,10 @@ type trial struct {
 	wake   chan struct{}
 	done   chan struct{}
 
-	retained, oldest, sealed, next uint64
+	retained uint64 // ids to retain, or 0 for all
+	oldest   uint64 // the first retained position
+	sealed   uint64 // the position after the last sealed segment
+	next     uint64 // the position of the next new id
 }
 
 func run() error {
@@ -110,6 +115,7 @@ func (t *trial) open() error {
 	return nil
 }
 
+// nudge wakes the goroutine that calls Work, if Work is due.
 func (t *trial) nudge() {
 	if t.index.Due() && len(t.wake) == 0 {
 		t.wake <- struct{}{}
@@ -135,7 +141,7 @@ func (t *trial) rebuild(segments uint64) error {
 	}
 	fed := time.Since(before.time)
 	for last := (measurement{}); measure().cpu-last.cpu > 5*time.Millisecond; time.Sleep(100 * time.Millisecond) {
-		last = measure() // until the merges have ended too
+		last = measure() // wait until the process is idle, so as to include the compactions
 	}
 	fmt.Printf("rebuild  %s; fed in %.1f s\n", before.since(segments*segmentIDs), fed.Seconds())
 	return nil
@@ -171,7 +177,8 @@ func (t *trial) serve(phase string, length time.Duration, rate float64, batch in
 	return nil
 }
 
-// execute looks a batch up, with retries of ids from the last 100,000, and adds it.
+// execute looks up a batch of new ids, together with retries of some of the last 100,000 ids. It
+// then adds the batch.
 func (t *trial) execute(oldest, next uint64, ids [][16]byte) error {
 	for t.index.Full() {
 		time.Sleep(100 * time.Microsecond)
@@ -218,11 +225,11 @@ func (t *trial) reportSize() {
 		float64(diskBytes)/float64(t.next-t.oldest), procField("status", "VmHWM:")>>10)
 }
 
-// A measurement is what the process had used at some time.
+// A measurement is the resources that the process had used by some time.
 type measurement struct {
 	time    time.Time
 	cpu     time.Duration
-	written int64
+	written int64 // bytes
 }
 
 func measure() measurement {
@@ -237,7 +244,7 @@ func (m measurement) since(ids uint64) string {
 		count/now.time.Sub(m.time).Seconds()/1e6, float64(now.cpu-m.cpu)/1e3/count, float64(now.written-m.written)/count)
 }
 
-// procField reads one of Linux's figures about this process, or gives zero.
+// procField returns the number after a label in a file of /proc/self, or zero.
 func procField(file, label string) (value int64) {
 	text, _ := os.ReadFile("/proc/self/" + file)
 	_, rest, _ := strings.Cut(string(text), label)

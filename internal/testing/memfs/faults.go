@@ -10,9 +10,9 @@ import (
 // SectorSize is the unit in which a power cut tears a write.
 const SectorSize = 512
 
-// Clone returns the disk as a new process would find it after this one was
-// killed: all is there, and what was not synced still is not. The clone is
-// unlocked and does not fail, and from then on the two are independent.
+// Clone returns the disk as a new process would find it after this process was killed. All writes
+// are visible, and those that were not synced are still not durable. The clone is not locked and
+// has no injected failure. From then on, the two disks are independent.
 func (m *FS) Clone() *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -48,12 +48,13 @@ func (m *FS) emptyCopy() *FS {
 	}
 }
 
-// Crash returns one of the disks that a power cut could leave, and does not
-// change m. All that was synced is there. Of the rest:
-//   - each sector holds any one of the versions that it has had since the sync,
-//     whatever its neighbours hold, or rarely garbage where a write was aimed;
-//   - a file has any size that it has had, or ends part-way through a write;
-//   - any change of names may be lost, and with it later ones to those names.
+// Crash returns one of the disks that a power cut could leave, and does not change m. Everything
+// that was synced survives. For what was not synced:
+//   - each sector independently holds any version that it has had since the sync, or, rarely,
+//     garbage where it was being written;
+//   - a file has any size that it has had since the sync, or ends part-way through a write;
+//   - any creation, removal or renaming may be lost, and then so are the later changes to the same
+//     names.
 func (m *FS) Crash(rng *rand.Rand) *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -78,20 +79,21 @@ func (m *FS) Crash(rng *rand.Rand) *FS {
 	return crashed
 }
 
-// drawOdds returns the chance that each unsynced change survives. The extremes
-// are common in life, and would be rare if each change just tossed a coin.
+// drawOdds returns the probability that each unsynced change survives. Losing everything and losing
+// nothing are both common in real crashes, and would be rare with one fixed probability.
 func drawOdds(rng *rand.Rand) float64 {
 	odds := [...]float64{0, 0, 0.2, 0.5, 0.8, 0.97, 1, 1}
 	return odds[rng.IntN(len(odds))]
 }
 
+// crash returns a copy of the file as a power cut could leave it.
 func (n *inode) crash(rng *rand.Rand) *inode {
 	if len(n.unsynced) == 0 {
 		n.shared = true
 		return &inode{data: n.data, shared: true}
 	}
 	survives := drawOdds(rng)
-	// Undo changes from the newest back, in each sector until one survives.
+	// Undo the changes from newest to oldest. A sector is settled once a change to it survives.
 	extent := len(n.data)
 	for _, c := range n.unsynced {
 		extent = max(extent, c.oldSize)
@@ -136,9 +138,9 @@ func scramble(rng *rand.Rand, b []byte) {
 	}
 }
 
-// Corrupt damages one sector of one file that is not empty and whose name matches,
-// and returns that name. Mostly it flips a bit, and otherwise it zeroes or
-// scrambles the sector. A nil match accepts every name.
+// Corrupt silently damages one sector of one non-empty file whose name matches, and returns that
+// name. Usually it flips a bit, and otherwise it zeroes or scrambles the sector. A nil match
+// accepts every name.
 func (m *FS) Corrupt(rng *rand.Rand, match func(name string) bool) (name string, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -173,7 +175,8 @@ func (m *FS) chooseByte(rng *rand.Rand, match func(name string) bool) (name stri
 	}
 	name = candidates[rng.IntN(len(candidates))]
 	n := m.names[name]
-	// Padding and prewritten space are zeros, and rot there would test nothing.
+	// Prefer a byte that is not zero. Padding and preallocated space are zeros, and corruption
+	// there would test nothing.
 	at = rng.IntN(len(n.data))
 	for try := 0; try < 16 && n.data[at] == 0; try++ {
 		at = rng.IntN(len(n.data))

@@ -10,22 +10,23 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// An inode holds a file's present bytes, and how to undo each change since the
-// last sync. So a sync is free, and an append copies nothing twice.
+// An inode holds a file's current bytes, and an undo log of the changes since its last sync. So a
+// sync only has to clear the undo log, and an append saves no old bytes.
 type inode struct {
 	data     []byte
-	shared   bool // with another FS: copy before writing
-	removed  bool
-	unsynced []dataChange
+	shared   bool         // another FS refers to data, which must be copied before a write
+	removed  bool         // the file has no name, and no longer counts as used space
+	unsynced []dataChange // the undo log, oldest first
 	bad      badSectors
 }
 
-// A dataChange is a write to [from, to), or a truncation that cut those bytes.
+// A dataChange is an undo record: a write to the bytes [from, to), or a truncation that removed
+// those bytes.
 type dataChange struct {
 	from, to  int
 	truncates bool
-	oldSize   int
-	old       []byte // what was at from; short where the file ended
+	oldSize   int    // the file's size before the change
+	old       []byte // the previous contents of [from, to), as far as the file reached
 }
 
 func (n *inode) unshare() {
@@ -34,7 +35,7 @@ func (n *inode) unshare() {
 	}
 }
 
-// change records that [from, to) is about to change, and sets the size.
+// change records that the bytes [c.from, c.to) are about to change, and sets the file's size.
 func (n *inode) change(c dataChange, size int) {
 	n.unshare()
 	c.oldSize = len(n.data)
@@ -66,7 +67,7 @@ type file struct {
 
 func (f *file) fail(op string, err error) error { return &fs.PathError{Op: op, Path: f.name, Err: err} }
 
-// check refuses what a real file would.
+// check returns the error that a real file would give for these arguments.
 func (f *file) check(op string, p []byte, offset int64) error {
 	switch {
 	case f.closed:

@@ -1,9 +1,11 @@
-// Package memfs is a [vfs.FS] in memory that knows what has been synced, and so
-// what a power cut could do to it. It is for tests and the simulator.
+// Package memfs is an in-memory [vfs.FS] with fault injection, for tests and the simulator. It
+// tracks what has been synced, and so knows what a power cut could lose or tear.
 //
-// It is as unkind as the seam allows: see [FS.Crash]. It is also deterministic,
-// in that the same calls and the same random source give the same disk, and
-// cheap, in that a copy shares each file's bytes until one side writes to it.
+// It behaves as badly as the contract of vfs.FS allows: see [FS.Crash]. It is deterministic: the
+// same calls and the same random source give the same disk. Copies of a disk are cheap, because
+// files are copied on write.
+//
+// Start reading at faults.go for crashes and corruption, and unreadable.go for sector errors.
 package memfs
 
 import (
@@ -17,26 +19,26 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// An FS is one disk, as seen by one process.
+// An FS is one disk, as one process sees it.
 type FS struct {
 	mu       sync.Mutex
-	dirs     []string
-	names    map[string]*inode // what the process sees
-	durable  map[string]*inode // what a power cut is sure to leave
-	unsynced []nameChange      // the steps from the second to the first
+	dirs     []string          // all directories, which are durable at once
+	names    map[string]*inode // the files that the process sees
+	durable  map[string]*inode // the files as of their directories' last syncs
+	unsynced []nameChange      // the changes that lead from durable to names, in order
 
-	used     int64
-	ballast  int64
-	capacity int64 // 0: no limit
+	used     int64 // bytes in all files that have a name
+	ballast  int64 // bytes; see vfs.FS.SetBallast
+	capacity int64 // bytes, or 0 for no limit
 	locked   bool
 
-	calls   int
-	failure error // given by every call after failAt
-	failAt  int
+	calls   int   // calls so far; see FailAfter
+	failure error // the error to inject, or nil
+	failAt  int   // the number of the last call that succeeds
 }
 
-// A nameChange creates a file if from is empty, removes one if to is, and
-// otherwise renames one.
+// A nameChange is the creation, removal or renaming of a file. For a creation, from is empty. For a
+// removal, to is empty.
 type nameChange struct {
 	from, to string
 	node     *inode
@@ -62,9 +64,9 @@ func New() *FS {
 	return &FS{dirs: []string{"."}, names: map[string]*inode{}, durable: map[string]*inode{}}
 }
 
-// FailAfter lets this many more calls succeed, and fails every later one with
-// err. If the first to fail is a write, half of it is done. A nil err cancels
-// the failure. Closing is not counted and never fails.
+// FailAfter lets this many more calls succeed, and fails every later call with err. If the first
+// call to fail is a write, about half of its data is written. A nil err cancels the failure. Close
+// is not counted and never fails.
 func (m *FS) FailAfter(calls int, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -78,8 +80,8 @@ func (m *FS) Calls() int {
 	return m.calls
 }
 
-// SetCapacity makes files fail with ENOSPC rather than grow past this total.
-// Zero lifts the limit.
+// SetCapacity sets the size of the disk. A write that would take the files and the ballast past
+// that size fails with ENOSPC. Zero removes the limit.
 func (m *FS) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -239,7 +241,8 @@ func (m *FS) SyncDir(dir string) error {
 	if !slices.Contains(m.dirs, dir) {
 		return missing("sync", dir)
 	}
-	// A move between directories is atomic, so it takes along all that led to it.
+	// A rename between directories is atomic, so syncing either directory makes it durable in both.
+	// All earlier changes become durable with it.
 	through := -1
 	for i, c := range m.unsynced {
 		if c.crossesDirs() && c.touches(dir) {

@@ -10,7 +10,7 @@ import (
 // unlimitedBytes is the size that a disk with no capacity reports.
 const unlimitedBytes = 1 << 50
 
-// Space implements [vfs.FS]. Like closing, it is not counted and never fails.
+// Space implements [vfs.FS]. Like Close, it is not counted as a call and never fails.
 func (m *FS) Space() (vfs.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
