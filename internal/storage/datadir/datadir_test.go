@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -38,11 +39,11 @@ func TestRefusals(t *testing.T) {
 	claim(t, disk, cluster, 3, "belongs to slot 2, not slot 3")
 	claim(t, disk, cluster, 2, "")
 
-	newer := appendChecksum([]byte("ledgerlog data directory\nformat 2\nwho knows what\n"))
+	newer := appendChecksum(fmt.Appendf(nil, "ledgerlog data directory\nformat %d\nwho knows what\n", Format+1))
 	if err := vfs.WriteFileAtomic(disk, labelNames[1], newer); err != nil {
 		t.Fatal(err)
 	}
-	claim(t, disk, cluster, 2, "format version 2")
+	claim(t, disk, cluster, 2, fmt.Sprintf("format version %d", Format+1))
 }
 
 func TestACorruptLabelNeitherLocksOutNorLetsIn(t *testing.T) {
