@@ -101,6 +101,33 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/work
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
+        storage-engines: # files, logs and indexes, whatever the bytes in them mean
+          files: ["**/internal/storage/{idindex,wal,blob,datadir,repair}/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/zeebo/xxh3
+            - github.com/ledgerlog/ledgerlog/internal/storage/repair
+            - github.com/ledgerlog/ledgerlog/internal/storage/vfs
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/work
+        foundations: # anything may import them, so they import only the standard library
+          files: ["**/internal/{wire,work,storage/vfs}/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd]
+        clock:
+          files: ["**/internal/clock/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
+        headroom: # only computes; the replica measures and acts
+          files: ["**/internal/headroom/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/ledgerlog/ledgerlog/internal/statemachine
+            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
             - "**/internal/{vsr,clock,replica,rebuild,ledger,storage}/**"

@@ -1,21 +1,23 @@
-// Package headroom is admission control on disk space. It keeps a cluster from filling
-// its own disks, so that the cluster can always restart, serve reads and delete history.
+// Package headroom is admission control on disk space, with two watermarks. It keeps a cluster from
+// filling its own disks, so that the cluster can always restart, serve reads and delete history.
 //
-// All replicas store the same bytes, so equal disks fill at the same moment, and
+// All replicas store the same bytes, so disks of equal size fill at the same moment, and
 // replication is no protection. Each replica therefore divides its free space like this:
 //
 //	room     new writes may use it
 //	-------- below this line the disk is low: the replica asks the primary for no more writes
-//	margin   for writes that were on their way, a new log file, and merges of the index
+//	margin   for writes in flight, a new log file, and compaction of the id index
 //	ballast  held in a file, so that other programs cannot take it
 //	-------- below this line the disk is full: the replica stores no more of the log
-//	floor    to write out what it has executed, to restart, and to make checkpoints
+//	floor    to flush what the replica has executed, to restart, and to make checkpoints
 //
-// All but the room is the headroom. The primary takes writes while a quorum has room, so
-// the two lines are far apart only to let a low replica keep working meanwhile. A disk
-// becomes full if it is smaller than a quorum's, or if another program fills it.
+// The headroom is everything but the room. The primary admits writes while a quorum has room. The
+// lines are far apart so that a replica whose disk is low can keep working meanwhile. A disk
+// becomes full only if it is smaller than the disks of a quorum, or if another program fills it.
 //
-// The package only computes. Package replica measures the disk, and acts on the results.
+// The package only computes. Package replica measures the disk, and acts on the results. Start
+// reading at [Needs] for the sizes, [Gauge] for one disk's state, and [Judge] for the primary's
+// decision.
 package headroom
 
 import (
@@ -26,41 +28,44 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// DefaultMarginBytes covers the largest entry, and what reaches a disk between two
-// measurements of it, which are 10 ms apart when it is nearly full.
+// DefaultMarginBytes covers the largest entry, and what is written to a disk between two
+// measurements. Measurements are 10 ms apart when the disk is nearly full.
 const DefaultMarginBytes = 8 << 20
 
-// EntryCost bounds the disk space that storing and executing some entries takes.
+// EntryCost returns an upper bound on the disk space for storing and executing a number of entries
+// with the given total size.
 func EntryCost(entries, bytes int64) int64 {
-	// An operation's bytes go once into the log, up to three times into a segment, and up
-	// to once each into the index and a checkpoint. Each write of the log ends a block.
+	// An operation's bytes go once into the log, up to three times into a segment, and at most once
+	// each into the index and a checkpoint. Each write of the log is padded to a block.
 	const copies = 6
 	return copies*bytes + entries*vfs.BlockSize
 }
 
-// Needs are what a replica may have to write without any new operation.
+// Needs are the bytes that a replica may have to write even if no new operation arrives. The
+// watermarks are computed from them.
 type Needs struct {
 	statemachine.Footprint
-	// LogBytes is the log between two checkpoints. Replicas trim their logs at different
-	// moments, so their disks differ by about this much.
+	// LogBytes is the size of the log between two checkpoints. Replicas trim their logs at
+	// different moments, so their free space differs by about this much.
 	LogBytes int64
-	// LogFileBytes is the next file of the log, which is written before it is needed.
+	// LogFileBytes is the size of the log's next file, which is prepared before it is needed.
 	LogFileBytes int64
-	// MarginBytes stands for all that is too small or too brief to measure.
+	// MarginBytes allows for every use of space that is too small or too brief to measure.
 	MarginBytes int64
 }
 
-// finishBytes lets a replica write out what it has executed, and restart. One checkpoint
-// may be under way already, and another must follow a change of retention.
+// finishBytes is the space that a replica needs to flush what it has executed, and to restart. It
+// includes two checkpoints: one may be in progress, and another must follow a change of retention.
 func (n Needs) finishBytes() int64 { return n.UnwrittenBytes + n.SegmentBytes + 2*n.CheckpointBytes }
 
 // floorBytes is the free space below which a replica stores no more of the log.
 func (n Needs) floorBytes() int64 { return n.finishBytes() + n.MarginBytes }
 
-// coreBytes is the least useful ballast: a replica that has nothing else is not full.
+// coreBytes is the smallest useful ballast. Releasing that much takes a disk with no free space
+// back above the floor.
 func (n Needs) coreBytes() int64 { return n.floorBytes() + n.MarginBytes }
 
-// ballastBytes is the ballast when there is room for all of it.
+// ballastBytes is the size of the ballast when there is space for all of it.
 func (n Needs) ballastBytes() int64 { return n.coreBytes() + n.LogBytes }
 
 // headroomBytes is the free space below which a replica asks for no more writes.
@@ -68,14 +73,16 @@ func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.MergeBytes
 }
 
-// Ballast returns the size that the ballast should have. The ballast shrinks as far as it
-// must to leave the floor free, and grows back when it can. It changes only in steps of
-// half a margin or more, so that most measurements leave it alone.
+// Ballast returns the size that the ballast should have. The ballast shrinks as far as necessary to
+// keep the floor free, and grows back when it can. It grows only in steps of half a margin or more,
+// so that most measurements leave it unchanged.
 //
-// The core of the ballast is kept for as long as free space is falling. Another program
-// that is filling the disk would take that space too, and most programs stop once they fail.
+// If free space is falling, the core of the ballast is kept even though the floor is not free.
+// Another program that is filling the disk would take the released space too, and most programs
+// stop once a write fails.
 func (n Needs) Ballast(space vfs.Space, falling bool) int64 {
-	step, floorIsFree := n.MarginBytes/2, space.FreeBytes >= n.floorBytes()
+	step := n.MarginBytes / 2
+	floorIsFree := space.FreeBytes >= n.floorBytes()
 	best := min(space.UsableBytes()-n.floorBytes()-step, n.ballastBytes()+step)
 	switch {
 	case best >= n.coreBytes() && (!floorIsFree || best >= space.BallastBytes+step):
@@ -88,27 +95,28 @@ func (n Needs) Ballast(space vfs.Space, falling bool) int64 {
 	return 0
 }
 
-// MergeLimit returns how much merges of the index may still write. They leave the floor
-// and the ballast alone, because a merge can wait and a change of retention cannot.
+// MergeLimit returns how many more bytes compactions of the id index may write. They may not use
+// the floor or the ballast, because a compaction can wait and a change of retention cannot.
 func (n Needs) MergeLimit(space vfs.Space) int64 {
 	return space.UsableBytes() - n.floorBytes() - n.ballastBytes()
 }
 
-// CopyLimit returns how much a rebuild may store before the disk is measured again.
+// CopyLimit returns how many bytes a rebuild may store before the disk is measured again.
 func (n Needs) CopyLimit(space vfs.Space) int64 { return space.FreeBytes - n.floorBytes() }
 
-// A Gauge turns measurements of one disk into its state, with hysteresis: a disk leaves a
-// state only half a margin above where it entered it. The zero Gauge has no measurement.
+// A Gauge compares measurements of one disk with the watermarks, and so finds whether the disk is
+// low or full. It has hysteresis: a disk leaves either state only half a margin above the line at
+// which it entered. The zero Gauge has no measurement.
 type Gauge struct {
-	needs     Needs
-	space     vfs.Space
+	needs     Needs     // at the last measurement
+	space     vfs.Space // the last measurement
 	low, full bool
 
-	levelBytes int64         // usable space when it last rose, or fell noticeably
-	fellAt     time.Duration // when it last fell noticeably
+	levelBytes int64         // the most usable space since fellAt
+	fellAt     time.Duration // when usable space last fell a sixteenth of a margin below levelBytes
 }
 
-// Measure takes a new measurement, at a time on a monotonic clock. Call [Gauge.Charge] next.
+// Measure records a new measurement, at a time on a monotonic clock. Call [Gauge.Charge] next.
 func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	usable := space.UsableBytes()
 	if usable < g.levelBytes-needs.MarginBytes/16 {
@@ -119,16 +127,19 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	g.low = g.below(g.low, usable, needs.headroomBytes())
 }
 
-// FellSince reports whether free space has fallen by more than a trickle since a time.
+// FellSince reports whether free space has fallen noticeably since the given time.
 func (g *Gauge) FellSince(since time.Duration) bool { return g.fellAt > since }
 
-// Charge says how many bytes the replica has accepted that the measurement does not show.
+// Charge decides whether the disk is full. pendingBytes is the cost of what the replica has
+// accepted but the measurement does not show yet.
 func (g *Gauge) Charge(pendingBytes int64) {
 	floor := g.needs.floorBytes()
+	// Space in the ballast cannot be written until the ballast has been released.
 	awaitsBallast := g.space.FreeBytes < max(floor, pendingBytes)
 	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor)
 }
 
+// below reports whether bytes is below a line, which is raised if it was below last time.
 func (g *Gauge) below(was bool, bytes, line int64) bool {
 	if was {
 		line += g.needs.MarginBytes / 2
@@ -139,19 +150,20 @@ func (g *Gauge) below(was bool, bytes, line int64) bool {
 // Full reports whether the replica must store no more of the log, and copy nothing.
 func (g *Gauge) Full() bool { return g.full }
 
-// Exhausted reports whether the replica must not even execute the entries that it holds.
-// Only another program can bring a disk to that.
+// Exhausted reports whether the replica must not even execute the entries that it holds. Only
+// another program can leave a disk with so little space.
 func (g *Gauge) Exhausted() bool {
 	return g.space.FreeBytes < g.needs.finishBytes()+g.needs.MarginBytes/4
 }
 
-// MayFlush reports whether the history that waits in memory would fit on the disk. A restart
-// begins with some, so a replica that tried regardless would fail at every start.
+// MayFlush reports whether the history that waits in memory would fit on the disk. A restart always
+// begins with some unflushed history, so a replica that flushed without this check would fail at
+// every start.
 func (g *Gauge) MayFlush() bool {
 	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4
 }
 
-// Disk describes the disk, but for its trend.
+// Disk returns the disk's status, without the forecast that a [Trend] gives.
 func (g *Gauge) Disk() status.Disk {
 	disk := status.Disk{
 		State: status.DiskOK, TotalBytes: g.space.TotalBytes, FreeBytes: g.space.UsableBytes(),
@@ -169,7 +181,8 @@ func (g *Gauge) Disk() status.Disk {
 // A Voter is one voter's disk, as the primary knows it.
 type Voter struct {
 	status.Disk
-	// PendingBytes is the [EntryCost] of the entries that its measurement does not show.
+	// PendingBytes is the [EntryCost] of the entries that the voter's last measurement does not
+	// show.
 	PendingBytes int64
 }
 
@@ -178,6 +191,7 @@ type Verdict uint8
 
 // The verdicts.
 const (
+	// Admit means that a quorum has room.
 	Admit Verdict = iota
 	// Wait is for when the entries on their way might use up a quorum's room. Their cost
 	// is only a bound, so the next measurements decide. This is credit-based flow control.
@@ -185,8 +199,9 @@ const (
 	Refuse
 )
 
-// Judge returns the verdict for the voters that can be reached. It admits writes if a
-// quorum has room. If all have room and are too few, space is not what holds writes up.
+// Judge returns the verdict, given the voters that the primary can reach. It admits writes if a
+// quorum has room. It also admits them if fewer than a quorum can be reached and all of those have
+// room, because space is not then the reason that writes cannot commit.
 func Judge(voters []Voter, quorum int, marginBytes int64) Verdict {
 	withRoom, withCredit := 0, 0
 	for _, v := range voters {

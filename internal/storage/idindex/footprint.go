@@ -2,17 +2,17 @@ package idindex
 
 import "errors"
 
-// These bound the size of a run, with its filters and parity. Measured runs take 8 blocks
-// for 100 ids, 17 bytes an id for 5,000, and 13.3 bytes an id for a million.
+// These give an upper bound on the size of a run, with its filters and parity. Measured runs take 8
+// blocks for 100 ids, 17 bytes an id for 5,000, and 13.3 bytes an id for a million.
 const (
 	diskBytesPerID = 20
 	blocksPerRun   = 8
 )
 
-// DiskBytes bounds the space that so many ids take, once they are written.
+// DiskBytes returns an upper bound on the space that a number of ids take in runs.
 func DiskBytes(ids int64) int64 { return ids * diskBytesPerID }
 
-// A Footprint is the disk space that an index may still come to use.
+// A Footprint is the further disk space that an index may need even if no more ids are added.
 type Footprint struct {
 	// UnwrittenBytes must be written before more ids can be added: the memtables, and one shared
 	// filter.
@@ -22,7 +22,7 @@ type Footprint struct {
 	MergeBytes int64
 }
 
-// Footprint returns the space that the index may still come to use.
+// Footprint returns the further disk space that the index may need.
 func (x *Index) Footprint() Footprint {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
