@@ -193,9 +193,10 @@ type Verdict uint8
 const (
 	// Admit means that a quorum has room.
 	Admit Verdict = iota
-	// Wait is for when the entries on their way might use up a quorum's room. Their cost
-	// is only a bound, so the next measurements decide. This is credit-based flow control.
+	// Wait means that the entries in flight might use up a quorum's room. Their cost is only
+	// an upper bound, so the next measurements decide. This is credit-based flow control.
 	Wait
+	// Refuse means that too few voters have room.
 	Refuse
 )
 

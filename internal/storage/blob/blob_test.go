@@ -113,7 +113,7 @@ func TestARepairFetchesOnlyBadChunksIntoANewFile(t *testing.T) {
 		must(s.Put(noise(1000), 100))
 		must(s.ReadChunk(ref, 1))
 		link := must(fs.Open(ref.Path(), vfs.Cached))
-		must(link.WriteAt([]byte("rot"), int64(damage.offset)))
+		must(link.WriteAt([]byte("bad"), int64(damage.offset)))
 		if _, err := s.ReadChunk(ref, damage.chunk); !errors.Is(err, ErrDamaged) || s.Has(ref) {
 			t.Fatalf("corruption at %d gave %v", damage.offset, err)
 		}
@@ -123,7 +123,7 @@ func TestARepairFetchesOnlyBadChunksIntoANewFile(t *testing.T) {
 		must(s.ReadChunk(ref, damage.chunk))
 		old := make([]byte, 3)
 		must(link.ReadAt(old, int64(damage.offset)))
-		if string(old) != "rot" {
+		if string(old) != "bad" {
 			t.Error("the repair wrote to the old file")
 		}
 	}

@@ -17,7 +17,7 @@
 //	RocksDB                 Here
 //	key, value              a 48-bit hash of the id, and a position (key.go)
 //	memtable                memtable, but a hash table that is sorted at flush (memtable.go)
-//	write stall             [Index.Full]
+//	write stall             Index.Full
 //	SST file, sorted run    run: one file, for one range of positions (run.go)
 //	index block             none: a key's page is computed from its hash
 //	column family           class: random ids and time-ordered ids are stored apart
@@ -25,8 +25,8 @@
 //	block cache             none for data; filters are ranked within a budget (budget.go)
 //	universal compaction    size-tiered compaction of adjacent runs (compaction.go)
 //	rate limiter            pacer, which is refilled by new ids and not by time (pacer.go)
-//	background threads      none: the caller calls [Index.Work] (background.go)
-//	delete, TTL             [Index.Expire], which drops whole runs as FIFO compaction does
+//	background threads      none: the caller calls Index.Work (background.go)
+//	delete, TTL             Index.Expire, which drops whole runs as FIFO compaction does
 //	WAL                     none: a restart adds the recent ids again
 //	MANIFEST                none: a run's file name gives its range of positions
 //

@@ -148,7 +148,7 @@ func TestRunsAreCompactedOnlyWhenReadAmplificationIsHigh(t *testing.T) {
 	rng := newRand()
 	for name, load := range map[string]struct {
 		id         func(i int) [16]byte
-		targetRuns int // runs
+		targetRuns int
 	}{
 		"random":        {func(int) [16]byte { return v4(rng) }, targetReadAmp - 2},
 		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, targetReadAmp - 2},

@@ -37,7 +37,8 @@ func TestCorruptionCostsARunOnlyIfItHitsOneParityGroupTwice(t *testing.T) {
 	}
 }
 
-// What is then the last block has a good checksum, and a sparse filter reads as a trailer of zeros.
+// The last block of a truncated run has a valid checksum. If that block belongs to a sparse filter,
+// it looks like a trailer of zeros.
 func TestARunThatIsCutShortIsNotTakenForAnEmptyOne(t *testing.T) {
 	for _, count := range []int{1, 10, 100} {
 		ids, sound := randomIDs(newRand(), count), memfs.New()

@@ -59,8 +59,8 @@ func scaleModel(b *testing.B, fullHistory int, fullMemory int64) {
 	b.ReportMetric(float64(peakDisk)/history, "peak-disk-B/id")
 }
 
-// TestSharedFiltersMakeWayForLargeCompactions has a quarter more random ids than shared filters can serve. If they
-// lingered beside the first large compactions, no memory would be left for the runs' own filters.
+// The history has a quarter more random ids than shared filters can serve. If the shared filters
+// stayed during the first large compactions, no memory would be left for the runs' own filters.
 func TestSharedFiltersMakeWayForLargeCompactions(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it indexes eight million ids")

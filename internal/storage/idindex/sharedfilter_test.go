@@ -210,7 +210,7 @@ func TestASharedFilterHidesNoIDsThatReplaceOthers(t *testing.T) {
 	}
 }
 
-// TestOutgrownSharedFiltersAreDroppedEvenWithoutCredit is a rebuild of more history than shared filters can serve.
+// A rebuild, which earns no credit, brings more history than shared filters can serve.
 func TestOutgrownSharedFiltersAreDroppedEvenWithoutCredit(t *testing.T) {
 	ids, options := randomIDs(newRand(), scaledHistory), scaledOptions
 	options.MemoryBytes /= 2

@@ -23,7 +23,7 @@ func (f osFile) Sync() error {
 	return nil
 }
 
-// allocate reserves this many bytes of the disk for a file, without writing them.
+// allocate sets aside this many bytes of the disk for a file, without writing them.
 func allocate(file *os.File, bytes int64) error {
 	if err := syscall.Fallocate(int(file.Fd()), 0, 0, bytes); err != nil {
 		return &os.PathError{Op: "fallocate", Path: file.Name(), Err: err}

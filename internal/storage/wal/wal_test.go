@@ -98,11 +98,11 @@ func TestCheckpointDoesNotReviveReplacedEntries(t *testing.T) {
 func eachCut(disk *memfs.FS, samples int, act func(vfs.FS) error, examine func(vfs.FS)) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	for calls, err := 0, errCrash; errors.Is(err, errCrash); calls++ {
-		doomed := disk.Clone()
-		doomed.FailAfter(calls, errCrash)
-		err = act(doomed)
+		failing := disk.Clone()
+		failing.FailAfter(calls, errCrash)
+		err = act(failing)
 		for range samples {
-			examine(doomed.Crash(rng))
+			examine(failing.Crash(rng))
 		}
 	}
 }
