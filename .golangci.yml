@@ -77,12 +77,15 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/work
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: a rebuild reaches the replica and the state machine only through its own interfaces }
-        checker: # judges the server, so it shares none of its logic
-          files: ["**/internal/history/*.go"]
+        recording: # the checker trusts it, so it shares none of the server's logic
+          files: ["**/internal/recording/*.go"]
+          list-mode: strict
+          allow: [$gostd, golang.org/x/sys/unix, github.com/ledgerlog/ledgerlog/internal/wire]
+        checker: # checks the server, so it shares none of its logic
+          files: ["**/internal/testing/checker/*.go"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/history
-            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/recording
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the checker has its own model of the ledger }
         black-box: # a second opinion, so it knows only the public API
@@ -180,6 +183,7 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/testing, desc: what only tests the product does not ship in it }
+            - { pkg: github.com/anishathalye/porcupine, desc: the checker does not ship in the product }
 
 issues:
   max-issues-per-linter: 0

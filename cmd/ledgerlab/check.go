@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 )
 
 type checkVerb struct {
@@ -14,7 +14,7 @@ type checkVerb struct {
 }
 
 func (v *checkVerb) Run() error {
-	report, err := history.Check(v.History)
+	report, err := checker.Check(v.History)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 const (
@@ -28,7 +28,7 @@ func OpenAccounts(ctx context.Context, plan Plan) error {
 		return err
 	}
 	o := &opener{script: plan.Workload.Script()}
-	if o.witness, err = plan.witness(history.Witness{Name: "accounts"}); err != nil {
+	if o.witness, err = plan.witness(recording.Witness{Name: "accounts"}); err != nil {
 		return err
 	}
 	accounts := plan.Workload.Accounts
@@ -55,7 +55,7 @@ func OpenAccounts(ctx context.Context, plan Plan) error {
 }
 
 type opener struct {
-	script  *history.Script
+	script  *recording.Script
 	mutex   sync.Mutex
 	witness witness
 }
@@ -63,16 +63,16 @@ type opener struct {
 func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) error {
 	ops := make([]client.Op, 0, end-first)
 	for n := first; n < end; n++ {
-		var op history.Op
-		o.script.Operation(n, history.Original, &op)
+		var op recording.Op
+		o.script.Operation(n, recording.Original, &op)
 		ops = append(ops, toClient(&op))
 	}
 	for attempt := 1; ; attempt++ {
-		call := history.Call{Kind: history.Write, Retry: attempt > 1, Sent: history.Now()}
+		call := recording.Call{Kind: recording.Write, Retry: attempt > 1, Sent: recording.Now()}
 		limited, cancel := context.WithTimeout(ctx, openTimeout)
 		receipts, err := c.Submit(limited, ops)
 		cancel()
-		call.Done, call.Status = history.Now(), toStatus(err)
+		call.Done, call.Status = recording.Now(), toStatus(err)
 		call.NoSpace = refusedForSpace(err)
 		o.mutex.Lock()
 		for call.Subject = first; call.Subject < end; call.Subject++ {

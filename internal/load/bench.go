@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // returnPatience is how long a replica gets, after the load, to finish recovering.
@@ -37,7 +37,7 @@ func (b Bench) Run(ctx context.Context) (*Result, error) {
 	}
 	var w watcher
 	if b.Plan.History != "" {
-		if w.journal, err = history.Create(b.Plan.History, meta); err != nil {
+		if w.journal, err = recording.Create(b.Plan.History, meta); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +60,7 @@ func (b *Bench) client(addresses ...string) (*client.Client, error) {
 }
 
 // survey asks the replicas who they are, and completes the plan.
-func (b *Bench) survey(ctx context.Context) (meta history.Meta, err error) {
+func (b *Bench) survey(ctx context.Context) (meta recording.Meta, err error) {
 	ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 	defer cancel()
 	c, err := b.client(b.Addresses...)
@@ -71,7 +71,7 @@ func (b *Bench) survey(ctx context.Context) (meta history.Meta, err error) {
 	if err := b.Plan.Workload.Validate(); err != nil {
 		return meta, err
 	}
-	meta = history.Meta{Shape: b.Plan.Workload.Shape, Shared: b.Shared}
+	meta = recording.Meta{Shape: b.Plan.Workload.Shape, Shared: b.Shared}
 	if _, meta.Before, err = c.Balance(ctx, client.NewID()); err != nil {
 		return meta, err
 	}
@@ -84,7 +84,7 @@ func (b *Bench) survey(ctx context.Context) (meta history.Meta, err error) {
 		return meta, errors.Join(errors.New("no replica says that it is ready"), reports[0].Err)
 	}
 	ready := reports[i].Status
-	meta.Replicas, meta.Retention = len(ready.Peers), history.Retention{Bytes: ready.RetainBytes, Age: ready.RetainAge}
+	meta.Replicas, meta.Retention = len(ready.Peers), recording.Retention{Bytes: ready.RetainBytes, Age: ready.RetainAge}
 	b.Plan.LogID, b.Plan.Routes = ready.LogID, map[string][]string{}
 	for slot, report := range reports {
 		if report.Err == nil {

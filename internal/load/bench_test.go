@@ -13,10 +13,11 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -89,12 +90,12 @@ func found(t *testing.T) Bench {
 }
 
 // runChecked returns the result and the checker's report, which must be clean.
-func runChecked(ctx context.Context, t *testing.T, b Bench) (*Result, *history.Report) {
+func runChecked(ctx context.Context, t *testing.T, b Bench) (*Result, *checker.Report) {
 	t.Helper()
 	b.Plan.History = t.TempDir()
 	result, err := b.Run(ctx)
 	must(t, err)
-	report, err := history.Check(b.Plan.History)
+	report, err := checker.Check(b.Plan.History)
 	must(t, err)
 	if len(report.Violations) > 0 || report.Acknowledged <= int64(b.Plan.Workload.Accounts) {
 		report.Print(t.Output())
@@ -110,7 +111,7 @@ func TestBenchRecordsHistoriesThatPass(t *testing.T) {
 		t.Errorf("the result is:\n%v", alone)
 	}
 
-	if !slices.ContainsFunc(first.Coverage, func(c history.Coverage) bool { return strings.Contains(c.Rule, "batch") && c.Checked > 0 }) {
+	if !slices.ContainsFunc(first.Coverage, func(c checker.Coverage) bool { return strings.Contains(c.Rule, "batch") && c.Checked > 0 }) {
 		t.Error("no batch's order was checked")
 	}
 
@@ -143,7 +144,7 @@ func TestReadersStartBeforeTheFirstWrite(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	g.begin(ctx, history.Now())
+	g.begin(ctx, recording.Now())
 	want := int64(b.Plan.Workload.Accounts) * int64(b.Plan.Workload.Readers)
 	for g.progress().Tailed < want && ctx.Err() == nil {
 		pause(ctx)

@@ -13,14 +13,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // An order goes from a run to a child process. The first holds the plan.
 type order struct {
 	Plan        *Plan
 	Part, Parts int
-	Clock       history.Anchor
+	Clock       recording.Anchor
 
 	Begin  int64
 	Change *Step

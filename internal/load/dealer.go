@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 const (
@@ -29,8 +29,8 @@ type card struct {
 	due        time.Duration
 	subject    uint64
 	connection int32
-	kind       history.CallKind
-	body       history.Body
+	kind       recording.CallKind
+	body       recording.Body
 	retry      bool
 	waits      bool // for its connection's next write
 }

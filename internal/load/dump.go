@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // DumpOptions limit what [Dump] reads. The zero value reads everything.
@@ -55,7 +55,7 @@ func Dump(ctx context.Context, plan Plan, slot int, address string, options Dump
 type dump struct {
 	plan     Plan
 	slot     int
-	script   *history.Script
+	script   *recording.Script
 	client   *client.Client
 	patience time.Duration
 
@@ -69,7 +69,7 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 	if _, err := position(ctx, d.client, d.script); err != nil {
 		return err
 	}
-	if d.witness, err = d.plan.witness(history.Witness{Name: fmt.Sprintf("replica-%d", d.slot), Final: true, Slot: d.slot}); err != nil {
+	if d.witness, err = d.plan.witness(recording.Witness{Name: fmt.Sprintf("replica-%d", d.slot), Final: true, Slot: d.slot}); err != nil {
 		return err
 	}
 	defer func() { err = d.witness.close(err) }()
@@ -94,7 +94,7 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 // horizon records what has expired, which a dump from a later position would not
 // learn. The checker excuses a forgotten id only if a replica said so.
 func (d *dump) horizon(ctx context.Context) error {
-	w, err := d.plan.witness(history.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
+	w, err := d.plan.witness(recording.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
 	if err != nil {
 		return err
 	}
@@ -132,10 +132,10 @@ func (d *dump) statement(ctx context.Context, first, end uint64) error {
 		ids = append(ids, d.script.ID(n))
 	}
 	for {
-		sent := history.Now()
+		sent := recording.Now()
 		accounts, at, err := d.client.Balances(ctx, ids)
 		if err == nil {
-			s := history.Statement{Sent: sent, Done: history.Now(), ReadAt: at, First: first, Holdings: make([]history.Holding, len(ids))}
+			s := recording.Statement{Sent: sent, Done: recording.Now(), ReadAt: at, First: first, Holdings: make([]recording.Holding, len(ids))}
 			for i, account := range accounts {
 				s.Holdings[i] = toHolding(d.script, first+uint64(i), account)
 			}
@@ -152,8 +152,8 @@ func (d *dump) statement(ctx context.Context, first, end uint64) error {
 func (d *dump) log(ctx context.Context, first, last uint64) error {
 	// Reading one position first skips what has expired, so that the streams get
 	// equal shares of the rest.
-	deliver := func(page *history.Page) { d.record(func() { d.witness.page(page) }) }
-	err := follow(ctx, d.client, d.script, first, min(first, last), func(page *history.Page) {
+	deliver := func(page *recording.Page) { d.record(func() { d.witness.page(page) }) }
+	err := follow(ctx, d.client, d.script, first, min(first, last), func(page *recording.Page) {
 		first = max(page.Oldest, page.From+uint64(len(page.Records)))
 		deliver(page)
 	})

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 // A generator is one process's part of a load.
 type generator struct {
 	dialer
-	script      *history.Script
+	script      *recording.Script
 	part, parts int
 	connections []*connection
 	dealer      *dealer
@@ -104,7 +104,7 @@ func (g *generator) makePacers() error {
 		connections[g.part+i*g.parts], g.dealer.pacerOf[g.part+i*g.parts] = c, i%count
 	}
 	for i := range count {
-		witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
+		witness, err := g.plan.witness(recording.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (g *generator) makePacers() error {
 func (g *generator) begin(ctx context.Context, at int64) {
 	g.began = at
 	for _, p := range g.pacers {
-		p.began, p.beganAt = time.Now().Add(time.Duration(at-history.Now())), at
+		p.began, p.beganAt = time.Now().Add(time.Duration(at-recording.Now())), at
 		g.senders.Go(func() { p.send(ctx) })
 		g.senders.Go(p.collect)
 	}
@@ -162,7 +162,7 @@ func (g *generator) wait() (*Stats, error) {
 	g.senders.Wait()
 	g.hangUp()
 	stats := newStats()
-	stats.Length = time.Duration(min(g.end.Load(), history.Now()-g.began+int64(Grain)))
+	stats.Length = time.Duration(min(g.end.Load(), recording.Now()-g.began+int64(Grain)))
 	for _, p := range g.pacers {
 		stats.Merge(p.stats)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -47,9 +47,9 @@ func TestScheduleFollowsTheSteps(t *testing.T) {
 	connections := make([]float64, w.Connections)
 	for due, connection := s.advance(); due < 4*time.Second; due, connection = s.advance() {
 		connections[connection]++
-		if call := s.call(); call.Kind == history.Write && !call.Retry {
+		if call := s.call(); call.Kind == recording.Write && !call.Retry {
 			transfers[due/time.Second]++
-		} else if call.Kind == history.Lookup {
+		} else if call.Kind == recording.Lookup {
 			lookups[due/time.Second]++
 		}
 	}
@@ -99,7 +99,7 @@ func TestRetriesNameEarlierWritesOfEveryAge(t *testing.T) {
 				t.Fatalf("call %d retries %d, which was never sent", s.number, call.Subject)
 			}
 			nearest, furthest = min(nearest, s.number-call.Subject), max(furthest, s.number-call.Subject)
-		case call.Kind == history.Write:
+		case call.Kind == recording.Write:
 			written[call.Subject] = true
 		}
 	}
@@ -156,12 +156,12 @@ func TestStatsMergeAndCutIntoPhases(t *testing.T) {
 		part := newStats()
 		part.Length = 4 * time.Second
 		for due := time.Duration(0); due < part.Length; due += time.Millisecond {
-			call, done := history.Call{}, due+2*time.Millisecond
+			call, done := recording.Call{}, due+2*time.Millisecond
 			if site == "b" && done > 2500*time.Millisecond && done < 2800*time.Millisecond {
 				done = 2800 * time.Millisecond
 			}
 			if site == "b" && due == 3*time.Second {
-				call.Status = history.Refused
+				call.Status = recording.Refused
 			}
 			part.add(site, &call, due, due, done)
 		}
@@ -181,14 +181,14 @@ func TestStatsMergeAndCutIntoPhases(t *testing.T) {
 func TestOnlyWritesThatRanAreCommits(t *testing.T) {
 	stats := newStats()
 	stats.Length = time.Second
-	for _, call := range []history.Call{
-		{Outcome: history.Applied},
-		{Outcome: history.Applied, Retry: true}, // its first call was refused
-		{Outcome: history.Applied, Retry: true, Duplicate: true},
-		{Outcome: history.IDConflict, Retry: true},
-		{Status: history.Refused},
-		{Status: history.Unknown},
-		{Kind: history.Lookup, Outcome: history.Applied},
+	for _, call := range []recording.Call{
+		{Outcome: recording.Applied},
+		{Outcome: recording.Applied, Retry: true}, // its first call was refused
+		{Outcome: recording.Applied, Retry: true, Duplicate: true},
+		{Outcome: recording.IDConflict, Retry: true},
+		{Status: recording.Refused},
+		{Status: recording.Unknown},
+		{Kind: recording.Lookup, Outcome: recording.Applied},
 	} {
 		stats.add("a", &call, 0, 0, time.Millisecond)
 	}
@@ -205,7 +205,7 @@ func TestARecoveryIsReportedApart(t *testing.T) {
 		if due > 4500*time.Millisecond && due < 7*time.Second {
 			latency *= 9
 		}
-		stats.add("a", &history.Call{}, due, due, due+latency)
+		stats.add("a", &recording.Call{}, due, due, due+latency)
 	}
 	var w watcher
 	w.note(&status.Replica{Slot: 2, Role: status.Blank})

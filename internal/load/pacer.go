@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 const (
@@ -31,12 +31,12 @@ const (
 type connection struct {
 	client  *client.Client
 	site    string
-	waiting []history.Call // for the write that ends their batch
+	waiting []recording.Call // for the write that ends their batch
 }
 
 // A trip is a call, and what is needed to count it.
 type trip struct {
-	call history.Call
+	call recording.Call
 	due  time.Duration
 	site string
 }
@@ -75,18 +75,18 @@ func (p *pile) take() *flight { return p.top.Swap(nil) }
 // Under overload most calls are refused as they are made. For those the sender
 // passes on a copy and keeps the flight, at half the cost in cache misses.
 type pacer struct {
-	script      *history.Script
+	script      *recording.Script
 	dealer      *dealer
 	index       int           // among the dealer's pacers
 	connections []*connection // nil where another process sends
 	deadline    time.Duration
 	began       time.Time
-	beganAt     int64         // the same, by history.Now
+	beganAt     int64         // the same, by recording.Now
 	end         *atomic.Int64 // the time.Duration at which to stop
 
 	// The sender's.
 	free     *flight
-	scripted [maxBatch]history.Op
+	scripted [maxBatch]recording.Op
 	ops      [maxBatch]client.Op
 	ids      [1]client.ID
 	sent     int64
@@ -113,7 +113,7 @@ func (p *pacer) send(ctx context.Context) {
 	defer close(p.ended)
 	defer sleepPrecisely()()
 	for hand := []card(nil); ; {
-		now := history.Now()
+		now := recording.Now()
 		hand = p.dealer.deal(p.index, hand, time.Duration(now-p.beganAt)+lookahead)
 		if len(hand) == 0 {
 			if p.over(ctx, time.Duration(now-p.beganAt), now) {
@@ -121,9 +121,9 @@ func (p *pacer) send(ctx context.Context) {
 			}
 			sleep(lookahead / 2)
 		}
-		now = history.Now()
+		now = recording.Now()
 		for i := range hand {
-			for due := hand[i].due; ; now = history.Now() {
+			for due := hand[i].due; ; now = recording.Now() {
 				if p.over(ctx, due, now) {
 					return
 				}
@@ -151,13 +151,13 @@ func (p *pacer) leastSleep() time.Duration {
 // launch makes a call, and returns the time afterwards.
 func (p *pacer) launch(next *card, now int64) int64 {
 	c, due := p.connections[next.connection], next.due
-	call := history.Call{Kind: next.kind, Subject: next.subject, Body: next.body, Retry: next.retry}
-	if call.Kind == history.Write && next.waits && len(c.waiting) < maxBatch-1 {
+	call := recording.Call{Kind: next.kind, Subject: next.subject, Body: next.body, Retry: next.retry}
+	if call.Kind == recording.Write && next.waits && len(c.waiting) < maxBatch-1 {
 		c.waiting = append(c.waiting, call)
 		return now
 	}
 	f := p.newFlight()
-	if call.Kind == history.Write && len(c.waiting) > 0 {
+	if call.Kind == recording.Write && len(c.waiting) > 0 {
 		for _, later := range append(c.waiting[1:], call) {
 			later.Follows, later.Sent = true, now
 			f.rest = append(f.rest, trip{later, due, c.site})
@@ -169,21 +169,21 @@ func (p *pacer) launch(next *card, now int64) int64 {
 	f.call.Sent = now
 	deadline := p.began.Add(due + p.deadline)
 	switch f.call.Kind {
-	case history.Write:
+	case recording.Write:
 		p.prepare(0, &f.call)
 		for i := range f.rest {
 			p.prepare(1+i, &f.rest[i].call)
 		}
 		c.client.SubmitAsync(deadline, p.ops[:1+len(f.rest)], f.onReceipts)
-	case history.ReadBalance:
+	case recording.ReadBalance:
 		p.ids[0] = p.script.ID(f.call.Subject)
 		c.client.BalancesAsync(deadline, p.ids[:], f.onAccounts)
-	case history.Lookup:
+	case recording.Lookup:
 		p.ids[0] = p.script.ID(f.call.Subject)
 		c.client.LookupsAsync(deadline, p.ids[:], f.onRecords)
 	}
 	if !f.first.Swap(true) {
-		return history.Now()
+		return recording.Now()
 	}
 	p.refusing.Lock()
 	p.refused = append(append(p.refused, f.trip), f.rest...)
@@ -207,7 +207,7 @@ func (p *pacer) newFlight() *flight {
 }
 
 // prepare makes the i-th operation of the next call.
-func (p *pacer) prepare(i int, call *history.Call) {
+func (p *pacer) prepare(i int, call *recording.Call) {
 	p.script.Operation(call.Subject, call.Body, &p.scripted[i])
 	p.ops[i] = toClient(&p.scripted[i])
 }
@@ -239,7 +239,7 @@ func (f *flight) records(records []*client.Record, at uint64, err error) {
 }
 
 func (f *flight) land(err error) {
-	f.call.Done, f.call.Status = history.Now(), toStatus(err)
+	f.call.Done, f.call.Status = recording.Now(), toStatus(err)
 	f.call.NoSpace = refusedForSpace(err)
 	for i := range f.rest {
 		f.rest[i].call.Done, f.rest[i].call.Status = f.call.Done, f.call.Status
@@ -279,7 +279,7 @@ func (p *pacer) collectPile() (count int64) {
 		last, quickest := first, p.deadline
 		for f := first; f != nil; last, f = f, f.next {
 			note(&f.trip)
-			if f.call.Kind == history.Write && f.call.Status == history.Answered {
+			if f.call.Kind == recording.Write && f.call.Status == recording.Answered {
 				quickest = min(quickest, time.Duration(f.call.Done-f.call.Sent))
 			}
 			for i := range f.rest {

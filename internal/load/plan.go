@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // A Plan is a workload and the cluster to send it to.
@@ -136,23 +136,23 @@ func (d dialer) dialNth(i, n int) (c *client.Client, site string, err error) {
 }
 
 // A witness is a recorder that may be switched off.
-type witness struct{ *history.Recorder }
+type witness struct{ *recording.Recorder }
 
-func (p Plan) witness(w history.Witness) (witness, error) {
+func (p Plan) witness(w recording.Witness) (witness, error) {
 	if p.History == "" {
 		return witness{}, nil
 	}
-	recorder, err := history.NewRecorder(p.History, w)
+	recorder, err := recording.NewRecorder(p.History, w)
 	return witness{recorder}, err
 }
 
-func (w witness) call(c *history.Call) {
+func (w witness) call(c *recording.Call) {
 	if w.Recorder != nil {
 		w.Call(c)
 	}
 }
 
-func (w witness) page(p *history.Page) {
+func (w witness) page(p *recording.Page) {
 	if w.Recorder != nil {
 		w.Page(p)
 	}

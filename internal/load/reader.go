@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // retryPause follows an error that the client did not overcome by itself.
@@ -33,11 +33,11 @@ func (g *generator) read(ctx context.Context, i int) error {
 		_ = c.Tail(ctx, g.first, func([]client.Record) error { <-ctx.Done(); return nil }) // whatever becomes of it is fine
 		return nil
 	}
-	witness, err := g.plan.witness(history.Witness{Name: fmt.Sprintf("tail-%d", i)})
+	witness, err := g.plan.witness(recording.Witness{Name: fmt.Sprintf("tail-%d", i)})
 	if err != nil {
 		return err
 	}
-	_ = follow(ctx, c, g.script, g.first, math.MaxUint64, func(page *history.Page) { // it ends only with ctx
+	_ = follow(ctx, c, g.script, g.first, math.MaxUint64, func(page *recording.Page) { // it ends only with ctx
 		g.tailed.Add(int64(len(page.Records)))
 		witness.page(page)
 	})
@@ -45,7 +45,7 @@ func (g *generator) read(ctx context.Context, i int) error {
 }
 
 // position returns the end of the log, trying until ctx ends.
-func position(ctx context.Context, c *client.Client, script *history.Script) (uint64, error) {
+func position(ctx context.Context, c *client.Client, script *recording.Script) (uint64, error) {
 	for {
 		_, at, err := c.Balance(ctx, script.ID(0))
 		if err == nil || ctx.Err() != nil {
@@ -60,11 +60,11 @@ var errEnough = errors.New("the reader has all that it wants")
 // follow reads the log from first through last, skipping what has expired and
 // trying again after any other error, until ctx ends. It hands each page on as
 // it came: gaps and repeats are for the checker to find.
-func follow(ctx context.Context, c *client.Client, script *history.Script, first, last uint64, deliver func(*history.Page)) error {
-	page, next := history.Page{}, first
+func follow(ctx context.Context, c *client.Client, script *recording.Script, first, last uint64, deliver func(*recording.Page)) error {
+	page, next := recording.Page{}, first
 	for next <= last {
 		err := c.Tail(ctx, next, func(records []client.Record) error {
-			page = history.Page{From: next, Done: history.Now(), Records: page.Records[:0]}
+			page = recording.Page{From: next, Done: recording.Now(), Records: page.Records[:0]}
 			for i := 0; i < len(records) && next <= last; i++ {
 				page.Records = append(page.Records, toRecord(script, &records[i]))
 				next = records[i].Position + 1
@@ -79,7 +79,7 @@ func follow(ctx context.Context, c *client.Client, script *history.Script, first
 		switch {
 		case next > last:
 		case errors.As(err, &expired):
-			deliver(&history.Page{From: next, Oldest: expired.Oldest, Done: history.Now()})
+			deliver(&recording.Page{From: next, Oldest: expired.Oldest, Done: recording.Now()})
 			next = max(expired.Oldest, next+1)
 		case ctx.Err() != nil:
 			return fmt.Errorf("reading the log at position %d: %w", next, errors.Join(context.Cause(ctx), err))

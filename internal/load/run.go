@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // notice is how far ahead a start or a change is set, so that every process has
@@ -54,7 +54,7 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 	}
 	err := group.Wait()
 
-	at := history.Now() + int64(notice)
+	at := recording.Now() + int64(notice)
 	r.Began = time.Now().Add(notice)
 	for _, p := range r.parts {
 		if p != nil {
@@ -78,7 +78,7 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 
 func newPart(ctx context.Context, plan Plan, command []string, i, parts int) (part, error) {
 	if len(command) > 0 {
-		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts, Clock: history.ClockAnchor()})
+		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts, Clock: recording.ClockAnchor()})
 	}
 	g, err := newGenerator(ctx, plan, i, parts)
 	if err != nil {

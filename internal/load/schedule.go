@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // A schedule is the one sequence of calls that a workload makes. Every process walks
@@ -16,7 +16,7 @@ import (
 // Calls are numbered on from the preloaded operations, and a first-time transfer
 // is the script's operation of the same number.
 type schedule struct {
-	script      *history.Script
+	script      *recording.Script
 	connections uint64
 	batched     float64
 	key         uint64
@@ -32,12 +32,12 @@ type schedule struct {
 	due    float64 // nanoseconds from the start
 }
 
-func newSchedule(w Workload, script *history.Script, preloaded uint64) *schedule {
+func newSchedule(w Workload, script *recording.Script, preloaded uint64) *schedule {
 	s := &schedule{
 		script:      script,
 		connections: uint64(w.Connections),
 		batched:     w.Batched,
-		key:         history.Hash(w.Seed, 4),
+		key:         recording.Hash(w.Seed, 4),
 		gaps:        rand.New(rand.NewPCG(w.Seed, 5)), //nolint:gosec // it must be repeatable
 		ahead:       w.allSteps(),
 		number:      max(preloaded, w.Accounts) - 1,
@@ -76,48 +76,48 @@ func (s *schedule) advance() (due time.Duration, connection int) {
 	}
 	s.due += s.gaps.ExpFloat64() * 1e9 / (rate * s.calls)
 	s.number++
-	session := history.Below(history.Hash(s.key+1, s.number), s.script.Shape.Sessions)
+	session := recording.Below(recording.Hash(s.key+1, s.number), s.script.Shape.Sessions)
 	return time.Duration(s.due), int(uint32(session) % uint32(s.connections))
 }
 
 func (s *schedule) draw(number uint64) float64 {
-	return float64(history.Hash(s.key, number)>>11) / (1 << 53)
+	return float64(recording.Hash(s.key, number)>>11) / (1 << 53)
 }
 
 // call returns what the current call asks for.
-func (s *schedule) call() history.Call {
+func (s *schedule) call() recording.Call {
 	mix, draw := s.current.Mix, s.draw(s.number)*s.calls
 	within := func(share float64) bool { draw -= share; return draw < 0 }
-	pick := history.Hash(s.key+2, s.number)
+	pick := recording.Hash(s.key+2, s.number)
 	switch {
 	case within(mix.Retries):
-		return history.Call{Kind: history.Write, Subject: s.earlier(pick), Retry: true}
+		return recording.Call{Kind: recording.Write, Subject: s.earlier(pick), Retry: true}
 	case within(mix.ChangedRetries):
 		subject := s.earlier(pick)
 		if subject < s.script.Shape.Accounts { // only a transfer has another body
-			return history.Call{Kind: history.Write, Subject: subject, Retry: true}
+			return recording.Call{Kind: recording.Write, Subject: subject, Retry: true}
 		}
-		return history.Call{Kind: history.Write, Subject: subject, Retry: true, Body: history.Changed}
+		return recording.Call{Kind: recording.Write, Subject: subject, Retry: true, Body: recording.Changed}
 	case within(mix.BalanceReads):
-		return history.Call{Kind: history.ReadBalance, Subject: s.script.PickAccount(pick)}
+		return recording.Call{Kind: recording.ReadBalance, Subject: s.script.PickAccount(pick)}
 	case within(mix.Lookups):
-		return history.Call{Kind: history.Lookup, Subject: s.earlier(pick)}
+		return recording.Call{Kind: recording.Lookup, Subject: s.earlier(pick)}
 	case within(mix.AbsentLookups):
-		return history.Call{Kind: history.Lookup, Subject: history.Unsent + history.Below(pick, s.number)}
+		return recording.Call{Kind: recording.Lookup, Subject: recording.Unsent + recording.Below(pick, s.number)}
 	}
-	return history.Call{Kind: history.Write, Subject: s.number}
+	return recording.Call{Kind: recording.Write, Subject: s.number}
 }
 
 // waits reports whether the current call, if it is a write, goes with the next.
 func (s *schedule) waits() bool {
-	return s.batched > 0 && float64(history.Hash(s.key+3, s.number)>>11)/(1<<53) < s.batched
+	return s.batched > 0 && float64(recording.Hash(s.key+3, s.number)>>11)/(1<<53) < s.batched
 }
 
 // earlier picks an operation that was sent before the current call.
 func (s *schedule) earlier(pick uint64) uint64 {
-	octave := history.Below(pick, uint64(bits.Len64(s.number)))
+	octave := recording.Below(pick, uint64(bits.Len64(s.number)))
 	nearest := uint64(1) << octave
-	distance := nearest + history.Below(pick<<16, min(nearest, s.number-nearest+1))
+	distance := nearest + recording.Below(pick<<16, min(nearest, s.number-nearest+1))
 	number := s.number - distance
 	for number >= s.script.Shape.Accounts && s.draw(number) < s.surelyTransfer {
 		number--

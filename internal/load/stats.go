@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // Grain is the finest at which [Stats] can be cut into phases.
@@ -45,12 +45,12 @@ func (s *Stats) slice(site string, at time.Duration) *Slice {
 }
 
 // add counts a finished call. Its times are given since the run began.
-func (s *Stats) add(site string, call *history.Call, due, sent, done time.Duration) {
+func (s *Stats) add(site string, call *recording.Call, due, sent, done time.Duration) {
 	slice := s.slice(site, due)
 	slice.Lateness.add(sent - due)
-	if call.Kind != history.Write {
+	if call.Kind != recording.Write {
 		slice.Reads.add(done - due)
-		if call.Status != history.Answered {
+		if call.Status != recording.Answered {
 			slice.FailedReads++
 		}
 		return
@@ -60,23 +60,23 @@ func (s *Stats) add(site string, call *history.Call, due, sent, done time.Durati
 		slice.Offered++
 	}
 	switch call.Status {
-	case history.Refused:
+	case recording.Refused:
 		slice.Refused++
 		if call.NoSpace {
 			slice.NoSpace++
 		}
 		slice.Failures.add(done - due)
-	case history.Unknown:
+	case recording.Unknown:
 		slice.Unknown++
 		slice.Failures.add(done - due)
-	case history.Answered:
+	case recording.Answered:
 		slice = s.slice(site, done)
 		millisecond := done % Grain / time.Millisecond
 		slice.Answered[millisecond/64] |= 1 << (millisecond % 64)
 		if !call.Retry {
 			slice.Committed++
 		}
-		if !call.Duplicate && call.Outcome != history.IDConflict {
+		if !call.Duplicate && call.Outcome != recording.IDConflict {
 			slice.Executed++
 		}
 	}
@@ -205,14 +205,14 @@ type Totals struct {
 	Tailed       int64 `json:"tailed"` // records, over all readers
 }
 
-func (t *Totals) count(call *history.Call) {
+func (t *Totals) count(call *recording.Call) {
 	switch {
-	case call.Kind != history.Write && call.Status == history.Answered:
+	case call.Kind != recording.Write && call.Status == recording.Answered:
 		t.Reads++
-	case call.Kind != history.Write:
-	case call.Status == history.Answered:
+	case call.Kind != recording.Write:
+	case call.Status == recording.Answered:
 		t.Acknowledged++
-	case call.Status == history.Refused:
+	case call.Status == recording.Refused:
 		t.Refused++
 	default:
 		t.Unknown++

@@ -4,56 +4,56 @@ import (
 	"errors"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // The checker has its own types, so that it shares no mistakes with the client
 // or the server. This file translates, and judges nothing.
 
-func toClient(op *history.Op) client.Op {
+func toClient(op *recording.Op) client.Op {
 	if op.Opens {
 		return client.Op{Kind: client.KindOpenAccount, ID: op.ID, Currency: op.Currency, Overdraft: op.Overdraft}
 	}
 	return client.Op{Kind: client.KindTransfer, ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Memo: op.Memo}
 }
 
-func toRecord(script *history.Script, r *client.Record) history.Record {
-	number, body := script.Identify(&history.Op{
+func toRecord(script *recording.Script, r *client.Record) recording.Record {
+	number, body := script.Identify(&recording.Op{
 		Opens: r.Op.Kind == client.KindOpenAccount, ID: r.Op.ID,
 		Debit: r.Op.Debit, Credit: r.Op.Credit, Amount: r.Op.Amount, Memo: r.Op.Memo,
 		Currency: r.Op.Currency, Overdraft: r.Op.Overdraft,
 	})
-	return history.Record{Position: r.Position, Time: r.Time, Operation: number, Body: body, Outcome: history.Outcome(r.Outcome)}
+	return recording.Record{Position: r.Position, Time: r.Time, Operation: number, Body: body, Outcome: recording.Outcome(r.Outcome)}
 }
 
-func toHolding(script *history.Script, number uint64, a *client.Account) history.Holding {
+func toHolding(script *recording.Script, number uint64, a *client.Account) recording.Holding {
 	if a == nil {
-		return history.Holding{}
+		return recording.Holding{}
 	}
-	return history.Holding{Found: true, Body: script.IdentifyAccount(number, a.ID, a.Currency, a.Overdraft), Balance: a.Balance}
+	return recording.Holding{Found: true, Body: script.IdentifyAccount(number, a.ID, a.Currency, a.Overdraft), Balance: a.Balance}
 }
 
-func toStatus(err error) history.Status {
+func toStatus(err error) recording.Status {
 	switch {
 	case err == nil:
-		return history.Answered
+		return recording.Answered
 	case errors.Is(err, client.ErrRefused):
-		return history.Refused
+		return recording.Refused
 	}
-	return history.Unknown
+	return recording.Unknown
 }
 
 func refusedForSpace(err error) bool {
 	return errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrNoSpace)
 }
 
-func setReceipt(call *history.Call, r client.Receipt) {
-	call.Position, call.Time, call.Outcome, call.Duplicate = r.Position, r.Time, history.Outcome(r.Outcome), r.Duplicate
+func setReceipt(call *recording.Call, r client.Receipt) {
+	call.Position, call.Time, call.Outcome, call.Duplicate = r.Position, r.Time, recording.Outcome(r.Outcome), r.Duplicate
 }
 
-func setFound(call *history.Call, found history.Record) {
+func setFound(call *recording.Call, found recording.Record) {
 	call.Found, call.Position, call.Time, call.Outcome, call.Body = true, found.Position, found.Time, found.Outcome, found.Body
 	if found.Operation != call.Subject {
-		call.Body = history.Garbled
+		call.Body = recording.Garbled
 	}
 }

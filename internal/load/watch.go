@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -14,7 +14,7 @@ const sampleEvery = 100 * time.Millisecond
 
 // A watcher follows what the replicas say of themselves during a [Bench].
 type watcher struct {
-	journal *history.Journal // may be nil
+	journal *recording.Journal // may be nil
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
 
@@ -46,14 +46,14 @@ func (w *watcher) watch(ctx context.Context, c *client.Client) {
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for voted := false; ctx.Err() == nil; <-ticker.C {
-		sent := history.Now()
+		sent := recording.Now()
 		s := c.Status(ctx)[0].Status
 		if s == nil {
 			continue
 		}
 		if w.journal != nil {
-			w.journal.Sample(history.Sample{
-				Sent: sent, Done: history.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
+			w.journal.Sample(recording.Sample{
+				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
 				Voter: s.Role.Votes(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
 			})
 		}

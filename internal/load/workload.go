@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
 // A Workload says what to send, and when. Its seed fixes every draw, however
 // many processes share the work.
 type Workload struct {
-	history.Shape // the seed, accounts, skew, ids, sessions and memos
+	recording.Shape // the seed, accounts, skew, ids, sessions and memos
 
 	Rate float64 `toml:"rate"` // first-time transfers a second
 	Mix
@@ -80,7 +80,7 @@ type Step struct {
 // Harborline returns the reference user's load.
 func Harborline() Workload {
 	return Workload{
-		Shape:       history.Shape{Seed: 1, Accounts: 10_000_000, Zipf: 1.1, RandomIDs: 0.5, Sessions: 40_000, MemoBytes: 32},
+		Shape:       recording.Shape{Seed: 1, Accounts: 10_000_000, Zipf: 1.1, RandomIDs: 0.5, Sessions: 40_000, MemoBytes: 32},
 		Rate:        120_000,
 		Mix:         Mix{Retries: 0.009, ChangedRetries: 0.001, BalanceReads: 0.03, Lookups: 0.015, AbsentLookups: 0.005},
 		Deadline:    config.Duration{Duration: 10 * time.Second},
@@ -89,7 +89,7 @@ func Harborline() Workload {
 }
 
 // Script returns the operations of a valid workload.
-func (w Workload) Script() *history.Script { return history.NewScript(w.Shape) }
+func (w Workload) Script() *recording.Script { return recording.NewScript(w.Shape) }
 
 // Validate reports the first setting that is out of range.
 func (w Workload) Validate() error {

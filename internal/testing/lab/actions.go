@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
@@ -98,7 +98,7 @@ func (d *deed) kill(m *member) error {
 // halt kills a member if it is alive.
 func (c *cluster) halt(m *member) {
 	c.end(m.life)
-	c.note(history.Down, m)
+	c.note(recording.Down, m)
 }
 
 const stopTimeout = 30 * time.Second
@@ -134,7 +134,7 @@ func (d *deed) pause(m *member) error {
 	}
 	m.life.freeze()
 	d.locked(func() { m.life.paused = true })
-	d.note(history.Down, m)
+	d.note(recording.Down, m)
 	return nil
 }
 
@@ -142,7 +142,7 @@ func (d *deed) resume(m *member) error {
 	if !m.life.alive() || m.running() {
 		return errors.New("it is not paused")
 	}
-	d.note(history.Up, m)
+	d.note(recording.Up, m)
 	d.thaw(m.life)
 	return nil
 }
@@ -161,7 +161,7 @@ func (d *deed) replace(m *member) (err error) {
 	if err := d.pause(m); err != nil {
 		return err
 	}
-	d.note(history.Wiped, m)
+	d.note(recording.Wiped, m)
 	d.locked(func() {
 		m.twin, m.blank, m.wipedAgain, m.life.doomed = m.life, true, true, true
 		m.dir = d.workspace.path("%s-%d", slotWord(m.slot), len(d.lives))
@@ -212,7 +212,7 @@ func (d *deed) partition() error {
 	}
 	err := d.applyCuts()
 	for _, pair := range fresh {
-		d.journal.Event(history.Event{Time: history.Now(), Kind: history.Cut, Slot: pair[0].slot, Peer: pair[1].slot})
+		d.journal.Event(recording.Event{Time: recording.Now(), Kind: recording.Cut, Slot: pair[0].slot, Peer: pair[1].slot})
 	}
 	return err
 }
@@ -243,7 +243,7 @@ func (d *deed) heal() error {
 				slices.Contains(d.on, from) && slices.Contains(d.from, to) ||
 				slices.Contains(d.on, to) && slices.Contains(d.from, from)
 			if path := (link.Path{From: from.node().Name, To: to.node().Name}); chosen && d.cuts[path] {
-				d.journal.Event(history.Event{Time: history.Now(), Kind: history.Joined, Slot: from.slot, Peer: to.slot})
+				d.journal.Event(recording.Event{Time: recording.Now(), Kind: recording.Joined, Slot: from.slot, Peer: to.slot})
 				delete(d.cuts, path)
 			}
 		}

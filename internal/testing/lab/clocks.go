@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -60,7 +60,7 @@ func (c *cluster) setClock(m *member, offset time.Duration, drift float64) error
 	}
 	wrong := ClockError{Offset: offset, Drift: drift, Since: time.Now().UnixNano()}
 	c.locked(func() { m.clock = wrong })
-	c.journal.Event(history.Event{Time: history.Now(), Kind: history.ClockSet, Slot: m.slot, Offset: wrong.worst()})
+	c.journal.Event(recording.Event{Time: recording.Now(), Kind: recording.ClockSet, Slot: m.slot, Offset: wrong.worst()})
 	if !m.life.alive() {
 		return nil
 	}

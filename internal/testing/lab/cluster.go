@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
@@ -28,7 +28,7 @@ type cluster struct {
 	scenario  *Scenario
 	options   Options
 	workspace *workspace
-	journal   *history.Journal
+	journal   *recording.Journal
 	links     *process            // nil if no route needs emulating
 	routes    map[string][]string // by clients' site, then by slot
 	watchers  sync.WaitGroup
@@ -69,11 +69,11 @@ type member struct {
 	diskCapacity int64 // bytes; zero means no limit
 	clock        ClockError
 	limit        Shape
-	dark         bool              // it has no power, so not even its kernel answers
-	held         bool              // the emulator keeps back what it, or a former life, sent
-	altered      bool              // its disk is no longer the preloaded one plus what it wrote itself
-	touched      bool              // by a step, since all faults were last undone
-	health       history.EventKind // as the journal has it
+	dark         bool                // it has no power, so not even its kernel answers
+	held         bool                // the emulator keeps back what it, or a former life, sent
+	altered      bool                // its disk is no longer the preloaded one plus what it wrote itself
+	touched      bool                // by a step, since all faults were last undone
+	health       recording.EventKind // as the journal has it
 }
 
 func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
@@ -220,7 +220,7 @@ func (c *cluster) start(m *member) error {
 	if err := c.restorePower(m); err != nil {
 		return err
 	}
-	c.note(history.Up, m)
+	c.note(recording.Up, m)
 	p, err := spawn(c.logPath(slotWord(m.slot)), argv...)
 	if err != nil {
 		return err
@@ -233,17 +233,17 @@ func (c *cluster) start(m *member) error {
 	return nil
 }
 
-func (c *cluster) note(kind history.EventKind, m *member) {
-	c.journal.Event(history.Event{Time: history.Now(), Kind: kind, Slot: m.slot})
+func (c *cluster) note(kind recording.EventKind, m *member) {
+	c.journal.Event(recording.Event{Time: recording.Now(), Kind: kind, Slot: m.slot})
 }
 
 // noteHealth tells the checker whether a member has an excuse for not working.
 func (c *cluster) noteHealth(m *member) {
-	health := history.Mended
+	health := recording.Restored
 	if m.twin != nil {
-		health = history.Twinned
+		health = recording.Twinned
 	} else if m.disk != (faultfs.Condition{}) || m.life.muffled {
-		health = history.Impaired
+		health = recording.Impaired
 	}
 	if health != m.health {
 		c.note(health, m)

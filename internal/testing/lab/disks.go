@@ -12,7 +12,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 
@@ -22,7 +22,7 @@ func (d *deed) wipe(m *member) error {
 	if err := d.discard(m.dir); err != nil {
 		return err
 	}
-	d.note(history.Wiped, m)
+	d.note(recording.Wiped, m)
 	d.locked(func() { m.blank, m.wipedAgain = true, true })
 	return d.start(m)
 }

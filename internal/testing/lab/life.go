@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -99,11 +99,11 @@ func (c *cluster) watch(l *life, address string) {
 	go func() { <-l.exited; cancel() }()
 	operator, err := c.operator(address)
 	for err == nil && ctx.Err() == nil {
-		asked, sent := time.Now(), history.Now()
+		asked, sent := time.Now(), recording.Now()
 		asking, stop := context.WithTimeout(ctx, time.Second)
 		if s := operator.Status(asking)[0].Status; s != nil {
-			c.journal.Sample(history.Sample{
-				Sent: sent, Done: history.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Votes(),
+			c.journal.Sample(recording.Sample{
+				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Votes(),
 				Primary: s.Role == status.Primary, View: s.View, Applied: c.comparableEntry(l, s), Hash: s.StateHash,
 			})
 			c.observe(l, *s, asked)

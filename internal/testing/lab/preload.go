@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -46,7 +46,7 @@ type Preloaded struct {
 
 // A recipe is everything that a preload's files depend on.
 type recipe struct {
-	Shape       history.Shape
+	Shape       recording.Shape
 	Slots       int
 	Bytes       int64
 	Settings    statemachine.Settings
@@ -118,7 +118,7 @@ func trimCache(cache string, room int64) {
 // to the script, changes it, so the cache needs no version to be kept up by hand.
 func formatFingerprint(ctx context.Context, dir string) (string, error) {
 	tiny := recipe{
-		Shape: history.Shape{Accounts: 2000, Zipf: 1.1, RandomIDs: 0.3, CounterIDs: 0.3, Sessions: 7, MemoBytes: 5},
+		Shape: recording.Shape{Accounts: 2000, Zipf: 1.1, RandomIDs: 0.3, CounterIDs: 0.3, Sessions: 7, MemoBytes: 5},
 		Slots: 3, Bytes: 1 << 19, Settings: statemachine.Settings{SegmentBytes: 1 << 18, CheckpointBytes: 1 << 30, ChunkBytes: 1 << 16},
 	}
 	if _, err := tiny.make(ctx, dir); err != nil {
@@ -177,7 +177,7 @@ func (r recipe) fill(f *filler) error {
 	}
 	ctx, stop := context.WithCancel(f.ctx)
 	defer stop()
-	script, full := history.NewScript(r.Shape), r.Bytes
+	script, full := recording.NewScript(r.Shape), r.Bytes
 	if r.Settings.RetainBytes > 0 {
 		full = min(full, r.Settings.RetainBytes)
 	}
@@ -199,7 +199,7 @@ func (r recipe) fill(f *filler) error {
 }
 
 // encodeAhead yields the script's batches in order, while it encodes several at once.
-func encodeAhead(ctx context.Context, script *history.Script, batch uint64) <-chan chan []byte {
+func encodeAhead(ctx context.Context, script *recording.Script, batch uint64) <-chan chan []byte {
 	bodies := make(chan chan []byte, 8*runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(bodies)
@@ -216,11 +216,11 @@ func encodeAhead(ctx context.Context, script *history.Script, batch uint64) <-ch
 	return bodies
 }
 
-func encode(script *history.Script, first, count uint64) []byte {
+func encode(script *recording.Script, first, count uint64) []byte {
 	body := make([]byte, 0, int(count)*(56+script.Shape.MemoBytes))
-	var from history.Op
+	var from recording.Op
 	for n := first; n < first+count; n++ {
-		script.Operation(n, history.Original, &from)
+		script.Operation(n, recording.Original, &from)
 		op := ledger.Op{
 			Kind: ledger.Transfer, ID: from.ID, Debit: from.Debit, Credit: from.Credit, Amount: from.Amount,
 			Memo: from.Memo, Currency: from.Currency, Overdraft: from.Overdraft,

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
@@ -26,7 +26,7 @@ type Report struct {
 
 	Checked    bool                `json:"checked"` // against the promises
 	Passed     bool                `json:"passed"`  // no violations and no failures
-	Violations []history.Violation `json:"violations"`
+	Violations []checker.Violation `json:"violations"`
 	Failures   []string            `json:"failures"`
 	Targets    []Outcome           `json:"targets"`
 
@@ -47,7 +47,7 @@ type Report struct {
 	Climb    []Rung            `json:"climb,omitempty"`
 
 	Steps    []Taken            `json:"steps"`
-	Coverage []history.Coverage `json:"coverage"`
+	Coverage []checker.Coverage `json:"coverage"`
 	Notes    []string           `json:"notes,omitempty"`
 	Preload  Preloaded          `json:"preload"`
 	Emulator *Emulator          `json:"emulator,omitempty"`
@@ -148,7 +148,7 @@ func (l *lab) describeEmulator() *Emulator {
 }
 
 // summarize completes the report, once every process has ended.
-func (l *lab) summarize(stats *load.Stats, verdict *history.Report) {
+func (l *lab) summarize(stats *load.Stats, verdict *checker.Report) {
 	r := l.report
 	end := time.Duration(r.Seconds * float64(time.Second))
 	r.Violations = append(verdict.Violations, r.Violations...)

@@ -27,9 +27,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
 )
 
@@ -118,16 +119,16 @@ func Run(ctx context.Context, s *Scenario, options Options) (report *Report, err
 	return l.report, l.report.save(options.OutDir)
 }
 
-func (l *lab) check(ctx context.Context) (verdict *history.Report, err error) {
+func (l *lab) check(ctx context.Context) (verdict *checker.Report, err error) {
 	if l.options.Unchecked {
 		totals := l.load.Progress()
-		return &history.Report{Violations: []history.Violation{}, Acknowledged: totals.Acknowledged, Refused: totals.Refused, Unknown: totals.Unknown}, nil
+		return &checker.Report{Violations: []checker.Violation{}, Acknowledged: totals.Acknowledged, Refused: totals.Refused, Unknown: totals.Unknown}, nil
 	}
 	l.say("checking the history")
 	checked := make(chan struct{})
-	var result *history.Report
+	var result *checker.Report
 	var failure error
-	go func() { result, failure = history.Check(l.plan.History); close(checked) }()
+	go func() { result, failure = checker.Check(l.plan.History); close(checked) }()
 	select {
 	case <-checked:
 		return result, failure
@@ -174,7 +175,7 @@ func (l *lab) setUp(ctx context.Context) error {
 	if !l.options.Unchecked {
 		l.plan.History = l.memory.path("history")
 	}
-	l.journal, err = history.Create(l.memory.path("history"), history.Meta{
+	l.journal, err = recording.Create(l.memory.path("history"), recording.Meta{
 		Shape: s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
 		Retention: s.tightestRetention(),
 	})
@@ -292,7 +293,7 @@ func (l *lab) recover(ctx context.Context) {
 	}
 	l.lastAction = time.Now()
 	if err := l.awaitRecovery(ctx); err != nil {
-		l.report.Violations = append(l.report.Violations, history.Violation{
+		l.report.Violations = append(l.report.Violations, checker.Violation{
 			Promise: "P5", Rule: "every replica regains its vote unaided", Detail: err.Error() + l.notices(),
 		})
 		return
@@ -300,7 +301,7 @@ func (l *lab) recover(ctx context.Context) {
 	before := l.load.Progress().Acknowledged
 	err := l.await(ctx, "", l.scenario.ResumeWithin.Duration, func() bool { return l.load.Progress().Acknowledged > before })
 	if err != nil {
-		l.report.Violations = append(l.report.Violations, history.Violation{
+		l.report.Violations = append(l.report.Violations, checker.Violation{
 			Promise: "P5", Rule: "writes resume once all replicas are ready", Detail: "none was acknowledged" + l.notices(),
 		})
 	}

@@ -3,7 +3,7 @@
 package lab
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 
@@ -11,9 +11,9 @@ import (
 // zero lifts the limit.
 func (d *deed) resizeDisk(m *member, bytes int64) error {
 	if bytes != 0 {
-		d.note(history.Limited, m)
+		d.note(recording.Limited, m)
 	} else {
-		defer d.note(history.Enlarged, m)
+		defer d.note(recording.Enlarged, m)
 	}
 	d.locked(func() { m.diskCapacity = bytes })
 	if !m.life.alive() {
@@ -47,8 +47,8 @@ func (d *deed) setRetention() error {
 }
 
 // tightestRetention is the least history that the cluster is told to keep at any time.
-func (s *Scenario) tightestRetention() history.Retention {
-	keep := history.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge}
+func (s *Scenario) tightestRetention() recording.Retention {
+	keep := recording.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge}
 	for _, step := range s.Steps {
 		if size := int64(step.Size); step.Do == "retention" && size != 0 && (keep.Bytes == 0 || size < keep.Bytes) {
 			keep.Bytes = size

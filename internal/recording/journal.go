@@ -1,0 +1,173 @@
+package recording
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	journalFile = "journal.jsonl"
+	// MaxReplicas is the largest cluster that can be recorded.
+	MaxReplicas = 16
+)
+
+// An EventKind is the start or the end of a fault.
+type EventKind string
+
+// The checker reports a violation if the cluster answers during an outage, so a recorded fault must
+// never last longer than the real fault. Down, Wiped and Cut are therefore stamped after they take
+// effect, and Up and Joined before they take effect.
+const (
+	Down  EventKind = "down"  // killed or paused
+	Up    EventKind = "up"    // started or woken
+	Wiped EventKind = "wiped" // its disk is blank; it is down until it is Up
+
+	// An Impaired replica may or may not work until it is Restored: its disk is slow or full, for
+	// example. The checker then allows a stall.
+	Impaired EventKind = "impaired"
+	// A Twinned slot has a second process, and counts as Impaired. The second process may be a voter
+	// while the sampled process is still recovering.
+	Twinned  EventKind = "twinned"
+	Restored EventKind = "mended"
+
+	// A Limited replica has a disk small enough to fill, until the disk is Enlarged. The checker then
+	// allows writes to be refused for lack of space, but does not allow a stall.
+	Limited  EventKind = "limited"
+	Enlarged EventKind = "enlarged"
+
+	Cut    EventKind = "cut" // nothing that Slot sends reaches Peer
+	Joined EventKind = "joined"
+
+	ClockSet EventKind = "clock" // from now on Slot's wall clock is wrong by at most Offset
+)
+
+// An Event is a fault that was injected into the cluster, or the end of a fault. Before the first
+// event, all replicas are up and all links work.
+type Event struct {
+	Time int64     `json:"time"`
+	Kind EventKind `json:"kind"`
+	Slot int       `json:"slot"`
+	Peer int       `json:"peer,omitempty"`
+	// Offset is how far a clock is ahead, or behind if negative.
+	Offset time.Duration `json:"offset_ns,omitempty"`
+}
+
+// A Sample is the status that a replica reported at some moment between Sent and Done.
+type Sample struct {
+	Sent        int64  `json:"sent"`
+	Done        int64  `json:"done"`
+	Slot        int    `json:"slot"`
+	Incarnation string `json:"incarnation"`
+	Voter       bool   `json:"voter,omitempty"`
+	Primary     bool   `json:"primary,omitempty"`
+	View        uint64 `json:"view"`
+	Applied     uint64 `json:"applied"` // the last entry executed
+	Hash        string `json:"hash"`    // of the state after that entry
+}
+
+type journalLine struct {
+	Machine string  `json:"machine,omitempty"` // whose clock stamped the events and samples
+	Event   *Event  `json:"event,omitempty"`
+	Sample  *Sample `json:"sample,omitempty"`
+}
+
+// A Journal records injected faults and the replicas' status, which the checks of P3, P4 and P5 need.
+// It is safe for concurrent use.
+type Journal struct {
+	mutex sync.Mutex
+	file  *os.File
+	out   *bufio.Writer // remembers its first error, for Close
+}
+
+// Create starts a recording in dir, which must not already hold a recording.
+func Create(dir string, meta Meta) (*Journal, error) {
+	if err := meta.validate(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := createNew(filepath.Join(dir, journalFile))
+	if err != nil {
+		return nil, err
+	}
+	data, err := json.MarshalIndent(meta, "", "  ")
+	if err == nil {
+		err = os.WriteFile(filepath.Join(dir, metaFile), append(data, '\n'), 0o644)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	j := &Journal{file: file, out: bufio.NewWriter(file)}
+	j.write(journalLine{Machine: machine()})
+	return j, nil
+}
+
+func createNew(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%s exists; put each recording in a new directory", path)
+	}
+	return file, err
+}
+
+// Event records e.
+func (j *Journal) Event(e Event) { j.write(journalLine{Event: &e}) }
+
+// Sample records s.
+func (j *Journal) Sample(s Sample) { j.write(journalLine{Sample: &s}) }
+
+func (j *Journal) write(line journalLine) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	_ = json.NewEncoder(j.out).Encode(line) // Close reports the error
+}
+
+// Close reports whether everything was written.
+func (j *Journal) Close() error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return errors.Join(j.out.Flush(), j.file.Close())
+}
+
+// JournalContents is a journal that has been read back. Events and Samples are sorted by time.
+type JournalContents struct {
+	Machine string
+	Events  []Event
+	Samples []Sample
+}
+
+func readJournal(in io.Reader, replicas int) (JournalContents, error) {
+	var c JournalContents
+	slot := func(n int) bool { return n >= 0 && n < replicas }
+	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Restored, Limited, Enlarged, Cut, Joined, ClockSet}
+	for decoder := json.NewDecoder(in); decoder.More(); {
+		var line journalLine
+		if err := decoder.Decode(&line); err != nil {
+			return c, fmt.Errorf("%s: %w", journalFile, err)
+		}
+		switch e, s := line.Event, line.Sample; {
+		case e != nil && slot(e.Slot) && slot(e.Peer) && slices.Contains(kinds, e.Kind):
+			c.Events = append(c.Events, *e)
+		case s != nil && slot(s.Slot):
+			c.Samples = append(c.Samples, *s)
+		case e == nil && s == nil:
+			c.Machine = line.Machine
+		default:
+			return c, fmt.Errorf("%s: unknown slot or kind of event before byte %d", journalFile, decoder.InputOffset())
+		}
+	}
+	slices.SortStableFunc(c.Events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(c.Samples, func(a, b Sample) int { return cmp.Compare(a.Sent, b.Sent) })
+	return c, nil
+}

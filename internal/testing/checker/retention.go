@@ -1,0 +1,77 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/recording"
+)
+
+// An id is deduplicated only while its operation is retained. After that, it is correct for a retry to
+// run again and for a look-up to find nothing. Expiry must not hide a real loss, so an operation
+// counts as expired only if a replica reported that and the retention settings allow it.
+
+// recordBytes is twice what a replica needs, on average, to store an operation without its memo. It
+// converts a limit on retained bytes into a number of operations that must still be retained.
+const recordBytes = 64
+
+// clockSlack allows for drift between a witness's clock and its machine's wall clock.
+const clockSlack = 100 * time.Millisecond
+
+// A moment is an upper bound on the log's progress: as a position, as a log timestamp, and as a time
+// on the witnesses' clock.
+type moment struct {
+	position uint64
+	stamp    int64
+	time     int64
+}
+
+// timestamp returns a position's timestamp. It returns zero unless history expires by age and a
+// witness saw the position.
+func (c *checker) timestamp(position uint64) int64 { return int64(c.timestamps.load(position)) }
+
+// momentOf returns the moment of an answer. An entry can expire history without taking a position, so
+// its timestamp is never seen. The bound is therefore the next position's timestamp or the witness's
+// own time, whichever is later.
+func (c *checker) momentOf(done int64, readAt uint64) moment {
+	position := max(readAt, c.seenBy(done))
+	return moment{position, max(c.timestamp(position+1), done+int64(c.meta.Skew+clockSlack)), done}
+}
+
+// mayHaveExpired reports whether the operation at old could be gone by some moment.
+func (c *checker) mayHaveExpired(old uint64, now moment) bool {
+	// A recording without a final log has no report of expiry to consult, and fails anyway.
+	return (old < c.oldest.Load() || len(c.finals) == 0) && c.retentionAllows(old, now)
+}
+
+func (c *checker) retentionAllows(old uint64, now moment) bool {
+	keep := c.meta.Retention
+	if keep.Bytes > 0 {
+		// Other clients' memos may have any size.
+		size := int64(recordBytes + c.meta.Shape.MemoBytes)
+		if c.meta.Shared || c.meta.Before > 0 {
+			size = recordBytes + recording.MaxMemoBytes
+		}
+		if old <= now.position && now.position-old >= uint64(keep.Bytes/size) {
+			return true
+		}
+	}
+	if keep.Age == 0 {
+		return false
+	}
+	// A position that no witness saw has no timestamp, and passes: either it was written before the
+	// run, or the recording is incomplete. Timestamps are more precise than time in service, but
+	// cannot be trusted once a majority of the clocks has been wrong.
+	clocksWereWrong := slices.ContainsFunc(c.clockErrors, func(e clockError) bool { return e.from <= now.time })
+	oldByStamps := now.stamp-c.timestamp(old) >= int64(keep.Age) || clocksWereWrong
+	return oldByStamps && c.serviceSince(old, now.time) >= keep.Age
+}
+
+func (c *checker) checkExpiries(w *worker) {
+	for _, p := range c.expiries {
+		w.checked[expiryIsJustified]++
+		if p.Oldest <= p.From || !c.retentionAllows(p.Oldest-1, moment{c.last, c.momentOf(p.Done, 0).stamp, p.Done}) {
+			c.fail(expiryIsJustified, "a reader of position %d was told at %s that the oldest is %d, of %d in all", p.From, c.formatTime(p.Done), p.Oldest, c.last)
+		}
+	}
+}
