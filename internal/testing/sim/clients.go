@@ -13,22 +13,22 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
-// The clients send requests to any process, and hold each answer to the truth.
+// The clients send requests to any process, and check each answer against the reference.
 type clients struct {
 	accounts []ledger.ID
 	sent     []*operation
 	byBody   map[string]*operation
 	waiting  []*request
-	answered []func() // checks that wait for the oracle to see the step that answered
-	fresh    map[ledger.Position]bool
-	horizon  ledger.Position // the last that a client heard
+	answered []func()                 // checks that must wait until the oracle has seen the step that answered
+	fresh    map[ledger.Position]bool // positions that some receipt has reported as newly filled
+	horizon  ledger.Position          // the last horizon that a replica gave a client
 }
 
 // An operation is one id with one body, however often it is sent.
 type operation struct {
 	ledger.Op
 	open     []*request       // attempts that were not refused
-	receipts []ledger.Receipt // one for each time that it is in the committed log
+	receipts []ledger.Receipt // one for each occurrence of the operation in the committed log
 }
 
 // A request is one attempt at one process.
@@ -38,7 +38,7 @@ type request struct {
 	horizon  ledger.Position
 	calls    replica.Calls
 	ended    bool
-	settled  bool // its receipts have been checked, so it accounts for nothing that runs later
+	settled  bool // the receipts have been checked, so this attempt cannot explain a later execution
 	err      error
 	receipts []ledger.Receipt
 	answer   replica.Answer
@@ -96,7 +96,7 @@ func (c *clients) operation(op ledger.Op) *operation {
 	return c.byBody[body]
 }
 
-// committed is told of each operation in the committed log.
+// committed checks that a client's request explains an operation in the committed log.
 func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	o := w.clients.operation(op)
 	if len(o.open) == 0 {
@@ -144,7 +144,8 @@ func refusal(err error) bool {
 		errors.Is(err, replica.ErrNoSpace)
 }
 
-// checkWrite is given the first position that was retained when the request began.
+// checkWrite checks the answer to a write. The argument oldest is the first position that was
+// retained when the request began.
 func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position) {
 	w.traceWrite(r, ops)
 	switch {
@@ -204,7 +205,8 @@ func (o *operation) refusedBy(r *request) {
 	}
 }
 
-// dropShed checks the calls that were refused alone, and leaves the rest of a request.
+// dropShed checks the calls that were refused individually, and removes them from the request. It
+// returns the remaining operations.
 func (r *request) dropShed(ops []*operation) (rest []*operation) {
 	shed := func(receipt ledger.Receipt) bool { return receipt == ledger.Receipt{} }
 	for i, o := range ops {
@@ -221,16 +223,16 @@ func (r *request) dropShed(ops []*operation) (rest []*operation) {
 	return rest
 }
 
-// checkBatchOrder demands that whatever a request put in the log comes after all that
-// stood before it in the batch.
+// checkBatchOrder checks that each operation which a request put in the log follows all the
+// operations that preceded it in the batch.
 func (w *world) checkBatchOrder(r *request, ops []*operation) {
 	for later, receipt := range r.receipts {
-		// A duplicate is this request's own too, if no other can have committed it.
+		// A duplicate also counts as this request's, if no other request can have committed it.
 		if receipt.Outcome == ledger.IDConflict || receipt.Duplicate && len(ops[later].open) > 1 {
 			continue
 		}
 		for earlier, o := range ops[:later] {
-			// If it was sent twice, an id that expired between the two is new the second time.
+			// If the batch was sent twice, an id that expired in between is new the second time.
 			at := r.receipts[earlier].Position
 			if resent := receipt.Duplicate && w.oracle.reference.lookup(o.ID, 0, at-1) != nil; at >= receipt.Position && !resent {
 				violate(order, "%v put %v at position %d, and %v, which follows it in a batch, at %d", r.at, o.ID, at, ops[later].ID, receipt.Position)
@@ -239,8 +241,8 @@ func (w *world) checkBatchOrder(r *request, ops []*operation) {
 	}
 }
 
-// read demands more than P2 does: that the answer reflect all that was committed
-// when the read began, acknowledged or not.
+// read sends a read. Its check is stricter than P2: the answer must reflect everything that was
+// committed when the read began, acknowledged or not.
 func (w *world) read(p *process, query replica.Query) *request {
 	r, floor := w.begin(p), w.oracle.reference.position()
 	p.input(func() {
@@ -253,7 +255,7 @@ func (w *world) read(p *process, query replica.Query) *request {
 }
 
 func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position) {
-	truth, a := w.oracle.reference, &r.answer
+	reference, a := w.oracle.reference, &r.answer
 	w.traceRead(r)
 	if r.err != nil {
 		if !refusal(r.err) && !errors.Is(r.err, storage.ErrDamaged) && !errors.Is(r.err, storage.ErrBusy) {
@@ -273,14 +275,14 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 		violate(order, "%v answered a read at position %d, and %d was committed before it began", r.at, max(a.AccountsAt, a.OperationsAt), floor)
 	}
 	for i, id := range query.Accounts {
-		truth.oldestAt(a.AccountsAt)
-		if got, want := a.Accounts[i], truth.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want {
+		reference.oldestAt(a.AccountsAt)
+		if got, want := a.Accounts[i], reference.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want {
 			violate(order, "%v read account %v at position %d as %+v, not %+v", r.at, id, a.AccountsAt, got, want)
 		}
 	}
 	for i, id := range query.Operations {
-		least, most := truth.oldestAt(a.OperationsAt)
-		got, want := a.Operations[i], truth.lookup(id, least, a.OperationsAt)
+		least, most := reference.oldestAt(a.OperationsAt)
+		got, want := a.Operations[i], reference.lookup(id, least, a.OperationsAt)
 		if !sameRecord(got, want) && (got != nil || want.Position >= most) {
 			violate(durability, "%v looked up %v at position %d and found %+v, not %+v", r.at, id, a.OperationsAt, got, want)
 		}
@@ -289,14 +291,14 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 
 // tail reads history as a tailing client would, and returns the next position.
 func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledger.Position, err error) {
-	store, truth := p.replica.Store(), w.oracle.reference
+	store, reference := p.replica.Store(), w.oracle.reference
 	records, err := store.Records(from, maxBytes)
 	if p.corruption.wrong { // a real tail also stops once its replica is not ready
 		return from + ledger.Position(len(records)), nil
 	}
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
-		if from >= expired.Oldest || expired.Oldest > truth.oldest() {
-			violate(durability, "%v says that position %d has expired, and %d on are retained", p, from, truth.oldest())
+		if from >= expired.Oldest || expired.Oldest > reference.oldest() {
+			violate(durability, "%v says that position %d has expired, and %d on are retained", p, from, reference.oldest())
 		}
 		return expired.Oldest, nil
 	}
@@ -304,7 +306,7 @@ func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledge
 		violate(durability, "%v has nothing at position %d", p, from)
 	}
 	for i := range records {
-		if at := from + ledger.Position(i); at > truth.position() || !sameRecord(&records[i], &truth.records[at-1]) {
+		if at := from + ledger.Position(i); at > reference.position() || !sameRecord(&records[i], &reference.records[at-1]) {
 			violate(order, "%v's history has %+v at position %d, which the log does not", p, records[i], at)
 		}
 	}
@@ -332,8 +334,8 @@ func (w *world) newAccount() *operation {
 	return w.clients.operation(op)
 }
 
-// newOperation draws an account, a transfer, a retry or a reused id, such that
-// every outcome comes up.
+// newOperation draws a new account, a transfer, a retry or a reused id, so that every outcome
+// occurs.
 func (w *world) newOperation() *operation {
 	c := &w.clients
 	if len(c.accounts) < 3 || w.chance(w.plan.opening) {
@@ -361,7 +363,7 @@ func (w *world) newOperation() *operation {
 	return c.operation(op)
 }
 
-// load keeps requests coming.
+// load sends random requests to random processes until it is stopped.
 func (w *world) load(t *task) {
 	for {
 		t.sleep(w.exponential(w.plan.requestGap))
@@ -375,12 +377,14 @@ func (w *world) load(t *task) {
 	}
 }
 
-// anyHorizon returns none, the last that was heard, or the boldest that a client could name.
+// anyHorizon returns no horizon, the last horizon that a client received, or the highest valid
+// horizon.
 func (w *world) anyHorizon(draw int) ledger.Position {
 	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
 }
 
-// anyCalls returns none, or calls of one operation, or of up to three.
+// anyCalls chooses how a request is divided into calls: not at all, into calls of one operation, or
+// into calls of up to three.
 func anyCalls(draw, count int) replica.Calls {
 	return bytes.Repeat([][]byte{nil, {0xff}, {0b1001_1011}}[draw%3], (count+7)/8)
 }
@@ -389,7 +393,7 @@ func (w *world) anyRequest(p *process) {
 	c := &w.clients
 	switch draw := w.rand.IntN(100); {
 	case draw < 2:
-		w.write(p) // of nothing, which is how a client probes
+		w.write(p) // an empty write, as the client's failure detector sends
 	case draw < 65 || len(c.sent) == 0:
 		ops := make([]*operation, 1+w.rand.IntN(w.plan.batch))
 		for i := range ops {

@@ -11,8 +11,8 @@ import (
 
 // A wallClock is a machine's time of day. The zero wallClock is correct.
 type wallClock struct {
-	offset time.Duration // its error at since
-	since  time.Duration // a true time
+	offset time.Duration // the clock's error at the time since
+	since  time.Duration // in true time
 	drift  int           // seconds gained each second; -1 if it has stopped
 }
 
@@ -51,8 +51,8 @@ func (w *world) drawJump() time.Duration {
 	return w.upTo(pick(w.rand, election, 20*election, time.Hour, 365*24*time.Hour))
 }
 
-// clockJump moves a wall clock either way, or a monotonic one forward. It keeps to no
-// fault budget: the promises that rest on no clock must hold whatever the clocks do.
+// clockJump moves a wall clock either way, and may move a monotonic clock forward. It ignores the
+// fault budget, because the promises that don't depend on clocks must hold whatever the clocks do.
 func (w *world) clockJump(_ *task, m *machine) {
 	w.note("the clocks of %d jump", m.slot)
 	jump := w.drawJump()
@@ -62,8 +62,8 @@ func (w *world) clockJump(_ *task, m *machine) {
 	}
 }
 
-// wrongClocks gives up to f machines the same wrong time, and may put it right again.
-// They are the same machines throughout a run, so the log's time must stay correct.
+// wrongClocks gives up to f machines the same wrong time, and may correct them again. It picks the
+// same machines throughout a run, so the log's time must stay correct.
 func (w *world) wrongClocks(t *task, m *machine) {
 	victims := w.oracle.times.wrong()
 	if victims.size() < w.plan.slots/2 {
@@ -85,7 +85,7 @@ func (w *world) wrongClocks(t *task, m *machine) {
 	}
 }
 
-// allClocksJump is a time server that is wrong for a while.
+// allClocksJump sets every wall clock wrong for a while, as a faulty time server would.
 func (w *world) allClocksJump(t *task, _ *machine) {
 	jump := w.drawJump()
 	w.setWalls(w.everyone(), wallClock{offset: pick(w.rand, jump, jump, -jump)})
@@ -104,12 +104,12 @@ func (w *world) setWalls(slots slotSet, c wallClock) {
 // error that a wrong monotonic clock can cause, and how much of an outage can go unnoticed.
 const timeSlack = 2 * election
 
-// A timeOracle holds the log's times and its retention against true time, which no
-// replica knows. It takes nothing from the stamps that it judges.
+// A timeOracle checks the log's timestamps and retention against true time, which no replica knows.
+// It derives nothing from the timestamps that it checks.
 type timeOracle struct {
 	appended map[entryID]appendTime
 
-	service   time.Duration // the true time for which some primary has been running
+	service   time.Duration // the total true time for which some primary has been running
 	servedAt  time.Duration // when a primary last ran
 	coldStart bool          // the last roll call may have heard only some of the clocks
 
@@ -122,17 +122,18 @@ type entryID struct {
 	index vsr.Index
 }
 
-// A appendTime is when an entry was appended.
+// An appendTime says when an entry was first appended.
 type appendTime struct {
 	at          time.Duration // in true time
 	service     time.Duration
-	justResumed bool // its primary had just been paused, and may have been reading old messages
+	justResumed bool // the primary had just resumed from a pause, and may have been reading old messages
 }
 
 // wrong returns the slots that count against the fault budget for clocks.
 func (o *timeOracle) wrong() slotSet { return o.earlyWalls | o.lateWalls | o.fastTimers }
 
-// countService runs at each step of a process. A long gap between primaries is an outage.
+// countService adds to the time in service at each step of a primary. A long gap between such steps
+// is an outage, and does not count.
 func (w *world) countService(p *process) {
 	if o := &w.oracle.times; p.state.Leading {
 		if gap := w.now - o.servedAt; gap <= timeSlack {
@@ -142,7 +143,7 @@ func (w *world) countService(p *process) {
 	}
 }
 
-// noteAppends dates the entries that a process is the first to hold.
+// noteAppends records the true time of the entries that a process is the first to hold.
 func (w *world) noteAppends(p *process, before vsr.State) {
 	o, head := &w.oracle.times, p.state.Head
 	for id := (entryID{head.View, head.Index}); id.index > before.Commit.Index; id.index-- {
@@ -175,8 +176,8 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	if (o.earlyWalls|o.fastTimers).size() <= f && lead > allowed {
 		violate(timeliness, "entry %v is dated %v ahead of the true time", e.Point, lead)
 	}
-	// In a bare quorum, one clock that is behind can't be told from f that are ahead, unless
-	// the monotonic clocks have been running since more replicas were there.
+	// In a bare quorum, one clock that is behind looks the same as f clocks that are ahead, unless
+	// the monotonic clocks have been running since more replicas were present.
 	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
 	if o.wrong().size() <= f && !ambiguous && !born.justResumed && -lead > 2*timeSlack {
 		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
@@ -186,8 +187,9 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	}
 }
 
-// checkExpiry checks that what has just expired was outside the duplicate window and its
-// grace: by size, or by the true time for which the cluster has been in service since.
+// checkExpiry checks that the history which has just expired was outside the duplicate window and
+// its grace period: either by size, or by the true time for which the cluster has since been in
+// service.
 func (w *world) checkExpiry(e *vsr.Entry, state statemachine.State) {
 	o, t, s := &w.oracle.times, w.oracle.reference, state.Settings
 	if s.RetainBytes != 0 && state.RetainedBytes >= s.RetainBytes {
@@ -203,7 +205,8 @@ func (w *world) checkExpiry(e *vsr.Entry, state statemachine.State) {
 	if s.RetainAge == 0 || age < owed && o.fastTimers.size() <= w.plan.slots/2 {
 		violate(exactlyOnce, "position %d expired at entry %v, after %v of service, though %+v retains it", newest, e.Point, age, s)
 	}
-	// Timers that jump on most machines can age the log too fast. Even then the log's own ages must allow it.
+	// Timers that jump on most machines can age the log too fast. Even then, the ages that the log
+	// records must allow the expiry.
 	if logged := e.Age - w.oracle.log[index-1].Age; logged < s.RetainAge {
 		violate(exactlyOnce, "position %d expired at entry %v, at the age of %v, though %+v retains it", newest, e.Point, logged, s)
 	}

@@ -8,19 +8,21 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// Faults that fall at random seldom line up as the hard bugs need them to: a
-// model of these rules took a million schedules to show one, and only with steps
-// that did a whole wipe and reseating at once. These faults know where to look.
-// They follow an outline and leave the details to chance.
+// Random faults seldom line up in the way that the hard bugs need. A model of the protocol's rules
+// took a million schedules to show one such bug, and did so only when a single step could wipe and
+// reseat a replica. The directed faults in this file, and in the files named after it, each follow
+// a fixed outline and leave the details to chance.
 
-// An trigger waits for a process to reach a probe, or to send a kind of message.
+// A trigger runs a function once, when a process reaches a given probe or sends a given kind of
+// message.
 type trigger struct {
 	event   string
-	firedOn *process // once it is sprung
+	firedOn *process // nil until the trigger fires
 	then    func(*process)
 }
 
-// fireTriggers is told of each probe's name and each message.
+// fireTriggers is called with the name of each probe that is reached, and with each message that is
+// sent.
 func (w *world) fireTriggers(p *process, what any) {
 	if len(w.triggers) == 0 {
 		return
@@ -38,7 +40,8 @@ func (w *world) fireTriggers(p *process, what any) {
 	})
 }
 
-// onEvent calls then on the next process to reach a trigger, before its next input.
+// onEvent calls then on the next process that reaches a probe or sends a kind of message, before
+// that process's next input.
 func (w *world) onEvent(event string, then func(*process)) *trigger {
 	a := &trigger{event: event, then: func(p *process) {
 		if !p.dead && !w.faultsEnded {
@@ -51,7 +54,8 @@ func (w *world) onEvent(event string, then func(*process)) *trigger {
 	return a
 }
 
-// transitions are the moments at which something is half done, by what brings them about.
+// transitions lists events at which some change is half done, grouped by the fault that causes
+// them.
 var transitions = []struct {
 	cause    *fault
 	triggers []string
@@ -75,7 +79,7 @@ var triggeredFaults = []*fault{
 	{run: (*world).hungDisk},
 }
 
-// faultInTransition brings about a change of phase, and strikes in the middle of it.
+// faultInTransition starts a transition, and injects a second fault in the middle of it.
 func (w *world) faultInTransition(_ *task, m *machine) {
 	phase := pick(w.rand, transitions...)
 	w.onEvent(pick(w.rand, phase.triggers...), func(p *process) {
@@ -99,7 +103,7 @@ func (w *world) awaitWrite(t *task) {
 	}
 }
 
-// compact drives the log through so many checkpoints, with writes between them.
+// compact drives the log through the given number of checkpoints, with writes between them.
 func (w *world) compact(t *task, checkpoints int) {
 	for range checkpoints {
 		p := w.primary()
@@ -113,8 +117,8 @@ func (w *world) compact(t *task, checkpoints int) {
 	}
 }
 
-// overtakenRebuild makes a replica copy a checkpoint, and holds it up at some point
-// of that until the donors have moved on.
+// overtakenRebuild makes a replica copy a checkpoint, and stalls the copy part of the way through
+// until the donors have moved on to newer checkpoints.
 func (w *world) overtakenRebuild(t *task, m *machine) {
 	if !t.await(10*election, w.founded) {
 		return
@@ -141,8 +145,9 @@ func (w *world) overtakenRebuild(t *task, m *machine) {
 	w.release(stall, nil)
 }
 
-// straggler keeps the primary executing without a break, and has a replica return that
-// can't gain on it. Once the primary rests for that one, either may be struck.
+// straggler keeps the primary executing without a break, and restarts a replica that is too slow to
+// catch up. When the primary throttles itself for that replica, another fault may be injected into
+// either.
 func (w *world) straggler(t *task, m *machine) {
 	w.note("execution is slow everywhere, and slowest on %d", m.slot)
 	for _, other := range w.machines {
@@ -158,8 +163,8 @@ func (w *world) straggler(t *task, m *machine) {
 	t.sleep(40 * election)
 }
 
-// forgottenVote holds the votes in an election, has the candidate and some of
-// its voters forget it, and delivers the votes to the candidate's next campaign.
+// forgottenVote delays the votes in an election, wipes the candidate and some of its voters, and
+// delivers the old votes during the candidate's next campaign.
 func (w *world) forgottenVote(t *task, m *machine) {
 	primary := w.primary()
 	if primary == nil || primary.slot == m.slot {
@@ -171,15 +176,15 @@ func (w *world) forgottenVote(t *task, m *machine) {
 	})
 	campaign := func(hearers slotSet) {
 		primary.stopClock()
-		hush := w.intercept(func(p *packet) bool {
+		dropRivals := w.intercept(func(p *packet) bool {
 			kind := kindOf(p.message)
 			return kind == "Poll" && p.from.slot != m.slot || kind == "StartViewChange" && !hearers.has(p.to)
 		})
 		t.await(3*election, func() bool {
-			return len(hush.held) > 0 && m.process != nil && m.process.state.View > primary.state.View
+			return len(dropRivals.held) > 0 && m.process != nil && m.process.state.View > primary.state.View
 		})
 		t.sleep(2 * (w.net.latency + w.net.jitter))
-		w.removeRule(hush)
+		w.removeRule(dropRivals)
 		primary.startClock()
 	}
 	campaign(voters)
@@ -196,8 +201,9 @@ func (w *world) forgottenVote(t *task, m *machine) {
 	w.release(votes, nil)
 }
 
-// forgetfulQuorum gets a write onto a bare quorum, makes all but one of those forget
-// it, and has them meet the stragglers while the last holder is out of reach.
+// forgetfulQuorum commits a write on a bare quorum, and makes all but one replica of that quorum
+// forget the write. Those replicas then meet the replicas that never had the write, while the last
+// holder is cut off.
 func (w *world) forgetfulQuorum(t *task, _ *machine) {
 	primary := w.primary()
 	if primary == nil {
@@ -229,8 +235,8 @@ func (w *world) forgetfulQuorum(t *task, _ *machine) {
 	reconnectLast()
 }
 
-// stalePrimary stops time for a primary or a candidate, replaces its supporters one by
-// one, and then wakes it to all that they had said to it.
+// stalePrimary stops the clock of a primary or a candidate, and replaces its supporters one by one.
+// It then delivers all the messages that the old supporters had sent to that process.
 func (w *world) stalePrimary(t *task, m *machine) {
 	p := w.primary()
 	if w.chance(0.5) {
@@ -257,7 +263,7 @@ func (w *world) stalePrimary(t *task, m *machine) {
 	if !p.dead {
 		w.anyRequest(p)
 	}
-	// Only what was said before the world moved on.
+	// Deliver mainly the frames of processes that have since died.
 	w.release(held, func(packet *packet) bool { return packet.from.dead || w.chance(0.1) })
 	t.sleep(w.faultDuration())
 	reconnect()
@@ -265,8 +271,8 @@ func (w *world) stalePrimary(t *task, m *machine) {
 	p.startClock()
 }
 
-// competingPrimaries lets each new primary reach only a few followers before it is cut off, so
-// that uncommitted entries of many views pile up and contend.
+// competingPrimaries lets each new primary reach only a few followers before it is cut off, so that
+// conflicting uncommitted entries from many views accumulate.
 func (w *world) competingPrimaries(t *task, _ *machine) {
 	for range 2 + w.rand.IntN(4) {
 		if !t.await(5*election, func() bool { return w.primary() != nil }) {
@@ -274,14 +280,14 @@ func (w *world) competingPrimaries(t *task, _ *machine) {
 		}
 		p := w.primary()
 		few := w.some(w.rand.IntN(w.plan.slots/2+1), w.everyone())
-		muffle := w.intercept(func(packet *packet) bool {
+		dropPrepares := w.intercept(func(packet *packet) bool {
 			_, prepare := packet.message.(vsr.Prepare)
 			return prepare && packet.from == p && (!few.has(packet.to) || w.chance(0.2))
 		})
 		w.write(p, w.newOperation())
 		t.sleep(w.upTo(3 * tick))
 		reconnect := w.isolate(only(p.slot))
-		w.removeRule(muffle)
+		w.removeRule(dropPrepares)
 		t.await(5*election, func() bool { next := w.primary(); return next != nil && next != p })
 		reconnect()
 	}

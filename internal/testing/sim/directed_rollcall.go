@@ -2,8 +2,8 @@ package sim
 
 import "github.com/ledgerlog/ledgerlog/internal/vsr"
 
-// staleRollCall holds back a roll call while the cluster recovers without it, and
-// then has it answered by one forgetful disk after another.
+// staleRollCall delays a roll call while the cluster recovers without it. Replicas whose disks have
+// forgotten then answer the old call, one after another.
 func (w *world) staleRollCall(t *task, m *machine) {
 	for _, m := range w.machines {
 		m.images = []*disk{w.image(m)}
@@ -13,8 +13,9 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	}
 	calls := w.intercept(func(p *packet) bool { return kindOf(p.message) == "RollCall" })
 	a := w.onEvent("roll call begins", (*process).stopClock)
-	// Nobody hears a primary or wins an election, so that one who restarts gives up on both.
-	silence := w.intercept(func(p *packet) bool {
+	// No replica hears a primary or wins an election, so a restarted replica falls back on a roll
+	// call.
+	dropLeadership := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)
 		return kind == "Prepare" || kind == "Keepalive" || kind == "StartViewChange"
 	})
@@ -26,21 +27,21 @@ func (w *world) staleRollCall(t *task, m *machine) {
 	}
 	t.await(15*election, func() bool { return a.firedOn != nil })
 	t.sleep(tick)
-	w.removeRule(silence)
+	w.removeRule(dropLeadership)
 	if caller := a.firedOn; caller != nil {
-		deaf := w.intercept(func(p *packet) bool {
+		dropToCaller := w.intercept(func(p *packet) bool {
 			kind := kindOf(p.message)
 			return p.to == caller.slot && (kind == "Prepare" || kind == "Keepalive" || kind == "Poll")
 		})
 		w.answerInTurn(t, caller, calls)
-		w.removeRule(deaf)
+		w.removeRule(dropToCaller)
 		caller.startClock()
 	}
 	w.removeRule(calls)
 }
 
-// answerInTurn lets the others take a write. Then f of them answer a call blank
-// and regain their seats, and the other f answer it from old images.
+// answerInTurn lets the replicas other than the caller commit a write. Then f of them answer the
+// call from blank disks and regain their seats, and the other f answer it from old images.
 func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
 	reconnect := w.cut(only(caller.slot), w.everyone())
 	t.await(10*election, func() bool { return w.primary() != nil })
@@ -75,8 +76,8 @@ func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
 	reconnect()
 }
 
-// partialVacancy cuts the power while the entry that vacates a slot is on only some
-// disks, and brings that slot back last.
+// partialVacancy cuts the power while the entry that vacates a slot is on only some disks, and
+// restarts that slot last.
 func (w *world) partialVacancy(t *task, m *machine) {
 	primary := w.primary()
 	if primary == nil || primary.slot == m.slot {
@@ -84,14 +85,14 @@ func (w *world) partialVacancy(t *task, m *machine) {
 	}
 	unaware := w.some(w.plan.slots-w.rand.IntN(w.plan.slots), w.everyone())
 	a := w.onEvent("vacate", func(*process) {})
-	muffle := w.intercept(func(p *packet) bool {
+	dropPrepares := w.intercept(func(p *packet) bool {
 		return a.firedOn != nil && kindOf(p.message) == "Prepare" && unaware.has(p.to)
 	})
 	w.kill(m, killed)
 	w.start(m, 0)
 	t.await(5*election, func() bool { return a.firedOn != nil })
 	t.sleep(w.upTo(2 * tick))
-	w.removeRule(muffle)
+	w.removeRule(dropPrepares)
 	for _, other := range w.machines {
 		w.kill(other, powerLost)
 		if other != m {
@@ -102,15 +103,15 @@ func (w *world) partialVacancy(t *task, m *machine) {
 	w.start(m, 0)
 }
 
-// runDirectedFault springs one trap on a sound cluster, and lets it run to its end. In the
-// storm, the longer ones are nearly always spoilt by another fault, or cut short.
-func (w *world) runDirectedFault(trap func(*world, *task, *machine)) {
-	w.note("one more trap")
+// runDirectedFault runs one directed fault to its end on a healthy cluster. In the fault phase, the
+// longer directed faults are nearly always disturbed by another fault, or cancelled.
+func (w *world) runDirectedFault(run func(*world, *task, *machine)) {
+	w.note("one more directed fault")
 	ended := false
 	w.faultsEnded = false
 	w.spawn(w.load)
 	w.spawn(func(t *task) {
-		trap(w, t, w.pickTarget())
+		run(w, t, w.pickTarget())
 		ended = true
 	})
 	w.runUntil(livenessTimeout, func() bool { return ended })

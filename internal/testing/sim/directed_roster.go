@@ -11,9 +11,9 @@ import (
 // for the roster to have changed much. The faults in this file replay messages after
 // the roster has changed, and keep a voter from hearing that it has changed.
 
-// A recording keeps copies of protocol messages, which are also delivered as usual.
-// It keeps the latest of each kind that each incarnation sent to each slot, so that
-// a rare request is not crowded out by heartbeats.
+// A recording keeps copies of protocol messages, which are also delivered as usual. It keeps only
+// the latest message of each kind that each incarnation sent to each slot, so that heartbeats don't
+// displace a rare request.
 type recording struct {
 	tap    *rule // sees every frame, and holds none
 	copies rule
@@ -63,9 +63,9 @@ func (w *world) replayMessages(t *task, m *machine) {
 	w.removeRule(recording.tap)
 }
 
-// unseatUnnoticed has a voter lose its seat while it is cut off. The voter then returns,
-// but hears nothing that would tell it so, and is asked to vote in an election that
-// can't be won without it. Its earlier messages are replayed along the way.
+// unseatUnnoticed makes a voter lose its seat while it is cut off. The voter then returns, but
+// receives nothing that would reveal the loss. It is asked to vote in an election that cannot be
+// won without its vote. Its earlier messages are replayed along the way.
 func (w *world) unseatUnnoticed(t *task, m *machine) {
 	recording := w.record(only(m.slot))
 	// A replayed poll from an earlier process makes the primary vacate a silent slot
@@ -105,8 +105,8 @@ func (w *world) unseatUnnoticed(t *task, m *machine) {
 	w.removeRule(news)
 }
 
-// forceElection cuts off a bare quorum that includes the given slots, and keeps
-// heartbeats from it until it has had time to elect a primary.
+// forceElection isolates a bare quorum that includes the given slots, and drops heartbeats until
+// that quorum has had time to elect a primary.
 func (w *world) forceElection(t *task, including slotSet) {
 	quorum := including | w.some(w.plan.slots/2+1-including.size(), w.everyone()&^including)
 	reconnect := w.isolate(quorum)

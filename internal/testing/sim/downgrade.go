@@ -20,9 +20,9 @@ import (
 // futureKind stands for a kind of entry that only a later release knows.
 const futureKind = vsr.Kind(math.MaxUint8)
 
-// downgrade copies a machine's disk, lets a later release append to the copy's log,
-// and starts this release on the copy. It must refuse to start, and change no file.
-// The cluster itself is not disturbed.
+// downgrade copies a machine's disk, appends to the copy's log as a later release might, and starts
+// this release on the copy. The replica must refuse to start, and must change no file. The cluster
+// itself is not disturbed.
 func (w *world) downgrade(_ *task, m *machine) {
 	if m.process == nil || m.process.replica == nil || m.disk.everDamaged {
 		return
@@ -45,8 +45,8 @@ func (w *world) downgrade(_ *task, m *machine) {
 	}
 }
 
-// appendFutureEntry ends a stopped replica's log with an entry of an unknown kind,
-// which may have an ordinary entry after it.
+// appendFutureEntry appends an entry of an unknown kind to a stopped replica's log, sometimes
+// followed by an ordinary entry.
 func (w *world) appendFutureEntry(fs *memfs.FS) {
 	stored, err := statemachine.Inspect(fs)
 	must(err)

@@ -11,36 +11,36 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A disk is a data directory, and what the simulator knows to be wrong with it.
+// A disk is a data directory, together with the faults that the simulator has injected into it.
 type disk struct {
 	fs *memfs.FS
 
-	damage              []damagedFile // that may still be there
-	everDamaged         bool
-	memoryEverCorrupted bool     // a process on it had corrupt memory, and may have left a wrong bookmark
-	copied              bool     // a peer's checkpoint has been on its way here
-	promised            vsr.View // the highest view that a process on it has vouched for
+	damage              []damagedFile // corruption that may not have been repaired yet
+	everDamaged         bool          // a sector has been corrupted or made unreadable
+	memoryEverCorrupted bool          // a process on this disk had corrupt memory, and may have left a wrong bookmark
+	copied              bool          // a rebuild has begun to copy a peer's checkpoint to this disk
+	promised            vsr.View      // the highest view that a process has claimed to have stored on this disk
 }
 
-// A damagedFile is a damaged file, as the damage left it.
+// A damagedFile is a corrupted file, with the content that the corruption left.
 type damagedFile struct {
 	name    string
 	content []byte
 }
 
-// inLog reports whether the damage is to the write-ahead log. Its files change
-// all the time, so only a restart is sure to have found it.
+// inLog reports whether the damage is in the write-ahead log. The log's files change all the time,
+// so only a restart is sure to have found the damage.
 func (r damagedFile) inLog() bool { return strings.HasPrefix(r.name, "wal/") }
 
-// Amnesia is a slot's use of the fault budget. Any number of replicas may crash,
-// but the promises hold only while at most f slots have forgotten something:
-// wiped, put back from an image, rotten, or claimed by two machines.
+// An amnesia records a slot's use of the fault budget. Any number of replicas may crash, but the
+// promises hold only while at most f slots have forgotten something. A slot forgets when its disk
+// is wiped, restored from an image or corrupted, or when two machines claim the slot.
 //
-// A slot is sound again once an incarnation that began after the fault has won
-// its vote, and any rot is gone.
+// A slot stops counting once an incarnation that began after the fault has become a voter, and all
+// corruption has been repaired.
 type amnesia struct {
 	forgot bool
-	since  int // the number of incarnations that had begun by then
+	since  int // the number of incarnations that had begun when the slot forgot
 }
 
 // mayForget reports whether the budget allows a slot to forget.
@@ -56,14 +56,15 @@ func (w *world) mayForget(slot vsr.Slot) bool {
 
 func (w *world) forget(slot vsr.Slot) { w.amnesia[slot] = amnesia{forgot: true, since: w.incarnations} }
 
-// clearAmnesia is called when a process gains its vote.
+// clearAmnesia is called when a process becomes a voter.
 func (w *world) clearAmnesia(p *process) {
 	if a := &w.amnesia[p.slot]; p.incarnation > a.since && w.twins[p.slot] == nil {
 		a.forgot = false
 	}
 }
 
-// isDamaged looks whether a disk's rot has yet to be repaired or deleted.
+// isDamaged reports whether the disk still holds corruption that has been neither repaired nor
+// deleted.
 func (d *disk) isDamaged() bool {
 	if len(d.damage) == 0 {
 		return false
@@ -81,8 +82,8 @@ func (d *disk) isDamaged() bool {
 	return false
 }
 
-// mount is called before a process starts. That is when rot turns into
-// forgetting: the process makes do with what it can read.
+// mount is called before a process starts. At that moment corruption becomes forgetting, because
+// the process continues with whatever it can read.
 func (w *world) mount(m *machine) {
 	if m.disk.isDamaged() {
 		w.forget(m.slot)
@@ -116,7 +117,8 @@ func (w *world) restore(m *machine, image *disk) {
 	m.disk.fs = image.fs.Clone()
 }
 
-// corruptSector damages a sector of a file in a directory, or in any if that is empty.
+// corruptSector corrupts one sector of a file in dir, or of any file if dir is empty. It reports
+// whether there was such a file.
 func (w *world) corruptSector(m *machine, dir string) bool {
 	name, ok := m.disk.fs.Corrupt(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
 	if !ok {
@@ -130,8 +132,8 @@ func (w *world) corruptSector(m *machine, dir string) bool {
 	return true
 }
 
-// twin starts a second machine for a slot, on the given disk. Each peer reaches
-// one of the two.
+// twin starts a second machine for a slot, on the given disk. The peers in reachedBy reach the
+// twin, and the other peers reach the original.
 func (w *world) twin(slot vsr.Slot, d *disk, reachedBy slotSet) {
 	w.probes["sim: twin"]++
 	w.forget(slot)
@@ -142,7 +144,7 @@ func (w *world) twin(slot vsr.Slot, d *disk, reachedBy slotSet) {
 	w.start(w.twins[slot], 0)
 }
 
-// untwin scraps one of a slot's two machines.
+// untwin removes one of a slot's two machines.
 func (w *world) untwin(slot vsr.Slot, keepTwin bool) {
 	if w.twins[slot] == nil {
 		return

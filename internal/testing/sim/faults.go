@@ -8,9 +8,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A fault is a story that befalls a machine, and mostly ends by undoing itself.
-// Many run at once. One that is still running when the storm ends is cut short,
-// and the healing undoes it.
+// A fault is a task that injects one kind of failure into a machine, and usually undoes the failure
+// later. Many faults run at once. A fault that is still running when the fault phase ends is
+// cancelled, and [world.heal] undoes it.
 type fault struct {
 	name string
 	run  func(*world, *task, *machine)
@@ -28,18 +28,18 @@ var faults = append(crashes, []*fault{
 	{"partition", (*world).partition},
 	{"one-way cut", (*world).oneWayCut},
 	{"held frames", (*world).holdFrames},
-	{"false alarm", (*world).falsePeerDown},
+	{"false peer down", (*world).falsePeerDown},
 	{"wipe", (*world).wipeDisk},
 	{"wipe", (*world).wipeDisk},
 	{"old image", (*world).oldImage},
-	{"rot", (*world).corruptDisk},
-	{"rot", (*world).corruptDisk},
+	{"corrupt sectors", (*world).corruptDisk},
+	{"corrupt sectors", (*world).corruptDisk},
 	{"unreadable sectors", (*world).unreadableSectors},
 	{"unreadable sectors", (*world).unreadableSectors},
 	{"corrupt memory", (*world).corruptMemory},
 	{"corrupt memory", (*world).corruptMemory},
-	{"lying donor", (*world).corruptDonor},
-	{"moving target", (*world).overtakenRebuild},
+	{"corrupt donor", (*world).corruptDonor},
+	{"overtaken rebuild", (*world).overtakenRebuild},
 	{"twin", (*world).twinSlot},
 	{"slow disk", (*world).slowDisk},
 	{"hung disk", (*world).hungDisk},
@@ -50,20 +50,20 @@ var faults = append(crashes, []*fault{
 	{"all clocks jump", (*world).allClocksJump},
 	{"operator", (*world).operatorAction},
 	{"resent settings", (*world).resendSettings},
-	{"ambush", (*world).faultInTransition},
-	{"ambush", (*world).faultInTransition},
-	{"amnesia", (*world).forgetfulQuorum},
-	{"rip van winkle", (*world).stalePrimary},
+	{"fault in a transition", (*world).faultInTransition},
+	{"fault in a transition", (*world).faultInTransition},
+	{"forgetful quorum", (*world).forgetfulQuorum},
+	{"stale primary", (*world).stalePrimary},
 	{"stale roll call", (*world).staleRollCall},
-	{"half vacancy", (*world).partialVacancy},
+	{"partial vacancy", (*world).partialVacancy},
 	{"forgotten vote", (*world).forgottenVote},
-	{"duel", (*world).competingPrimaries},
+	{"competing primaries", (*world).competingPrimaries},
 	{"replayed messages", (*world).replayMessages},
-	{"unseated unawares", (*world).unseatUnnoticed},
+	{"unseated unnoticed", (*world).unseatUnnoticed},
 	{"downgrade", (*world).downgrade},
 }...)
 
-// injectFaults strikes until it is stopped.
+// injectFaults starts random faults from the plan until it is stopped.
 func (w *world) injectFaults(t *task) {
 	for {
 		t.sleep(w.exponential(w.plan.faultGap))
@@ -78,7 +78,7 @@ func (w *world) inject(f *fault, m *machine) {
 	w.spawn(func(t *task) { f.run(w, t, m) })
 }
 
-// pickTarget favours the primary, and whoever is recovering.
+// pickTarget picks a machine for a fault. It favours the primary and replicas that are recovering.
 func (w *world) pickTarget() *machine {
 	if p := w.primary(); p != nil && w.chance(0.3) {
 		return w.machines[p.slot]
@@ -90,12 +90,13 @@ func (w *world) pickTarget() *machine {
 	return m
 }
 
-// faultDuration is how long a fault lasts: less than any timeout, about one, or many.
+// faultDuration draws how long a fault lasts: less than any timeout, about one timeout, or many
+// timeouts.
 func (w *world) faultDuration() time.Duration {
 	return w.upTo(pick(w.rand, election/4, 2*election, 2*election, 8*election))
 }
 
-// some draws this many slots from a set, or all of it.
+// some draws count slots from a set, or the whole set if that is smaller.
 func (w *world) some(count int, from slotSet) (chosen slotSet) {
 	for _, slot := range w.rand.Perm(w.plan.slots) {
 		if slot := vsr.Slot(slot); count > 0 && from.has(slot) {
@@ -105,8 +106,8 @@ func (w *world) some(count int, from slotSet) (chosen slotSet) {
 	return chosen
 }
 
-// restartLater starts a slot's process after a while, and now and then kills it again
-// while it opens its disk.
+// restartLater starts a slot's process after a delay. Sometimes the process crashes again while it
+// opens its disk.
 func (w *world) restartLater(t *task, slot vsr.Slot) {
 	t.sleep(w.faultDuration())
 	if w.chance(0.15) {
@@ -197,7 +198,8 @@ func (w *world) oneWayCut(t *task, m *machine) {
 	reconnect()
 }
 
-// holdFrames delays what a machine sends, often until after its disk has gone.
+// holdFrames delays the frames that a machine sends, often until after the machine has lost its
+// disk.
 func (w *world) holdFrames(t *task, m *machine) {
 	to := w.some(1+w.rand.IntN(w.plan.slots), w.everyone())
 	w.note("frames from %d to %v are held", m.slot, to)
@@ -212,7 +214,7 @@ func (w *world) holdFrames(t *task, m *machine) {
 	w.release(held, nil)
 }
 
-// falsePeerDown closes the connections to a process that is alive and well, and opens new ones.
+// falsePeerDown closes and reopens the connections to a healthy process.
 func (w *world) falsePeerDown(_ *task, m *machine) {
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots), w.everyone()&^only(m.slot)).each {
 		if p := w.machines[slot].process; p != nil {
@@ -238,7 +240,8 @@ func (w *world) oldImage(t *task, m *machine) {
 	}
 }
 
-// forgetSomehow wipes a machine or puts an image back, if the budget allows.
+// forgetSomehow wipes a machine's disk or restores an old image, and reports whether the fault
+// budget allowed that.
 func (w *world) forgetSomehow(m *machine) bool {
 	switch {
 	case !w.mayForget(m.slot):
@@ -270,8 +273,10 @@ func (w *world) corruptDisk(t *task, m *machine) {
 	}
 }
 
+// corruptDonor makes a machine flip bits in the rebuild data that it sends, and wipes a disk so
+// that there is a rebuild.
 func (w *world) corruptDonor(t *task, m *machine) {
-	w.note("machine %d corrupts what it lends", m.slot)
+	w.note("machine %d corrupts the rebuild data that it sends", m.slot)
 	m.corruptsBulk = true
 	w.inject(&fault{run: (*world).wipeDisk}, w.pickTarget())
 	t.sleep(3*election + w.faultDuration())
@@ -286,7 +291,7 @@ func (w *world) twinSlot(t *task, m *machine) {
 	if w.chance(0.6) {
 		d = w.image(m)
 	}
-	// Usually the original is thought dead, and is only frozen.
+	// Usually the operator believes that the original is dead, and it is only paused.
 	resume := func() {}
 	if p := m.process; p != nil && w.chance(0.7) {
 		resume = p.pause()
@@ -352,7 +357,8 @@ func (w *world) fullDisk(t *task, m *machine) {
 	m.disk.fs.SetCapacity(0)
 }
 
-// operatorAction does what an operator may do to a running cluster, wisely or not.
+// operatorAction sends a running cluster one of an operator's commands, whether or not the command
+// is wise.
 func (w *world) operatorAction(_ *task, m *machine) {
 	p := m.process
 	if p == nil {

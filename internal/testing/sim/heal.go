@@ -35,8 +35,8 @@ func (w *world) found(p *process) *request {
 	return r
 }
 
-// founder is the operator of a new cluster, who repeats init until the cluster
-// has got beyond its founding entry.
+// founder acts as the operator of a new cluster. It repeats init until the cluster has committed
+// beyond its founding entry.
 func (w *world) founder(t *task) {
 	slot := pick(w.rand, w.machines...).slot
 	for !w.founded() {
@@ -60,7 +60,7 @@ func (w *world) founded() bool {
 	return len(log) > 0 && log[len(log)-1].Commit > 0
 }
 
-// endClusterFaults ends the storm, and the faults of the network at large.
+// endClusterFaults cancels all running faults, and ends the faults of the network.
 func (w *world) endClusterFaults() {
 	w.stopTasks()
 	w.faultsEnded, w.triggers = true, nil
@@ -69,15 +69,15 @@ func (w *world) endClusterFaults() {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
-	// A link that is narrower than the live log is a fault too, and so is a disk
-	// that takes so long over each tiny chunk that it can't copy that fast.
+	// A link that is slower than the log's rate of growth is a fault too. So is a disk that takes
+	// too long over each small chunk to copy at that rate.
 	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {
 		w.plan.jobTime[lane] = min(w.plan.jobTime[lane], tick/20)
 	}
 	w.net.loss, w.net.duplicate, w.net.longDelay, w.net.bulkRate = 0, 0, 0, 0
 }
 
-// endMachineFaults ends the faults of one machine, and leaves it running.
+// endMachineFaults ends the faults of one machine, and leaves the machine running.
 func (w *world) endMachineFaults(m *machine) {
 	m.disk.fs.SetCapacity(0)
 	m.diskFull, m.corruptsBulk, m.slowness = false, false, [work.Lanes]time.Duration{}
@@ -106,9 +106,9 @@ func (w *world) heal() {
 	}
 }
 
-// requireQuorumProgress heals only a bare quorum of voters, if there is one, and cuts
-// the rest off. Healing everything would let a roll call hide an election that
-// can never be won.
+// requireQuorumProgress heals only a bare quorum of voters, if there is one, cuts the other
+// replicas off, and requires that writes commit. If everything were healed, a roll call could hide
+// an election that can never be won.
 func (w *world) requireQuorumProgress() {
 	var voters slotSet
 	for slot, m := range w.machines {
@@ -118,7 +118,7 @@ func (w *world) requireQuorumProgress() {
 	}
 	quorum := w.plan.slots/2 + 1
 	core := w.some(quorum, voters)
-	// A change of roster or a roll call that is under way may yet cost one its seat.
+	// A roster change or a roll call that is under way may still unseat one of these voters.
 	broken := func() bool {
 		for a := range core.each {
 			for b := range core.each {
@@ -147,10 +147,11 @@ func (w *world) requireQuorumProgress() {
 	}
 }
 
-// requireRestart cuts the power to a sound cluster, and rots some disks or puts old
-// images back. The rest must take writes again although those can copy nothing.
+// requireRestart cuts the power to a healthy cluster, and corrupts some disks or restores old
+// images. The other replicas must accept writes again, even though the damaged replicas cannot
+// rebuild.
 func (w *world) requireRestart() {
-	// Rot may be lurking in logs, but in no more of them than the promise allows.
+	// Some logs may hold undetected corruption, but no more logs than the fault budget allows.
 	w.note("the power fails once more")
 	var stale slotSet
 	for _, m := range w.machines {
@@ -164,7 +165,7 @@ func (w *world) requireRestart() {
 			continue
 		}
 		for range 20 {
-			w.corruptSector(m, "blobs/") // its log is current, so it may be the caller
+			w.corruptSector(m, "blobs/") // the replica's log is current, so it may be the roll call's caller
 		}
 	}
 	w.heal()
@@ -179,7 +180,8 @@ func (w *world) requireRestart() {
 	}
 }
 
-// require runs until something holds, and calls it a violation of P5 if it doesn't.
+// require runs the simulation until a condition holds. Taking longer than livenessTimeout is a
+// violation of P5.
 func (w *world) require(what string, holds func() bool) {
 	for deadline := w.now + livenessTimeout; !holds(); w.runFor(tick) {
 		if w.now >= deadline {
@@ -199,7 +201,8 @@ func (w *world) every(holds func(*process) bool) func() bool {
 	}
 }
 
-// retryUntilAnswered returns a function that repeats a request until it has succeeded.
+// retryUntilAnswered returns a condition for [world.require]. The condition sends a request again
+// after each failure, and holds once the request has succeeded.
 func (w *world) retryUntilAnswered(slot vsr.Slot, send func(*process) *request) (answered func() bool) {
 	var r *request
 	return func() bool {
@@ -214,8 +217,8 @@ func (w *world) writing(op *operation) func(*process) *request {
 	return func(p *process) *request { return w.write(p, op) }
 }
 
-// requireRecovery holds a healed cluster to P5, and then checks that every
-// replica holds all that was ever acknowledged and has not expired.
+// requireRecovery checks P5 on a healed cluster. It then checks that every replica holds every
+// acknowledged write that has not expired.
 func (w *world) requireRecovery() {
 	w.require("every replica votes", w.every(func(p *process) bool { return w.seated(p.slot) }))
 	w.stopTasks()
@@ -237,8 +240,9 @@ func (w *world) requireRecovery() {
 		return w.seated(p.slot) && state.Applied.Index == w.oracle.committed.Index && state.Damaged == 0 && !state.FlushDue
 	}))
 	for _, m := range w.machines {
-		// A check of the disk, behind the replica's back, leaves rot to the scrubber.
-		w.require("all rot is repaired", func() bool {
+		// Verify reads a copy of the disk, so the replica's scrubber must find the corruption by
+		// itself.
+		w.require("all corruption is repaired", func() bool {
 			report, err := statemachine.Verify(m.disk.contents())
 			return err == nil && len(report.Problems) == 0
 		})

@@ -11,22 +11,22 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A lane runs one process's jobs of one kind. Most take effect at one instant,
-// some time after they are queued and some time before the loop hears of it. The
-// rest run as coroutines, and dawdle at their disk calls while the loop and the
-// other lanes go on. That is how a read comes to race with a deletion.
+// A lane runs one process's jobs of one kind. Most jobs take effect at a single instant, some time
+// after they are queued and some time before the loop learns the result. The other jobs run as
+// coroutines that yield at their disk calls, while the loop and the other lanes continue. In that
+// way a read can race with a deletion.
 type lane struct {
-	jobs   []work.Job // the first is under way
-	hung   int        // how many faults have it stuck
-	idle   bool       // the first job waits for those to end
+	jobs   []work.Job // the first job is under way
+	hung   int        // the number of faults that are blocking the lane
+	idle   bool       // the first job is waiting for those faults to end
 	cancel func()     // ends the first job, if it is a coroutine
 }
 
-// coroutines is what a process knows of its coroutines.
+// coroutines is the state of a process's jobs that run as coroutines.
 type coroutines struct {
-	yield  func(time.Duration) bool // the running one's, if any
+	yield  func(time.Duration) bool // of the coroutine that is running, if any
 	lane   work.Lane
-	locked bool // one of them may hold the store's lock on writing
+	locked bool // a suspended coroutine may hold the store's write lock
 }
 
 // Go implements [work.Runner].
@@ -42,7 +42,7 @@ func (p *process) schedule(which work.Lane) {
 	p.later(p.delay(which), func() { p.work(which) })
 }
 
-// later schedules a step of a lane, which a pause holds up and death cancels.
+// later schedules a step of a lane. A pause delays the step, and a crash cancels it.
 func (p *process) later(delay time.Duration, do func()) {
 	p.w.after(delay, func() {
 		if p.paused > 0 && !p.dead {
@@ -74,9 +74,9 @@ func (p *process) work(which work.Lane) {
 	}
 }
 
-// wouldBlock reports whether a lane's job might wait for one that is dawdling.
-// Only one thing runs here, so it would wait for ever: if the simulator hangs,
-// this is missing a case.
+// wouldBlock reports whether a lane's job might wait for a lock that a suspended coroutine holds.
+// The simulator runs only one thing at a time, so the job would wait for ever. If the simulator
+// hangs, this function is missing a case.
 func (p *process) wouldBlock(which work.Lane) bool {
 	return p.coroutines.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Prefetch].cancel != nil
 }
@@ -120,7 +120,8 @@ func (p *process) runAsCoroutine(which work.Lane) {
 	step()
 }
 
-// diskCall comes before each call on a file or directory.
+// diskCall is called before each operation on a file or directory, and may suspend the running
+// coroutine.
 func (p *process) diskCall(name string) {
 	d, w := &p.coroutines, p.w
 	yield, which := d.yield, d.lane
@@ -149,7 +150,7 @@ func (p *process) finish(which work.Lane, then func()) {
 	if which == work.Apply && p.w.chance(p.w.plan.bookmarking) {
 		p.replica.Store().Bookmark()
 	}
-	// Continuations keep their order, yet the next job may run before this one's does.
+	// Continuations keep their order, but the next job may run before this job's continuation.
 	p.w.after(p.delay(which)/4, func() {
 		l := &p.lanes[which]
 		l.jobs[0], l.jobs = nil, l.jobs[1:]
@@ -167,7 +168,7 @@ func (p *process) atRest() bool {
 	return p.paused == 0 && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return len(l.jobs) > 0 })
 }
 
-// abandonJobs lets a dead process's coroutines run out, on a disk that nobody has.
+// abandonJobs runs a dead process's coroutines to their end, on a disk whose calls all fail.
 func (p *process) abandonJobs() {
 	p.fs.FailAfter(0, errCrashing)
 	for i := range p.lanes {
@@ -197,7 +198,7 @@ func (p *process) unhang(which work.Lane) {
 	}
 }
 
-// A watchedFS tells its process of the calls at which a job may dawdle.
+// A watchedFS reports each call to [process.diskCall], so that a job can yield there.
 type watchedFS struct {
 	vfs.FS
 	p *process

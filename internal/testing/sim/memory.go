@@ -10,26 +10,30 @@ import (
 
 // A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
-// From the fault until it is found, the process may answer wrongly, and the oracle excuses that.
-// Nothing else is excused. No replica may commit a wrong checkpoint, no other replica's state may
-// go wrong, and the fault must be found before the process commits a later checkpoint.
+// From the fault until its detection, the process may answer wrongly, and the oracle allows that.
+// The oracle allows nothing else: no replica may commit a wrong checkpoint, no other replica's
+// state may become wrong, and the process must detect the fault before it commits a later
+// checkpoint.
 type memoryCorruption struct {
 	undetected bool
-	// wrong says that the state may be wrong. That lasts a little longer, until it is rolled back.
+	// wrong says that the state may be wrong. It stays true after detection, until the state is
+	// rolled back.
 	wrong bool
-	// after is the last entry executed before the fault. The process must commit no checkpoint
-	// beyond it. It is zero if there is no such demand, as for a fault that was inherited.
+	// after is the last entry executed before the fault. The process must commit no later
+	// checkpoint while the fault is undetected. Zero means that there is no such requirement, as
+	// for a fault inherited through a bookmark.
 	after vsr.Index
 
-	// foundWithoutCheckpoint says that the fault must be found even if no checkpoint ever falls.
+	// foundWithoutCheckpoint says that the fault must be detected even if no checkpoint is ever
+	// made.
 	foundWithoutCheckpoint bool
 
 	wasPrimary bool          // the process has been primary, and may still have proposals to answer
 	foundAt    time.Duration // when the last fault was found
 }
 
-// corruptMemory changes one part of a replica's state, and often replaces a disk soon after, so
-// that a rebuild has the chance to copy it.
+// corruptMemory changes one part of a replica's state. It often wipes a disk soon afterwards, so
+// that a rebuild has the chance to copy the wrong state.
 func (w *world) corruptMemory(t *task, m *machine) {
 	if m.process == nil || !w.corrupt(m.process, pick(w.rand, memfault.Targets...)) {
 		return
@@ -43,7 +47,8 @@ func (w *world) corruptMemory(t *task, m *machine) {
 	}
 }
 
-// corrupt reports whether there was anything to corrupt.
+// corrupt corrupts one target in a process's memory, and reports whether there was anything to
+// corrupt.
 func (w *world) corrupt(p *process, target memfault.Target) bool {
 	c, store := &p.corruption, p.replica.Store()
 	if c.wrong {
@@ -63,7 +68,7 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	return true
 }
 
-// inheritCorruption notes that a new process may have skipped to a bookmark of a wrong state.
+// inheritCorruption notes that a new process may have loaded a bookmark of a wrong state.
 func (p *process) inheritCorruption() {
 	state := p.replica.Store().State()
 	if p.disk.memoryEverCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
@@ -71,7 +76,8 @@ func (p *process) inheritCorruption() {
 	}
 }
 
-// followCorruption is told of each rare path that a process takes.
+// followCorruption tracks the detection and repair of corrupt memory, from the probes that a
+// process reaches.
 func (p *process) followCorruption(probe string) {
 	c, w := &p.corruption, p.w
 	switch probe {
@@ -109,7 +115,8 @@ func (w *world) noteCorruptPrimary(p *process) {
 	}
 }
 
-// excusedWrite also allows for the primary, which gives the receipts.
+// excusedWrite is like [request.excused], but also allows for corrupt memory in the primary, which
+// produces the receipts.
 func (w *world) excusedWrite(r *request) bool { return r.excused() || r.began < w.corruptPrimaryAt }
 
 // excused reports whether a request was under way while its replica had an undetected fault.
@@ -125,7 +132,8 @@ func (w *world) checkNotDiverged(p *process) {
 	}
 }
 
-// requireMemoryRepair requires that every fault be found and repaired, even if no client writes.
+// requireMemoryRepair requires that all corrupt memory is detected and repaired, even if no client
+// writes.
 func (w *world) requireMemoryRepair() {
 	w.require("every replica has found and repaired its corrupt memory", w.every(func(p *process) bool {
 		s := p.replica.Status()

@@ -7,15 +7,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// A model is the ledger as its documentation describes it, written for clarity
-// and sharing no logic with the real one. It forgets nothing, so it can say what
-// the right answer was at any position.
+// A model is a reference implementation of the ledger, written from the documentation for clarity.
+// It shares no logic with the real ledger. It keeps every version of everything, so it can give the
+// right answer as of any position.
 type model struct {
 	records  []ledger.Record // position p is at p-1
 	uses     map[ledger.ID][]ledger.Position
 	accounts map[ledger.ID][]version
 	opened   []ledger.ID // in order
-	limit    int64       // on those; zero is none
+	limit    int64       // the most accounts that may be opened; zero is no limit
 }
 
 // A version is an account from a position on.
@@ -50,7 +50,7 @@ func (m *model) account(id ledger.ID, at ledger.Position) *ledger.Account {
 	return new(versions[i-1].Account)
 }
 
-// execute takes the log's next operation. Ids before oldest have expired.
+// execute executes the log's next operation. The ids at positions before oldest have expired.
 func (m *model) execute(op ledger.Op, time int64, oldest ledger.Position) ledger.Receipt {
 	if first := m.lookup(op.ID, oldest, m.position()); first != nil {
 		if !sameOp(first.Op, op) {

@@ -10,12 +10,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Weather is how the network treats every frame.
+// networkConditions say how the network treats every frame.
 type networkConditions struct {
 	latency, jitter time.Duration
 	ordered         bool    // frames on one link keep their order, as over TCP
-	loss, duplicate float64 // chances
-	longDelay       float64 // the chance of a delay of up to many election timeouts
+	loss, duplicate float64 // probabilities for each frame
+	longDelay       float64 // the probability of a delay of up to 20 election timeouts
 	bulkRate        int64   // bytes a second on each link; 0 if unlimited
 }
 
@@ -29,7 +29,7 @@ type network struct {
 }
 
 type link struct {
-	cuts   int           // how many faults have it cut
+	cuts   int           // the number of faults that have cut this link
 	toTwin bool          // this sender reaches the slot's twin, if it has one
 	last   time.Duration // when the latest ordered frame arrives
 	rate   int64         // of ordered frames, in bytes a second; 0 if unlimited
@@ -38,21 +38,22 @@ type link struct {
 type packet struct {
 	from          *process
 	to            vsr.Slot
-	target        *process // set for a reply, which goes back the way that the frame came
+	target        *process // set for a reply, which returns on the connection of the request
 	frame         []byte
 	bulk          bool
-	ownConnection bool // it has a connection of its own, and keeps no order with the protocol's
+	ownConnection bool // the frame is not ordered with the protocol's frames
 	sender        vsr.Sender
 	message       any
 }
 
-// A rule takes matching frames off the network. They are lost unless it releases them.
+// A rule takes matching frames off the network. The frames are lost unless [world.release] delivers
+// them.
 type rule struct {
 	matches func(*packet) bool
 	held    []*packet
 }
 
-// heldFrames bounds what one rule keeps.
+// heldFrames is the most frames that one rule keeps.
 const heldFrames = 256
 
 func (w *world) intercept(matches func(*packet) bool) *rule {
@@ -61,13 +62,14 @@ func (w *world) intercept(matches func(*packet) bool) *rule {
 	return r
 }
 
-// removeRule ends a rule. What it holds can still be released.
+// removeRule stops a rule from taking frames. The frames that it holds can still be released.
 func (w *world) removeRule(r *rule) {
 	w.net.rules = slices.DeleteFunc(w.net.rules, func(other *rule) bool { return other == r })
 }
 
-// release delivers the held frames that match, or all if that is nil, and keeps
-// them: a frame may come twice. No cut stops them, as they were already past it.
+// release delivers the held frames that match, or all of them if matches is nil. The rule keeps the
+// frames, so they can be delivered again. A cut does not stop them, because they had already passed
+// that point.
 func (w *world) release(r *rule, matches func(*packet) bool) (count int) {
 	for _, p := range r.held {
 		if matches == nil || matches(p) {
@@ -139,7 +141,8 @@ const (
 	minPace    = 8 << 10
 )
 
-// pumpBulk sends a line's first frame in the time that its size takes, and goes on.
+// pumpBulk sends the first frame in a connection's queue, after the time that its size takes, and
+// then continues with the next frame.
 func (w *world) pumpBulk(p *process, to vsr.Slot) {
 	line, rate := &p.bulk[to], w.net.bulkRate
 	if line.pace > 0 && (rate == 0 || line.pace < rate) {
@@ -205,7 +208,7 @@ func (s slotSet) String() string {
 
 func (w *world) everyone() slotSet { return 1<<w.plan.slots - 1 }
 
-// cut loses what one set of slots sends to another, until mend is called.
+// cut drops the frames that one set of slots sends to another, until reconnect is called.
 func (w *world) cut(from, to slotSet) (reconnect func()) {
 	change := func(by int) {
 		for a := range from.each {

@@ -11,15 +11,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The oracle sees what no replica can: every frame, every process's state and
-// every disk. It keeps the one committed log, and catches a broken rule when it
-// is broken, which is usually long before, and far more often than, a client
-// would be harmed.
+// The oracle checks the protocol's invariants with global knowledge: it sees every frame, every
+// process's state and every disk. It keeps the one committed log. It reports a broken rule at the
+// moment that the rule is broken, which is much earlier and more often than a client would notice.
 type oracle struct {
-	entries   map[vsr.Hash]*vsr.Entry // all that any primary has sent
+	entries   map[vsr.Hash]*vsr.Entry // every entry that any primary has sent
 	log       []*vsr.Entry            // committed; index i is at i-1
 	committed vsr.Base
-	seats     map[vsr.Incarnation]vsr.Index // the first committed entry to seat each
+	seats     map[vsr.Incarnation]vsr.Index // the first committed entry that seated each incarnation
 
 	primaries map[vsr.View]vsr.Incarnation
 	votes     map[ballot]bool
@@ -28,7 +27,7 @@ type oracle struct {
 
 	reference *reference
 	times     timeOracle
-	// Checks draw from a source of their own, so that adding one changes no run.
+	// Checks have their own source of randomness, so that adding a check changes no run.
 	rand *rand.Rand
 }
 
@@ -38,13 +37,13 @@ type ballot struct {
 	view  vsr.View
 }
 
-// A roll is which slots have answered one call, and which of those had no history.
+// A roll records which slots have answered one roll call, and which of those slots had no history.
 type roll struct{ answered, blank slotSet }
 
 // observed is what the oracle last saw of a process.
 type observed struct {
 	state       vsr.State
-	incarnation int  // numbered among all in the run
+	incarnation int  // the incarnation's serial number within the run
 	voted       bool // in this incarnation or an earlier one
 	applied     vsr.Index
 	checkpoint  vsr.Index
@@ -117,8 +116,8 @@ func seatsNonVoters(e *vsr.Entry) bool {
 	return e.Kind == vsr.KindRollCall || e.Kind == vsr.KindFounding
 }
 
-// checkDurable cuts the power to a copy of the disk, and looks for what a
-// process has just vouched for.
+// checkDurable checks that what a process has just claimed to have stored would survive a power
+// cut. It simulates the power cut on a copy of the disk.
 func (w *world) checkDurable(p *process, what string, view vsr.View, through vsr.Point, history bool) {
 	p.disk.promised = max(p.disk.promised, view)
 	if p.disk.everDamaged {
@@ -193,7 +192,8 @@ func (w *world) checkElection(p *process, before vsr.State) {
 	if votes := o.votesFor(p, &state.Roster); votes <= w.plan.slots/2 {
 		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
 	}
-	// A later roll call may hear only the committed roster, and must learn of this view from it.
+	// A later roll call may hear only from the committed roster, and must learn of this view from
+	// those replicas.
 	last := o.lastCommittedRoster(p)
 	if votes := o.votesFor(p, last.Roster); votes <= w.plan.slots/2 {
 		violate(noQuorum, "%v leads view %d with only %d votes from the committed roster %v", p, state.View, votes, seatsOf(last.Roster))
@@ -239,8 +239,8 @@ func (w *world) checkRoll(p *process, head vsr.Point) {
 	}
 }
 
-// checkCommit holds a process's commit point against the one committed log, and
-// extends that log if the process is the first to get this far.
+// checkCommit compares a process's commit point with the one committed log. It extends that log if
+// the process is the first to commit so far.
 func (w *world) checkCommit(p *process, before vsr.State) {
 	o, commit := &w.oracle, p.state.Commit
 	var fresh []*vsr.Entry
@@ -280,8 +280,8 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 	w.checkQuorum(p, fresh[0], before.Roster)
 }
 
-// checkQuorum counts the acknowledgements behind a new commit point. The primary
-// may have changed its roster in the same step, so any that it had will do.
+// checkQuorum counts the acknowledgements behind a new commit point. The primary may have changed
+// its roster in the same step, so a quorum of any of its rosters is accepted.
 func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
 	most := 0
 	for _, roster := range [...]vsr.Roster{earlier, w.oracle.committed.Roster, p.state.Roster} {
@@ -298,8 +298,8 @@ func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
 	}
 }
 
-// checkOverlap checks that a roll call which went by an earlier roster would find
-// a roll-call entry that has just committed, whichever f disks had forgotten.
+// checkOverlap checks quorum intersection for a roll-call entry that has just committed. A later
+// roll call that used the earlier roster must find the entry, whichever f disks had forgotten.
 func (w *world) checkOverlap(p *process, e *vsr.Entry, earlier *vsr.Roster) {
 	witnesses := w.oracle.calls[p.state.Incarnation].blank &^ seatsOf(e.Roster)
 	for slot := range seatsOf(e.Roster).each {
@@ -325,13 +325,13 @@ func (w *world) checkSeat(p *process) {
 
 // checkStore compares what a process has executed with what it should have.
 func (w *world) checkStore(p *process) {
-	state, truth := p.replica.Store().State(), w.oracle.reference
+	state, reference := p.replica.Store().State(), w.oracle.reference
 	if index := state.Applied.Index; index != p.applied {
 		p.applied = index
 		if index > w.oracle.committed.Index {
 			violate(order, "%v executed %v, which is not committed", p, state.Applied.Point)
 		}
-		want := truth.after[index]
+		want := reference.after[index]
 		differs := state.Hash != want.Hash || state.Position != want.Position || state.Oldest != want.Oldest
 		if state.Applied != want.Applied || differs && !p.corruption.wrong {
 			violate(order, "%v has diverged at %v: positions %d to %d and hash %x, not %d to %d and %x",
@@ -339,26 +339,27 @@ func (w *world) checkStore(p *process) {
 		}
 	}
 	if index := state.Checkpoint.Base.Index; index != p.checkpoint {
-		// A manifest lists the hashes of all the rest, so this compares every byte.
+		// A manifest lists the hashes of all the checkpoint's files, so this compares every byte.
 		p.checkpoint = index
-		if state.Checkpoint != truth.after[index].Checkpoint {
+		if state.Checkpoint != reference.after[index].Checkpoint {
 			violate(order, "%v's checkpoint at %v is not the one that every replica must make", p, state.Checkpoint.Base.Point)
 		}
 		w.checkDetection(p, index)
-		// A segment's name comes from memory, and says nothing of the bytes that a draft inherited.
+		// A segment's hash is computed in memory, so it does not vouch for bytes inherited from a
+		// half-written segment.
 		if !p.disk.everDamaged && (p.drafting || w.oracle.rand.Float64() < 3*w.plan.auditing) {
 			w.checkCheckpoint(p, state.Checkpoint)
 		}
 	}
 }
 
-// checkCheckpoint cuts the power to a copy of the disk, and verifies a checkpoint
-// that is said to be durable. The log before it may now be trimmed.
+// checkCheckpoint verifies a checkpoint that a process reports as durable, after a simulated power
+// cut on a copy of the disk. From now on the process may trim the log before the checkpoint.
 func (w *world) checkCheckpoint(p *process, c storage.Checkpoint) {
 	w.probes["sim: checkpoint checked against the disk"]++
 	report, err := statemachine.Verify(p.fs.Crash(w.oracle.rand))
-	// A copy of a later checkpoint deletes the segments that it expires, and they
-	// stay deleted if the copy is given up.
+	// A rebuild that copies a later checkpoint deletes the segments which that checkpoint expires.
+	// They stay deleted if the rebuild is abandoned.
 	for _, segment := range report.Segments {
 		if p.disk.copied && segment.End() <= w.oracle.reference.oldest() {
 			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == segment.Ref.Path()+" is missing" })

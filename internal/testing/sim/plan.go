@@ -15,36 +15,35 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A plan is all that is settled before a run begins. Each seed draws its own, and
-// leaves most kinds of fault out: a run that has them all keeps the cluster so
-// sick that it never gets into the states where the rare bugs are (Groce and
-// others, "Swarm Testing", 2012).
+// A plan holds the parameters that are fixed before a run begins. Each seed draws its own plan, and
+// leaves most kinds of fault out. This is swarm testing (Groce and others, 2012): a run with every
+// kind of fault keeps the cluster so unhealthy that it never reaches the states with the rare bugs.
 type plan struct {
 	slots    int
 	replica  replica.Config
 	settings statemachine.Settings
 
 	network      networkConditions
-	jobTime      [work.Lanes]time.Duration // the mean
-	steady       bool                      // every job takes exactly that
-	batching     float64                   // the chance that an input has no Flush of its own
-	interleaving float64                   // the share of jobs that let others run at their disk calls
-	bookmarking  float64                   // the chance of a bookmark after an execution, which is seldom slow enough here to earn one
+	jobTime      [work.Lanes]time.Duration // the mean time of a job, by lane
+	steady       bool                      // every job takes exactly its mean time
+	batching     float64                   // the probability that an input shares its Step with later inputs
+	interleaving float64                   // the share of jobs that yield at their disk calls
+	bookmarking  float64                   // the probability of a forced bookmark after an execution; simulated execution is seldom slow enough to cause one
 	auditing     float64                   // the share of acknowledgements that are checked against the disk
 
-	requestGap time.Duration // the mean
+	requestGap time.Duration // the mean time between requests
 	batch      int           // the most operations in a request
-	opening    float64       // the share of them that open accounts
-	timedIDs   float64
-	memoBytes  int // the most that is added to each transfer's
+	opening    float64       // the share of operations that open accounts
+	timedIDs   float64       // the share of ids that are ordered by time
+	memoBytes  int           // the most bytes that are added to a transfer's memo
 
 	faultPhase           time.Duration // how long the faults last
-	faultGap             time.Duration // the mean
-	faults               []*fault      // some more than once
+	faultGap             time.Duration // the mean time between the starts of faults
+	faults               []*fault      // the faults to draw from; some are listed more than once
 	faultsDuringFounding bool          // the faults begin before the founding
 }
 
-// steadyPlan has no faults and no chance, and retains everything.
+// steadyPlan returns a plan with no faults and no random delays, which retains all history.
 func steadyPlan(slots int) plan {
 	p := plan{
 		slots: slots, steady: true, auditing: 1, batch: 1,
@@ -114,8 +113,8 @@ func (p *plan) drawSizes(r *rand.Rand) {
 	p.settings = drawSettings(r)
 }
 
-// makeRoomForDrafts has segments outgrow a writer's buffer, so that processes die with one
-// half written, and their successors take it up.
+// makeRoomForDrafts makes segments larger than a writer's buffer. Processes then crash with a
+// half-written segment on disk, and the next process resumes that segment.
 func (p *plan) makeRoomForDrafts(r *rand.Rand) {
 	p.settings = statemachine.Settings{SegmentBytes: 24 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 512, RetainBytes: pick[int64](r, 0, 32<<10)}
 	p.memoBytes, p.requestGap, p.batch, p.network.bulkRate = 800, tick, 8, 0
@@ -129,7 +128,7 @@ func drawSettings(r *rand.Rand) statemachine.Settings {
 		RetainBytes: pick[int64](r, 0, 256, 1<<10, 1<<10, 4<<10), RetainAge: pick(r, 0, 0, 0, 5*election),
 	}
 	if s.RetainBytes == 0 {
-		// Or else each manifest would be longer than all the log since the last.
+		// Otherwise each manifest would be longer than the log since the previous checkpoint.
 		s.SegmentBytes, s.CheckpointBytes = max(s.SegmentBytes, 512), max(s.CheckpointBytes, 2<<10)
 	}
 	return s

@@ -21,13 +21,13 @@ import (
 type machine struct {
 	slot    vsr.Slot
 	disk    *disk
-	images  []*disk  // as a careless operator might have saved them
+	images  []*disk  // old copies of the disk, which an operator might restore
 	process *process // nil while it is down
 
-	corruptsBulk bool // it corrupts bulk data that it sends
+	corruptsBulk bool // the machine flips bits in the bulk data that it sends
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration
-	diskFull     bool // its disk has a capacity
+	diskFull     bool // another program has filled the disk
 }
 
 // A process is a real replica, and the [replica.Env] that it runs in.
@@ -41,23 +41,25 @@ type process struct {
 
 	settingsAtStart uint64 // the version that was committed when it started
 
-	hadTwin     bool // its slot has had a second live process
+	hadTwin     bool // the slot has had a second live process
 	dead        bool
-	stopping    bool     // it has been asked to
-	diskWasFull bool     // its disk has been full
-	drafting    bool     // it has taken up a half-written segment
-	paused      int      // how many faults have it paused
-	backlog     []func() // what arrived meanwhile
-	dirty       bool     // it has had input since its last Flush
+	stopping    bool     // the process has been asked to stop
+	diskWasFull bool     // the disk has been full, so the process may stop with ENOSPC
+	drafting    bool     // the process has resumed a half-written segment
+	paused      int      // the number of faults that have paused the process
+	backlog     []func() // the inputs that arrived during the pause
+	dirty       bool     // the process has had input since its last Step
 
-	// Its monotonic clock reads offset + the world's, or stoppedAt if that is set.
+	// The process's monotonic clock reads offset plus the simulated time, or offset plus stoppedAt
+	// if that is set.
 	offset, stoppedAt time.Duration
 	resumedAt         time.Duration // when its last pause ended
 
 	lanes      [work.Lanes]lane
 	bulk       [vsr.MaxSlots]bulkConn
 	coroutines coroutines
-	// crashAtCall is the disk call after which it dies, and ending says how. See doom.
+	// crashAtCall is the number of the disk call at which the process crashes, and crashKind says
+	// how. See [process.crashAfter].
 	crashAtCall int
 	crashKind   crashKind
 
@@ -66,12 +68,12 @@ type process struct {
 	observed
 }
 
-// An crashKind is a way for a process to die.
+// A crashKind is a way for a process to die.
 type crashKind uint8
 
 const (
-	killed    crashKind = iota // what it wrote and didn't sync is still in the page cache
-	powerLost                  // and here it is lost, kept or torn
+	killed    crashKind = iota // unsynced writes survive in the page cache
+	powerLost                  // each unsynced write is lost, kept or torn
 )
 
 func (e crashKind) String() string { return [...]string{"is killed", "loses power"}[e] }
@@ -85,10 +87,10 @@ func (p *process) String() string {
 	return fmt.Sprintf("replica %d", p.slot)
 }
 
-// start runs a process on a machine that has none. If fuse is positive, the
-// process dies after that many disk calls, perhaps before it has opened its files.
-func (w *world) start(m *machine, fuse int) {
-	// A trap may still hold a machine that was scrapped when its twin took its place.
+// start runs a process on a machine that has none. If crashAfterCalls is positive, the process
+// crashes after that many disk calls, perhaps before it has opened its files.
+func (w *world) start(m *machine, crashAfterCalls int) {
+	// A fault may still refer to a machine that its twin has replaced.
 	if m.process != nil || m != w.machines[m.slot] && m != w.twins[m.slot] {
 		return
 	}
@@ -105,8 +107,8 @@ func (w *world) start(m *machine, fuse int) {
 		}
 	}
 	w.note("%v starts", p)
-	if fuse > 0 {
-		p.crashAfter(fuse, pick(w.rand, killed, powerLost))
+	if crashAfterCalls > 0 {
+		p.crashAfter(crashAfterCalls, pick(w.rand, killed, powerLost))
 	}
 	config := w.plan.replica
 	config.Slot, config.FS, config.Probe = m.slot, watchedFS{p.fs, p}, p.probe
@@ -154,8 +156,7 @@ func (p *process) tick() {
 	})
 }
 
-// input runs something on the loop. As on a real one, several inputs often share
-// one Flush.
+// input runs do on the replica's loop. As on a real loop, several inputs often share one Step.
 func (p *process) input(do func()) {
 	switch {
 	case p.dead:
@@ -250,7 +251,7 @@ func (p *process) resume() {
 	p.resumedAt = p.w.now
 	backlog := p.backlog
 	p.backlog = nil
-	// Its timer, its connections and its lanes all wake at once, in no set order.
+	// The timer, the connections and the lanes all wake at once, in no fixed order.
 	if len(backlog) > 0 && !p.w.plan.steady {
 		first := p.w.rand.IntN(len(backlog))
 		backlog = append(backlog[first:], backlog[:first]...)
@@ -260,7 +261,7 @@ func (p *process) resume() {
 	}
 }
 
-// stopClock makes the process blind to time, so that it never gives up on anything.
+// stopClock stops the process's monotonic clock, so that none of its timeouts expire.
 func (p *process) stopClock() {
 	if p.stoppedAt == 0 {
 		p.w.note("%v's clock stops", p)
@@ -276,8 +277,8 @@ func (p *process) startClock() {
 	}
 }
 
-// crashAfter lets the process make so many more disk calls. The next is cut short, and
-// nothing that the process does after it is seen.
+// crashAfter lets the process make the given number of disk calls. The next call is cut short, and
+// nothing that the process does afterwards has any effect.
 func (p *process) crashAfter(calls int, how crashKind) {
 	if !p.crashed() {
 		p.fs.FailAfter(calls, errCrashing)
@@ -287,8 +288,8 @@ func (p *process) crashAfter(calls int, how crashKind) {
 
 func (p *process) crashed() bool { return p.crashAtCall > 0 && p.fs.Calls() >= p.crashAtCall }
 
-// kill ends a machine's process, if it has one. A power cut strikes the disk
-// either way.
+// kill ends a machine's process, if it has one. A power cut affects the disk even if there is no
+// process.
 func (w *world) kill(m *machine, how crashKind) {
 	if p := m.process; p != nil {
 		defer p.abandonJobs()
@@ -308,7 +309,7 @@ func (w *world) kill(m *machine, how crashKind) {
 	}
 }
 
-// handleExit handles a death that no fault is waiting to undo.
+// handleExit handles a process that died by itself, so that no fault is waiting to restart it.
 func (w *world) handleExit(p *process, how crashKind) {
 	w.kill(p.machine, how)
 	if w.supervised {
@@ -320,8 +321,8 @@ func (w *world) handleExit(p *process, how crashKind) {
 	}
 }
 
-// someClockStopped reports whether a replica may be vouching for a primary that
-// it last heard long ago.
+// someClockStopped reports whether any process's clock is stopped. Such a replica may still report
+// a primary that it last heard long ago.
 func (w *world) someClockStopped() bool {
 	for p := range w.running {
 		if p.stoppedAt != 0 {
@@ -331,7 +332,8 @@ func (w *world) someClockStopped() bool {
 	return false
 }
 
-// stopped handles a process that gave up, which it must have had cause to do.
+// stopped handles a process that stopped with an error. It is a violation unless an injected fault
+// explains the error.
 func (w *world) stopped(p *process, err error) {
 	switch {
 	case errors.Is(err, syscall.ENOSPC) && p.diskWasFull:

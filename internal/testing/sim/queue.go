@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A queue is simulated time: a heap of what is to happen. Events at one instant
-// run in the order in which they were scheduled.
+// A queue is a discrete-event scheduler: it holds the simulated time and a heap of future events.
+// Events at the same instant run in the order in which they were scheduled.
 type queue struct {
 	now    time.Duration
 	events []event
@@ -67,25 +67,25 @@ func (q *queue) runUntil(limit time.Duration, done func() bool) bool {
 
 func (q *queue) runFor(span time.Duration) { q.runUntil(span, func() bool { return false }) }
 
-// A task is a story told in straight lines, such as "wipe a disk, wait until it
-// is seated again, and wipe the next". It is a coroutine of the queue, so only
-// one thing ever runs.
+// A task is a sequence of steps written as straight-line code, such as "wipe a disk, wait until it
+// is seated again, and wipe the next". A task runs as a coroutine of the queue, so only one thing
+// runs at a time.
 type task struct {
 	q     *queue
 	yield func(time.Duration) bool
 }
 
-// cancelled unwinds a task that was stopped in its sleep.
+// cancelled is the panic value that unwinds a task which was stopped while it slept.
 type cancelled struct{}
 
-func (q *queue) spawn(story func(*task)) {
+func (q *queue) spawn(run func(*task)) {
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (cancelled{}) {
 				panic(asViolation(cause))
 			}
 		}()
-		story(&task{q, yield})
+		run(&task{q, yield})
 	})
 	q.stops = append(q.stops, stop)
 	var step func()

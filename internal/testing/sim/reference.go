@@ -10,20 +10,19 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The reference is what the committed log means. Every outcome, position and balance
-// comes from the model. A witness, which is a real store that suffers no fault,
-// adds what depends on the storage format: the state hash, the checkpoints, and
-// where retention falls.
+// The reference holds the correct result of executing the committed log. Every outcome, position
+// and balance comes from the model. A real state machine that suffers no faults supplies what
+// depends on the storage format: the state hash, the checkpoints, and the oldest retained position.
 type reference struct {
 	*model
 	machine *statemachine.Machine
-	after   []statemachine.State // the witness's, by entry
+	after   []statemachine.State // the machine's state after each entry, by index
 }
 
 func newReference() *reference {
-	witness, err := statemachine.Open(memfs.New(), statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
+	machine, err := statemachine.Open(memfs.New(), statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
 	must(err)
-	return &reference{model: newModel(), machine: witness, after: []statemachine.State{witness.State()}}
+	return &reference{model: newModel(), machine: machine, after: []statemachine.State{machine.State()}}
 }
 
 func must(err error) {
@@ -34,7 +33,7 @@ func must(err error) {
 
 func (t *reference) oldest() ledger.Position { return t.after[len(t.after)-1].Oldest }
 
-// oldestAt returns the range of the retention point while the last position was at.
+// oldestAt returns the range that the oldest retained position had while the last position was at.
 func (t *reference) oldestAt(at ledger.Position) (least, most ledger.Position) {
 	first := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position >= at })
 	end := sort.Search(len(t.after), func(i int) bool { return t.after[i].Position > at })
@@ -44,8 +43,8 @@ func (t *reference) oldestAt(at ledger.Position) (least, most ledger.Position) {
 	return t.after[first].Oldest, t.after[end-1].Oldest
 }
 
-// isRetryReceipt reports whether a receipt is the very one that the log would have given an
-// operation as a retry, at some time since history began at oldest.
+// isRetryReceipt reports whether the log would have given exactly this receipt to a retry of op, at
+// some time since the oldest retained position was oldest.
 func (t *reference) isRetryReceipt(op *ledger.Op, receipt ledger.Receipt, oldest ledger.Position) bool {
 	if receipt.Position < oldest || receipt.Position > t.position() {
 		return false
@@ -58,7 +57,7 @@ func (t *reference) isRetryReceipt(op *ledger.Op, receipt ledger.Receipt, oldest
 	return first.Op.ID == op.ID && receipt == want
 }
 
-// execute takes the next committed entry.
+// execute executes the next committed entry in the reference.
 func (w *world) execute(e *vsr.Entry) {
 	t := w.oracle.reference
 	opened := t.opened

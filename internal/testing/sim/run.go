@@ -1,27 +1,29 @@
-// Package sim runs a whole cluster of real replicas on a simulated network, clock
-// and disk, does its worst to them, and checks every promise.
+// Package sim is a deterministic simulation test. It runs a whole cluster of real replicas on a
+// simulated network, clock and disk, injects faults, and checks every promise.
 //
-// One seed gives one run. The seed draws a plan (the size of the cluster, its
-// settings, and which faults to use), and then every delay and fault within it.
-// A run founds a cluster, loads it, storms at it, ends all faults, and demands
-// that it recover unaided.
+// One seed gives one run. The seed draws a plan (the size of the cluster, its settings, and which
+// faults to use), and then every delay and fault within that plan. A run founds a cluster, sends it
+// load, injects faults for a while, ends all the faults, and requires that the cluster recover
+// without help. Start reading at [world.runSeed].
 //
-//	queue.go, world.go       time, and one run
-//	process.go, lanes.go     what a replica runs on
-//	network.go               and talks over
-//	plan.go                  what a seed settles in advance
-//	faults.go, *traps.go     what goes wrong
-//	clocks.go                wrong clocks, and what true time says of the log
-//	space.go                 disks of finite size
-//	amnesia.go               the limit within which the promises hold
-//	clients.go, model.go     the promises as a client sees them
-//	oracle.go, truth.go      and as only the simulator can
-//	heal.go                  P5
+//	queue.go, world.go         simulated time, and the state of one run
+//	process.go, lanes.go       the environment that a replica runs in
+//	network.go                 the network
+//	plan.go                    the parameters that a seed fixes in advance
+//	faults.go                  the list of faults, and the simple faults
+//	directed*.go               faults that follow an outline, to reach rare states
+//	clocks.go                  wrong clocks, and checks of the log against true time
+//	space.go                   disks of finite size
+//	memory.go                  corrupt memory
+//	fault_budget.go            how many disks may forget while the promises still hold
+//	clients.go, model.go       checks of the promises as a client sees them
+//	oracle.go, reference.go    checks that need global knowledge
+//	heal.go                    the end of the faults, and the checks of liveness (P5)
 //
-// The scripts in testdata tell particular stories in the same world.
+// The scripts in testdata run particular sequences of events in the same simulator.
 //
-// Jobs interleave, and are cut short, only at disk calls. Finer races are left to
-// the race detector, and sockets, TLS and the client library to the fault lab.
+// Jobs interleave, and are cut short, only at disk calls. The race detector covers finer races. The
+// fault lab covers sockets, TLS and the client library.
 package sim
 
 import (
@@ -34,7 +36,7 @@ import (
 	"time"
 )
 
-// A Result is what came of one seed.
+// A Result is the result of one seed.
 type Result struct {
 	Seed      uint64
 	Replicas  int
@@ -44,7 +46,7 @@ type Result struct {
 	Digest    uint64 // of every frame that was sent
 }
 
-// Run simulates one seed. If trace is not nil, it tells what happens.
+// Run simulates one seed. If trace is not nil, Run writes the events there.
 func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
 	w := newWorld(drawPlan(random), random, trace)
@@ -113,8 +115,8 @@ func (w *world) runSeed() {
 	w.stopTasks()
 }
 
-// RunMany simulates count seeds from first on, so many at a time, and calls each
-// with one result at a time, in no set order, until it returns false.
+// RunMany simulates count seeds, starting from first, on parallel goroutines. It calls each with
+// one result at a time, in no fixed order, and stops early if each returns false.
 func RunMany(ctx context.Context, first, count uint64, parallel int, each func(Result) bool) {
 	var (
 		taken   atomic.Uint64

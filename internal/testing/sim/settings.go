@@ -9,11 +9,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A settingsChange is one command of an operator's, however many copies of it are sent.
+// A settingsChange is one command from an operator. Any number of copies of it may be sent.
 type settingsChange struct {
 	base, next statemachine.Settings
 	applied    bool // a copy has taken effect in the committed log
-	rejected   bool // its operator was told that no copy ever would
+	rejected   bool // the operator was told that no copy will ever take effect
 }
 
 // settingsChanges are all that operators have sent. A change's id is its index plus 1.

@@ -15,15 +15,15 @@ import (
 // of the log takes a whole block however small it is, so this is a few dozen writes.
 const spaceMarginBytes = 128 << 10
 
-// resize gives a machine a disk of finite size, with so much room above its replica's
-// headroom. Nothing else writes to that disk, so a write that finds it full is a violation.
+// resize gives a machine a finite disk, with roomBytes free above the replica's headroom. Nothing
+// else writes to that disk, so it is a violation if a write finds the disk full.
 func (w *world) resize(m *machine, roomBytes int64) {
 	w.everFinite = true
 	headroom := m.process.replica.Status().Disk.HeadroomBytes
 	m.disk.fs.SetCapacity(m.disk.fs.Bytes() + headroom + roomBytes)
 }
 
-// fillToLastByte is another program that takes all the free space of a disk, once.
+// fillToLastByte acts as another program that takes all the free space of a disk, once.
 func (w *world) fillToLastByte(m *machine) {
 	w.note("another program fills disk %d", m.slot)
 	w.everFinite = true
@@ -36,17 +36,17 @@ func (w *world) fillToLastByte(m *machine) {
 	}
 }
 
-// fillGradually is another program that writes to a disk, so many bytes at each tick, until
-// one of its writes fails. It takes whatever the replica frees meanwhile.
-func (w *world) fillGradually(t *task, m *machine, biteBytes int64) {
+// fillGradually acts as another program that writes stepBytes to a disk at each tick, until a write
+// fails. It also takes any space that the replica frees meanwhile.
+func (w *world) fillGradually(t *task, m *machine, stepBytes int64) {
 	w.note("another program begins to fill disk %d", m.slot)
 	m.diskFull, m.process.diskWasFull = true, true
 	w.resize(m, spaceMarginBytes)
 	for disk := m.disk; disk == m.disk; t.sleep(tick) {
 		space, err := disk.fs.Space()
 		must(err)
-		disk.fs.SetCapacity(max(space.TotalBytes-min(biteBytes, space.FreeBytes), 1))
-		if space.FreeBytes < biteBytes {
+		disk.fs.SetCapacity(max(space.TotalBytes-min(stepBytes, space.FreeBytes), 1))
+		if space.FreeBytes < stepBytes {
 			return
 		}
 	}
@@ -73,8 +73,9 @@ func (w *world) shortDisks(t *task, m *machine) {
 	}
 }
 
-// requireServiceWithFullDisks lets a sound cluster fill its disks, and gives it no more space. It must
-// refuse writes, go on with all else, and take writes again once retention is lowered.
+// requireServiceWithFullDisks lets a healthy cluster fill its disks, and gives it no more space.
+// The cluster must refuse new writes, keep serving everything else, and accept writes again once
+// retention is lowered.
 func (w *world) requireServiceWithFullDisks() {
 	w.note("the disks are of finite size, and nothing expires")
 	w.require("retention is lifted", w.configuring(func(s *statemachine.Settings) {
@@ -118,8 +119,8 @@ func (w *world) requireServiceWithFullDisks() {
 	}
 }
 
-// fillDisks commits large transfers until their memos add up to so many bytes, or a write is
-// refused for want of space. It returns the last transfer that was acknowledged.
+// fillDisks commits large transfers until their memos add up to the given number of bytes, or until
+// a write is refused for lack of space. It returns the last committed transfer.
 func (w *world) fillDisks(bytes int) (saved *operation) {
 	const batch, longest = 8, time.Minute
 	for deadline := w.now + longest; bytes > 0; w.runFor(tick) {
@@ -165,8 +166,8 @@ func (w *world) checkStatusWithoutSpace(p *process) {
 	}
 }
 
-// configuring returns a function that changes the settings again and again, until the
-// primary's are as an edit wants them.
+// configuring returns a condition for [world.require]. The condition keeps sending the edit, and
+// holds once the primary's settings reflect it.
 func (w *world) configuring(edit func(*statemachine.Settings)) (done func() bool) {
 	var next time.Duration
 	return func() bool {

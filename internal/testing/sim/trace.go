@@ -10,10 +10,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A Detail says how much a trace tells.
+// A Detail says how much a trace shows.
 type Detail int
 
-// Each includes the ones before.
+// Each level includes the earlier levels.
 const (
 	Events    Detail = iota // faults, and changes of role and roster
 	Internals               // rare paths, commits and clients' answers
@@ -146,7 +146,7 @@ func (w *world) traceFrame(p *packet, fate string) {
 	w.note("    %d -> %d %s: %s %s", p.from.slot, p.to, fate, kindOf(p.message), text)
 }
 
-// describeAll says how every slot stands, for a report of a cluster that is stuck.
+// describeAll describes the state of every slot, for the report of a cluster that is stuck.
 func (w *world) describeAll() string {
 	lines := []string{fmt.Sprintf("committed: %v, roster %v", w.oracle.committed.Point, seatsOf(&w.oracle.committed.Roster))}
 	for _, m := range w.machines {

@@ -11,8 +11,8 @@ import (
 // contents returns a copy of the disk that reads as a replica would read it.
 func (d *disk) contents() vfs.FS { return repair.UnreadableAsCorrupt(d.fs.Clone(), nil) }
 
-// makeUnreadable gives a latent sector error to a file in a directory, or in any if that
-// is empty. The error uses the fault budget exactly as rot does.
+// makeUnreadable gives a latent sector error to a file in dir, or to any file if dir is empty. The
+// error counts against the fault budget exactly as corruption does.
 func (w *world) makeUnreadable(m *machine, dir string) {
 	name, ok := m.disk.fs.MakeAnyUnreadable(w.rand, func(name string) bool { return strings.HasPrefix(name, dir) })
 	if !ok {
@@ -25,8 +25,8 @@ func (w *world) makeUnreadable(m *machine, dir string) {
 	m.disk.damage, m.disk.everDamaged = append(slices.Clip(m.disk.damage), damagedFile{name, content}), true
 }
 
-// unreadableSectors strikes a few sectors, which a running process or the next one meets.
-// Sometimes the sectors become readable again, after a process has done without them.
+// unreadableSectors makes a few sectors unreadable, for the running process or the next process to
+// find. Sometimes the sectors become readable again after a process has run without them.
 func (w *world) unreadableSectors(t *task, m *machine) {
 	if !w.mayForget(m.slot) {
 		return

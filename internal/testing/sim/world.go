@@ -20,7 +20,7 @@ const (
 	election = 10 * tick
 )
 
-// A world is one run: a cluster, its clients, and all that watches them.
+// A world is the state of one run: the cluster, its clients, and the oracle that checks them.
 type world struct {
 	queue
 	plan plan
@@ -31,11 +31,11 @@ type world struct {
 	amnesia      [vsr.MaxSlots]amnesia
 	net          network
 	triggers     []*trigger
-	incarnations int  // begun so far
+	incarnations int  // the number that have begun so far
 	supervised   bool // a supervisor restarts processes that stop by themselves
-	faultsEnded  bool // all faults have ended
+	faultsEnded  bool // the cluster is being healed, so no new fault may start
 
-	memoryEverCorrupted bool          // some replica's memory has been
+	memoryEverCorrupted bool          // in any replica
 	corruptPrimaryAt    time.Duration // see noteCorruptPrimary
 
 	oracle  oracle
@@ -46,7 +46,7 @@ type world struct {
 	probes     map[string]int
 	everFinite bool // some disk has had a limit on its size
 
-	digest *xxh3.Hasher // of every frame, so of nearly all that happens
+	digest *xxh3.Hasher // of every frame that was sent, which reflects nearly everything that happens
 	trace  tracer
 }
 
@@ -90,11 +90,12 @@ func (w *world) seated(slot vsr.Slot) bool {
 
 func (w *world) chance(odds float64) bool { return odds > 0 && w.rand.Float64() < odds }
 
-// upTo draws a time up to limit, and around draws one with this mean and a long tail.
+// upTo draws a duration uniformly from zero to limit.
 func (w *world) upTo(limit time.Duration) time.Duration {
 	return time.Duration(w.rand.Int64N(int64(limit) + 1))
 }
 
+// exponential draws a duration from the exponential distribution with the given mean.
 func (w *world) exponential(mean time.Duration) time.Duration {
 	if mean == 0 {
 		return 0
@@ -131,8 +132,8 @@ func violate(promise Promise, format string, arguments ...any) {
 	panic(&Violation{promise, fmt.Sprintf(format, arguments...)})
 }
 
-// asViolation turns what was recovered into a violation, while the stack still shows
-// where it came from.
+// asViolation converts a recovered panic into a violation. Call it in the deferred function, while
+// the stack still shows where the panic came from.
 func asViolation(cause any) *Violation {
 	if v, ok := cause.(*Violation); ok {
 		return v
@@ -140,7 +141,8 @@ func asViolation(cause any) *Violation {
 	return &Violation{soundness, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
 }
 
-// catchViolation runs part of a simulation, and returns the violation that ends it early.
+// catchViolation runs part of a simulation, and returns the violation that ended that part early,
+// if any.
 func (w *world) catchViolation(run func()) (violation *Violation) {
 	defer func() {
 		if cause := recover(); cause != nil {
