@@ -29,9 +29,9 @@ const (
 // SetsRoster reports whether entries of this kind carry a roster.
 func (k Kind) SetsRoster() bool { return k == KindSeat || k == KindRollCall || k == KindFounding }
 
-// seatsAfresh reports whether an entry of this kind replaces the whole roster, and
+// replacesRoster reports whether an entry of this kind replaces the whole roster, and
 // so is committed by those whom it seats.
-func (k Kind) seatsAfresh() bool { return k == KindRollCall || k == KindFounding }
+func (k Kind) replacesRoster() bool { return k == KindRollCall || k == KindFounding }
 
 // kindNames lists every kind that this build knows. A new kind must be added here.
 var kindNames = [...]string{

@@ -93,7 +93,7 @@ func (w *window) roster() Roster {
 // opening returns the roll call's or founding's entry if the log ends in one
 // that is not yet committed.
 func (w *window) opening() *Entry {
-	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.seatsAfresh() && w.rosters[n-1].Point == w.head() {
+	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.replacesRoster() && w.rosters[n-1].Point == w.head() {
 		return w.rosters[n-1]
 	}
 	return nil
@@ -154,8 +154,8 @@ func (w *window) commit(through Index) {
 	}
 }
 
-// jump replaces the log with a checkpoint that is already durable.
-func (w *window) jump(base Base) {
+// resetTo replaces the log with a checkpoint that is already durable.
+func (w *window) resetTo(base Base) {
 	*w = window{
 		start: base.Point, origin: w.bytesThrough(w.head().Index), committed: base,
 		durable: base.Index, writing: base.Index, reset: &base.Point,

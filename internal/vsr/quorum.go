@@ -8,25 +8,25 @@ type Sender struct {
 	Log         LogID // the log that it belongs to, if it knows
 }
 
-// A voice is the word of a voter. Only [Sender.voice] makes one, so a non-voter
+// A voterID is the word of a voter. Only [Sender.voterID] makes one, so a non-voter
 // cannot be handed to [Roster.counts].
-type voice struct {
+type voterID struct {
 	slot        Slot
 	incarnation Incarnation
 }
 
-// voice returns the zero voice, which no roster seats, for a non-voter.
-func (s Sender) voice() voice {
+// voterID returns the zero voice, which no roster seats, for a non-voter.
+func (s Sender) voterID() voterID {
 	if !s.Voter {
-		return voice{}
+		return voterID{}
 	}
-	return voice{s.Slot, s.Incarnation}
+	return voterID{s.Slot, s.Incarnation}
 }
 
 // counts decides whether a voter's word counts toward a quorum: only if the
 // roster seats that very incarnation. Whatever an earlier life in the same slot
 // said, however late it arrives, is worth nothing.
-func (r Roster) counts(v voice) bool { return r.Has(v.slot, v.incarnation) }
+func (r Roster) counts(v voterID) bool { return r.Has(v.slot, v.incarnation) }
 
 // A Membership is the set of slots that make up a cluster: 2f+1 of them, numbered
 // from 0. All quorum arithmetic is here, and other packages ask a Membership for it.
@@ -43,7 +43,7 @@ func (r *Replica) quorum() int { return Membership{r.slots}.Quorum() }
 
 // quorumOf reports whether a quorum agrees, by the latest roster in this
 // replica's log. agrees returns who in a slot does, or the zero voice.
-func (r *Replica) quorumOf(agrees func(Slot) voice) bool {
+func (r *Replica) quorumOf(agrees func(Slot) voterID) bool {
 	roster, count := r.log.roster(), 0
 	for slot := range Slot(r.slots) {
 		if v := agrees(slot); v.slot == slot && roster.counts(v) {
@@ -54,9 +54,9 @@ func (r *Replica) quorumOf(agrees func(Slot) voice) bool {
 }
 
 // when returns v if ok holds, and otherwise the zero voice.
-func (v voice) when(ok bool) voice {
+func (v voterID) when(ok bool) voterID {
 	if !ok {
-		return voice{}
+		return voterID{}
 	}
 	return v
 }

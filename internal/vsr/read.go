@@ -24,11 +24,11 @@ type rounds struct {
 	begun   uint64
 	open    bool
 	commit  Point // as of the open round's start
-	serving [MaxSlots]question
-	waiting [MaxSlots]question
+	serving [MaxSlots]readRequest
+	waiting [MaxSlots]readRequest
 }
 
-type question struct {
+type readRequest struct {
 	asker  Incarnation
 	ticket Ticket
 }
@@ -55,13 +55,13 @@ func (r *Replica) startRead() {
 	if request := (ReadRequest{Ticket: s.asked}); r.lead != nil {
 		r.onReadRequest(r.Self(), request)
 	} else {
-		r.send(r.owner(r.hardState.View), request)
+		r.send(r.primaryOf(r.hardState.View), request)
 	}
 }
 
 func (r *Replica) onReadRequest(from Sender, m ReadRequest) {
 	if r.lead != nil {
-		r.lead.rounds.waiting[from.Slot] = question{from.Incarnation, m.Ticket}
+		r.lead.rounds.waiting[from.Slot] = readRequest{from.Incarnation, m.Ticket}
 	}
 }
 
@@ -82,15 +82,15 @@ func (r *Replica) advanceRounds() {
 		r.startRead()
 	}
 	// Until its starting log commits, a primary's commit number may be too low.
-	if !s.open && s.waiting != [MaxSlots]question{} && r.established() {
+	if !s.open && s.waiting != [MaxSlots]readRequest{} && r.established() {
 		*s = rounds{begun: s.begun + 1, open: true, commit: r.log.committed.Point, serving: s.waiting}
 	}
 }
 
 func (r *Replica) confirmed(round uint64) bool {
-	return r.quorumOf(func(slot Slot) voice {
+	return r.quorumOf(func(slot Slot) voterID {
 		ack := r.ackOf(slot)
-		return ack.from.voice().when(ack.round >= round)
+		return ack.from.voterID().when(ack.round >= round)
 	})
 }
 

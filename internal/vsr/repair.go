@@ -25,7 +25,7 @@ func (r *Replica) Learn(entries []*Entry) {
 // the primary's stream is probably within reach.
 func (r *Replica) CaughtUp() {
 	if r.recovery.pulling && !r.diskFull {
-		r.recovery.pulling, r.upstream.owed = false, true
+		r.recovery.pulling, r.upstream.ackDue = false, true
 	}
 }
 
@@ -38,10 +38,10 @@ func (r *Replica) Installed(base Base) {
 	if !r.log.has(base.Point) {
 		r.probe("checkpoint replaces the log")
 		if r.lead != nil || r.campaign != nil || r.call != nil {
-			r.standDown()
+			r.stepDown()
 		}
 		r.enterView(base.View)
-		r.log.jump(base)
+		r.log.resetTo(base)
 	}
 	r.commit(base.Index)
 }

@@ -98,7 +98,7 @@ var mutants = []mutant{
 		}
 		func (r *Replica) inTouch()`},
 		{"vsr/poll.go", `Head: r.log.head(),`, `Head: r.claimed(),`},
-		{"vsr/viewchange.go", `&r.poll.heard, r.log.head()`, `&r.poll.heard, r.claimed()`},
+		{"vsr/viewchange.go", `&r.poll.reports, r.log.head()`, `&r.poll.reports, r.claimed()`},
 		{"vsr/viewchange.go", `View: m.View, Head: r.log.head()`, `View: m.View, Head: r.claimed()`},
 		{"vsr/viewchange.go", `m.Head.Beats(r.log.head())`, `m.Head.Beats(r.claimed())`},
 	}},
@@ -109,10 +109,10 @@ var mutants = []mutant{
 	}},
 	{name: "longest-log-wins", patches: []patch{{"vsr/types.go", `if p.View != q.View {`, `if p.Index == q.Index {`}}},
 	{name: "vote-with-better-log-counts", patches: []patch{{"vsr/viewchange.go", `if m.Head.Beats(r.log.head()) {`, `if false {`}}},
-	{name: "old-entries-commit-by-count", patches: []patch{{"vsr/primary.go", `if index >= r.lead.opened && `, `if `}}},
+	{name: "old-entries-commit-by-count", patches: []patch{{"vsr/primary.go", `if index >= r.lead.firstIndex && `, `if `}}},
 
 	// The roll call, and founding.
-	{name: "roll-call-on-a-bare-quorum", patches: []patch{{"vsr/rollcall.go", `if r.log.listed(slot) && !heard[slot].given() {`, `if false {`}}},
+	{name: "roll-call-on-a-bare-quorum", patches: []patch{{"vsr/rollcall.go", `if r.log.listed(slot) && !heard[slot].received() {`, `if false {`}}},
 	{name: "no-second-ask", patches: []patch{
 		{"vsr/rollcall.go", "r.nonce(), true\n\t\tr.sendCall()", "r.nonce(), true\nr.closeRollCall()"},
 	}},
@@ -125,7 +125,7 @@ var mutants = []mutant{
 	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
 	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
 	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
-	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offered || s.fit && !s.pulling`, `return s != nil`}}},
+	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offered || s.ready && !s.pulling`, `return s != nil`}}},
 	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `covers(opening.Roster, r.slots)`, `covers(opening.Roster, r.quorum())`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
@@ -182,14 +182,14 @@ var mutants = []mutant{
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Seats[slot] == 0 || holds`, `holds`}}},
-	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.fit && !holds(r.slot)`, `!holds(r.slot)`}}},
+	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.ready && !holds(r.slot)`, `!holds(r.slot)`}}},
 	{name: "roll-call-ignores-a-restart", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.now < r.lead.followers[slot].claim.expires`, `false`}}},
 	{name: "one-death-ends-a-roll-call", stalls: true, patches: []patch{{"vsr/rollcall.go", ` && r.now < r.lead.followers[slot].claim.expires`, ``}}},
 	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {
 		return covers(opening.Roster, r.slots)`, `if true {
 		return covers(opening.Roster, opening.Roster.Seated())`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `r.peers.allPolled(r.now) && !r.peers.anyHasEntry`, `!r.peers.anyHasEntry`}}},
-	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.joined, r.log.committed.Index))`, `r.log.durable)`}}},
+	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.matched, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
 	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
