@@ -8,23 +8,24 @@ type HardState struct {
 	History bool
 }
 
-// A Write is a change that the replica needs made durable. Its parts take
-// effect in the order of its fields, and a crash may keep any prefix of them.
+// A Write is a change that the host must make durable. Its parts take effect in the
+// order of its fields, and a crash may keep any prefix of them.
 type Write struct {
 	HardState HardState
-	// Reset, if set, discards the log, which goes on after this point. A durable
-	// checkpoint already covers everything up to it.
+	// Reset, if set, discards the whole log. The next entry follows this point. A durable
+	// checkpoint already covers everything through the point.
 	Reset *Point
-	// Entries are consecutive. If the log already holds the first one's index, it
-	// replaces that entry and all later ones, atomically across a crash.
+	// Entries are consecutive. If the log already holds an entry at the first index,
+	// the first of Entries replaces that entry and all later entries. A crash must
+	// never leave the old entries dropped and the first new entry missing.
 	Entries []*Entry
 }
 
-// A Disk is what a starting process finds. The zero Disk is a blank one.
+// A Disk is the durable state that a starting process finds. The zero Disk is blank.
 type Disk struct {
 	HardState
-	Base Base     // the prefix that the log itself shows to be committed
-	Tail []*Entry // the entries after it
+	Base Base     // the prefix that a checkpoint or a later entry's Commit shows to be committed
+	Tail []*Entry // the entries after Base, which may or may not be committed
 }
 
 // Head returns the end of the log.
@@ -37,9 +38,9 @@ func (d *Disk) pointAt(length int) Point {
 	return d.Tail[length-1].Point
 }
 
-// Replay adds the next entry that was written, as [Write] describes, and keeps
-// only the uncommitted tail in memory. It reports false, and changes nothing, if
-// the entry does not join the log.
+// Replay adds the next entry that was written, as [Write] describes. Entries that the
+// new entry shows to be committed move from Tail into Base, so memory stays bounded.
+// Replay reports false, and changes nothing, if the entry does not join the log.
 func (d *Disk) Replay(e *Entry) bool {
 	if e.Index <= d.Base.Index || e.Index > d.Head().Index+1 {
 		return false

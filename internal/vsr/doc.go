@@ -2,22 +2,27 @@
 // roster, which makes it safe for a replica to forget everything.
 //
 // The paper counts votes by slot. We count them by incarnation: one life of one
-// process, which starts without a vote and gets one only when the others commit
-// a log entry that seats it. An incarnation keeps its promises in memory, so no
-// voter has ever forgotten anything. Disks matter only when too few voters are
-// left, and the roll call that handles that case trusts no single one.
-// docs/protocol.md gives the argument in full.
+// process. An incarnation starts without a vote, and becomes a voter only when the
+// others commit a log entry that seats it. An incarnation keeps its promises in
+// memory, so no voter has ever forgotten anything. Disks matter only when too few
+// voters are left. The roll call handles that case, and trusts no single disk.
+//
+// docs/protocol.md gives the argument in full, and docs/glossary.md defines the words.
+// To watch the protocol run, message by message, read testdata/traces.
 //
 // A [Replica] does no I/O and reads no clock. Its host feeds it the time,
 // messages and completed writes, and takes messages and writes from
 // [Replica.Drain]. Read the files in this order:
 //
 //	types.go, entry.go, log.go   what a log is
-//	replica.go, quorum.go        what a replica is, and whose word counts
+//	replica.go, quorum.go        what a replica is, and whose messages count toward a quorum
 //	primary.go, follower.go      normal operation
+//	keepalive.go                 telling a slow link from a dead one
 //	read.go                      linearizable reads
 //	poll.go, viewchange.go       replacing a primary
 //	recovery.go, seats.go        gaining and losing a vote
 //	repair.go                    catching up from peers
 //	rollcall.go, founding.go     starting when there are no voters
+//	disk.go, state.go            what the host stores, and what it can see
+//	message.go, codec.go         what goes over the network
 package vsr

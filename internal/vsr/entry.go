@@ -14,23 +14,23 @@ import (
 // A Kind says what an entry is for.
 type Kind uint8
 
-// The first three kinds are the state machine's, and the protocol only carries
-// them. The rest are the protocol's own.
+// The first three kinds belong to the state machine, and the protocol only carries
+// them. The protocol appends the other kinds itself.
 const (
 	KindOperations Kind = iota + 1 // a batch of client operations
 	KindSettings                   // new settings for the state machine
 	KindCheckpoint                 // asks for a checkpoint at this entry
-	KindNoop                       // opens a view, or records the commit number
+	KindNoop                       // begins an elected primary's view, or records a commit number on disk
 	KindSeat                       // fills or vacates one slot
-	KindRollCall                   // opens a view and seats a roll call's answerers
-	KindFounding                   // seats all n; its body is the first settings
+	KindRollCall                   // begins a roll call's view, and seats the answerers that have history
+	KindFounding                   // seats all n replicas; its body is the first settings
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
 func (k Kind) SetsRoster() bool { return k == KindSeat || k == KindRollCall || k == KindFounding }
 
-// replacesRoster reports whether an entry of this kind replaces the whole roster, and
-// so is committed by those whom it seats.
+// replacesRoster reports whether an entry of this kind replaces the whole roster.
+// There are no voters to commit such an entry, so the incarnations that it seats do.
 func (k Kind) replacesRoster() bool { return k == KindRollCall || k == KindFounding }
 
 // kindNames lists every kind that this build knows. A new kind must be added here.
@@ -57,9 +57,10 @@ func (k Kind) String() string {
 // MaxEntryBytes bounds an encoded entry.
 const MaxEntryBytes = 4 << 20
 
-// An encoded entry is its hash, then what the hash covers: its length, kind,
-// index, view, distance from the commit number, time, age and parent, a roster for some
-// kinds, and the body. It is the same on the wire and on disk, and is encoded only once.
+// An encoded entry starts with its hash. The hash covers everything after it: the
+// length, kind, index, view, distance from the commit number, time, age and parent,
+// a roster for some kinds, and the body. The encoding is the same on the wire and
+// on disk, so an entry is encoded only once.
 const (
 	hashBytes    = len(Hash{})
 	counterBytes = 6 // an index or a view; enough for 100,000 entries a second for 89 years
@@ -69,19 +70,19 @@ const (
 // ErrBadEntry reports bytes that are not a whole, intact entry.
 var ErrBadEntry = errors.New("log entry is cut short or damaged")
 
-// An Entry is one link of the log. It is immutable once sealed, and is shared
-// freely between goroutines.
+// An Entry is one element of the replicated log, which is a hash chain. An Entry is
+// immutable once sealed, so goroutines share it freely.
 type Entry struct {
 	Point
-	Parent Hash
+	Parent Hash // the previous entry's hash
 	Kind   Kind
-	Commit Index         // what the primary knew to be committed when it appended this
+	Commit Index         // the primary's commit number when it appended this entry
 	Time   int64         // the cluster time in Unix nanoseconds; rises with every entry
 	Age    time.Duration // how long the log had been in service, outages not counted; never falls
-	Roster *Roster       // only if the kind sets one
-	Body   []byte
+	Roster *Roster       // the new roster, if the kind sets one
+	Body   []byte        // opaque to the protocol
 
-	encoded []byte
+	encoded []byte // the whole entry, as sent and stored; Body is its tail
 }
 
 // Seal encodes e with the concatenation of parts as its body, and sets its hash.
@@ -99,7 +100,7 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 	b := make([]byte, hashBytes, size)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(size)), byte(e.Kind))
 	b = appendCounter(appendCounter(b, uint64(e.Index)), uint64(e.View))
-	b = binary.LittleEndian.AppendUint32(b, uint32(e.Index-e.Commit)) // that many entries are in memory
+	b = binary.LittleEndian.AppendUint32(b, uint32(e.Index-e.Commit)) // fits, since uncommitted entries are all in memory
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time))
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Age))
 	b = append(b, e.Parent[:]...)
@@ -111,7 +112,8 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 	}
 	e.Hash = xxh3.Hash128(b[hashBytes:]).Bytes()
 	copy(b, e.Hash[:])
-	e.Body, e.encoded = b[bodyAt:], b
+	e.encoded = b
+	e.Body = b[bodyAt:]
 	return &e
 }
 
@@ -132,9 +134,12 @@ func (e *Entry) Encoded() []byte { return e.encoded }
 // Follows reports whether e is the entry after p.
 func (e *Entry) Follows(p Point) bool { return e.Index == p.Index+1 && e.Parent == p.Hash }
 
-// DecodeEntry verifies and decodes the entry at the front of b, which it
-// aliases, and returns what follows it. An entry that fails its checksum gives
-// [ErrBadEntry]. One that passes and cannot be decoded gives [wire.ErrUnknownFormat].
+// DecodeEntry verifies and decodes the entry at the front of b, and returns the bytes
+// after it. The entry aliases b.
+//
+// An entry that fails its checksum is corrupt, and gives [ErrBadEntry]. An entry that
+// passes its checksum but cannot be decoded was written by another version of the
+// program, and gives [wire.ErrUnknownFormat].
 func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	if len(b) < headerBytes {
 		return nil, nil, ErrBadEntry
@@ -146,7 +151,9 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	r := wire.NewReader(b[hashBytes+4 : size])
 	e = &Entry{Kind: Kind(r.Byte()), encoded: b[:size:size]}
 	e.Point = Point{Index: Index(readCounter(r)), View: View(readCounter(r)), Hash: Hash(b)}
-	e.Commit, e.Time, e.Age = e.Index-Index(r.Uint32()), int64(r.Uint64()), time.Duration(r.Uint64())
+	e.Commit = e.Index - Index(r.Uint32())
+	e.Time = int64(r.Uint64())
+	e.Age = time.Duration(r.Uint64())
 	r.Fill(e.Parent[:])
 	if !e.Kind.known() {
 		return nil, nil, fmt.Errorf("log entry %v is of unknown kind %d: %w", e.Point, uint8(e.Kind), wire.ErrUnknownFormat)
@@ -162,7 +169,7 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	return e, b[size:], nil
 }
 
-// DecodeEntries decodes a whole run of entries, each the child of the last.
+// DecodeEntries decodes all of b as consecutive entries, and checks their hash chain.
 func DecodeEntries(b []byte) ([]*Entry, error) {
 	var entries []*Entry
 	for len(b) > 0 {
@@ -173,13 +180,14 @@ func DecodeEntries(b []byte) ([]*Entry, error) {
 		if len(entries) > 0 && !e.Follows(entries[len(entries)-1].Point) {
 			return nil, ErrBadEntry
 		}
-		entries, b = append(entries, e), rest
+		entries = append(entries, e)
+		b = rest
 	}
 	return entries, nil
 }
 
 // assert guards the protocol's own invariants, in production too. Input from a
-// peer or a disk is filtered before it reaches one.
+// peer or a disk is validated before it can reach an assertion.
 func assert(ok bool, invariant string) {
 	if !ok {
 		panic("vsr: broken invariant: " + invariant)

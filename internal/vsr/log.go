@@ -5,21 +5,24 @@ import (
 	"time"
 )
 
-// A window is the end of the log, in memory: every entry that is not yet both
-// committed and durable, and as many before those as are worth keeping for
+// A window is the end of the log, in memory. It holds every entry that is not yet both
+// committed and durable. It also caches earlier entries, up to Tuning.WindowBytes, for
 // followers that fall a little behind.
+//
+// Its invariants: the entries form a hash chain from start; start <= committed <= head;
+// and start <= durable <= writing <= head.
 type window struct {
-	start   Point // the entry before the first one held
+	start   Point // the entry before entries[0]
 	entries []*Entry
-	ends    []int64 // ends[i] counts the bytes ever appended, through entries[i]
-	origin  int64   // the same count through start
+	ends    []int64 // ends[i] is the running total of bytes appended, through entries[i]
+	origin  int64   // the running total through start
 
 	committed Base     // the committed prefix
-	rosters   []*Entry // the uncommitted entries that set a roster
+	rosters   []*Entry // the uncommitted entries that set a roster, in order
 
-	durable Index  // how much of this log is on disk
-	writing Index  // how much will be, once the write in flight completes
-	reset   *Point // a checkpoint that the disk has yet to switch to
+	durable Index  // the log is on disk through this index
+	writing Index  // what durable will be when the write in flight completes
+	reset   *Point // set from resetTo until the next write, which discards the log on disk
 }
 
 func newWindow(base Base, tail []*Entry) window {
@@ -56,13 +59,14 @@ func (w *window) pointAt(i Index) Point {
 	return w.at(i).Point
 }
 
-// has reports whether the log is known to pass through p.
+// has reports whether the log is known to hold the entry p. It reports false for an
+// entry before the start of the window.
 func (w *window) has(p Point) bool {
 	return p.Index >= w.start.Index && p.Index <= w.head().Index && w.pointAt(p.Index) == p
 }
 
-// bytesThrough counts the bytes appended through an index. Indexes before the
-// window count as its start.
+// bytesThrough returns the running total of bytes appended through an index. An index
+// before the window counts as the window's start.
 func (w *window) bytesThrough(i Index) int64 {
 	if i <= w.start.Index {
 		return w.origin
@@ -90,8 +94,9 @@ func (w *window) roster() Roster {
 	return *w.rosters[len(w.rosters)-1].Roster
 }
 
-// opening returns the roll call's or founding's entry if the log ends in one
-// that is not yet committed.
+// opening returns the log's last entry if that is a roll call's or a founding's entry
+// and has not committed. Otherwise it returns nil. Such an "opening entry" commits by
+// rules of its own: see [Replica.openingHasQuorums].
 func (w *window) opening() *Entry {
 	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.replacesRoster() && w.rosters[n-1].Point == w.head() {
 		return w.rosters[n-1]
@@ -99,8 +104,9 @@ func (w *window) opening() *Entry {
 	return nil
 }
 
-// listed reports whether a slot is filled in the last committed roster or in any
-// later one: whether, for all this log knows, that slot may have been voting.
+// listed reports whether a slot is seated in the last committed roster or in any later
+// roster. As far as this log can tell, such a slot may have been voting. An uncommitted
+// vacancy does not unlist a slot, because that vacancy may never commit.
 func (w *window) listed(slot Slot) bool {
 	return w.committed.Roster.Seats[slot] != 0 ||
 		slices.ContainsFunc(w.rosters, func(e *Entry) bool { return e.Roster.Seats[slot] != 0 })
@@ -115,12 +121,12 @@ func (w *window) append(e *Entry) {
 	}
 }
 
-// merge takes in consecutive entries from a log that is at least as good, and
-// reports whether this log now passes through the last of them.
+// merge takes in consecutive entries from a log that is at least as good as this log.
+// It reports whether this log now holds the last of those entries.
 //
-// It is the only place where entries are dropped, and it drops them only in
-// favour of one that contradicts them. A log is never cut in the hope of getting
-// a better one, which is how the paper's state transfer loses writes.
+// merge drops an entry only in favour of an entry that contradicts it. In particular, a
+// delayed Prepare whose entries are all here already drops nothing. A log is never cut
+// in the hope of getting a better one, which is how the paper's state transfer loses writes.
 func (w *window) merge(entries []*Entry) bool {
 	for _, e := range entries {
 		if e.Index <= w.committed.Index || w.has(e.Point) {
@@ -135,6 +141,8 @@ func (w *window) merge(entries []*Entry) bool {
 	return w.has(entries[len(entries)-1].Point)
 }
 
+// truncate drops the entries after last. It lowers writing too, so that the write in
+// flight, which holds dropped entries, does not mark their replacements as durable.
 func (w *window) truncate(last Index) {
 	assert(last >= w.committed.Index, "committed entries stay")
 	keep := last - w.start.Index
@@ -144,6 +152,7 @@ func (w *window) truncate(last Index) {
 	w.durable, w.writing = min(w.durable, last), min(w.writing, last)
 }
 
+// commit extends the committed prefix through an index. A lower index changes nothing.
 func (w *window) commit(through Index) {
 	for w.committed.Index < through {
 		e := w.at(w.committed.Index + 1)
@@ -162,9 +171,10 @@ func (w *window) resetTo(base Base) {
 	}
 }
 
-// shrink forgets old entries until about keepBytes are left.
+// shrink evicts the oldest entries from memory until about keepBytes are left. It evicts
+// only entries that are both committed and durable.
 func (w *window) shrink(keepBytes int64) {
-	// Each entry costs memory beyond its bytes, so tiny ones are bounded too.
+	// Each entry is charged this many bytes beyond its size, which bounds the number of tiny entries.
 	const overhead = 256
 	for w.start.Index < min(w.committed.Index, w.durable) &&
 		w.bytesAfter(w.start.Index)+overhead*int64(len(w.entries)) > keepBytes {

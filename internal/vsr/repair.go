@@ -1,11 +1,13 @@
 package vsr
 
-// The primary pushes only the live end of the log. A replica that is further
-// behind gets committed entries, or a whole checkpoint, from any peer, by means
-// that the protocol need not know. What is committed is the same everywhere and
-// for ever, so it can be taken from anyone, in any view, with or without a vote.
+// Repair is the paper's state transfer. The primary pushes only the entries that it holds in
+// memory. A replica that is further behind gets committed entries, or a whole checkpoint,
+// from any peer. The host does that copying (see package rebuild), and reports the results
+// here. A committed entry is the same everywhere and for ever, so it can be taken from any
+// peer, in any view, with or without a vote.
 
-// Learn takes consecutive entries that a peer knows to be committed.
+// Learn takes consecutive entries that a peer knows to be committed. A primary and a roll
+// call's caller ignore them, because their authority rests on the log that they have.
 func (r *Replica) Learn(entries []*Entry) {
 	if len(entries) == 0 {
 		return
@@ -14,7 +16,7 @@ func (r *Replica) Learn(entries []*Entry) {
 	if last.Index <= r.log.committed.Index || r.lead != nil || r.call != nil {
 		return
 	}
-	r.campaign = nil // the votes so far were weighed against a log that now changes
+	r.campaign = nil // the votes so far were checked against a log and a roster that now change
 	r.enterView(last.View)
 	if r.log.merge(entries) {
 		r.commit(last.Index)
@@ -25,12 +27,15 @@ func (r *Replica) Learn(entries []*Entry) {
 // the primary's stream is probably within reach.
 func (r *Replica) CaughtUp() {
 	if r.recovery.pulling && !r.diskFull {
-		r.recovery.pulling, r.upstream.ackDue = false, true
+		r.recovery.pulling = false
+		r.upstream.ackDue = true
 	}
 }
 
-// Installed reports that the host has durably switched to a peer's checkpoint.
-// Until this moment the replica has gone by its old log, never by a partial copy.
+// Installed reports that the host has durably switched to a peer's checkpoint. Until this
+// call the replica votes and reports by its old log, so a partial copy never affects the
+// protocol. If the log holds the checkpoint's entry, the entries after it are kept: this
+// replica may have acknowledged them.
 func (r *Replica) Installed(base Base) {
 	if base.Index <= r.log.committed.Index {
 		return

@@ -2,50 +2,52 @@ package vsr
 
 import "time"
 
-// A State is a replica as its host sees it.
+// A State is a copy of what a replica's host needs to know about the replica.
 type State struct {
 	Sender
 	HardState
-	Head    Point
-	Durable Index
-	Commit  Point
-	Stored  Index  // the log on disk can be read, and is committed, up to here
-	Roster  Roster // the latest in its log
+	Head    Point  // the last entry of the log
+	Durable Index  // the log is on disk through this index
+	Commit  Point  // the last entry known to be committed
+	Stored  Index  // entries through this index are committed, and can be read from disk
+	Roster  Roster // the latest roster in the log, committed or not
 
-	// InTouch says that it is, or hears, a working primary.
+	// InTouch says that the replica is a working primary, or has lately heard from one.
 	InTouch            bool
-	Primary            Slot
-	PrimaryIncarnation Incarnation // the primary's, once heard
-	Leading            bool
-	// Resigned is why it last left that office, unless it was deposed.
+	Primary            Slot        // the slot that the current view belongs to
+	PrimaryIncarnation Incarnation // zero until the primary has been heard from
+	Leading            bool        // this replica is the primary
+	// Resigned is the reason that the replica gave when it resigned as primary. It is
+	// empty if the replica has not resigned since it last became primary.
 	Resigned string
-	// RollCall says that it has called or answered a roll call, or a founding,
-	// and has neither a vote nor word of a working cluster yet.
+	// RollCall says that the replica has called or answered a roll call or a founding,
+	// and has not yet become a voter or found a working cluster.
 	RollCall bool
-	// Behind says that committed entries must be fetched from peers and given to
-	// [Replica.Learn], because the primary will not push them.
+	// Behind says that the host must fetch committed entries from peers and give them
+	// to [Replica.Learn], because the primary will not push them.
 	Behind bool
-	// Taken says that another live process has been reported in its slot for
-	// longer than a dead predecessor would be.
+	// Taken says that peers have reported another live process in this slot for longer
+	// than a dead predecessor could seem alive.
 	Taken bool
 
-	AppendedBytes    int64 // only rises, but for entries that are replaced
-	UnwrittenBytes   int64
-	UncommittedBytes int64
+	AppendedBytes    int64 // bytes appended since the start; falls only when entries are replaced
+	UnwrittenBytes   int64 // bytes of the entries after Durable
+	UncommittedBytes int64 // bytes of the entries after Commit
 }
 
 // State describes the replica.
 func (r *Replica) State() State {
-	head, leader := r.log.head(), r.upstream.incarnation
+	head := r.log.head()
+	primary := r.upstream.incarnation
 	if r.lead != nil {
-		leader = r.incarnation
+		primary = r.incarnation
 	}
 	stored := min(r.log.durable, r.log.committed.Index)
 	if r.log.reset != nil || r.write != nil && r.write.resets {
-		stored = 0 // the disk still holds a log that was given up
+		stored = 0 // the disk still holds the log that a checkpoint has replaced
 	}
 	return State{
-		Stored: stored, PrimaryIncarnation: leader,
+		Stored: stored, PrimaryIncarnation: primary,
 		Sender: r.Self(), HardState: r.hardState,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
@@ -58,14 +60,14 @@ func (r *Replica) State() State {
 	}
 }
 
-// HeadTime returns the stamp of the last entry, which is the latest of all.
+// HeadTime returns the last entry's timestamp, which is the highest in the log.
 func (r *Replica) HeadTime() int64 { return r.log.headTime() }
 
 // HeadAge returns the log's age at its last entry.
 func (r *Replica) HeadAge() time.Duration { return r.log.headAge() }
 
-// After returns how many entries follow an index, and their bytes. It counts only the
-// entries that are still in memory.
+// After returns how many entries follow an index, and their size in bytes. It counts
+// only the entries that are still in memory.
 func (r *Replica) After(index Index) (entries, bytes int64) {
 	head := r.log.head().Index
 	index = min(max(index, r.log.start.Index), head)
@@ -75,8 +77,8 @@ func (r *Replica) After(index Index) (entries, bytes int64) {
 // Listed reports whether a roll call on this log would have to hear from a slot.
 func (r *Replica) Listed(slot Slot) bool { return r.log.listed(slot) }
 
-// Committed returns committed entries after an index, about maxBytes at most. It
-// returns none if the first is no longer in memory; it is then on disk.
+// Committed returns the committed entries after an index, up to about maxBytes. It
+// returns none if the first of them is no longer in memory: read that from disk.
 func (r *Replica) Committed(after Index, maxBytes int64) []*Entry {
 	if after < r.log.start.Index || after >= r.log.committed.Index {
 		return nil
@@ -84,8 +86,9 @@ func (r *Replica) Committed(after Index, maxBytes int64) []*Entry {
 	return r.log.slice(after, r.log.committed.Index, maxBytes)
 }
 
-// Upcoming returns the entries after an index, committed or not, as far as about maxBytes
-// beyond an earlier one. It returns none if what follows that one is no longer in memory.
+// Upcoming returns the entries that follow after, committed or not. It stops about
+// maxBytes past earlier, which is an index at or before after. It returns none if the
+// entry that follows earlier is no longer in memory.
 func (r *Replica) Upcoming(after, earlier Index, maxBytes int64) []*Entry {
 	if earlier < r.log.start.Index || after >= r.log.head().Index {
 		return nil

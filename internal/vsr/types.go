@@ -12,28 +12,31 @@ import (
 // MaxSlots is the size of the largest cluster.
 const MaxSlots = 7
 
-// A Slot is a place in the cluster, from 0 to n-1. A machine's certificate
-// proves its slot.
+// A Slot is a replica's fixed number in the cluster, from 0 to n-1. A machine's
+// certificate proves its slot.
 type Slot uint8
 
-// An Incarnation is one life of one process. It is random and never stored, so
-// no later process can speak in an earlier one's name. Zero means nobody.
+// An Incarnation identifies one life of one process. It is random, and a process
+// never takes its own from disk, so no later process can send messages as an
+// earlier one. Zero means nobody.
 type Incarnation uint64
 
 func (i Incarnation) String() string { return fmt.Sprintf("%016x", uint64(i)) }
 
-// A View is one primary's term of office. View v belongs to slot v mod n.
+// A View is a period with at most one primary: Raft's term. Only the replica in
+// slot v mod n can be the primary of view v.
 type View uint64
 
 // An Index numbers the log's entries from 1: the paper's op-number. An entry
 // holds many client operations, whose positions the state machine assigns.
 type Index uint64
 
-// A Hash is an entry's checksum. It covers the previous entry's, so two logs
-// that share a hash are equal up to it.
+// A Hash is an entry's checksum. It covers the previous entry's hash, so two logs
+// that hold an entry with the same hash are equal up to that entry.
 type Hash [16]byte
 
-// A LogID names one founding of a cluster. Zero means none is known.
+// A LogID is the random id that a log gets when its cluster is founded. It keeps
+// apart the disks of different foundings. Zero means that no id is known.
 type LogID [16]byte
 
 func (id LogID) String() string { return hex.EncodeToString(id[:]) }
@@ -42,16 +45,17 @@ func (id LogID) String() string { return hex.EncodeToString(id[:]) }
 // Point is the empty log.
 type Point struct {
 	Index Index
-	View  View // in which the entry was first appended
+	View  View // the view in which the entry was first appended
 	Hash  Hash
 }
 
-// Beats reports whether the log that ends at p is better than the one that ends
-// at q: normal in a later view, or longer in the same one.
+// Beats reports whether the log that ends at p is better than the log that ends at
+// q: its last entry is from a later view, or from the same view and at a higher
+// index. This is Raft's "more up-to-date".
 //
-// Every view opens with an entry of its own. So the view of a log's last entry
-// is the paper's last-normal view, and it cannot rise before the replica holds
-// the whole log with which that view began.
+// Every view begins with an entry of its own. So the view of a log's last entry
+// is the paper's last-normal view, and that view cannot rise before the replica
+// holds the whole log with which the view began.
 func (p Point) Beats(q Point) bool {
 	if p.View != q.View {
 		return p.View > q.View
@@ -61,10 +65,11 @@ func (p Point) Beats(q Point) bool {
 
 func (p Point) String() string { return fmt.Sprintf("%d@v%d", p.Index, p.View) }
 
-// A Roster says which incarnation sits in each slot of one log.
+// A Roster says which incarnation may vote in each slot. It plays the part of Raft's
+// configuration, and only entries in the log change it.
 type Roster struct {
-	Log   LogID
-	Seats [MaxSlots]Incarnation // zero where the slot is vacant
+	Log   LogID                 // the log that the roster belongs to
+	Seats [MaxSlots]Incarnation // by slot; zero where the seat is vacant
 }
 
 // Has reports whether the roster seats this incarnation in this slot.
@@ -83,14 +88,15 @@ func (r Roster) Seated() int {
 	return n
 }
 
-// A Base stands in for a committed prefix of the log: it is all that the
-// protocol needs to know of those entries. Every checkpoint holds one.
+// A Base summarises a committed prefix of the log, like the metadata of a Raft
+// snapshot. It is all that the protocol needs to know of those entries. Every
+// checkpoint holds a Base.
 type Base struct {
-	Point
-	Time     int64         // of the last entry
-	Age      time.Duration // of the log at the last entry
-	Roster   Roster        // the latest in the prefix
-	RosterAt Point         // the entry that set it
+	Point                  // the last entry of the prefix
+	Time     int64         // that entry's [Entry.Time], in Unix nanoseconds
+	Age      time.Duration // that entry's [Entry.Age]
+	Roster   Roster        // the latest roster in the prefix
+	RosterAt Point         // the entry that set Roster
 }
 
 // Advance extends the prefix by its next entry.

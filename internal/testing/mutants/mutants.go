@@ -103,25 +103,24 @@ var mutants = []mutant{
 		{"vsr/viewchange.go", `m.Head.Beats(r.log.head())`, `m.Head.Beats(r.claimed())`},
 	}},
 	{name: "new-view-truncates-the-log", patches: []patch{
-		{"vsr/follower.go", "\tu := &r.upstream\n\tif u.resigned", `u := &r.upstream
-			if u.incarnation == 0 { r.log.truncate(r.log.committed.Index) }
-			if u.resigned`},
+		{"vsr/follower.go", "\tif u.resigned ||", `if u.incarnation == 0 { r.log.truncate(r.log.committed.Index) }
+			if u.resigned ||`},
 	}},
 	{name: "longest-log-wins", patches: []patch{{"vsr/types.go", `if p.View != q.View {`, `if p.Index == q.Index {`}}},
 	{name: "vote-with-better-log-counts", patches: []patch{{"vsr/viewchange.go", `if m.Head.Beats(r.log.head()) {`, `if false {`}}},
 	{name: "old-entries-commit-by-count", patches: []patch{{"vsr/primary.go", `if index >= r.lead.firstIndex && `, `if `}}},
 
 	// The roll call, and founding.
-	{name: "roll-call-on-a-bare-quorum", patches: []patch{{"vsr/rollcall.go", `if r.log.listed(slot) && !heard[slot].received() {`, `if false {`}}},
+	{name: "roll-call-on-a-bare-quorum", patches: []patch{{"vsr/rollcall.go", `if r.log.listed(slot) && !reports[slot].received() {`, `if false {`}}},
 	{name: "no-second-ask", patches: []patch{
 		{"vsr/rollcall.go", "r.nonce(), true\n\t\tr.sendCall()", "r.nonce(), true\nr.closeRollCall()"},
 	}},
-	{name: "reseated-answerer-confirms", patches: []patch{{"vsr/rollcall.go", ` || t.from.Voter {`, ` {`}}},
+	{name: "reseated-answerer-confirms", patches: []patch{{"vsr/rollcall.go", ` || report.from.Voter {`, ` {`}}},
 	{name: "pending-vacate-unlists-a-slot", patches: []patch{
 		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
 	}},
-	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if t.History && t.Head.Beats(r.log.head()) {`, `if t.History && false {`}}},
-	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `if r.lacks(t.Commit) {`, `if false {`}}},
+	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if report.History && report.Head.Beats(r.log.head()) {`, `if report.History && false {`}}},
+	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `if r.lacks(report.Commit) {`, `if false {`}}},
 	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
 	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
 	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
