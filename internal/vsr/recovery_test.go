@@ -23,3 +23,32 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 		t.Errorf("after %v of being told that its slot is taken: %v", now, r.Err())
 	}
 }
+
+func TestAReplicaOnAnotherClustersDiskExits(t *testing.T) {
+	ours, theirs := LogID{1}, LogID{2}
+	base := Base{Point: Point{Index: 1}, Roster: Roster{Log: ours}}
+	r := New(Config{Slot: 2, Slots: 3, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: base}, 0)
+	r.Tick()
+	r.Drain()
+
+	// A foreign process gets an empty report, and cannot move this replica's view.
+	r.Receive(Sender{Slot: 0, Incarnation: 1, Log: theirs}, Poll{Nonce: 7})
+	r.Receive(Sender{Slot: 0, Incarnation: 1, Log: theirs}, RollCall{View: 9})
+	if sends, write := r.Drain(); len(sends) != 1 || sends[0].Message != (Report{Nonce: 7}) || write != nil {
+		t.Errorf("it answers a foreign process with %+v, and writes %+v", sends, write)
+	}
+
+	for _, step := range []struct {
+		from Sender
+		want error
+	}{
+		{Sender{Slot: 0, Incarnation: 1, Log: theirs, Voter: true}, nil},
+		{Sender{Slot: 1, Incarnation: 2, Log: theirs}, nil},
+		{Sender{Slot: 1, Incarnation: 2, Log: theirs, Voter: true}, ErrWrongLog}, // now a quorum of voters
+	} {
+		r.Receive(step.from, Report{Nonce: r.poll.nonce})
+		if !errors.Is(r.Err(), step.want) {
+			t.Fatalf("after a report from %+v: %v, want %v", step.from, r.Err(), step.want)
+		}
+	}
+}
