@@ -113,6 +113,7 @@ func (s *safety) checkCommit(n *node, state State, nodes []*node) {
 		}
 	}
 	s.require(witnesses >= s.quorum, n, "an entry commits only when it is durable on a quorum")
+	s.require(log[len(log)-1].Kind != KindFounding || witnesses == len(nodes), n, "a founding commits only on every disk")
 	for _, e := range log[common:] {
 		s.committed = append(s.committed, e)
 		s.commitIn = append(s.commitIn, state.View)
