@@ -22,6 +22,7 @@
 //	poll.go, viewchange.go       replacing a primary
 //	recovery.go, seats.go        gaining and losing a vote
 //	repair.go                    catching up from peers
+//	fulldisk.go                  running out of space
 //	rollcall.go, founding.go     starting when there are no voters
 //	disk.go, state.go            what the host stores, and what it can see
 //	message.go, codec.go         what goes over the network
