@@ -86,7 +86,7 @@ func (r *Receiver) nextCopyStep() {
 
 	newest := r.newestUsefulCheckpoint()
 	if replacement := r.replacementForLostTarget(newest); replacement != noCheckpoint {
-		r.host.Probe("rebuild: a checkpoint slipped away")
+		r.host.Probe("rebuild: the target became unavailable")
 		c.lostTarget, c.everLostTarget = true, true
 		r.setTarget(replacement, false)
 		return

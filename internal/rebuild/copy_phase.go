@@ -171,7 +171,7 @@ func (c *checkpointCopy) onDownloaded(d *download) {
 const maxUnindexed = 12
 
 // An indexer tracks the jobs that add the copied segments' ids to the id index. They run one
-// at a time, alongside the downloads, in any phase that has a plan but installing.
+// at a time, alongside the downloads, from the first plan until the install begins.
 type indexer struct {
 	running  bool                     // a job is under way
 	due      bool                     // there may be a segment that no job has covered

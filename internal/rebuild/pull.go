@@ -48,7 +48,7 @@ func (r *Receiver) staging() bool { return r.pull.stagedAfter > r.learned() }
 
 // checkpointToStageAfter returns the index of the copy's target, if the log that follows the
 // target should be pulled now. Otherwise it returns zero. Staging begins once the target is
-// final and its segments are on the disk, and goes on even if a segment has to be fetched again.
+// final and its segments are on the disk, and continues for as long as the target stays final.
 func (r *Receiver) checkpointToStageAfter() vsr.Index {
 	c := &r.copy
 	index := c.target.Base.Index

@@ -41,7 +41,7 @@ type rangeQueue struct {
 	entryBytes int // moving average of an entry's size
 	// peakEntryBytes is a slowly decaying maximum of an entry's size. No range is planned to be
 	// smaller. Otherwise a run of large entries, requested as if they were small, would fill the
-	// donors' queues for seconds. The requests would time out, and each donor would then be
+	// donors' queues for seconds. The requests would look overdue, and each donor would then be
 	// asked for what the others had yet to send.
 	peakEntryBytes int
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // journal/throttle.md, busy-machines.md and second-reading-of-the-throttle.md have the
-// measurements behind these constants. scheduler_test.go has the model that most came from.
+// measurements behind these constants. Many were tried first in the model in scheduler_test.go.
 const (
 	// queueTarget is the queueing delay, above the path's noise, at which the path counts as full.
 	queueTarget = 400 * time.Microsecond

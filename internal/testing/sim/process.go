@@ -138,7 +138,7 @@ func (p *process) probe(name string) {
 		return
 	}
 	p.w.probes[name]++
-	if name == "rebuild: a checkpoint slipped away" || name == "rebuild: moved to a newer checkpoint" {
+	if name == "rebuild: the target became unavailable" || name == "rebuild: moved to a newer checkpoint" {
 		p.w.probes["sim: compaction overtakes a copy"]++
 	}
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"

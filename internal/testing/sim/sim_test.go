@@ -40,7 +40,7 @@ func TestSeeds(t *testing.T) {
 		"roll call closes", "roll call fails", "roll-call answer has gone stale", "founding is repeated",
 		"roll call's seat is taken up late", "roll call's caller is the one behind",
 		"sim: writes resume before an old image has caught up",
-		"checkpoint replaces the log", "rebuild: a checkpoint slipped away", "rebuild: repaired a blob",
+		"checkpoint replaces the log", "rebuild: the target became unavailable", "rebuild: repaired a blob",
 		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"old retry is refused without the rest of its request",
