@@ -40,7 +40,7 @@ func (r *Receiver) startCopyIfNeeded() {
 	switch {
 	case newest != noCheckpoint && r.needsCheckpoint():
 		r.setTarget(newest, false)
-	case r.local.Blocked && len(r.repairs) == 0 && r.nothingToCopy():
+	case r.local.Blocked && r.repairs.empty() && r.nothingToCopy():
 		// An earlier process may have left a target in the store. While the store has a target,
 		// it doesn't list the segments that were deleted for that copy as needing repair.
 		r.store.AbortInstall()
@@ -140,7 +140,7 @@ func (r *Receiver) newestUsefulCheckpoint() storage.Checkpoint {
 
 // needsCheckpoint reports whether neither a repair nor pulling the log can help the replica.
 func (r *Receiver) needsCheckpoint() bool {
-	if r.local.Blocked && (len(r.repairs) == 0 || r.downloads.anyStuck(r.now, &r.peers, r.isRepair)) {
+	if r.local.Blocked && (r.repairs.empty() || r.downloads.anyStuck(r.now, r.peers, r.repairs.contains)) {
 		return true
 	}
 	return r.local.Behind && r.pull.staging.empty() && r.peers.entryUnavailable(r.now, r.learned()+1)
@@ -161,14 +161,14 @@ func (r *Receiver) targetUnavailable() bool {
 	if c.awaitsPlan() && r.manifestDropped() {
 		return true
 	}
-	if r.staging() && c.hasSegments() && r.pull.ranges.stuck(r.now, &r.peers) {
+	if r.pull.awaitsInstall(&r.local) && c.hasSegments() && r.pull.ranges.stuck(r.now, r.peers) {
 		return true
 	}
-	return r.downloads.anyStuck(r.now, &r.peers, func(ref blob.Ref) bool {
+	return r.downloads.anyStuck(r.now, r.peers, func(ref blob.Ref) bool {
 		if c.awaitsPlan() {
 			return ref == c.target.Manifest
 		}
-		return !r.isRepair(ref) || slices.Contains(c.plan.Segments, ref)
+		return !r.repairs.contains(ref) || slices.Contains(c.plan.Segments, ref)
 	})
 }
 
@@ -349,7 +349,7 @@ func (r *Receiver) installIfComplete() {
 	if c.indexer.running || c.indexer.due {
 		return
 	}
-	if slices.ContainsFunc(r.downloads.list, func(d *download) bool { return !r.isRepair(d.ref) }) {
+	if slices.ContainsFunc(r.downloads.list, func(d *download) bool { return !r.repairs.contains(d.ref) }) {
 		return
 	}
 	if !r.holdsAll(c.wantedBlobs()) {

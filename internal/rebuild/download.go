@@ -15,41 +15,25 @@ func isDamage(err error) bool {
 	return errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrMissing) || errors.Is(err, storage.ErrDamaged)
 }
 
-// isRepair reports whether ref is one of the replica's own blobs that needs repair.
-func (r *Receiver) isRepair(ref blob.Ref) bool { return slices.Contains(r.repairs, ref) }
-
 // refreshRepairs asks the store which blobs need repair, and queues them for download.
 func (r *Receiver) refreshRepairs() {
-	if r.local.Store.Damaged == 0 && len(r.repairs) == 0 && !r.local.Blocked {
+	if r.local.Store.Damaged == 0 && r.repairs.empty() && !r.local.Blocked {
 		return
 	}
-	if damaged := r.store.Damaged(); !slices.Equal(damaged, r.repairs) {
-		r.reportNewDamage(damaged)
-		r.repairs = damaged
+	changed := r.repairs.replace(r.store.Damaged())
+	if changed {
 		r.refreshDownloads()
-	}
-}
-
-func (r *Receiver) reportNewDamage(damaged []blob.Ref) {
-	known := make(map[blob.Ref]bool, len(r.repairs))
-	for _, ref := range r.repairs {
-		known[ref] = true
-	}
-	for _, ref := range damaged {
-		if !known[ref] {
-			r.config.Repairs.Awaiting(ref.Path())
-		}
 	}
 }
 
 // refreshDownloads sets the download queue to the wanted blobs that are not on the disk.
 // Repairs come after the copy's blobs, unless execution is blocked.
 func (r *Receiver) refreshDownloads() {
-	refs := slices.Concat(r.copy.wantedBlobs(), r.repairs)
+	refs := slices.Concat(r.copy.wantedBlobs(), r.repairs.refs)
 	if r.local.DiskFull {
 		refs = r.blobsForFullDisk()
 	} else if r.local.Blocked {
-		refs = slices.Concat(r.repairs, refs)
+		refs = slices.Concat(r.repairs.refs, refs)
 	}
 	dropped := r.downloads.replace(slices.DeleteFunc(refs, r.blobs.Has))
 	if len(dropped) > 0 {
@@ -67,7 +51,7 @@ func (r *Receiver) requestPiece(p *peer) bool {
 	if r.unwrittenBytes() >= maxUnwrittenBytes {
 		return false
 	}
-	d, piece := r.downloads.pick(r.now, &r.peers, p)
+	d, piece := r.downloads.pick(r.now, r.peers, p)
 	if d == nil {
 		return false
 	}
@@ -168,11 +152,9 @@ func (r *Receiver) onPieceStored(p *peer, d *download, number int, missing []int
 	case complete:
 		r.downloads.remove(d)
 		r.copy.onDownloaded(d)
-		if i := slices.Index(r.repairs, d.ref); i >= 0 {
+		if r.repairs.contains(d.ref) {
 			r.host.Probe("rebuild: repaired a blob")
-			r.progress.repairedBlobs++
-			r.config.Repairs.Record(d.ref.Path(), "fetched its bad chunks from peers")
-			r.repairs = slices.Delete(r.repairs, i, i+1)
+			r.repairs.markRepaired(d.ref)
 		}
 	case number == tablePiece:
 		d.onTableStored(missing)

@@ -14,11 +14,10 @@ const newRebuildGap = 10 * time.Second
 
 // progress keeps the figures of the current rebuild, or of the last.
 type progress struct {
-	throughput    rate.Throughput
-	bytesByDonor  [vsr.MaxSlots]int64 // received from each slot, after decompression
-	rebuilding    bool                // a checkpoint or the log is being fetched
-	rebuildingAt  time.Duration       // when rebuilding was last true
-	repairedBlobs int64               // since the process started
+	throughput   rate.Throughput
+	bytesByDonor [vsr.MaxSlots]int64 // received from each slot, after decompression
+	rebuilding   bool                // a checkpoint or the log is being fetched
+	rebuildingAt time.Duration       // when rebuilding was last true
 }
 
 // setPhase notes the present phase. A repair alone does not count as a rebuild.
@@ -50,7 +49,7 @@ func (r *Receiver) reportedPhase() status.Phase {
 		return status.Segments
 	case r.pull.active || !r.pull.staging.empty():
 		return status.Log
-	case len(r.repairs) > 0:
+	case !r.repairs.empty():
 		return status.Repair
 	}
 	return status.Idle
@@ -89,7 +88,7 @@ func (r *Receiver) report() status.Rebuild {
 		Phase:        r.reportedPhase(),
 		BytesByDonor: slices.Clone(p.bytesByDonor[:len(r.config.Sites)]),
 		MaxRate:      r.scheduler.Limits.MaxRate,
-		Repaired:     p.repairedBlobs,
+		Repaired:     r.repairs.repaired,
 	}
 	for _, bytes := range report.BytesByDonor {
 		report.BytesDone += bytes

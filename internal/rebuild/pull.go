@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -21,13 +22,21 @@ const maxLearnBytes = 4 << 20
 // being copied, the pull fetches the entries that follow that checkpoint, and they wait in the
 // stagingQueue until the checkpoint is installed.
 type logPull struct {
+	host         Host
+	peers        *peerSet
+	pollInterval time.Duration // Config.PollInterval
+
 	ranges  rangeQueue
 	staging stagingQueue
 
 	active         bool          // entries are being requested
 	stagedAfter    vsr.Index     // the index of the checkpoint that the entries wait for; zero if there is none
-	installed      vsr.Index     // the index of the last checkpoint that this Receiver installed
+	installed      vsr.Index     // the index of the last checkpoint that this process copied and installed
 	nextCaughtUpAt time.Duration // the earliest time at which an idle pull calls Host.CaughtUp again
+}
+
+func newLogPull(config Config, host Host, blobs *blob.Store, peers *peerSet) logPull {
+	return logPull{host: host, peers: peers, pollInterval: config.PollInterval, staging: newStagingQueue(config, host, blobs)}
 }
 
 // first returns the next entry that the pull will pass to the host.
@@ -39,34 +48,20 @@ func (l *logPull) first() vsr.Index {
 }
 
 // learned returns the last entry that the replica has no need to fetch.
-func (r *Receiver) learned() vsr.Index {
-	return max(r.local.Commit, r.local.Store.Applied, r.pull.installed)
+func (l *logPull) learned(local *Local) vsr.Index {
+	return max(local.Commit, local.Store.Applied, l.installed)
 }
 
-// staging reports whether the pulled entries must wait for a checkpoint to be installed.
-func (r *Receiver) staging() bool { return r.pull.stagedAfter > r.learned() }
+// awaitsInstall reports whether the pulled entries must wait for a checkpoint to be installed.
+func (l *logPull) awaitsInstall(local *Local) bool { return l.stagedAfter > l.learned(local) }
 
-// checkpointToStageAfter returns the index of the copy's target, if the log that follows the
-// target should be pulled now. Otherwise it returns zero. Staging begins once the target is
-// final and its segments are on the disk, and continues for as long as the target stays final.
-func (r *Receiver) checkpointToStageAfter() vsr.Index {
-	c := &r.copy
-	index := c.target.Base.Index
-	if !c.final() || index <= r.learned() {
-		return 0
-	}
-	if c.hasSegments() || r.pull.stagedAfter == index {
-		return index
-	}
-	return 0
-}
-
-// advancePull points the pull at the right part of the log, and passes on the entries that have come.
-func (r *Receiver) advancePull() {
-	l := &r.pull
-	stagedAfter := r.checkpointToStageAfter()
-	after := max(stagedAfter, r.learned())
-	active := r.peers.polling && (stagedAfter != 0 || r.local.Behind)
+// advance points the pull at the right part of the log, and passes on the entries that have come.
+// It raises local.Commit as it does so. If stagedAfter is not zero, the entries after that index
+// are fetched, and held back until a checkpoint is installed there. storingBytes is the size of the
+// pieces of blobs that wait for the disk, since they share a bound with the staged entries.
+func (l *logPull) advance(now time.Duration, local *Local, stagedAfter vsr.Index, storingBytes int) {
+	after := max(stagedAfter, l.learned(local))
+	active := l.peers.polling && (stagedAfter != 0 || local.Behind)
 
 	// The fetched entries are of no use if there is a gap before them, or if they were fetched
 	// for another checkpoint.
@@ -81,114 +76,80 @@ func (r *Receiver) advancePull() {
 	l.stagedAfter = stagedAfter
 	l.ranges.skipThrough(after)
 
-	for l.staging.hasRoom(r.staging(), r.unwrittenBytes()) {
+	for l.staging.hasRoom(l.awaitsInstall(local), storingBytes+l.staging.spillingBytes) {
 		next, ok := l.ranges.pop()
 		if !ok {
 			break
 		}
 		l.staging.push(next)
 	}
-	if !r.staging() {
-		reachedEnd := r.deliverEntries()
-		r.reportIfCaughtUp(reachedEnd)
+	if !l.awaitsInstall(local) {
+		reachedEnd := l.deliver(local)
+		l.reportIfCaughtUp(now, local, reachedEnd)
 	}
 }
 
-// deliverEntries gives the host the entries that are ready. It reports whether they reach the
+// deliver gives the host the entries that are ready. It reports whether they reach the
 // end of what the donors had when the entries were requested.
-func (r *Receiver) deliverEntries() (reachedEnd bool) {
-	staging := &r.pull.staging
+func (l *logPull) deliver(local *Local) (reachedEnd bool) {
 	// After an install, the host may take a moment to move its log. Until then Commit is below learned.
-	for bytes := 0; r.local.Room && r.local.Commit >= r.learned() && bytes < maxLearnBytes; {
-		next := staging.pop()
+	for bytes := 0; local.Room && local.Commit >= l.learned(local) && bytes < maxLearnBytes; {
+		next := l.staging.pop()
 		if next == nil {
 			break
 		}
-		if next.first > r.local.Commit+1 {
-			break // there is a gap, so the next advancePull restarts the pull
+		if next.first > local.Commit+1 {
+			break // there is a gap, so the next advance restarts the pull
 		}
-		if next.last > r.local.Commit {
-			r.host.Learn(next.entries)
-			r.local.Commit = next.last
+		if next.last > local.Commit {
+			l.host.Learn(next.entries)
+			local.Commit = next.last
 		}
 		bytes += next.bytes
-		reachedEnd = next.endsLog && staging.empty()
+		reachedEnd = next.endsLog && l.staging.empty()
 	}
 	return reachedEnd
 }
 
 // reportIfCaughtUp tells the host if the donors have no more entries.
-func (r *Receiver) reportIfCaughtUp(reachedEnd bool) {
-	l := &r.pull
-	if !r.local.Behind || !l.active || r.local.Commit < r.learned() {
+func (l *logPull) reportIfCaughtUp(now time.Duration, local *Local, reachedEnd bool) {
+	if !local.Behind || !l.active || local.Commit < l.learned(local) {
 		return
 	}
-	if reachedEnd || r.now >= l.nextCaughtUpAt && r.nothingToPull() {
-		l.nextCaughtUpAt = r.now + r.config.PollInterval/4
-		r.host.CaughtUp()
+	if reachedEnd || now >= l.nextCaughtUpAt && l.nothingToPull(now) {
+		l.nextCaughtUpAt = now + l.pollInterval/4
+		l.host.CaughtUp()
 	}
 }
 
 // nothingToPull reports whether the pull is empty, and no peer at all has the next entry.
 //
-// Every peer must have had its say, the primary included. Reporting CaughtUp ends the polling.
+// Every peer must have had time to answer, the primary included. Reporting CaughtUp ends the polling.
 // If the first answer were enough, the replica would find itself still behind, start to poll
 // again, and stop again at the same first answer, for ever.
-func (r *Receiver) nothingToPull() bool {
-	l := &r.pull
+func (l *logPull) nothingToPull(now time.Duration) bool {
 	if !l.staging.empty() || len(l.ranges.list) > 0 {
 		return false
 	}
-	return r.peers.allPolled(r.now) && !r.peers.anyHasEntry(r.now, l.ranges.next) && l.ranges.exhausted(r.now, &r.peers)
-}
-
-// blobsGoFirst reports whether pieces of blobs should be requested before entries.
-//
-// Entries that are being staged usually go first, because donors will trim them. But if no donor
-// has a checkpoint past those entries yet, and the link is far faster than the log grows, the
-// state goes first. Installing the state then overlaps with pulling the log.
-func (r *Receiver) blobsGoFirst() bool {
-	if !r.staging() {
-		return r.local.Blocked
-	}
-	next := r.pull.ranges.first()
-	mayBeTrimmed := r.peers.any(r.now, func(p *peer) bool { return p.inventory.Checkpoint.Base.Index >= next })
-	return !mayBeTrimmed && r.progress.throughput.Rate() > 4*r.scheduler.LogRate(r.now)
-}
-
-// requestEntries asks p for one range of entries. It returns false if there is no range to ask p for.
-func (r *Receiver) requestEntries(p *peer) bool {
-	if !r.pull.active || r.local.DiskFull {
-		return false
-	}
-	next := r.pull.ranges.pick(r.now, &r.peers, p)
-	if next == nil {
-		return false
-	}
-	request := logRequest{First: next.first, Last: next.last, Bytes: int64(min(next.bytes*3/2, 2*maxRangeBytes))}
-	r.credit.spend(int(request.Bytes))
-	request.requestHeader, next.assignment = r.newRequest(p, next.bytes)
-	r.host.Send(p.slot, request.encode(kindLogRequest))
-	return true
+	return l.peers.allPolled(now) && !l.peers.anyHasEntry(now, l.ranges.next) && l.ranges.exhausted(now, l.peers)
 }
 
 // onEntries handles a donor's entries, or its refusal to send them.
-func (r *Receiver) onEntries(p *peer, m logReply) {
-	p.flow.Answered(r.now, m.RequestID, len(m.Entries))
-	r.progress.received(r.now, p.slot, len(m.Entries))
+func (l *logPull) onEntries(now time.Duration, p *peer, m logReply) {
+	p.flow.Answered(now, m.RequestID, len(m.Entries))
 	entries, err := vsr.DecodeEntries(m.Entries)
 	if errors.Is(err, wire.ErrUnknownFormat) {
-		r.host.Fail(fmt.Errorf("the log copied from replica %d: %w", p.slot, err))
+		l.host.Fail(fmt.Errorf("the log copied from replica %d: %w", p.slot, err))
 		return
 	}
 	if len(entries) > 0 && entries[0].Index == m.First {
-		r.pull.ranges.fill(entries)
+		l.ranges.fill(entries)
 		return
 	}
 	if err != nil || len(entries) > 0 {
-		r.host.Probe("rebuild: a donor sent wrong entries")
-		p.flow.Distrust(r.now)
+		l.host.Probe("rebuild: a donor sent wrong entries")
+		p.flow.Distrust(now)
 	}
-	r.peers.noteRefusedEntry(r.now, p, m.First)
-	r.pull.ranges.unassign(m.First, p.slot)
+	l.peers.noteRefusedEntry(now, p, m.First)
+	l.ranges.unassign(m.First, p.slot)
 }

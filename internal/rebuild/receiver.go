@@ -29,10 +29,10 @@ type Receiver struct {
 	local Local
 
 	scheduler *rate.Scheduler // how fast to fetch from each peer
-	peers     peerSet         // what each peer holds
+	peers     *peerSet        // what each peer holds
 
 	copy    checkpointCopy // the checkpoint that is being copied, if any
-	repairs []blob.Ref     // the replica's own blobs that are corrupt or missing
+	repairs repairList     // the replica's own blobs that are corrupt or missing
 	pull    logPull        // the entries that are being fetched
 
 	downloads    downloadQueue // the blobs that the copy and the repairs still need
@@ -45,12 +45,14 @@ type Receiver struct {
 func newReceiver(config Config, host Host, store ReceiverStore) *Receiver {
 	limits := rate.Limits{MinRate: config.MinRate, MaxRate: config.MaxRate, Unthrottled: config.Unthrottled}
 	scheduler := rate.NewScheduler(limits, config.Timeout)
+	peers := newPeerSet(config, scheduler)
 	blobs := store.Blobs()
 	return &Receiver{
 		config: config, host: host, store: store, blobs: blobs,
 		scheduler: scheduler,
-		peers:     newPeerSet(config, scheduler),
-		pull:      logPull{staging: newStagingQueue(config, host, blobs)},
+		peers:     peers,
+		repairs:   repairList{recorder: config.Repairs},
+		pull:      newLogPull(config, host, blobs, peers),
 	}
 }
 
@@ -89,7 +91,8 @@ func (r *Receiver) onReply(from *peer, m any) {
 	case pieceReply:
 		r.onPiece(from, m)
 	case logReply:
-		r.onEntries(from, m)
+		r.progress.received(r.now, from.slot, len(m.Entries))
+		r.pull.onEntries(r.now, from, m)
 	}
 	r.advance()
 }
@@ -98,14 +101,32 @@ func (r *Receiver) onReply(from *peer, m any) {
 func (r *Receiver) advance() {
 	r.peers.setPolling(r.now, r.lacksData() && r.local.Log != vsr.LogID{})
 	r.advanceCopy()
-	r.advancePull()
+	r.pull.advance(r.now, &r.local, r.checkpointToStageAfter(), r.storingBytes)
 	r.progress.setPhase(r.now, r.reportedPhase())
 	r.fillWindows()
 }
 
+// learned returns the last entry that the replica has no need to fetch.
+func (r *Receiver) learned() vsr.Index { return r.pull.learned(&r.local) }
+
+// checkpointToStageAfter returns the index of the copy's target, if the log that follows the
+// target should be pulled now. Otherwise it returns zero. Staging begins once the target is
+// final and its segments are on the disk, and continues for as long as the target stays final.
+func (r *Receiver) checkpointToStageAfter() vsr.Index {
+	c := &r.copy
+	index := c.target.Base.Index
+	if !c.final() || index <= r.learned() {
+		return 0
+	}
+	if c.hasSegments() || r.pull.stagedAfter == index {
+		return index
+	}
+	return 0
+}
+
 // lacksData reports whether there is anything to fetch.
 func (r *Receiver) lacksData() bool {
-	return r.local.Behind || r.local.Blocked || r.copy.active() || len(r.repairs) > 0
+	return r.local.Behind || r.local.Blocked || r.copy.active() || !r.repairs.empty()
 }
 
 // sendPolls polls each peer that is due. A donor with requests outstanding is polled at every
@@ -143,6 +164,36 @@ func (r *Receiver) fillWindows() {
 		for p.flow.HasRoom() && r.diskHasRoom() && (first(p) || second(p)) {
 		}
 	}
+}
+
+// blobsGoFirst reports whether pieces of blobs should be requested before entries.
+//
+// Entries that are being staged usually go first, because donors will trim them. But if no donor
+// has a checkpoint past those entries yet, and the link is far faster than the log grows, the
+// state goes first. Installing the state then overlaps with pulling the log.
+func (r *Receiver) blobsGoFirst() bool {
+	if !r.pull.awaitsInstall(&r.local) {
+		return r.local.Blocked
+	}
+	next := r.pull.ranges.first()
+	mayBeTrimmed := r.peers.any(r.now, func(p *peer) bool { return p.inventory.Checkpoint.Base.Index >= next })
+	return !mayBeTrimmed && r.progress.throughput.Rate() > 4*r.scheduler.LogRate(r.now)
+}
+
+// requestEntries asks p for one range of entries. It returns false if there is no range to ask p for.
+func (r *Receiver) requestEntries(p *peer) bool {
+	if !r.pull.active || r.local.DiskFull {
+		return false
+	}
+	next := r.pull.ranges.pick(r.now, r.peers, p)
+	if next == nil {
+		return false
+	}
+	request := logRequest{First: next.first, Last: next.last, Bytes: int64(min(next.bytes*3/2, 2*maxRangeBytes))}
+	r.credit.spend(int(request.Bytes))
+	request.requestHeader, next.assignment = r.newRequest(p, next.bytes)
+	r.host.Send(p.slot, request.encode(kindLogRequest))
+	return true
 }
 
 // newRequest adds a request for about size bytes to p's window. It returns the header to send,

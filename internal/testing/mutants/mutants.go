@@ -187,7 +187,7 @@ var mutants = []mutant{
 	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {
 		return covers(opening.Roster, r.slots)`, `if true {
 		return covers(opening.Roster, opening.Roster.Seated())`}}},
-	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `r.peers.allPolled(r.now) && !r.peers.anyHasEntry`, `!r.peers.anyHasEntry`}}},
+	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `l.peers.allPolled(now) && !l.peers.anyHasEntry`, `!l.peers.anyHasEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.matched, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
