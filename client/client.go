@@ -4,19 +4,39 @@
 //	...
 //	receipt, err := c.Transfer(ctx, client.Transfer{ID: client.NewID(), Debit: alice, Credit: bob, Amount: 250})
 //
-// Share one [Client] among all goroutines. It holds one connection, to a near and
-// ready replica, and merges concurrent calls into batches. When that replica
-// fails it moves to another and sends again whatever was unanswered, which is
-// safe because an operation's id makes it happen once. While it is busy it keeps
-// a second connection open, and then moves within a few round trips.
+// Create one [Client] and share it among all goroutines. The client connects to a near replica
+// that is ready, and merges concurrent calls into batches.
 //
-// A write ends in one of three ways. It gets a [Receipt], whose outcome says what
-// the ledger made of it. It fails with [ErrRefused], and certainly did not commit.
-// Or it fails with [ErrUnknown], and submitting it again will tell.
+// # How a write ends
 //
-// The operations of one call commit in the order given. Calls that overlap in
-// time may commit in any order.
+// Every operation has an [ID], which is its idempotency key: within the cluster's duplicate
+// window, an operation takes effect once however often it is sent. A write ends in one of
+// three ways:
+//
+//   - It returns a [Receipt]. The operation is committed, and the receipt's [Outcome] says
+//     whether the ledger applied it or declined it.
+//   - It fails with [ErrRefused]. Nothing that this call sent has committed, or ever will.
+//   - It fails with [ErrUnknown]. The operation may have committed. Submit it again, with the
+//     same id and the same body, to learn its outcome.
+//
+// The operations of one call commit in the order given. Calls that overlap in time may commit
+// in any order.
+//
+// # Failover and overload
+//
+// When its replica fails, the client switches to another and sends the unanswered requests
+// again, until each call's deadline. A busy client keeps a spare connection open, and can then
+// switch within a few round trips.
+//
+// When the cluster is overloaded, the client applies backpressure: it retries only within a
+// budget, and fails calls at once with [ErrRefused] and [ErrOverloaded]. Back off before you
+// make such a call again.
 package client
+
+// For readers of the code: calls.go turns each call into bytes, and hands it to the batcher
+// (batcher.go). The batcher gathers calls into batches (batch.go), and sends those on a stream
+// (stream.go). Package flow decides when a batch is sent, retried or refused, and package
+// balancer decides which replica the stream goes to.
 
 import (
 	"cmp"
@@ -25,127 +45,88 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 )
 
 // Options configure a [Client]. Only the addresses are required.
 type Options struct {
 	// Addresses are the replicas' client ports, as host:port.
 	Addresses []string
-	// InOrder prefers replicas as they are listed. Otherwise the client measures
-	// the round trip to each, and picks at random among the nearest.
+	// InOrder makes the client prefer replicas in the order of Addresses. By default the client
+	// measures the round trip to each replica, and picks at random among the nearest.
 	InOrder bool
 
-	// TLS holds the client's certificate and the cluster's authority; see
-	// [LoadTLS]. Without it, only loopback addresses are accepted.
+	// TLS holds the client's certificate and the cluster's certificate authority; see [LoadTLS].
+	// If TLS is nil, [New] accepts only loopback addresses.
 	TLS *tls.Config
-	// AllowPlaintext accepts any address without TLS.
+	// AllowPlaintext makes [New] accept any address without TLS.
 	AllowPlaintext bool
-	// LogID is the log to use, as `ledgerlog init` printed it. The default is the
-	// first that the client meets. Replicas of any other log are never used.
+	// LogID is the id of the cluster's log, as `ledgerlog init` printed it. The client never uses
+	// a replica that holds another log. The default is the log of the first replica that is ready.
 	LogID string
 
-	// Timeout bounds a call that has no deadline. The default is 30 seconds.
+	// Timeout bounds a call that has no deadline of its own. The default is 30 seconds.
 	Timeout time.Duration
-	// MaxPending bounds the operations that await an answer, and separately the
-	// ids of each kind of read. Beyond it, calls fail at once with
-	// [ErrOverloaded]. The default is 131,072.
+	// MaxPending bounds the operations that await an answer. The ids in balance reads and the ids
+	// in look-ups each have a separate bound of the same size. Beyond the bound, calls fail at
+	// once with [ErrOverloaded]. The default is 131,072.
 	MaxPending int
 
-	// Dial replaces the standard way to open a TCP connection.
+	// Dial, if it is set, opens connections in place of the standard TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // A Client talks to one cluster. It is safe for concurrent use.
-//
-// Calls gather in batches (batch.go), which wait in a queue (queue.go) until the link
-// (link.go) wants them (pace.go). Which replica the link goes to is the subject of steer.go.
-// One timer (clock.go) serves for deadlines and for steering. A single lock guards all of
-// it, and no callback runs under it. The clients of one process take turns (crowd.go), and
-// ask less of a replica that is late with its answers (backlog.go).
 type Client struct {
 	options Options
-	crowd   *crowd
-	life    context.Context // ends with Close
-	end     context.CancelFunc
-	alarm   chan struct{}       // tells navigate that its errand has changed
-	http    func() *http.Client // for operators' calls
+	process *process
+	ctx     context.Context // done once the client is closed
+	cancel  context.CancelFunc
+	http    func() *http.Client // for the admin service; made on first use
 
-	// The instant until which a throttle has no room at all, unless a call ends. Under overload
-	// most calls are refused, and would otherwise fight the answers for the lock.
-	shutUntil [verbs]atomic.Int64
-
+	// One lock guards the batcher, the balancer and the timer that they share.
+	// No caller's callback runs under the lock.
 	mu       sync.Mutex
-	logID    []byte
-	replicas []*replica
-	ranked   []*replica    // the same, best first
-	link     *link         // takes new batches; nil if there is none
-	spare    *link         // its successor, or its predecessor; often nil
-	trouble  trouble       // what is wrong with the link
-	obstacle error         // the latest reason that a call might be waiting
-	changed  chan struct{} // closed and replaced when Connect should look again
-
-	errand     errand
-	navigating bool
-	moves      int // in quick succession
-	nextMove   instant
-
-	queue       []*batch // unsent, oldest first
-	open        [verbs]*batch
-	pending     [verbs]int // operations or ids in live batches
-	sequence    uint64     // of batches and of requests
-	retryBudget int
-	throttles   [verbs]throttle
-	traffic     traffic
-	gap         estimate        // how long it takes for the next answer to come
-	latency     [verbs]estimate // and for a request to be answered
-
-	timer  *time.Timer
-	wakeAt instant // when the timer will fire, or never
+	batcher  *batcher
+	balancer *balancer.Balancer
 }
 
-const verbs = pb.Verb_VERB_READ_LOG + 1
-
-// New returns a client, which connects in the background.
+// New returns a client, which connects in the background. New fails only if the options are
+// invalid. Call [Client.Close] when the client is no longer needed.
 func New(options Options) (*Client, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
 	options.Timeout = cmp.Or(options.Timeout, 30*time.Second)
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
-	c := &Client{
-		options:     options,
-		alarm:       make(chan struct{}, 1),
-		changed:     make(chan struct{}),
-		trouble:     unlinked,
-		errand:      errand{why: unlinked},
-		navigating:  true,
-		obstacle:    errors.New("no replica has answered yet"),
-		retryBudget: firstRetryBudget,
-		wakeAt:      never,
-	}
-	c.crowd, c.replicas = joinCrowd(options.Addresses)
-	if !options.InOrder {
-		shuffle(c.replicas)
-	}
-	c.rerank()
-	c.timer = time.AfterFunc(time.Duration(never), c.tick)
-	c.logID, _ = hex.DecodeString(options.LogID)
-	c.life, c.end = context.WithCancel(context.Background())
+	logID, _ := hex.DecodeString(options.LogID) // checked above
+
+	c := &Client{options: options, process: joinProcess()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
-	go func() {
-		if !options.InOrder && len(c.replicas) > 1 {
-			c.startSurveys()
-		}
-		c.navigate()
-	}()
+	c.batcher = newBatcher(c.ctx, &c.mu, c.process, options.MaxPending)
+	c.balancer = balancer.New(c.ctx, balancer.Config{
+		Addresses:   options.Addresses,
+		InOrder:     options.InOrder,
+		LogID:       logID,
+		Transport:   options.transport(),
+		Sender:      c.batcher,
+		Lock:        &c.mu,
+		Clock:       c.process.clock,
+		Timer:       c.batcher.timer,
+		RetryBudget: &c.batcher.retries,
+		Shared:      c.process.balancers,
+	})
+	c.batcher.balancer = c.balancer
+	c.balancer.Start()
 	return c, nil
 }
 
@@ -171,75 +152,67 @@ func (o *Options) check() error {
 	return nil
 }
 
-// Connect waits until the client has a ready replica. Calls need not wait for it.
-func (c *Client) Connect(ctx context.Context) error {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	for {
-		c.mu.Lock()
-		ready, hopeless := c.link != nil && c.link.ready, c.hopeless()
-		changed, obstacle := c.changed, c.obstacle
-		c.mu.Unlock()
-		switch {
-		case ready:
-			return nil
-		case hopeless != nil:
-			return hopeless
-		case ctx.Err() != nil:
-			return fmt.Errorf("%w: %w", ctx.Err(), obstacle)
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+func (o *Options) transport() balancer.Transport {
+	return balancer.Transport{TLS: o.TLS, Dial: o.Dial}
 }
 
-// bound gives ctx the default deadline if it has none.
-func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+// Connect waits until the client is connected to a replica that is ready. It is optional,
+// since calls wait for a connection by themselves. Use Connect to find a wrong address or
+// certificate at start-up.
+func (c *Client) Connect(ctx context.Context) error {
+	ctx, cancel := c.withDefaultTimeout(ctx)
+	defer cancel()
+	return c.balancer.WaitReady(ctx)
+}
+
+// withDefaultTimeout gives ctx the default deadline if it has none.
+func (c *Client) withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, ok := ctx.Deadline(); ok {
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, c.options.Timeout)
 }
 
-func (c *Client) announce() {
-	close(c.changed)
-	c.changed = make(chan struct{})
+// deadlineOrDefault converts a call's deadline, which is zero if the call has none.
+func (c *Client) deadlineOrDefault(deadline time.Time) timing.Instant {
+	if deadline.IsZero() {
+		return c.process.clock.Now().Add(min(c.options.Timeout, math.MaxInt64/2))
+	}
+	return c.process.clock.At(deadline)
 }
 
 // Address returns the address of the replica in use, or "" if there is none.
 func (c *Client) Address() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link == nil {
-		return ""
+	if l := c.balancer.Active(); l != nil {
+		return l.Address()
 	}
-	return c.link.replica.address
+	return ""
 }
 
-// LogID returns the id of the log in use, or "" if the client has met none yet.
+// LogID returns the id of the log in use. If [Options.LogID] was not set, the id is ""
+// until the client has found a replica that is ready.
 func (c *Client) LogID() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return hex.EncodeToString(c.logID)
+	return hex.EncodeToString(c.balancer.LogID())
 }
 
-// Close fails the calls that are under way and releases the connection.
+// Close closes the client's connections, and fails the calls that are under way with
+// [ErrClosed]. A write that has already been sent also matches [ErrUnknown], since it may still
+// commit. Close may be called more than once, and always returns nil.
 func (c *Client) Close() error {
 	c.mu.Lock()
-	if c.life.Err() == nil {
-		c.calmDown()
-		c.crowd.leave()
+	if c.ctx.Err() == nil {
+		c.process.leave()
 	}
-	c.end()
-	c.drop(c.spare)
-	c.drop(c.link)
-	failed := c.failQueue(ErrClosed)
-	c.timer.Stop()
-	c.announce()
+	c.cancel()
+	c.balancer.Close() // which puts the batches in flight back in the queue
+	notify := c.batcher.FailQueued(ErrClosed)
+	c.batcher.timer.Stop()
 	c.mu.Unlock()
-	failed.tell()
+	notify()
 	c.http().CloseIdleConnections()
 	return nil
 }

@@ -10,37 +10,43 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// Each call that changes the settings reads their version, and then asks for a
-// compare-and-set on that version until it has an answer. So however often and however
-// late its request arrives, it can't undo a later change. Like a write's, its error matches
-// either [ErrRefused] or [ErrUnknown].
+// Each call that changes the settings first reads their version. It then sends a compare-and-set
+// on that version, and repeats the same request until it has an answer. So the request can't undo
+// a later change, however often and however late it arrives. As with a write, the call's error
+// matches either [ErrRefused] or [ErrUnknown].
 
-// The reasons for which a change of settings is refused.
+// The causes for which a change of settings may be refused.
 var (
+	// ErrSettingsConflict means that someone else changed the settings during the call.
+	// This call's change has not taken effect, and never will.
 	ErrSettingsConflict = errors.New("another change of settings came first")
-	ErrUnconfirmed      = errors.New("the change would shorten the duplicate window, and was not confirmed")
+	// ErrUnconfirmed means that the change would delete history: see [Client.ShortenRetention].
+	ErrUnconfirmed = errors.New("the change would shorten the duplicate window, and was not confirmed")
 )
 
 // Settings are what an admin can change while the cluster runs.
 type Settings struct {
-	Version     uint64 // each change adds 1
-	RetainBytes int64
-	RetainAge   time.Duration
-	MaxAccounts int64
-	Revocations []Revocation // in order of name
+	Version     uint64        // each change adds 1
+	RetainBytes int64         // how much history is kept; zero is no limit
+	RetainAge   time.Duration // how long history is kept; zero is no limit
+	MaxAccounts int64         // how many accounts may be opened
+	Revocations []Revocation  // in order of name
 }
 
-// A Revocation refuses a holder's certificates whose validity began before the cutoff.
+// A Revocation makes the cluster refuse every certificate with this name whose validity began
+// before the cutoff.
 type Revocation struct {
-	Name   string // a client's, or replica-N
+	Name   string // a client's name, or replica-N
 	Cutoff time.Time
 }
 
-// Settings returns the settings, with every change that was committed before the call.
+// Settings returns the cluster's settings. They include every change that was committed
+// before the call began.
 func (c *Client) Settings(ctx context.Context) (settings Settings, err error) {
 	err = c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
 		response, err := admin.GetSettings(ctx, connect.NewRequest(&pb.GetSettingsRequest{}))
@@ -60,48 +66,50 @@ func (c *Client) Settings(ctx context.Context) (settings Settings, err error) {
 	return settings, err
 }
 
-// SetRetention changes how much history the cluster keeps, and so for how long it
-// recognises a retry. History expires when it passes either limit; zero is none.
-// A change that would shorten that window gives [ErrUnconfirmed]: see [Client.ShortenRetention].
+// SetRetention changes how much history the cluster keeps, and so for how long it recognises a
+// retry as a duplicate. History expires when it passes either limit. Zero means no limit.
+//
+// A change that would shorten the duplicate window fails with [ErrUnconfirmed]. To make such a
+// change, use [Client.ShortenRetention].
 func (c *Client) SetRetention(ctx context.Context, bytes int64, age time.Duration) error {
 	return c.ShortenRetention(ctx, bytes, age, func(string) bool { return false })
 }
 
 // ShortenRetention is [Client.SetRetention] for a change that may delete history. If the
-// change would shorten the duplicate window, it calls confirm with the cluster's account
+// change would shorten the duplicate window, it calls confirm with the cluster's description
 // of what would be deleted, and goes on only if confirm returns true.
 func (c *Client) ShortenRetention(ctx context.Context, bytes int64, age time.Duration, confirm func(impact string) bool) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return failure(false, err)
+		return callError(false, err)
 	}
 	request := &pb.SetRetentionRequest{RetainBytes: bytes, RetainAge: durationpb.New(age), SettingsVersion: settings.Version}
-	doubtful, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
-	refusal, ok := errors.AsType[*remoteError](err)
-	if !ok || !errors.Is(refusal, ErrUnconfirmed) || !confirm(refusal.message) {
-		return changeOutcome(doubtful, err)
+	inDoubt, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	refusal, ok := errors.AsType[*balancer.RemoteError](err)
+	if !ok || !errors.Is(refusal, ErrUnconfirmed) || !confirm(refusal.Message) {
+		return changeOutcome(inDoubt, err)
 	}
 	request.ConfirmShortening = true
-	doubtfulAgain, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
-	return changeOutcome(doubtful || doubtfulAgain, err)
+	inDoubtAgain, err := sendChange(ctx, c, rpc.AdminServiceClient.SetRetention, request)
+	return changeOutcome(inDoubt || inDoubtAgain, err)
 }
 
-// SetMaxAccounts changes how many accounts may be opened. It closes none.
+// SetMaxAccounts changes how many accounts may be opened. It does not close any account.
 func (c *Client) SetMaxAccounts(ctx context.Context, limit int64) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return failure(false, err)
+		return callError(false, err)
 	}
 	request := &pb.SetMaxAccountsRequest{MaxAccounts: limit, SettingsVersion: settings.Version}
 	return changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.SetMaxAccounts, request))
 }
 
-// Revoke commits a revocation, and returns the version of the settings that holds it.
-// A replica enforces it once its [ReplicaStatus] shows that version or a later one.
+// Revoke commits a revocation, and returns the first version of the settings that holds it.
+// A replica enforces the revocation once its [ReplicaStatus] shows that version or a later one.
 func (c *Client) Revoke(ctx context.Context, r Revocation) (version uint64, err error) {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return 0, failure(false, err)
+		return 0, callError(false, err)
 	}
 	request := &pb.RevokeRequest{Revocation: &pb.Revocation{Name: r.Name, Cutoff: timestamppb.New(r.Cutoff)}, SettingsVersion: settings.Version}
 	if err := changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.Revoke, request)); err != nil {
@@ -110,11 +118,11 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) (version uint64, err 
 	return settings.Version + 1, nil
 }
 
-// Unrevoke takes a name off the list of revocations. Its old certificates are good again.
+// Unrevoke takes a name off the list of revocations. The name's old certificates are accepted again.
 func (c *Client) Unrevoke(ctx context.Context, name string) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {
-		return failure(false, err)
+		return callError(false, err)
 	}
 	request := &pb.UnrevokeRequest{Name: name, SettingsVersion: settings.Version}
 	return changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.Unrevoke, request))
@@ -125,15 +133,15 @@ type adminMethod[Request, Response any] func(rpc.AdminServiceClient, context.Con
 
 // sendChange sends one request, unchanged, until it has a final answer or time runs out.
 // It also reports whether any attempt failed in a way that may have committed.
-func sendChange[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) (doubtful bool, err error) {
+func sendChange[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) (inDoubt bool, err error) {
 	err = c.askAny(ctx, func(ctx context.Context, admin rpc.AdminServiceClient) error {
 		_, err := method(admin, ctx, connect.NewRequest(request))
 		if err != nil && !wasRefused(err) {
-			doubtful = true
+			inDoubt = true
 		}
 		return err
 	})
-	return doubtful, err
+	return inDoubt, err
 }
 
 // wasRefused reports whether a failed remote call has certainly changed nothing.
@@ -145,10 +153,11 @@ func wasRefused(err error) bool {
 	return reason != pb.Reason_REASON_UNSPECIFIED && reason != pb.Reason_REASON_OUTCOME_UNKNOWN
 }
 
-// changeOutcome returns the error with which a change ends. A conflict settles all of its attempts.
-func changeOutcome(doubtful bool, err error) error {
+// changeOutcome returns the error with which a change ends. A conflict removes any doubt:
+// it proves that no attempt has taken effect, or will.
+func changeOutcome(inDoubt bool, err error) error {
 	if err == nil {
 		return nil
 	}
-	return failure(doubtful && !errors.Is(err, ErrSettingsConflict), err)
+	return callError(inDoubt && !errors.Is(err, ErrSettingsConflict), err)
 }

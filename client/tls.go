@@ -6,9 +6,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
-// LoadTLS reads NAME.crt, NAME.key and ca.crt from a directory that `ledgerlog
-// certs` wrote. The result accepts any replica of that cluster, at any address.
-// It follows the files, so a renewed certificate needs no restart.
+// LoadTLS returns a configuration for [Options.TLS]. It reads NAME.crt, NAME.key and ca.crt from
+// a directory that `ledgerlog certs` wrote. The configuration accepts any replica of that
+// cluster, at any address. It reloads the files when they change, so a renewed certificate
+// needs no restart.
 func LoadTLS(dir, name string) (*tls.Config, error) {
 	credentials, err := pki.Load(dir, name)
 	if err != nil {

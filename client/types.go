@@ -7,22 +7,28 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 // Limits on one call.
 const (
-	MaxBatch      = streamcodec.MaxOps          // operations
-	MaxBatchBytes = streamcodec.MaxPayloadBytes // counting 64 bytes and the memo for each
-	MaxRead       = streamcodec.MaxIDs          // ids
-	MaxMemoBytes  = ledger.MaxMemoBytes
+	// MaxBatch is the most operations in one write.
+	MaxBatch = streamcodec.MaxOps
+	// MaxBatchBytes is the most bytes in one write. Each operation counts as 64 bytes plus its memo.
+	MaxBatchBytes = streamcodec.MaxPayloadBytes
+	// MaxRead is the most ids in one read.
+	MaxRead = streamcodec.MaxIDs
+	// MaxMemoBytes is the length of the longest memo.
+	MaxMemoBytes = ledger.MaxMemoBytes
 )
 
 // Unlimited is the overdraft of an account that may go below zero without limit.
 const Unlimited = -1
 
-// A call that fails matches exactly one of these two errors.
+// The error of a write, a read or a change of settings matches exactly one of these two errors.
+// Test for them with [errors.Is].
 var (
 	// ErrRefused means that no attempt made for this call has committed, or ever will.
 	ErrRefused = errors.New("refused, not committed")
@@ -31,33 +37,44 @@ var (
 	ErrUnknown = errors.New("outcome unknown, retry with the same id")
 )
 
-// It may also match one of these causes, or the error of its context.
+// An error may also match one of these causes, or the error of the call's context.
 var (
+	// ErrOverloaded means that the cluster, or this client, has too much to do. Back off and try again.
 	ErrOverloaded = errors.New("overloaded")
-	ErrNoSpace    = errors.New("the cluster is out of disk space")
-	ErrInvalid    = errors.New("invalid request")
-	ErrDenied     = errors.New("access denied")
-	ErrWrongLog   = errors.New("wrong log")
+	// ErrNoSpace means that the cluster takes no writes until an operator frees or adds disk space.
+	ErrNoSpace = errors.New("the cluster is out of disk space")
+	// ErrInvalid means that the request is malformed or too large. Sending it again won't help.
+	ErrInvalid = errors.New("invalid request")
+	// ErrDenied means that one side refused the other's certificate, or that the client's
+	// certificate lacks the role for the call.
+	ErrDenied = balancer.ErrDenied
+	// ErrWrongLog means that the replicas hold a different log from the one that the client
+	// uses: see [Options.LogID].
+	ErrWrongLog = balancer.ErrWrongLog
+	// ErrIDConflict means that the id belongs to an earlier operation with a different body.
 	ErrIDConflict = errors.New("the id was already used with another body")
-	ErrFounded    = errors.New("the cluster is already founded")
-	ErrClosed     = errors.New("the client is closed")
+	// ErrFounded means that [Client.Init] was called on a cluster that has history.
+	ErrFounded = errors.New("the cluster is already founded")
+	// ErrClosed means that [Client.Close] was called.
+	ErrClosed = balancer.ErrClosed
 )
 
-// An ExpiredError reports a position that the cluster no longer retains.
+// An ExpiredError reports that a position in the log is no longer retained.
 type ExpiredError struct {
-	Oldest uint64 // the first that it does
+	Oldest uint64 // the oldest position that is retained
 }
 
 func (e *ExpiredError) Error() string {
 	return fmt.Sprintf("that position has expired: the oldest retained is %d", e.Oldest)
 }
 
-// An ID names an account or a transfer; the two share one space. Any 128 bits
-// but all zeros will do.
+// An ID is an operation's idempotency key, which the caller chooses. The id of the operation
+// that opens an account is also the account's id, so accounts and transfers share one space
+// of ids. Any value but all zeros is valid.
 type ID [16]byte
 
-// NewID returns a UUIDv7. Its first bits are the time, which makes it cheaper for
-// the cluster to check than a random id.
+// NewID returns a UUIDv7. Its first bits are the time, which makes it cheaper than a random id
+// for the cluster to deduplicate.
 func NewID() ID {
 	var id ID
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
@@ -66,14 +83,14 @@ func NewID() ID {
 	return id
 }
 
-// ParseID reads a UUID, or a name of 1 to 16 letters, digits and ".:_-", which
-// stands for its own bytes padded with zeros.
+// ParseID reads a UUID, or a name of 1 to 16 letters, digits and ".:_-".
+// A name stands for its own bytes padded with zeros.
 func ParseID(text string) (ID, error) {
 	id, err := streamcodec.ParseID(text)
 	return ID(id), err
 }
 
-// String returns what [ParseID] reads.
+// String returns the id as a name if it is one, and otherwise as a UUID. [ParseID] reads both.
 func (id ID) String() string { return streamcodec.FormatID(ledger.ID(id)) }
 
 // MarshalText implements [encoding.TextMarshaler].
@@ -88,7 +105,8 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 // A Currency is three capital letters or digits, such as EUR.
 type Currency [3]byte
 
-// ParseCurrency reads a currency's code.
+// ParseCurrency reads a currency's code. It checks only the length: the characters are checked
+// when an operation is submitted.
 func ParseCurrency(code string) (Currency, error) {
 	if len(code) != len(Currency{}) {
 		return Currency{}, fmt.Errorf("currency %.16q is not three capital letters or digits: use a code such as USD", code)
@@ -101,7 +119,7 @@ func (c Currency) String() string { return string(c[:]) }
 // A Kind says what an operation does.
 type Kind uint8
 
-// The kinds.
+// The kinds of operation.
 const (
 	KindOpenAccount = Kind(ledger.OpenAccount)
 	KindTransfer    = Kind(ledger.Transfer)
@@ -109,43 +127,43 @@ const (
 
 func (k Kind) String() string { return ledger.Kind(k).String() }
 
-// An Op is one operation of either kind.
+// An Op is one operation for [Client.Submit]: a transfer, or the opening of an account.
 type Op struct {
 	Kind Kind
-	// ID makes the operation happen once, however often it is sent. When it opens
-	// an account, it is also the account's id.
+	// ID is the idempotency key. For KindOpenAccount, it is also the new account's id.
 	ID ID
 
-	// KindTransfer only.
+	// For KindTransfer only: see [Transfer].
 	Debit, Credit ID
 	Amount        int64
 	Memo          []byte
 
-	// KindOpenAccount only.
+	// For KindOpenAccount only.
 	Currency  Currency
 	Overdraft int64 // how far below zero the balance may go, or Unlimited
 }
 
 // A Transfer moves money from one account to another.
 type Transfer struct {
-	// ID makes the transfer happen once. Store it before the first attempt if
-	// another process may have to retry.
+	// ID is the idempotency key: the transfer happens once, however often it is sent. If another
+	// process may have to retry the transfer, store the id before the first attempt.
 	ID            ID
-	Debit, Credit ID    // who pays, and who is paid
-	Amount        int64 // in minor units; positive
-	Memo          []byte
+	Debit, Credit ID     // who pays, and who is paid
+	Amount        int64  // in minor units, such as cents; positive
+	Memo          []byte // optional; at most MaxMemoBytes
 }
 
-// Op returns the transfer as a member of a batch.
+// Op returns the transfer as an operation for [Client.Submit].
 func (t Transfer) Op() Op {
 	return Op{Kind: KindTransfer, ID: t.ID, Debit: t.Debit, Credit: t.Credit, Amount: t.Amount, Memo: t.Memo}
 }
 
-// An Outcome is what came of an operation. A refusal by the ledger is committed
-// like a success: it takes a position, and a retry gets the same answer.
+// An Outcome says whether the ledger applied an operation, or why it declined to. A declined
+// operation is committed like an applied one: it takes a position, and a retry with the same id
+// gets the same outcome. To try again after the cause is gone, use a new id.
 type Outcome uint8
 
-// The outcomes.
+// The outcomes. Only Applied changes an account.
 const (
 	Applied              = Outcome(ledger.Applied)
 	InsufficientFunds    = Outcome(ledger.InsufficientFunds)
@@ -161,21 +179,22 @@ const (
 
 func (o Outcome) String() string { return ledger.Outcome(o).String() }
 
-// A Receipt is the answer to an operation. Its position and time are those of
-// the first operation with that id.
+// A Receipt is the cluster's answer to a committed operation. If the id had been used before, the
+// position and time are those of the first operation with that id.
 type Receipt struct {
-	Position uint64 // in the one total order, from 1
+	Position uint64 // in the log's total order of operations, counted from 1
 	Time     int64  // in Unix nanoseconds
 	Outcome  Outcome
-	// Duplicate reports that the operation had already committed, perhaps through
-	// an earlier attempt of this very call.
+	// Duplicate reports that the operation had already committed. That can be so on your first
+	// call, if the client had to send it twice. So don't use Duplicate to decide whether your
+	// call was the one that moved the money.
 	Duplicate bool
 }
 
-// A Record is an operation as history keeps it.
+// A Record is a committed operation, as the cluster's history keeps it.
 type Record struct {
-	Position uint64
-	Time     int64 // in Unix nanoseconds
+	Position uint64 // in the log's total order of operations, counted from 1
+	Time     int64  // in Unix nanoseconds
 	Outcome  Outcome
 	Op       Op
 }
@@ -184,8 +203,8 @@ type Record struct {
 type Account struct {
 	ID        ID
 	Currency  Currency
-	Overdraft int64
-	Balance   int64
+	Overdraft int64 // how far below zero the balance may go, or Unlimited
+	Balance   int64 // in minor units
 }
 
 func (op *Op) internal() ledger.Op {

@@ -1,0 +1,253 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
+	"github.com/ledgerlog/ledgerlog/client/internal/flow"
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// The client's own refusals are built in advance, since they are needed when CPU is short.
+var (
+	errQueueFull       = callError(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
+	errOverLimit       = callError(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
+	errBacklog         = callError(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
+	errOldRetryRefused = callError(false, fmt.Errorf("%w: this may be an old retry, and the disks have no time for it", ErrOverloaded))
+	errTooLate         = callError(false, context.DeadlineExceeded)
+)
+
+// A batcher gathers calls into batches, sends the batches on the links that the balancer
+// provides, and retries them. It ends every call exactly once: with an answer, or with an error
+// that says truly whether the call may have committed. It is the balancer's [balancer.Sender].
+//
+// This file holds the queue, stream.go the reading and writing, and retry.go the handling of
+// failures. Unless a method says that it takes the lock, its caller must hold the lock.
+//
+// An "item" is one operation in a write, or one id in a read.
+type batcher struct {
+	ctx        context.Context // done once the client is closed
+	mu         *sync.Mutex     // the client's lock
+	clock      timing.Clock
+	timer      *timing.Timer // runs tick
+	writers    *startLimiter
+	balancer   *balancer.Balancer
+	maxPending int // items of each verb
+
+	// refuseUntil is, for each verb, the instant until which the concurrency limit has no room
+	// at all, unless a call ends first. It is read without the lock: under overload most calls
+	// are refused, and they would otherwise compete for the lock with the responses.
+	refuseUntil [balancer.Verbs]atomic.Int64
+
+	queue    []*batch               // the batches that are waiting to be sent, oldest first
+	open     [balancer.Verbs]*batch // the queued batch that takes new calls, or nil
+	pending  [balancer.Verbs]int    // the items in batches that are queued or in flight
+	sequence uint64                 // the last number given to a batch, or to a request as its tag
+	streams  []*stream              // one for each link that is not dropped, so at most two
+
+	retries flow.RetryBudget
+	limits  [balancer.Verbs]flow.ConcurrencyLimit
+}
+
+// newBatcher returns a batcher whose balancer is yet to be set.
+func newBatcher(ctx context.Context, mu *sync.Mutex, p *process, maxPending int) *batcher {
+	q := &batcher{ctx: ctx, mu: mu, clock: p.clock, writers: &p.writers, maxPending: maxPending, retries: flow.NewRetryBudget()}
+	q.timer = timing.NewTimer(p.clock, q.tick)
+	return q
+}
+
+// enqueue adds a call of count items to the open batch, or refuses it. encode appends the items
+// to a payload, in at most size bytes. enqueue takes the lock.
+func (q *batcher) enqueue(verb pb.Verb, deadline timing.Instant, count, size int, w waiter, encode func([]byte) []byte) callRef {
+	now := q.clock.Now()
+	if deadline <= now {
+		w.fail(errTooLate)
+		return callRef{}
+	}
+	if now < timing.Instant(q.refuseUntil[verb].Load()) {
+		w.fail(errOverLimit)
+		return callRef{}
+	}
+	q.mu.Lock()
+	if err := q.admit(verb, count, deadline, now); err != nil {
+		q.mu.Unlock()
+		w.fail(err)
+		return callRef{}
+	}
+	b := q.open[verb]
+	if b == nil || !b.hasRoom(count, size) {
+		q.sequence++
+		b = newBatch(q.sequence, verb)
+		q.open[verb] = b
+		q.queue = append(q.queue, b)
+	}
+	before := len(b.payload)
+	b.payload = encode(slices.Grow(b.payload, size))
+	b.calls = append(b.calls, call{waiter: w, deadline: deadline, count: int32(count), size: int32(len(b.payload) - before)})
+	b.count += count
+	b.deadline = min(b.deadline, deadline)
+	q.pending[verb] += count
+	ref := callRef{b, len(b.calls) - 1}
+	q.timer.WakeBy(deadline)
+	q.wakeActiveWriter()
+	q.mu.Unlock()
+	return ref
+}
+
+// admit is the client's own admission control. It returns the error with which to refuse a call.
+func (q *batcher) admit(verb pb.Verb, count int, deadline, now timing.Instant) error {
+	if err := q.balancer.PermanentError(); err != nil {
+		return callError(false, err)
+	}
+	active, pending, limit := q.balancer.Active(), q.pending[verb], &q.limits[verb]
+	switch {
+	case active != nil && active.VerbBacklog(verb).WouldMiss(deadline, now):
+		return errBacklog
+	case pending == 0: // one call may always go, however large it is
+	case pending+count > q.maxPending:
+		return errQueueFull
+	case !limit.Allows(pending+count, now):
+		if until := limit.FullUntil(pending); until != 0 {
+			q.refuseUntil[verb].Store(int64(until))
+		}
+		return errOverLimit
+	}
+	return nil
+}
+
+// cancel ends a call now, unless its answer is already being delivered. It takes the lock.
+func (q *batcher) cancel(ref callRef, cause error) {
+	b := ref.batch
+	if b == nil {
+		return
+	}
+	var failed failedCalls
+	q.mu.Lock()
+	if !b.finished && b.calls[ref.index].waiter != nil {
+		call := &b.calls[ref.index]
+		failed = failedCalls{{call.waiter, callError(b.mayHaveCommitted(), q.explain(b, cause))}}
+		call.waiter = nil
+		b.hasEndedCalls = true
+	}
+	q.mu.Unlock()
+	failed.notify()
+}
+
+// explain adds to cause the reason why a queued batch was still waiting, if that is known.
+func (q *batcher) explain(b *batch, cause error) error {
+	reason := q.balancer.LastError()
+	if b.inFlight || reason == nil {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", cause, reason)
+}
+
+// tick is the timer's function. It ends the calls that are past their deadlines, lets the
+// balancer check its links, and sets the timer again. It takes the lock.
+func (q *batcher) tick() {
+	q.mu.Lock()
+	now := q.clock.Now()
+	q.balancer.DiscountPause(now)
+	q.timer.Fired()
+	failed := q.sweep(now)
+	q.balancer.Update(now)
+	next := timing.Never
+	for _, l := range []*balancer.Link{q.balancer.Active(), q.balancer.Spare()} {
+		if l == nil {
+			continue
+		}
+		for _, b := range q.streamOf(l).inFlight {
+			failed = q.expire(b, now, failed)
+			next = min(next, b.deadline)
+		}
+	}
+	for _, b := range q.queue {
+		next = min(next, b.deadline)
+		if b.notBefore > now {
+			next = min(next, b.notBefore)
+		}
+	}
+	q.timer.WakeBy(max(next, now.Add(timing.Resolution)))
+	q.wakeActiveWriter()
+	q.mu.Unlock()
+	failed.notify()
+}
+
+// stopTimerIfIdle stops the timer if there is nothing left to watch. A process with thousands
+// of quiet clients would otherwise wake a thread once more for each call.
+func (q *batcher) stopTimerIfIdle() {
+	if len(q.queue) == 0 && q.balancer.Idle() {
+		q.timer.Stop()
+	}
+}
+
+// expire ends the calls in a batch that are past their deadlines, and appends them to failed.
+func (q *batcher) expire(b *batch, now timing.Instant, failed failedCalls) failedCalls {
+	if b.deadline > now {
+		return failed
+	}
+	return b.failCalls(now, q.explain(b, context.DeadlineExceeded), failed)
+}
+
+// sweep ends and returns the queued calls that are past their deadlines. It also removes all
+// ended calls from the queued batches, and the batches that have no call left from the queue.
+func (q *batcher) sweep(now timing.Instant) (failed failedCalls) {
+	q.queue = slices.DeleteFunc(q.queue, func(b *batch) bool {
+		failed = q.expire(b, now, failed)
+		q.release(b.verb, b.removeEndedCalls())
+		if b.count > 0 {
+			return false
+		}
+		q.finish(b)
+		return true
+	})
+	return failed
+}
+
+// finish marks a batch as finished, and stops counting its items as pending.
+func (q *batcher) finish(b *batch) {
+	b.finished = true
+	q.release(b.verb, b.count)
+	q.seal(b)
+}
+
+// release stops counting some items as pending, which makes room for more calls.
+func (q *batcher) release(verb pb.Verb, count int) {
+	q.pending[verb] -= count
+	if count > 0 && q.refuseUntil[verb].Load() != 0 {
+		q.refuseUntil[verb].Store(0)
+	}
+}
+
+// seal keeps further calls out of a batch.
+func (q *batcher) seal(b *batch) {
+	if q.open[b.verb] == b {
+		q.open[b.verb] = nil
+	}
+}
+
+// requeue puts a batch whose attempt has ended back in its old place in the queue.
+func (q *batcher) requeue(b *batch) {
+	i, _ := slices.BinarySearchFunc(q.queue, b, func(x, y *batch) int { return cmp.Compare(x.sequence, y.sequence) })
+	q.queue = slices.Insert(q.queue, i, b)
+}
+
+// QueueEmpty implements [balancer.Sender].
+func (q *batcher) QueueEmpty() bool { return len(q.queue) == 0 }
+
+// FailQueued implements [balancer.Sender].
+func (q *batcher) FailQueued(cause error) (notify func()) {
+	var failed failedCalls
+	for _, b := range q.queue {
+		q.finish(b)
+		failed = b.failCalls(timing.Never, cause, failed)
+	}
+	q.queue = nil
+	return failed.notify
+}

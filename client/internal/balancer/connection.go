@@ -1,0 +1,154 @@
+package balancer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// DialTimeout bounds the time from the start of a dial to the connection's first response.
+const DialTimeout = 3 * time.Second
+
+// A Transport says how to open a connection. The zero value is plain TCP.
+type Transport struct {
+	TLS  *tls.Config
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Open returns a socket, and the connection to use over it: TLS if that is configured, and
+// otherwise the socket itself. The TLS handshake happens on first use.
+func (t Transport) Open(ctx context.Context, address string) (socket, secured net.Conn, err error) {
+	if t.Dial != nil {
+		socket, err = t.Dial(ctx, address)
+	} else {
+		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	if err != nil || t.TLS == nil {
+		return socket, socket, err
+	}
+	config := t.TLS.Clone()
+	config.NextProtos = []string{"http/1.1"}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return socket, tls.Client(socket, config), nil
+}
+
+// LogBounds are what a replica says of the log in every response.
+type LogBounds struct {
+	Horizon uint64 // the position at which the duplicate window begins
+	Next    uint64 // whatever is sent now will commit at this position or later
+}
+
+func boundsOf(response *pb.StreamResponse) LogBounds {
+	return LogBounds{Horizon: response.GetHorizon(), Next: response.GetPosition() + 1}
+}
+
+// A connection is an open batch stream to one replica.
+type connection struct {
+	socket    net.Conn
+	stream    io.ReadWriter // the socket, through TLS if that is in use
+	reader    *streamcodec.Reader
+	roundTrip time.Duration // the shortest time that a call of ping took
+	bounds    LogBounds     // from the latest response
+}
+
+// close closes the socket directly, because closing through TLS might block.
+func (conn *connection) close() { conn.socket.Close() }
+
+// connect opens a batch stream, and learns the replica's health with a first ping.
+func (t Transport) connect(ctx context.Context, address string) (*connection, *pb.Health, error) {
+	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
+	defer cancel()
+	socket, secured, err := t.Open(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn := &connection{socket: socket, stream: secured, roundTrip: DialTimeout}
+	stop := context.AfterFunc(ctx, conn.close)
+	var health *pb.Health
+	if err = conn.upgrade(address); err == nil {
+		health, err = conn.ping()
+	}
+	if !stop() {
+		err = errors.New("no answer in time")
+	}
+	if err != nil {
+		conn.close()
+		return nil, nil, DialError(address, err)
+	}
+	return conn, health, nil
+}
+
+// upgrade switches the connection from HTTP/1.1 to the batch stream's own framing.
+func (conn *connection) upgrade(address string) error {
+	if _, err := fmt.Fprintf(conn.stream, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n",
+		streamcodec.UpgradePath, address, streamcodec.UpgradeProtocol); err != nil {
+		return err
+	}
+	// The replica sends no frame until it has received one, so this buffer can be discarded
+	// without losing a frame.
+	response, err := http.ReadResponse(bufio.NewReaderSize(io.LimitReader(conn.stream, 1<<16), 256), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		conn.reader = streamcodec.NewReader(conn.stream, streamcodec.MaxResponseBytes)
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+	message := strings.TrimSpace(string(body))
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return &RemoteError{Message: message, Cause: ErrDenied}
+	}
+	return fmt.Errorf("it answered %q: %s", response.Status, message)
+}
+
+func pingFrame() []byte {
+	return streamcodec.AppendFrame(nil, &pb.StreamRequest{Tag: PingTag, Verb: pb.Verb_VERB_PING})
+}
+
+// ping sends a ping and waits for the response. It is for a connection that is not yet a link.
+func (conn *connection) ping() (*pb.Health, error) {
+	frame := pingFrame()
+	start := time.Now()
+	if _, err := conn.stream.Write(frame); err != nil {
+		return nil, err
+	}
+	for {
+		var response pb.StreamResponse
+		if err := conn.reader.Read(&response); err != nil {
+			return nil, err
+		}
+		if response.GetTag() == PingTag {
+			conn.roundTrip = min(conn.roundTrip, time.Since(start))
+			conn.bounds = boundsOf(&response)
+			return response.GetHealth(), nil
+		}
+	}
+}
+
+// nextHealth waits for the replica to report a change in its health. After a second it
+// also pings, in order to detect a connection that has died silently.
+func (conn *connection) nextHealth() (*pb.Health, error) {
+	frame := pingFrame()
+	ask := time.AfterFunc(time.Second, func() { conn.stream.Write(frame) }) //nolint:errcheck // the read fails too
+	defer ask.Stop()
+	giveUp := time.AfterFunc(time.Second+DialTimeout, conn.close)
+	defer giveUp.Stop()
+	var response pb.StreamResponse
+	err := conn.reader.Read(&response)
+	conn.bounds = boundsOf(&response)
+	return response.GetHealth(), err
+}

@@ -1,0 +1,194 @@
+package balancer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+)
+
+const (
+	// unmeasured is the round trip of a replica that has not been measured, which ranks it last.
+	unmeasured = time.Hour
+	// A replica is in the same site as the nearest if its round trip is at most a quarter
+	// longer, plus sameSiteMargin.
+	sameSiteMargin = 700 * time.Microsecond
+
+	// The back-off of a replica's ejections. It starts over when the last ejection has been
+	// over for forgetEjectionsAfter.
+	firstEjection        = 2 * time.Second
+	maxEjection          = 30 * time.Second
+	forgetEjectionsAfter = time.Minute
+
+	pingsPerMeasurement = 3
+	// measurementGrace is how long a new client waits for the other replicas, once it has
+	// measured one.
+	measurementGrace = 30 * time.Millisecond
+	// The back-off between measurements of one replica.
+	firstMeasurementGap = 2 * time.Second
+	maxMeasurementGap   = 10 * time.Minute
+)
+
+// A replica is what one Balancer knows of one address.
+type replica struct {
+	*host
+
+	address     string
+	rank        int             // the index in Balancer.ranked
+	roundTrip   time.Duration   // the shortest that was measured, or unmeasured
+	pingLatency latencyEstimate // of pings on its links
+	degraded    bool            // it has said that its disk or link is slower than its peers'
+	lastError   error           // why the last dial failed, or nil
+
+	// Outlier ejection: the client avoids a replica that has just failed it, and for longer
+	// each time, so that it doesn't flap between a faulty replica and a healthy one. An ejected
+	// replica is still dialled, after the others, when the active link is at fault.
+	ejections    int            // recent ones, for the back-off
+	ejectedAt    timing.Instant // when the latest began
+	ejectedUntil timing.Instant
+}
+
+// rejectsClient reports whether only an operator could make the replica usable.
+func (r *replica) rejectsClient() bool {
+	return errors.Is(r.lastError, ErrDenied) || errors.Is(r.lastError, ErrWrongLog)
+}
+
+// gaveReason reports whether the last dial reached the replica, and learned why it can't be used.
+func (r *replica) gaveReason() bool {
+	_, remote := errors.AsType[*RemoteError](r.lastError)
+	return remote || r.rejectsClient()
+}
+
+// eject ejects a replica that was at fault, for longer than the last time.
+func (r *replica) eject(now timing.Instant) {
+	if now.Since(r.ejectedUntil) > forgetEjectionsAfter {
+		r.ejections = 0
+	}
+	r.ejectFor(timing.Backoff(r.ejections, firstEjection, maxEjection), now)
+	r.ejections++
+}
+
+// ejectFor ejects a replica for at least d, and leaves its back-off as it is. It is for
+// a fault that may not have been the replica's.
+func (r *replica) ejectFor(d time.Duration, now timing.Instant) {
+	r.ejectedAt = now
+	r.ejectedUntil = max(r.ejectedUntil, now.Add(d))
+}
+
+// ejectedSince returns when the replica was last ejected, or zero if it is not ejected now.
+func (r *replica) ejectedSince(now timing.Instant) timing.Instant {
+	if r.ejectedUntil > now {
+		return r.ejectedAt
+	}
+	return 0
+}
+
+// shuffle fixes the order among equally near replicas. The order is random for each client,
+// which spreads the load. It never changes, which restores the spread when a replica comes back.
+func shuffle(replicas []*replica) {
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+}
+
+// rankReplicas orders replicas by site, nearest first, and within a site as they are given.
+// Degraded replicas come after all the others.
+func rankReplicas(replicas []*replica) []*replica {
+	var ranked []*replica
+	for rest := slices.Clone(replicas); len(rest) > 0; {
+		nearest := slices.MinFunc(rest, func(x, y *replica) int { return cmp.Compare(x.roundTrip, y.roundTrip) }).roundTrip
+		rest = slices.DeleteFunc(rest, func(r *replica) bool {
+			sameSite := r.roundTrip <= nearest+nearest/4+sameSiteMargin
+			if sameSite {
+				ranked = append(ranked, r)
+			}
+			return sameSite
+		})
+	}
+	degraded := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.degraded })
+	return append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.degraded }), degraded...)
+}
+
+// rerank ranks the replicas again, and reports whether their order has changed.
+func (b *Balancer) rerank() (changed bool) {
+	before := b.ranked
+	b.ranked = rankReplicas(b.replicas)
+	for i, r := range b.ranked {
+		r.rank = i
+	}
+	return !slices.Equal(before, b.ranked)
+}
+
+// updateRank records what ranks a replica, and wakes the dialer if a better one may have appeared.
+func (b *Balancer) updateRank(r *replica, roundTrip time.Duration, degraded bool) {
+	r.roundTrip = roundTrip
+	r.degraded = degraded
+	changed := b.rerank()
+	if changed && b.state == healthy {
+		b.wakeDialer()
+	}
+}
+
+// startMeasuring starts a goroutine to measure each replica. It returns when there is enough
+// to choose a replica by: every first try has ended, or measurementGrace has passed since the
+// first success, or a second has passed with no success.
+func (b *Balancer) startMeasuring() {
+	firstTries := make(chan bool, len(b.replicas))
+	for _, r := range b.replicas {
+		go b.keepMeasuring(r, firstTries)
+	}
+	enough := time.After(time.Second)
+	anyMeasured := false
+	for range b.replicas {
+		select {
+		case ok := <-firstTries:
+			if ok && !anyMeasured {
+				anyMeasured = true
+				enough = time.After(measurementGrace)
+			}
+		case <-enough:
+			return
+		}
+	}
+}
+
+// keepMeasuring measures one replica at growing intervals, since any one sample may be slow
+// for a passing reason. It reports on firstTry whether the first measurement succeeded.
+func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
+	samples := 0
+	reason := disconnected // only the first measurement is urgent
+	for b.ctx.Err() == nil {
+		roundTrip, degraded, ok := b.measure(r, reason)
+		if ok {
+			samples++
+			b.mu.Lock()
+			b.updateRank(r, min(r.roundTrip, roundTrip), degraded)
+			b.mu.Unlock()
+		}
+		if firstTry != nil {
+			firstTry <- ok
+			firstTry = nil
+		}
+		timing.Sleep(b.ctx, timing.Backoff(samples, firstMeasurementGap, maxMeasurementGap))
+		reason = healthy
+	}
+}
+
+// measure opens a connection of its own, and returns the shortest of a few round trips.
+func (b *Balancer) measure(r *replica, reason linkState) (roundTrip time.Duration, degraded, ok bool) {
+	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
+	defer cancel()
+	conn, health, err := b.dial(ctx, r, reason)
+	if err != nil {
+		return 0, false, false
+	}
+	context.AfterFunc(ctx, conn.close)
+	for range pingsPerMeasurement - 1 { // dial made the first
+		if _, err := conn.ping(); err != nil {
+			return 0, false, false
+		}
+	}
+	return conn.roundTrip, health.GetDegraded(), true
+}
