@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|rebuild|ledger|storage)/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|ledger|storage)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -60,6 +60,30 @@ linters:
           files: ["**/internal/ledger/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire, github.com/ledgerlog/ledgerlog/internal/work]
+        flow: # pure controllers: samples and a time in, a limit out
+          files: ["**/internal/flow/*.go"]
+          list-mode: strict
+          allow: [$gostd]
+        health: # only judges; the replica sends and acts
+          files: ["**/internal/health/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
+        gateway: # reaches the replica only through its Host
+          files: ["**/internal/gateway/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/ledgerlog/ledgerlog/internal/flow
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/statemachine
+            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
         rate: # pure controllers: samples and a time in, a limit out
           files: ["**/internal/rebuild/rate/*.go"]
           list-mode: strict
@@ -133,7 +157,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,clock,replica,rebuild,ledger,storage}/**"
+            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,ledger,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

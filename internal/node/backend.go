@@ -38,18 +38,16 @@ func (n *Node) RefuseIfOverloaded(count int) bool {
 	return full
 }
 
-// Submit passes a write to [replica.Replica.Submit]. It first does the steps that need not run on
-// the loop: finding possible duplicates, and putting the operations in short form. Submit never
-// blocks, and done must not block either.
+// Submit passes a write to [replica.Replica.Submit]. It first runs [replica.Replica.Prepare] on
+// the caller's goroutine, to spare the loop. Submit never blocks, and done must not block either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	defer crashOnPanic()
 	if n.RefuseIfOverloaded(w.Count) {
 		done(nil, replica.ErrOverloaded)
 		return
 	}
-	candidates := n.replica.Store().PossibleDuplicates(w.Ops)
-	w.Ops = n.replica.Store().Shorten(w.Ops)
-	if err := n.admit(len(w.Ops), func() { n.replica.Submit(w, candidates, done) }); err != nil {
+	prepared := n.replica.Prepare(w)
+	if err := n.admit(len(prepared.Ops), func() { n.replica.Submit(prepared, done) }); err != nil {
 		done(nil, err)
 	}
 }

@@ -1,11 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-)
+import "github.com/ledgerlog/ledgerlog/internal/vsr"
 
 // askForCheckpoint asks the cluster for a checkpoint. It doesn't wait for the outcome:
 // a caller that still needs a checkpoint asks again.
@@ -17,24 +12,15 @@ func (r *Replica) askForCheckpoint() {
 		r.probe("checkpoint is not asked for while another is under way")
 		return
 	}
-	r.enqueue(vsr.KindCheckpoint, r.newRequest(Write{}, func([]ledger.Receipt, error) {}))
+	r.gateway.SubmitEntry(r.Position(), vsr.KindCheckpoint, nil, func(error) {})
 }
 
 // checkpointUnderWay reports whether this replica is writing a checkpoint, or knows of a
 // request that will begin one. Every replica knows its own requests, and the primary
 // knows those that have been forwarded to it.
 func (r *Replica) checkpointUnderWay() bool {
-	queued := func(p proposal) bool { return beginsCheckpoint(p.Kind) }
-	proposed := func(e proposedEntry) bool { return queued(e.proposals[0]) }
-	switch {
-	case r.store.State().Checkpointing:
-		return true
-	case slices.ContainsFunc(r.front.batches, func(b *batch) bool { return beginsCheckpoint(b.kind) }):
-		return true
-	case r.state.Leading:
-		return slices.ContainsFunc(r.sequencer.queue, queued) || slices.ContainsFunc(r.sequencer.pipeline.entries, proposed)
-	}
-	return false
+	requested := r.gateway.Holds(beginsCheckpoint) || r.state.Leading && r.sequencer.holds(beginsCheckpoint)
+	return r.store.State().Checkpointing || requested
 }
 
 // beginsCheckpoint reports whether executing an entry of this kind always begins a checkpoint.

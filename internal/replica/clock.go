@@ -23,18 +23,18 @@ func (r *Replica) tickClock() {
 	skew, known := r.clock.Skew()
 	switch {
 	case !known:
-	case !r.skewed && skew.Abs() > status.MaxClockSkew:
-		r.skewed = true
+	case !r.clockSkewed && skew.Abs() > status.MaxClockSkew:
+		r.clockSkewed = true
 		r.logger.Warn("this machine's clock disagrees with the cluster's time; check its time service", "skew", skew)
-	case r.skewed && skew.Abs() < status.MaxClockSkew/2:
-		r.skewed = false
+	case r.clockSkewed && skew.Abs() < status.MaxClockSkew/2:
+		r.clockSkewed = false
 		r.logger.Info("this machine's clock agrees with the cluster's time again", "skew", skew)
 	}
 }
 
 // describeClocks fills in the log's time and every replica's skew.
 func (r *Replica) describeClocks(out *status.Replica) {
-	out.LogTime.Age = r.executor.stored.Applied.Age
+	out.LogTime.Age = r.stored.Applied.Age
 	skew, known := r.clock.Skew()
 	if !known {
 		return

@@ -4,22 +4,24 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// disputeTimeouts is for how many election timeouts a dispute waits for a third replica, or for
-// the wrong one's own checksums, to settle it. That is time for a slow disk to write a checkpoint.
+// disputeTimeouts is for how many election timeouts a dispute may last. Meanwhile a third replica,
+// or the wrong replica's own checksums, may settle it. That is time for a slow disk to write a checkpoint.
 const disputeTimeouts = 10
 
 // copyTimeouts is for how many election timeouts a repair waits for a checkpoint to copy. The
-// primary must first ask for one, and two replicas must write it. The wait needs a limit, because
-// a replica that waits executes nothing, and may be the only one that could confirm that checkpoint.
+// primary must first ask for a checkpoint, and two replicas must write it. The wait needs a limit,
+// because a waiting replica executes nothing, and may be the only one that could confirm that checkpoint.
 const copyTimeouts = 25
 
-// A divergence detects that this replica's state is wrong, and follows its repair.
+// A divergence detects that this replica's state is wrong, and carries out the repair.
 //
 // There are three detectors. Checksums in the store find corrupt memory with no help from peers.
 // The running state hash finds a wrong outcome within a few entries. The hashes of checkpoints
@@ -27,14 +29,20 @@ const copyTimeouts = 25
 //
 // The repair is rollback recovery. The replica stops answering, returns to its last confirmed
 // checkpoint, and executes its log again. It answers again once a peer confirms the result. Its
-// log has checksums of its own and is not in doubt, so it keeps its vote throughout.
-// If the log cannot be read, or gives a wrong state again, it copies a later checkpoint instead.
+// log has checksums of its own and is not in doubt, so the replica keeps its vote throughout.
+// If the log cannot be read, or gives a wrong state again, the replica copies a later checkpoint instead.
 type divergence struct {
-	hashes, checkpoints comparison
+	*loop
+	agent        *rebuild.Agent
+	health       *health.Monitor
+	onRolledBack func() // restarts execution from the earlier state
+
+	hashes, checkpoints health.Comparison
 	disputedSince       time.Duration // zero unless there is a dispute
 
 	phase repairPhase
 	epoch repairEpoch
+	begun int64 // how many repairs have begun since the process started
 	// The repair ends when the state hash and the checkpoint are confirmed through these entries.
 	wrongHash, wrongCheckpoint vsr.Index
 	// skipLog says that executing the log again gave a wrong state too. The replica then
@@ -42,13 +50,13 @@ type divergence struct {
 	skipLog bool
 	// copyIdleSince is when the replica began to wait for a checkpoint, or was last copying one.
 	copyIdleSince time.Duration
-	copyTimedOut  bool // the last such wait in this repair was in vain
+	copyTimedOut  bool // this repair's last wait for a checkpoint timed out
 
-	verifying  bool
-	verifiedAt time.Duration // when the accounts' checksum was last checked
+	verifying  bool          // a job is checking the accounts' checksum
+	verifiedAt time.Duration // when that checksum was last checked
 
 	lastApplied vsr.Index    // as of the last beacon
-	accounts    accountCount // that awaits confirmation
+	accounts    accountCount // the count that awaits confirmation
 }
 
 // An accountCount is how many accounts had been opened by some entry.
@@ -61,178 +69,188 @@ type repairPhase uint8
 
 const (
 	sound       repairPhase = iota
-	draining                // it waits for the jobs that use the wrong state to end
+	draining                // waiting for the jobs that use the wrong state to end
 	rollingBack             // the store is returning to the confirmed checkpoint
-	copying                 // it waits for a later checkpoint from its peers
-	replaying               // it executes the log, and waits for a peer to confirm the result
+	copying                 // waiting for a later checkpoint from the peers
+	replaying               // executing the log, and waiting for a peer to confirm the result
 )
 
 // repairing reports whether the state must not be used to answer anybody.
 func (d *divergence) repairing() bool { return d.phase != sound }
 
-// discarding reports whether the state is about to be replaced by an earlier one.
+// discarding reports whether the state is about to be replaced by an earlier state.
 func (d *divergence) discarding() bool { return d.phase == draining || d.phase == rollingBack }
 
 func (d *divergence) mayExecute() bool { return d.phase == sound || d.phase == replaying }
 
-func (d *divergence) standing() standing { return max(d.hashes.standing(), d.checkpoints.standing()) }
-
-func (d *divergence) hear(slot vsr.Slot, m Beacon) {
-	d.hashes.hear(slot, m.Hashes)
-	d.checkpoints.hear(slot, m.Checkpoints)
+func (d *divergence) agreement() health.Agreement {
+	return max(d.hashes.Agreement(), d.checkpoints.Agreement())
 }
 
-// announce puts this replica's marks in a beacon.
-func (d *divergence) announce(m *Beacon, stored *statemachine.State) {
+func (d *divergence) onBeacon(from vsr.Slot, m *health.Beacon) {
+	d.hashes.Receive(from, m.Hashes)
+	d.checkpoints.Receive(from, m.Checkpoints)
+}
+
+// fillBeacon puts this replica's hash samples in a beacon.
+func (d *divergence) fillBeacon(m *health.Beacon) {
 	if d.discarding() {
 		return
 	}
-	// The replicas of a quiet cluster all rest at one entry, so that entry serves as a mark.
-	if stored.Applied.Index == d.lastApplied {
-		d.hashes.add(Mark{stored.Applied.Index, stored.Hash})
+	// The replicas of an idle cluster all stop at the same entry, so they can compare their hashes there.
+	if d.applied() == d.lastApplied {
+		d.hashes.Add(health.HashSample{Index: d.applied(), Hash: d.stored.Hash})
 	}
-	d.lastApplied = stored.Applied.Index
-	m.Hashes, m.Checkpoints = d.hashes.marks(), d.checkpoints.marks()
+	d.lastApplied = d.applied()
+	m.Hashes, m.Checkpoints = d.hashes.Samples(), d.checkpoints.Samples()
 }
 
-func checkpointMark(c storage.Checkpoint) Mark {
-	return Mark{c.Base.Index, binary.LittleEndian.Uint64(c.Manifest.Hash[:])}
+func checkpointSample(c storage.Checkpoint) health.HashSample {
+	return health.HashSample{Index: c.Base.Index, Hash: binary.LittleEndian.Uint64(c.Manifest.Hash[:])}
 }
 
-// disputeIsOverdue reports whether to stop waiting for a dispute to be settled. To repair a sound
-// replica does no harm, so both sides may. One that has just done so lets the other go first.
-func (d *divergence) disputeIsOverdue(now, election time.Duration) bool {
-	patience := disputeTimeouts * election
+// disputeIsOverdue reports whether to stop waiting for a dispute to be settled. Repairing a sound
+// replica does no harm, so both sides may. A replica that is already in a repair lets the other go first.
+func (d *divergence) disputeIsOverdue() bool {
+	timeout := disputeTimeouts * d.tuning.Election
 	if d.repairing() {
-		patience *= 3
+		timeout *= 3
 	}
-	return d.disputedSince != 0 && now-d.disputedSince > patience
+	return d.disputedSince != 0 && d.now-d.disputedSince > timeout
 }
 
-// compareState acts on the store's checksums and on the peers' marks.
-func (r *Replica) compareState(stored *statemachine.State) {
-	d := &r.divergence
-	if d.discarding() || r.executor.installing {
+// compare acts on the store's checksums and on the peers' samples, and may begin a repair.
+func (d *divergence) compare(stored *statemachine.State) {
+	if d.discarding() {
 		return
 	}
 	if stored.Corruption != nil {
-		r.beginRepair(stored.Corruption.Error(), false)
+		d.beginRepair(stored.Corruption.Error(), false)
 		return
 	}
-	d.checkpoints.addConfirmed(checkpointMark(stored.Checkpoint))
-	if written := checkpointMark(stored.Written); written.Index > d.checkpoints.latest().Index {
-		d.checkpoints.add(written)
-		d.verifiedAt, r.gossip.nextBeacon = r.now, r.now
+	d.checkpoints.AddConfirmed(checkpointSample(stored.Checkpoint))
+	if written := checkpointSample(stored.Written); written.Index > d.checkpoints.Latest().Index {
+		d.checkpoints.Add(written)
+		d.verifiedAt = d.now         // writing a checkpoint checks the accounts
+		d.health.HastenBeacon(d.now) // the peers need the sample to confirm their own checkpoints
 	}
-	d.hashes.compare()
-	d.checkpoints.compare()
-	if confirmed := d.checkpoints.confirmed.Index; confirmed > stored.Checkpoint.Base.Index {
-		r.store.Confirm(confirmed)
+	d.hashes.Compare()
+	d.checkpoints.Compare()
+	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index {
+		d.store.Confirm(confirmed)
 	}
 
-	switch standing := d.standing(); {
-	case standing == outvoted:
-		r.probe("replica is outvoted")
-		r.beginRepair("two other replicas agree on a different state", d.repairing())
-	case standing != disputed:
+	switch agreement := d.agreement(); {
+	case agreement == health.Outvoted:
+		d.probe("replica is outvoted")
+		d.beginRepair("two other replicas agree on a different state", d.repairing())
+	case agreement != health.Disputed:
 		d.disputedSince = 0
 	case d.disputedSince == 0:
-		d.disputedSince = r.now
-		r.verifyAccounts()
-	case d.disputeIsOverdue(r.now, r.tuning.Election):
-		r.probe("dispute with no third replica ends in a repair")
-		r.beginRepair("another replica has a different state, and no third has settled which is right", false)
+		d.disputedSince = d.now
+		d.verifyAccounts()
+	case d.disputeIsOverdue():
+		d.probe("dispute with no third replica ends in a repair")
+		d.beginRepair("another replica has a different state, and no third has settled which is right", false)
 	}
 }
 
-func (r *Replica) tickDivergence() {
-	d, stored := &r.divergence, &r.executor.stored
-	if r.now-d.verifiedAt > r.config.VerifyInterval {
-		r.verifyAccounts()
+// tick advances a repair. drained says that no job is executing entries or compacting the index.
+func (d *divergence) tick(drained bool) {
+	if d.now-d.verifiedAt > d.config.VerifyInterval {
+		d.verifyAccounts()
 	}
-	if d.hashes.confirmed.Index >= d.accounts.index && !d.repairing() {
-		r.store.ConfirmAccounts(d.accounts.count)
-		d.accounts = accountCount{stored.Applied.Index, stored.Accounts}
+	// The log's short form may name an account by its ordinal only once a peer has confirmed that ordinal.
+	if d.hashes.Confirmed().Index >= d.accounts.index && !d.repairing() {
+		d.store.ConfirmAccounts(d.accounts.count)
+		d.accounts = accountCount{d.applied(), d.stored.Accounts}
 	}
 	// A corrupt schedule may have put a checkpoint where the right state has none.
-	awaitedCheckpoint := min(d.wrongCheckpoint, stored.CheckpointBegun)
-	confirmed := d.hashes.confirmed.Index >= d.wrongHash && stored.Checkpoint.Base.Index >= awaitedCheckpoint
+	awaitedCheckpoint := min(d.wrongCheckpoint, d.stored.CheckpointBegun)
+	confirmed := d.hashes.Confirmed().Index >= d.wrongHash && d.stored.Checkpoint.Base.Index >= awaitedCheckpoint
 	switch {
-	case d.phase == draining:
-		r.rollBack()
-	case d.phase == copying && r.agent.Busy():
-		d.copyIdleSince = r.now
-	case d.phase == copying && r.now-d.copyIdleSince > copyTimeouts*r.tuning.Election:
-		r.probe("diverged replica finds no checkpoint to copy")
-		d.phase, d.copyTimedOut = replaying, true
+	case d.phase == draining && drained:
+		d.rollBack()
+	case d.phase == copying && d.agent.Busy():
+		d.copyIdleSince = d.now
+	case d.phase == copying && d.now-d.copyIdleSince > copyTimeouts*d.tuning.Election:
+		d.probe("diverged replica finds no checkpoint to copy")
+		d.phase = replaying
+		d.copyTimedOut = true
 	case d.phase == replaying && confirmed:
 		d.phase = sound
 		d.epoch.endRepair()
-		r.probe("diverged replica is repaired")
-		r.record("repaired its state", "entry", r.applied())
+		d.probe("diverged replica is repaired")
+		d.record("repaired its state", "entry", d.applied())
 	}
-	if d.repairing() && r.state.Leading {
-		if successor := r.bestSuccessor(); successor != r.config.Slot {
-			r.protocol.HandOver(successor, "its state has diverged")
+	if d.repairing() && d.state.Leading {
+		if successor := d.health.BestSuccessor(d.now); successor != d.config.Slot {
+			d.protocol.HandOver(successor, "its state has diverged")
 		}
 	}
 }
 
-// verifyAccounts checks the accounts in memory, for when no checkpoint is about to.
-func (r *Replica) verifyAccounts() {
-	d := &r.divergence
+// verifyAccounts starts a check of the accounts in memory, without waiting for a checkpoint to do it.
+func (d *divergence) verifyAccounts() {
 	if d.verifying {
 		return
 	}
 	d.verifying = true
-	r.env.Go(work.Scrub, func() func() {
-		r.store.VerifyAccounts()
-		return func() { d.verifying, d.verifiedAt = false, r.now }
+	d.env.Go(work.Scrub, func() func() {
+		d.store.VerifyAccounts()
+		return func() {
+			d.verifying = false
+			d.verifiedAt = d.now
+		}
 	})
 }
 
-func (r *Replica) beginRepair(cause string, skipLog bool) {
-	d := &r.divergence
-	d.phase, d.skipLog, d.copyTimedOut, d.disputedSince = draining, skipLog, false, 0
-	d.wrongHash = max(d.wrongHash, r.applied())
-	d.wrongCheckpoint = max(d.wrongCheckpoint, d.checkpoints.latest().Index)
+func (d *divergence) beginRepair(cause string, skipLog bool) {
+	d.phase = draining
+	d.skipLog = skipLog
+	d.copyTimedOut = false
+	d.disputedSince = 0
+	d.wrongHash = max(d.wrongHash, d.applied())
+	d.wrongCheckpoint = max(d.wrongCheckpoint, d.checkpoints.Latest().Index)
 	d.epoch.beginRepair()
-	r.counters.Divergences++
-	r.probe("replica finds that it has diverged")
-	r.logger.Error("this replica's state is in doubt; it answers no client until it has repaired it; check this machine's memory", "cause", cause)
-	r.record("diverged", "entry", r.applied(), "cause", cause)
+	d.begun++
+	d.probe("replica finds that it has diverged")
+	d.logger.Error("this replica's state is in doubt; it answers no client until it has repaired it; check this machine's memory", "cause", cause)
+	d.record("diverged", "entry", d.applied(), "cause", cause)
 }
 
-// rollBack starts the store's return to the confirmed checkpoint, once no job is in its way.
-func (r *Replica) rollBack() {
-	d, x := &r.divergence, &r.executor
-	if x.jobs > 0 || x.fetching || x.installing || r.upkeep.compacting.busy {
-		return
-	}
+// rollBack starts the store's return to the confirmed checkpoint.
+func (d *divergence) rollBack() {
 	d.phase = rollingBack
-	d.wrongHash = max(d.wrongHash, r.applied())
-	r.env.Go(work.Apply, func() func() {
-		return r.then("roll back to the confirmed checkpoint", r.store.RollBack(), func() {
-			d.phase, d.hashes, d.checkpoints, d.accounts = replaying, comparison{}, comparison{}, accountCount{}
+	d.wrongHash = max(d.wrongHash, d.applied())
+	d.env.Go(work.Apply, func() func() {
+		return d.then("roll back to the confirmed checkpoint", d.store.RollBack(), func() {
+			d.phase = replaying
+			d.hashes, d.checkpoints = health.Comparison{}, health.Comparison{}
+			d.accounts = accountCount{}
 			if d.skipLog {
-				r.probe("replica that diverges again copies a checkpoint")
-				d.awaitCopy(r.now)
+				d.probe("replica that diverges again copies a checkpoint")
+				d.awaitCopy()
 			}
-			x.stored, x.expected, x.blocked, x.progressed = r.store.State(), 0, false, r.now
+			d.onRolledBack()
 		})
 	})
 }
 
 // awaitCopy stops execution until the peers supply a later checkpoint, or the wait times out.
-func (d *divergence) awaitCopy(now time.Duration) { d.phase, d.copyIdleSince = copying, now }
+func (d *divergence) awaitCopy() {
+	d.phase = copying
+	d.copyIdleSince = d.now
+}
 
-// mayCopyPastDamage reports whether a repair should try a later checkpoint when its log is damaged.
+// mayCopyPastDamage reports whether a repair should try a later checkpoint when its log is corrupt.
 func (d *divergence) mayCopyPastDamage() bool { return d.phase == replaying && !d.copyTimedOut }
 
-// installed is told that the store has taken a checkpoint from the peers. The earlier marks
-// are of a state that is gone.
-func (d *divergence) installed() {
-	d.hashes, d.checkpoints, d.copyTimedOut = comparison{}, comparison{}, false
+// onInstalled is told that the store has installed a checkpoint from the peers. The earlier
+// samples describe a state that is gone.
+func (d *divergence) onInstalled() {
+	d.hashes, d.checkpoints = health.Comparison{}, health.Comparison{}
+	d.copyTimedOut = false
 	if d.phase == copying {
 		d.phase = replaying
 	}

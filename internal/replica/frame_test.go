@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -15,12 +17,12 @@ var sender = vsr.Sender{Slot: 2, Incarnation: 77, Voter: true, Log: vsr.LogID{9}
 
 func encodeFrame(from vsr.Sender, message any) []byte {
 	switch m := message.(type) {
-	case Forward:
-		return append(m.append(header(forwardChannel, from)), m.Body...)
-	case Result:
-		return m.append(header(resultChannel, from))
-	case Beacon:
-		return m.append(clock.Reading{}.Append(header(beaconChannel, from)))
+	case gateway.Forward:
+		return append(m.AppendHeader(header(forwardChannel, from)), m.Body...)
+	case gateway.Result:
+		return m.Append(header(resultChannel, from))
+	case health.Beacon:
+		return m.Append(clock.Reading{}.Append(header(beaconChannel, from)))
 	case Rebuild:
 		return append(header(rebuildChannel, from), m...)
 	default:
@@ -37,15 +39,20 @@ func sampleMessages() []any {
 	}.Seal([]byte("body"))
 	progress := vsr.Progress{View: 3, Head: entry.Point, Durable: point, Commit: point, Sent: 5, Gap: 2, Pulling: true}
 	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
+	attempt := gateway.Attempt{Session: 1, Batch: 2, Serial: 3}
 	return []any{
-		Forward{Attempt{1, 2, 3}, 4, 5, 6, vsr.KindOperations, 1, op.Append(nil)},
-		Result{Attempt{1, 2, 3}, Committed, 4, []ledger.Receipt{
+		gateway.Forward{Attempt: attempt, To: 4, View: 5, Horizon: 6, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
+		gateway.Result{Attempt: attempt, Verdict: gateway.Committed, Horizon: 4, Receipts: []ledger.Receipt{
 			{Position: 9, Time: 100, Outcome: ledger.Applied},
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
 		}},
-		Beacon{Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, Reach: 3, Applied: 5, Backlogged: true, Position: 4, Hashes: Marks{Mark{64, 6}, Mark{32, 7}}, Checkpoints: Marks{Mark{9, 8}, Mark{5, 1}}},
-		Beacon{Revocations: RevocationDigest{7, 8}},
-		Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
+		health.Beacon{
+			Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, QuorumRTT: 3, Applied: 5, Backlogged: true, Position: 4,
+			Hashes:      health.HashSamples{Latest: health.HashSample{Index: 64, Hash: 6}, Confirmed: health.HashSample{Index: 32, Hash: 7}},
+			Checkpoints: health.HashSamples{Latest: health.HashSample{Index: 9, Hash: 8}, Confirmed: health.HashSample{Index: 5, Hash: 1}},
+		},
+		health.Beacon{Revocations: health.RevocationDigest{SettingsVersion: 7, ListHash: 8}},
+		health.Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, FallingBehind: true,
 		}},
 		Rebuild("opaque"),

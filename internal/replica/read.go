@@ -6,22 +6,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// Look-ups may touch the disk, so they have a lane and a bound of their own: a
-// storm of them is refused, and neither commits nor balances notice.
+// These bound the ids that are waiting or being read. Look-ups of operations may read the disk, so
+// they have their own lane and bound. A storm of them is refused, and delays neither commits nor balances.
 const (
 	maxPendingAccounts = 64 << 10
 	maxPendingLookups  = 8 << 10
-	// Look-ups share the disk with the log. While writes are being refused, they get an
-	// eighth of the time: after each job, the next waits for this many times as long.
-	// Meanwhile enough gather to be worth a job, but no more, or that wait would be too long.
-	lookupRest      = 7
-	strainedLookups = 256
+	// Under overload, look-ups pause between jobs. This many may gather during a pause. That is
+	// enough to be worth a job, and few enough that the pause after that job is not too long.
+	maxPendingLookupsOverloaded = 256
 )
 
 // A Query asks for accounts, and for operations by id.
@@ -31,8 +30,8 @@ type Query struct {
 	internal bool // no client asked, so it is not counted as a read
 }
 
-// An Answer holds one item for each id, nil where there is none, and the
-// positions at which they were read.
+// An Answer holds one item for each id in a query, which is nil if there is no such account or
+// operation, and the positions at which the items were read.
 type Answer struct {
 	Accounts     []*ledger.Account
 	AccountsAt   ledger.Position
@@ -40,139 +39,148 @@ type Answer struct {
 	OperationsAt ledger.Position
 }
 
-type readers struct {
-	waiting             []*read       // oldest first
-	accounts, lookups   int           // ids, waiting or being read
-	finished, restUntil time.Duration // of the last look-ups
+// Read answers a query from a state that holds every write acknowledged before the call.
+func (r *Replica) Read(q Query, done func(Answer, error)) {
+	if !r.Ready() {
+		done(Answer{}, ErrNotReady)
+		return
+	}
+	r.reader.begin(q, done)
 }
 
+// The reader serves linearizable reads from local state, by Raft's read-index technique. A read
+// waits until the primary has confirmed a commit index, and until this replica has executed that far.
+type reader struct {
+	*loop
+	gateway  *gateway.Gateway // says whether writes are being refused
+	epoch    *repairEpoch
+	lifetime time.Duration // how long a read may wait
+
+	waiting         []*read // oldest first
+	pendingAccounts int     // ids that are waiting or being read
+	pendingLookups  int
+	lookupDuty      flow.DutyCycle // leaves the disk to the log under overload
+	answered        int64          // ids that clients have read since the process started
+}
+
+// A read is a query in progress.
 type read struct {
 	Query
 	done      func(Answer, error)
-	arrived   time.Duration
+	arrivedAt time.Duration
 	ticket    vsr.Ticket
-	confirmed bool
-	index     vsr.Index // what must be applied first, once confirmed
+	confirmed bool      // the primary has answered the ticket
+	index     vsr.Index // the entry that must be executed first, once confirmed
 
 	answer Answer
 	err    error
 }
 
-// Read answers a query from a state that holds every write acknowledged before
-// the call.
-func (r *Replica) Read(q Query, done func(Answer, error)) {
-	s := &r.readers
-	switch {
-	case !r.ready() || r.stopping:
-		done(Answer{}, ErrNotReady)
-	case len(q.Accounts) > 0 && s.accounts > maxPendingAccounts, len(q.Operations) > 0 && r.enoughLookups():
+func (s *reader) begin(q Query, done func(Answer, error)) {
+	maxLookups := maxPendingLookups
+	if s.gateway.Overloaded(s.now) {
+		maxLookups = maxPendingLookupsOverloaded
+	}
+	tooManyAccounts := len(q.Accounts) > 0 && s.pendingAccounts > maxPendingAccounts
+	tooManyLookups := len(q.Operations) > 0 && s.pendingLookups > maxLookups
+	if tooManyAccounts || tooManyLookups {
 		done(Answer{}, ErrOverloaded)
-	default:
-		s.accounts, s.lookups = s.accounts+len(q.Accounts), s.lookups+len(q.Operations)
-		s.waiting = append(s.waiting, &read{Query: q, done: done, arrived: r.env.Now(), ticket: r.protocol.BeginRead()})
+		return
 	}
+	s.pendingAccounts += len(q.Accounts)
+	s.pendingLookups += len(q.Operations)
+	s.waiting = append(s.waiting, &read{Query: q, done: done, arrivedAt: s.env.Now(), ticket: s.protocol.BeginRead()})
 }
 
-func (r *Replica) enoughLookups() bool {
-	s := &r.readers
-	return s.lookups > maxPendingLookups || r.now < r.front.strainedUntil && s.lookups > strainedLookups
-}
-
-func (r *Replica) serveReads() {
-	s := &r.readers
-	ticket, index := r.protocol.ReadIndex()
-	r.waking.review(ticket, index, r.applied())
+// step starts the reads that are confirmed, and that execution has caught up with.
+func (s *reader) step() {
+	ticket, index := s.protocol.ReadIndex()
+	s.barrier.advance(ticket, index, s.applied())
+	confirmed := 0
+	for confirmed < len(s.waiting) && s.waiting[confirmed].ticket <= ticket {
+		confirmed++
+	}
 	var balances, lookups []*read
-	due := 0
-	for due < len(s.waiting) && s.waiting[due].ticket <= ticket {
-		due++
-	}
-	kept := slices.DeleteFunc(s.waiting[:due], func(q *read) bool {
+	kept := slices.DeleteFunc(s.waiting[:confirmed], func(q *read) bool {
 		if !q.confirmed {
 			q.confirmed, q.index = true, index
 		}
 		switch {
-		case q.index > r.applied() || !r.state.Voter:
+		case q.index > s.applied() || !s.state.Voter:
 			return false
 		case len(q.Operations) == 0:
 			balances = append(balances, q)
-		case r.now < s.restUntil:
+		case s.lookupDuty.Paused(s.now):
 			return false
 		default:
 			lookups = append(lookups, q)
 		}
 		return true
 	})
-	s.waiting = slices.Delete(s.waiting, len(kept), due)
-	r.readOn(work.Read, balances)
-	r.readOn(work.Lookup, lookups)
+	s.waiting = slices.Delete(s.waiting, len(kept), confirmed)
+	s.startJob(work.Read, balances)
+	s.startJob(work.Lookup, lookups)
 }
 
-func (r *Replica) readOn(lane work.Lane, reads []*read) {
+func (s *reader) startJob(lane work.Lane, reads []*read) {
 	if len(reads) == 0 {
 		return
 	}
-	queued, epoch := r.now, r.divergence.epoch.current()
-	r.env.Go(lane, func() func() {
+	queuedAt, epoch := s.now, s.epoch.current()
+	s.env.Go(lane, func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
-				q.answer.Accounts, q.answer.AccountsAt, q.err = r.store.Accounts(q.Accounts)
+				q.answer.Accounts, q.answer.AccountsAt, q.err = s.store.Accounts(q.Accounts)
 			}
 			if len(q.Operations) > 0 && q.err == nil {
-				q.answer.Operations, q.answer.OperationsAt, q.err = r.store.Lookup(q.Operations)
+				q.answer.Operations, q.answer.OperationsAt, q.err = s.store.Lookup(q.Operations)
 			}
 		}
 		return func() {
 			for _, q := range reads {
-				if q.err == nil && !r.divergence.epoch.soundSince(epoch) {
+				if q.err == nil && !s.epoch.soundSince(epoch) {
 					q.err = ErrNotReady
 				}
-				r.finishRead(q)
+				s.finish(q)
 			}
 			if lane == work.Lookup {
-				r.restLookups(queued)
+				now := s.env.Now()
+				s.lookupDuty.Finished(queuedAt, now, s.gateway.Overloaded(now))
 			}
 		}
 	})
 }
 
-func (r *Replica) restLookups(queued time.Duration) {
-	s, now := &r.readers, r.env.Now()
-	if now < r.front.strainedUntil {
-		rest := lookupRest * (now - max(queued, s.finished))
-		s.restUntil = min(max(s.restUntil, now)+rest, now+r.tuning.Election)
-	}
-	s.finished = now
-}
-
-func (r *Replica) finishRead(q *read) {
-	s := &r.readers
-	s.accounts, s.lookups = s.accounts-len(q.Accounts), s.lookups-len(q.Operations)
+func (s *reader) finish(q *read) {
+	s.pendingAccounts -= len(q.Accounts)
+	s.pendingLookups -= len(q.Operations)
 	switch {
 	case q.err == nil && q.internal:
 		q.done(q.answer, nil)
 	case q.err == nil:
-		r.counters.Reads += int64(len(q.Accounts) + len(q.Operations))
+		s.answered += int64(len(q.Accounts) + len(q.Operations))
 		q.done(q.answer, nil)
 	case errors.Is(q.err, ErrNotReady):
 		q.done(Answer{}, q.err)
 	default:
-		if !errors.Is(q.err, storage.ErrDamaged) && !errors.Is(q.err, storage.ErrBusy) {
-			r.fail(fmt.Errorf("look up an operation: %w", q.err))
+		if !isTemporary(q.err) {
+			s.fail(fmt.Errorf("look up an operation: %w", q.err))
 		}
 		q.done(Answer{}, fmt.Errorf("%w: %w", ErrNotReady, q.err))
 	}
 }
 
-// abandonReads fails the oldest reads, for as long as they are hopeless.
-func (r *Replica) abandonReads(hopeless func(*read) bool) {
-	for s := &r.readers; len(s.waiting) > 0 && hopeless(s.waiting[0]); {
+// abandon fails the waiting reads, oldest first, until it comes to a read that does not match.
+func (s *reader) abandon(matches func(*read) bool) {
+	for len(s.waiting) > 0 && matches(s.waiting[0]) {
 		q := s.waiting[0]
-		s.waiting, q.err = s.waiting[1:], ErrNotReady
-		r.finishRead(q)
+		s.waiting = s.waiting[1:]
+		q.err = ErrNotReady
+		s.finish(q)
 	}
 }
 
-func (r *Replica) tickReaders() {
-	r.abandonReads(func(q *read) bool { return !r.ready() || r.now-q.arrived > 3*r.tuning.Election })
+// tick fails the reads that have waited too long, or all waiting reads if the replica is not ready.
+func (s *reader) tick(ready bool) {
+	s.abandon(func(q *read) bool { return !ready || s.now-q.arrivedAt > s.lifetime })
 }

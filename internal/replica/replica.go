@@ -1,20 +1,29 @@
-// Package replica joins the protocol, the log, the store and the rebuild agent
-// into one deterministic event loop.
+// Package replica is the deterministic event loop of one replica. It wires together the protocol,
+// the log, the state machine, the gateway, flow control, peer health and the rebuild.
 //
-// It starts no goroutine and touches no socket or clock: all that comes from an
-// [Env], which is a server in package node and an event queue in package sim.
-// A write travels like this:
+// It starts no goroutine and touches no socket or clock. All of those come from an [Env], which is
+// a server in package node and an event queue in package sim.
 //
-//	front.go      takes it from a client, and forwards it to the primary
-//	admission.go  unless the cluster has too much to do
-//	screen.go     on the way, answers it from this disk if it is an old retry
-//	space.go      and only while a quorum of disks has room for it
-//	sequencer.go  on the primary, batches it into an entry and proposes that
-//	pipeline.go   once execution has room for it
-//	horizon.go    unless it is so late that its ids may have been forgotten
-//	execute.go    applies the entry once committed, which yields the receipt
+// Start with [Replica.Step] and [Replica.Tick]. Then follow a write:
 //
-// and the receipt returns by the same way.
+//	write.go        checks that this replica can serve it, and gives it to package gateway
+//	frame.go        carries it to the primary
+//	sequencer.go    on the primary, batches it into an entry and proposes that entry
+//	flowcontrol.go  once the limits of package flow allow
+//	space.go        and only while a quorum of disks has room
+//	executor.go     executes the entry once it is committed, which yields the receipt
+//
+// The receipt returns the same way. Apart from writes:
+//
+//	read.go         linearizable reads
+//	beacons.go      the exchange of beacons, for package health
+//	maintenance.go  flushes, compactions and trimming of the log
+//	scrub.go        the search for corruption on disk
+//	divergence.go   detection and repair of a wrong state
+//	status.go       what an operator sees
+//
+// Each part is a type with its own state. The parts share a [loop], and [Replica.wire] shows
+// which other parts each of them uses.
 package replica
 
 import (
@@ -27,9 +36,11 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -43,11 +54,11 @@ const TickInterval = 10 * time.Millisecond
 // An Env is the world around a replica. No method may block.
 type Env interface {
 	work.Runner
-	// Now is a monotonic clock, and Wall the time of day.
+	// Now reads a monotonic clock, and Wall reads the time of day.
 	Now() time.Duration
 	Wall() time.Time
-	// These three send the parts as one frame, or drop it. A frame of one kind
-	// never waits behind those of another.
+	// Each of these three sends its parts as one frame, or drops the frame. Frames sent by one
+	// method never wait behind frames sent by another.
 	Send(to vsr.Slot, parts ...[]byte)
 	SendUrgent(to vsr.Slot, parts ...[]byte)
 	SendBulk(to vsr.Slot, parts ...[]byte)
@@ -55,84 +66,70 @@ type Env interface {
 	Pace(to vsr.Slot, bytesPerSecond int64)
 }
 
-// Config says which replica to be. Zero tuning fields take their defaults.
+// Config says which replica to be. Tuning fields that are zero take their defaults.
 type Config struct {
 	Cluster string
 	Slot    vsr.Slot
 	Sites   []string // by slot; its length is the size of the cluster
 	FS      vfs.FS
-	Rand    *rand.Rand        // must differ in every process
+	Rand    *rand.Rand        // must be seeded differently in every process
 	Logger  *slog.Logger      // may be nil
-	Probe   func(name string) // told when a rare path is taken; may be nil
+	Probe   func(name string) // told when a rare branch is reached; may be nil
 
 	Protocol vsr.Tuning
 	Log      wal.Options
 	Store    statemachine.Options
-	Rebuild  rebuild.Config // but for Self and Sites
+	Rebuild  rebuild.Config // Open fills in Self, Sites and Repairs
 
-	// ScrubBytesPerSecond is how fast stored data is reread in search of rot, and
-	// ScrubPause the rest between rounds: 8 MiB/s and 10 s.
+	// ScrubBytesPerSecond is how fast stored data is reread in search of corruption; 8 MiB/s.
 	ScrubBytesPerSecond int64
-	ScrubPause          time.Duration
+	// ScrubPause is the pause between rounds of scrubbing; 10 s.
+	ScrubPause time.Duration
 
 	// SpaceMarginBytes is [headroom.Needs.MarginBytes]; 8 MiB.
 	SpaceMarginBytes int64
 
 	// VerifyInterval is the longest that the accounts in memory go without a check of their
-	// checksum: 30 s. Every checkpoint checks it too, and at full load those come sooner.
+	// checksum; 30 s. Every checkpoint checks it too, and at full load checkpoints come sooner.
 	VerifyInterval time.Duration
 }
 
 func (c *Config) membership() vsr.Membership { return vsr.Membership{Slots: len(c.Sites)} }
 
-// A Replica is one process's whole state. All its methods belong to one loop,
-// which calls [Replica.Step] after any others and after a job's continuation.
+// A Replica is the whole state of one process, driven as a single-threaded event loop.
+//
+// Unless a method says otherwise, it must be called on that loop. The loop calls [Replica.Step]
+// after any other method, and after the continuation of any job.
 type Replica struct {
-	config Config
-	tuning vsr.Tuning
-	env    Env
-	logger *slog.Logger
-	probe  func(string)
+	loop
 
-	repairs  *repair.Recorder
-	claim    io.Closer
-	log      *wal.Log
-	store    *statemachine.Machine
-	protocol *vsr.Replica
-	agent    *rebuild.Agent
-	clock    *clock.Clock
+	dirLock io.Closer
+	agent   *rebuild.Agent
+	health  *health.Monitor
+	gateway *gateway.Gateway
 
-	now   time.Duration
-	state vsr.State // as of the last Flush
+	flowControl flowControl
+	sequencer   sequencer
+	executor    executor
+	reader      reader
+	maintenance maintenance
+	scrubber    scrubber
+	replayBound replayBound
+	space       diskSpace
+	divergence  divergence
 
-	horizon   horizon
-	screen    screen
-	front     front
-	sequencer sequencer
-	readers   readers
-	executor  executor
-	upkeep    upkeep
-	toil      toil
-	gossip    gossip
-	lag       lag
-	waking    waking
-	courtesy  courtesy
-	reserve   reserve
-	space     space
-	replies   []reply
-	counters  status.Counters
-	events    []status.Event
-	lastView  vsr.View // the last in which a primary was heard
-
-	seatedAt      vsr.Index // what was committed when this incarnation began to vote
+	logAge        logAge
 	revocationLag revocationLag
-	serviceTime   serviceTime
-	skewed        bool // its wall clock disagrees with the cluster time, and the log has said so
+	seatedAt      vsr.Index     // the commit index when this incarnation began to vote
+	lastContact   time.Duration // when a working primary was last heard, or when the process started
+	lastView      vsr.View      // the last view in which a primary was heard
+	viewChanges   int64
+	tickedAt      time.Duration
 
-	divergence divergence
-
-	stopping bool
-	err      error
+	pollReplies     []pollReply                 // for the polls received since the last step
+	nextFrameWarnAt [vsr.MaxSlots]time.Duration // when a peer's malformed frame may next be logged
+	clockSkewed     bool                        // the wall clock disagrees with the cluster's, and that has been logged
+	stopping        bool
 }
 
 // Open starts a replica on whatever its directory holds, which may be nothing.
@@ -143,49 +140,79 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
-	r := &Replica{
+	r := &Replica{loop: loop{
 		config: config, tuning: config.Protocol.WithDefaults(), env: env,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
-	}
+	}}
 	if r.probe == nil {
 		r.probe = func(string) {}
 	}
 	r.repairs = repair.NewRecorder(r.logger)
 	r.config.FS = repair.UnreadableAsCorrupt(config.FS, r.repairs)
-	r.config.Log.Repairs, r.config.Store.Repairs, config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
+	r.config.Log.Repairs, r.config.Store.Repairs, r.config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
+	r.config.Rebuild.Self, r.config.Rebuild.Sites = config.Slot, config.Sites
+
 	began := env.Now()
 	disk, err := r.openDisk()
 	if vfs.IsNoSpace(err) {
-		err = errors.Join(err, config.FS.SetBallast(0)) // for the next attempt
+		err = errors.Join(err, config.FS.SetBallast(0)) // frees space for the next attempt
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 
-	// A roll call waits until no primary has been heard for an election timeout, and none
-	// was while the disk was being read. More than that would cut others' elections short.
+	// A roll call waits until no primary has been heard for an election timeout. The time spent
+	// reading the disk counts towards that wait, but for at most one timeout. Counting more would
+	// cut other replicas' elections short.
 	r.now = env.Now()
 	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
+	r.stored = r.store.State()
 	r.clock = clock.New(config.membership(), 2*r.tuning.Election)
 	r.serviceTime.maxWait = r.tuning.Election
-	r.courtesy, r.sequencer.pipeline = newCourtesy(r.tuning.Election), newPipeline()
-	r.front.session = config.Rand.Uint64()
-	r.front.lastContact, r.front.admission = r.now, newAdmission(r.tuning.Election, len(config.Sites))
-	r.executor.stored, r.divergence.verifiedAt = r.store.State(), r.now
-	r.renewHorizon()
-	r.upkeep.checkpoint = r.executor.stored.Checkpoint.Base.Index
+	r.lastContact = r.now
 
-	config.Rebuild.Self, config.Rebuild.Sites = config.Slot, config.Sites
-	r.agent = rebuild.New(config.Rebuild, host{r}, r.store, r.log)
-	if err := r.openSpace(); err != nil {
+	r.wire()
+	if err := r.space.open(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History, "executed", r.applied())
 	return r, nil
+}
+
+// wire creates the parts of a replica, and gives each the other parts that it uses.
+func (r *Replica) wire() {
+	l, config := &r.loop, &r.config
+	limits := flow.DefaultTuning(TickInterval, r.tuning.Election)
+
+	r.health = health.NewMonitor(health.Config{
+		Slot: config.Slot, Sites: config.Sites, Tick: TickInterval, Heartbeat: r.tuning.Heartbeat, Election: r.tuning.Election,
+	})
+	r.gateway = gateway.New(gateway.Config{Session: config.Rand.Uint64(), Replicas: len(config.Sites), Tuning: limits}, gatewayHost{r})
+	r.gateway.RenewHorizon()
+	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.store, r.log)
+
+	r.space = diskSpace{loop: l, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
+	r.divergence = divergence{loop: l, agent: r.agent, health: r.health, onRolledBack: r.executor.restart, verifiedAt: r.now}
+	r.flowControl = newFlowControl(l, r.health, limits)
+	r.sequencer = sequencer{loop: l, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
+	r.executor = executor{
+		loop: l, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, health: r.health,
+		window: &r.flowControl.window, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
+	}
+	r.reader = reader{
+		loop: l, gateway: r.gateway, epoch: &r.divergence.epoch,
+		lifetime: limits.ReadLifetime, lookupDuty: flow.NewDutyCycle(limits),
+	}
+	r.maintenance = maintenance{
+		loop: l, agent: r.agent, executor: &r.executor, divergence: &r.divergence, space: &r.space,
+		turns: flow.NewTurns(limits, int(config.Slot), len(config.Sites)), checkpoint: r.stored.Checkpoint.Base.Index,
+	}
+	r.scrubber = scrubber{loop: l, agent: r.agent, askForCheckpoint: r.askForCheckpoint}
+	r.replayBound = replayBound{loop: l, askForCheckpoint: r.askForCheckpoint}
 }
 
 // Close fails whatever is pending and releases the directory. No job may be running.
@@ -193,9 +220,8 @@ func (r *Replica) Close() error {
 	var errs []error
 	if r.agent != nil {
 		r.stopping = true
-		r.release(len(r.screen.queue))
-		r.abandonWrites(func(*batch) bool { return true })
-		r.abandonReads(func(*read) bool { return true })
+		r.gateway.Close()
+		r.reader.abandon(func(*read) bool { return true })
 		r.agent.Close()
 	}
 	if r.log != nil {
@@ -204,123 +230,154 @@ func (r *Replica) Close() error {
 	if r.store != nil {
 		errs = append(errs, r.store.Close())
 	}
-	if r.claim != nil {
-		errs = append(errs, r.claim.Close())
+	if r.dirLock != nil {
+		errs = append(errs, r.dirLock.Close())
 	}
 	return errors.Join(errs...)
 }
 
-// readClock brings the time up to date before an input is handled.
-func (r *Replica) readClock() {
-	last := r.now
-	r.now = r.env.Now()
-	if r.now-last > longPause*r.tuning.Election {
-		r.wake()
+// Step acts on everything that has happened since the last call. Handling several inputs before
+// each call is what makes batches grow with load.
+//
+// Its order follows a write's path, so that a write goes as far as it can in one step.
+func (r *Replica) Step() {
+	if r.Err() != nil {
+		return
 	}
-	r.clock.Advance(r.now, r.env.Wall().UnixNano())
-	r.serviceTime.advance(r.clock.Running(), r.applied(), r.state.Head.Index)
-	r.protocol.SetTime(r.now, r.clock.Time(), r.serviceTime.elapsed)
+	// 1. Let the protocol act on its inputs, so that the rest sees the current view and commit index.
+	r.readClock()
+	r.protocol.Settle()
+	r.observe()
+
+	// 2. Move writes towards the log. On the primary, what the gateway forwards is proposed at once.
+	r.gateway.StartPrecheck(r.now)
+	r.gateway.Forward(r.now, &r.state, false)
+	r.sequencer.step(r.divergence.repairing())
+
+	// 3. Carry out the protocol's output, which includes those proposals. The jobs are started
+	// before the messages are sent, so that the disk and the network work at the same time.
+	sends, write := r.protocol.Drain()
+	if write != nil {
+		r.space.releaseBallast()
+		r.writeLog(write)
+	}
+	r.executor.prefetch()
+	for _, send := range sends {
+		r.dispatch(send)
+	}
+	r.pollReplies = r.pollReplies[:0]
+
+	// 4. Take in what that changed. If a follower has just sent something, the batches that it
+	// held back in stage 2 can go along at little cost.
+	r.observe()
+	if len(sends) > 0 && !r.state.Leading {
+		r.gateway.Forward(r.now, &r.state, true)
+	}
+
+	// 5. Execute what is committed, and start the reads that execution has caught up with.
+	r.executor.step()
+	r.reader.step()
 }
 
-// Tick runs the timers.
+// Tick runs the timers. They mostly update state and start jobs; the next [Replica.Step] acts on the result.
+//
+// A part that measures something comes before the parts that decide by that measurement.
 func (r *Replica) Tick() {
 	r.readClock()
 	r.protocol.Tick()
-	r.tickSpace()
+
+	// Disk space comes first, since the rebuild, execution and maintenance all ask whether the disk is full.
+	r.space.tick()
+	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
-	r.front.worstLatency = 0
-	r.renewHorizon()
-	r.tickScreen()
-	r.tickFront()
-	r.tickReaders()
-	r.tickExecutor()
-	r.tickUpkeep()
-	r.tickDivergence()
-	r.tickToil()
-	r.tickGossip()
+	r.tickGateway()
+	r.reader.tick(r.ready())
+
+	// The executor refreshes r.stored, which all that follows reads.
+	r.executor.tick(r.agent.Busy())
+	// Maintenance compares the state with the peers', and so may begin a repair, which divergence then advances.
+	r.maintenance.tick()
+	r.scrubber.tick(r.maintenance.checkpoint, r.gateway.Overloaded(r.now))
+	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
+	r.tickBusyTime()
+
+	// Beacons report this replica's condition, so they follow everything that can change it.
+	r.tickBeacons()
 	r.tickClock()
-	r.tickLag()
-	r.tickCourtesy()
-	r.tickReserve()
+	r.tickHealth()
+
+	// Flow control decides by peer health, and sets the limits for the steps until the next tick.
+	r.flowControl.tickCatchUp(len(r.sequencer.queue) > 0)
+	r.flowControl.tickFollowerLag(r.sequencer.hasStandingQueue())
+}
+
+func (r *Replica) tickGateway() {
+	var route gateway.Route
+	if r.state.InTouch {
+		r.lastContact = r.now
+		route.LeastRTT, route.LatestRTT = r.health.CommitRTT(r.now, &r.state)
+		route.Measured = route.LeastRTT < health.Unreachable
+	}
+	route.Lost = r.primaryLost()
+	r.gateway.Tick(r.now, &r.state, route)
+}
+
+// tickBusyTime measures the time spent executing by sampling, which costs execution nothing.
+func (r *Replica) tickBusyTime() {
+	elapsed := min(r.now-r.tickedAt, r.tuning.Election) // any more was a pause of the whole process
+	r.tickedAt = r.now
+	if r.applied() < r.state.Commit.Index || r.store.Prefetching() {
+		r.flowControl.window.Decay(elapsed)
+		r.replayBound.addBusyTime(elapsed, r.executor.stalled())
+	}
+}
+
+func (r *Replica) writeLog(write *vsr.Write) {
+	queuedAt := r.now
+	r.env.Go(work.Log, func() func() {
+		return r.then("write the log", r.log.Write(*write), func() {
+			r.gateway.Admission().ObserveSync(queuedAt, r.now)
+			r.protocol.Written()
+		})
+	})
 }
 
 // PeerDown reports that a peer's connection was closed or refused.
 func (r *Replica) PeerDown(slot vsr.Slot) {
 	r.readClock()
 	r.protocol.PeerDown(slot)
-	r.gossip.peers[slot].hungUp = true
+	r.health.PeerDown(slot)
 }
 
-// PeerUp reports a new connection with a peer. Frames may have gone down with the last.
+// PeerUp reports a new connection with a peer. Frames may have been lost with the last connection.
 func (r *Replica) PeerUp(slot vsr.Slot) {
 	if slot == r.state.Primary {
-		r.front.sendAgain()
+		r.gateway.OnReconnect()
 	}
 }
 
-// Step acts on everything that has happened since the last call. Handling
-// several inputs before each call is what makes batches grow with load.
-func (r *Replica) Step() {
-	if r.Err() != nil {
-		return
-	}
-	r.readClock()
-	r.protocol.Settle()
-	r.observe()
-	r.recall()
-	r.forward(false)
-	r.sequence()
-
-	sends, write := r.protocol.Drain()
-	if write != nil {
-		r.releaseBallast()
-		r.writeLog(write)
-	}
-	r.preview()
-	for _, send := range sends {
-		r.dispatch(send)
-	}
-	r.replies = r.replies[:0]
-
-	r.observe()
-	if len(sends) > 0 && !r.state.Leading {
-		r.forward(true)
-	}
-	r.execute()
-	r.serveReads()
+// primaryLost reports whether no working primary has been heard for an election timeout.
+func (r *Replica) primaryLost() bool {
+	return !r.state.InTouch && r.now-r.lastContact >= r.tuning.Election
 }
 
-func (r *Replica) writeLog(write *vsr.Write) {
-	queued := r.now
-	r.env.Go(work.Log, func() func() {
-		return r.then("write the log", r.log.Write(*write), func() {
-			r.front.admission.syncs.stop(queued, r.now)
-			r.protocol.Written()
-		})
-	})
-}
-
-// then returns a job's continuation: next if it succeeded, and otherwise the end
-// of the process. After a failed write or sync nobody knows what the disk holds,
-// so it is never tried again.
-func (r *Replica) then(what string, err error, next func()) func() {
-	return func() {
-		r.readClock()
-		if err != nil {
-			r.fail(fmt.Errorf("%s: %w", what, err))
-		} else {
-			next()
-		}
+// ready reports whether this replica is fit to serve clients. It stays ready through a short
+// time without a primary, since no other replica could do better.
+func (r *Replica) ready() bool {
+	if r.divergence.repairing() {
+		return false
 	}
+	caughtUp := !r.state.Behind && !r.barrier.closed() && r.knowsRevocations()
+	return r.state.Voter && caughtUp && !r.primaryLost()
 }
 
-func (r *Replica) fail(err error) { r.err = cmp.Or(r.err, err) }
+// Ready reports whether this replica takes new requests.
+func (r *Replica) Ready() bool { return r.ready() && !r.stopping }
 
-// Err returns why the process must stop, once it must. From then on the replica
-// does nothing more.
+// Err returns why the process must stop, or nil. Once there is an error, the replica does nothing more.
 func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }
 
-// Found founds the cluster, and calls done when it has or cannot.
+// Found founds the cluster, and calls done when that has succeeded or failed.
 func (r *Replica) Found(settings statemachine.Settings, done func(vsr.LogID, error)) {
 	if err := settings.Validate(); err != nil {
 		done(vsr.LogID{}, err)
@@ -330,30 +387,30 @@ func (r *Replica) Found(settings statemachine.Settings, done func(vsr.LogID, err
 	r.protocol.Found(settings.Encode(), func(err error) { done(r.protocol.Self().Log, err) })
 }
 
-// Stop begins an orderly exit: no new requests, and a primary hands over.
+// Stop begins a graceful shutdown. The replica takes no new requests, and a primary hands over.
 func (r *Replica) Stop() {
 	r.readClock()
 	r.stopping = true
 	r.protocol.Retire()
-	r.protocol.HandOver(r.bestSuccessor(), "it is stopping")
+	r.protocol.HandOver(r.health.BestSuccessor(r.now), "it is stopping")
 }
 
-// Stopped reports whether nobody is waiting on this replica any longer.
+// Stopped reports whether a graceful shutdown is complete, so that nobody is waiting on this replica.
 func (r *Replica) Stopped() bool {
 	// A primary that has just resigned stays to vote for its successor.
 	electing := r.state.Voter && !r.state.InTouch && r.ready()
-	// What it proposed and did not commit is the next primary's to answer.
-	proposed := r.sequencer.pipeline.entries
-	executing := len(proposed) > 0 && proposed[0].point.Index <= r.state.Commit.Index
-	return r.stopping && !r.state.Leading && !electing && !executing &&
-		len(r.screen.queue) == 0 && len(r.front.batches) == 0 && len(r.readers.waiting) == 0
+	// It also stays to answer its proposals that have committed. The next primary answers the rest.
+	executing := r.sequencer.pipeline.reaches(r.state.Commit.Index)
+	clusterWaits := r.state.Leading || electing || executing
+	clientsWait := !r.gateway.Idle() || len(r.reader.waiting) > 0
+	return r.stopping && !clusterWaits && !clientsWait
 }
 
 // SetRebuildMaxRate limits bulk copying at this end; zero lifts the limit.
 func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(bytesPerSecond) }
 
-// Store returns the store, whose read methods may be called from any goroutine.
+// Store returns the state machine, whose read methods may be called from any goroutine.
 func (r *Replica) Store() *statemachine.Machine { return r.store }
 
-// Protocol returns the protocol's state machine, for inspection.
+// Protocol returns the protocol's state, for inspection.
 func (r *Replica) Protocol() *vsr.Replica { return r.protocol }

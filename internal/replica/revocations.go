@@ -3,18 +3,13 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A RevocationDigest tells peers which list of revocations a replica enforces.
-type RevocationDigest struct {
-	SettingsVersion uint64
-	ListHash        uint64
-}
-
-func digestRevocations(s *statemachine.Settings) RevocationDigest {
-	return RevocationDigest{s.Version, s.Revoked.Hash()}
+func digestRevocations(s *statemachine.Settings) health.RevocationDigest {
+	return health.RevocationDigest{SettingsVersion: s.Version, ListHash: s.Revoked.Hash()}
 }
 
 // revocationLag bounds how long a replica serves clients with an old list of revocations.
@@ -31,8 +26,8 @@ type revocationLag struct {
 	deadline       time.Duration // by the monotonic clock
 }
 
-// hear takes in a peer's digest as of an entry. A deadline that is already running is not put off.
-func (l *revocationLag) hear(peer RevocationDigest, asOf vsr.Index, own *statemachine.State, deadline time.Duration) {
+// observe takes in a peer's digest as of an entry. A deadline that is already running is not put off.
+func (l *revocationLag) observe(peer health.RevocationDigest, asOf vsr.Index, own *statemachine.State, deadline time.Duration) {
 	if l.waiting(own) || peer.SettingsVersion <= own.Settings.Version {
 		return
 	}
@@ -51,7 +46,8 @@ func (l *revocationLag) overdue(own *statemachine.State, now time.Duration) bool
 }
 
 // knowsRevocations reports whether this replica's list is recent enough to serve clients by.
-// Its seat follows in the log every revocation that was committed before it started.
+// The replica must have executed as far as its own seat. In the log, that seat comes after every
+// revocation that was committed before the process started.
 func (r *Replica) knowsRevocations() bool {
-	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.executor.stored, r.now)
+	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.stored, r.now)
 }

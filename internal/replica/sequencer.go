@@ -4,185 +4,247 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/headroom"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
-	entryBytes   = 256 << 10 // an entry is full at about this size
-	queueBytes   = 64 << 20  // waiting to be proposed
-	backlogBytes = 32 << 20  // of the log not yet on this replica's own disk
-
-	// queueLifetime is how many election timeouts a batch may wait to be proposed.
-	queueLifetime = 3
-
-	entrySpacing   = 150 * time.Microsecond
-	forwardSpacing = 80 * time.Microsecond
+	// entryBytes is the size of a full entry.
+	entryBytes = gateway.BatchBytes
+	// maxQueuedBytes bounds the batches that wait to be proposed.
+	maxQueuedBytes = 64 << 20
+	// maxUnwrittenBytes bounds the log that is not yet on this replica's own disk.
+	maxUnwrittenBytes = 32 << 20
 )
 
-// spaced reports whether it is time for another batch: the more are under way, the
-// longer the gap. So a lone request waits for nothing, and no timer is needed, as
-// whatever is under way will come back. Under load the gap settles at the geometric
-// mean of the step and the round trip, which keeps it a small part of the latency
-// on any network, while the cost of a batch is paid far less often.
-func spaced(gap time.Duration, underWay int, step time.Duration) bool {
-	const maxSteps = 32
-	return gap >= time.Duration(min(underWay, maxSteps))*step
-}
-
-// sequencer turns forwarded batches into entries on the primary, and answers
-// them once they are executed.
+// The sequencer does the primary's group commit. It joins the batches that gateways forward into
+// entries, proposes those as flow control allows, and answers each batch once it is executed.
+//
+// It never both refuses and proposes one attempt. So a refusal means "certainly not committed".
 type sequencer struct {
-	queue    []proposal
-	queued   int
-	pipeline pipeline
-	lastCut  time.Duration
-	settings vsr.Point // the last entry of that kind proposed
-	sessions []Attempt // the latest from each process heard lately
+	*loop
+	limits      flow.Tuning
+	gateway     *gateway.Gateway
+	flowControl *flowControl
+	space       *diskSpace
+
+	queue       []proposal // waiting to be proposed, oldest first
+	queuedBytes int
+	pipeline    pipeline
+
+	lastProposedAt time.Duration
+	lastSettings   vsr.Point         // the last change of settings that this replica proposed
+	lastAttempts   []gateway.Attempt // the latest from each session that has been heard lately
 }
 
+// A proposal is a forwarded batch at the primary.
 type proposal struct {
-	origin  vsr.Slot
-	arrived time.Duration
-	Forward
+	origin    vsr.Slot
+	arrivedAt time.Duration
+	gateway.Forward
 }
 
-func (r *Replica) onForward(origin vsr.Slot, m Forward) {
-	s := &r.sequencer
-	if m.To != r.protocol.Self().Incarnation || !s.firstSight(m.Attempt) {
+func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
+	if m.To != s.protocol.Self().Incarnation || !s.noteAttempt(m.Attempt) {
 		return
 	}
-	switch p := (proposal{origin, r.now, m}); {
-	case m.View != r.state.View:
-		// Its origin has sent it again since, and that attempt may have committed long ago.
-		r.answer(p, NotPrimary, nil)
-	case s.queued > queueBytes:
-		r.answer(p, Overloaded, nil)
+	switch p := (proposal{origin, s.now, m}); {
+	case m.View != s.state.View:
+		// Its gateway may have sent it again in a later view, and that attempt may have committed long ago.
+		s.answer(p, gateway.NotPrimary, nil)
+	case s.queuedBytes > maxQueuedBytes:
+		s.answer(p, gateway.Overloaded, nil)
 	default:
-		s.queue, s.queued = append(s.queue, p), s.queued+len(m.Body)
+		s.queue = append(s.queue, p)
+		s.queuedBytes += len(m.Body)
 	}
 }
 
-// firstSight drops an attempt that the network has repeated. Otherwise one copy
-// could be refused, "certainly not committed", and the other commit.
-func (s *sequencer) firstSight(a Attempt) bool {
+// noteAttempt reports whether an attempt is later than any other from its session. It filters out
+// frames that the network has repeated. Otherwise one copy could be refused and the other commit.
+func (s *sequencer) noteAttempt(a gateway.Attempt) bool {
 	const maxSessions = 1024
-	for i, last := range slices.Backward(s.sessions) {
+	for i, last := range slices.Backward(s.lastAttempts) {
 		if last.Session == a.Session {
-			s.sessions[i].Serial = max(last.Serial, a.Serial)
+			s.lastAttempts[i].Serial = max(last.Serial, a.Serial)
 			return a.Serial > last.Serial
 		}
 	}
-	s.sessions = append(s.sessions[max(0, len(s.sessions)-maxSessions):], a)
+	s.lastAttempts = append(s.lastAttempts[max(0, len(s.lastAttempts)-maxSessions):], a)
 	return true
 }
 
-func (r *Replica) answer(p proposal, verdict Verdict, receipts []ledger.Receipt) {
-	m := Result{Attempt: p.Attempt, Verdict: verdict, Horizon: r.horizon.own, Receipts: receipts}
+func (s *sequencer) answer(p proposal, verdict gateway.Verdict, receipts []ledger.Receipt) {
+	m := gateway.Result{Attempt: p.Attempt, Verdict: verdict, Horizon: s.gateway.LocalHorizon(), Receipts: receipts}
 	switch {
-	case p.origin == r.config.Slot:
-		r.onResult(m)
-	case r.protocol.Congested(p.origin):
-		// The quorum can outrun a follower's link or disk. Its clients need not wait for it.
-		r.probe("result overtakes a congested stream")
-		r.env.SendUrgent(p.origin, m.append(header(resultChannel, r.state.Sender)))
+	case p.origin == s.config.Slot:
+		s.gateway.OnResult(s.now, &s.state, m)
+	case s.protocol.Congested(p.origin):
+		// The quorum is faster than this follower's link or disk. Its clients need not wait behind its entries.
+		s.probe("result overtakes a congested stream")
+		s.env.SendUrgent(p.origin, m.Append(header(resultChannel, s.state.Sender)))
 	default:
-		r.env.Send(p.origin, m.append(header(resultChannel, r.state.Sender)))
+		s.env.Send(p.origin, m.Append(header(resultChannel, s.state.Sender)))
 	}
 }
 
-// sequence proposes what is queued, or turns it away if this is not the primary.
-func (r *Replica) sequence() {
-	s := &r.sequencer
-	if !r.state.Leading {
+// step proposes what is queued, or refuses it if this replica is not the primary.
+// It proposes nothing while the state is being repaired.
+func (s *sequencer) step(repairing bool) {
+	if !s.state.Leading {
 		for _, p := range s.queue {
-			r.answer(p, NotPrimary, nil)
+			s.answer(p, gateway.NotPrimary, nil)
 		}
-		s.queue, s.queued = nil, 0
+		s.queue, s.queuedBytes = nil, 0
 		return
 	}
-	r.refuseOverdue()
-	if r.divergence.repairing() {
+	for len(s.queue) > 0 && s.now-s.queue[0].arrivedAt > s.limits.QueueLifetime {
+		s.probe("batch that waited too long is refused")
+		s.refuseFirst(gateway.Overloaded)
+	}
+	if repairing {
 		return
 	}
-	s.pipeline.truncate(r.state.Head.Index)
-	if r.courtesy.resting() {
-		s.pipeline.narrow() // so that work and rest alternate quickly
+	s.pipeline.truncate(s.state.Head.Index)
+	if s.flowControl.catchUp.Paused() {
+		s.flowControl.window.Shrink() // so that execution and pauses alternate quickly
 		return
 	}
-	due := spaced(r.now-s.lastCut, int(r.state.Head.Index-r.state.Commit.Index), entrySpacing)
-	for len(s.queue) > 0 && (due || s.queued >= entryBytes) &&
-		r.protocol.Accepting() && !r.reserve.waiting() && s.pipeline.room() > 0 && r.state.UnwrittenBytes < backlogBytes {
-		if !r.admitBySpace() || !r.cut() {
+	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
+	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
+	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
+		if !s.admitBySpace() || !s.proposeEntry() {
 			return
 		}
 	}
 }
 
-// refuseOverdue turns away the batches that have outstayed their callers' patience.
-func (r *Replica) refuseOverdue() {
-	for s := &r.sequencer; len(s.queue) > 0 && r.now-s.queue[0].arrived > queueLifetime*r.tuning.Election; {
-		p := s.queue[0]
-		s.queue[0] = proposal{}
-		s.queue, s.queued = s.queue[1:], s.queued-len(p.Body)
-		r.probe("batch that waited too long is refused")
-		r.answer(p, Overloaded, nil)
-	}
+// mayPropose reports whether the protocol, this disk and flow control all have room for another entry.
+func (s *sequencer) mayPropose() bool {
+	backpressure := s.flowControl.followerLag.Paused() || s.windowRoom() <= 0 || s.state.UnwrittenBytes >= maxUnwrittenBytes
+	return s.protocol.Accepting() && !backpressure
 }
 
-// cut proposes one entry, or returns false if the queue must wait for execution.
-func (r *Replica) cut() bool {
-	s := &r.sequencer
+// windowRoom returns how many more bytes the execution window allows.
+func (s *sequencer) windowRoom() int { return s.flowControl.window.Limit() - s.pipeline.bytes }
+
+// refuseFirst takes the oldest batch off the queue, and refuses it.
+func (s *sequencer) refuseFirst(verdict gateway.Verdict) {
+	p := s.queue[0]
+	s.queue[0] = proposal{}
+	s.queue = s.queue[1:]
+	s.queuedBytes -= len(p.Body)
+	s.answer(p, verdict, nil)
+}
+
+// admitBySpace refuses the oldest batches while disks lack room for them, and reports whether the
+// next batch may be proposed. Entries that hold no operations are small, and are how space is
+// freed. So they are refused only if the primary's own disk is full.
+func (s *sequencer) admitBySpace() bool {
+	verdict, full := s.space.judge(), s.space.gauge.Full()
+	for verdict == headroom.Refuse && len(s.queue) > 0 && (full || s.queue[0].Kind == vsr.KindOperations) {
+		s.probe("primary refuses a batch for want of space")
+		s.refuseFirst(gateway.NoSpace)
+	}
+	if len(s.queue) == 0 || full {
+		return false
+	}
+	return verdict == headroom.Admit || s.queue[0].Kind != vsr.KindOperations
+}
+
+// proposeEntry joins the oldest batches into one entry and proposes it. It refuses any batch on
+// the way whose horizon has expired. It returns false if the queue must wait for execution.
+func (s *sequencer) proposeEntry() bool {
 	var proposals, stale []proposal
 	var parts [][]byte
-	kind, size, most := s.queue[0].Kind, 0, min(entryBytes, s.pipeline.room())
+	kind, size := s.queue[0].Kind, 0
+	maxSize := min(entryBytes, s.windowRoom())
 	for _, p := range s.queue {
-		if len(proposals) > 0 && (kind != vsr.KindOperations || size+len(p.Body) > most) || p.Kind != kind {
+		fits := len(proposals) == 0 || kind == vsr.KindOperations && size+len(p.Body) <= maxSize
+		if p.Kind != kind || !fits {
 			break
 		}
-		if !r.willRetain(p.Horizon) {
-			if !r.store.WillExpire(p.Horizon) {
-				break // execution will tell
+		if !s.willRetain(p.Horizon) {
+			if !s.store.WillExpire(p.Horizon) {
+				break // it is not known either way until more has been executed
 			}
-			s.queued, stale = s.queued-len(p.Body), append(stale, p)
+			s.queuedBytes -= len(p.Body)
+			stale = append(stale, p)
 			continue
 		}
-		parts, size = append(parts, p.Body), size+len(p.Body)
-		r.reserve.spend(p.Count)
+		parts = append(parts, p.Body)
+		size += len(p.Body)
+		s.flowControl.followerLag.Spend(p.Count)
 		p.Body = nil
 		proposals = append(proposals, p)
 	}
-	s.queue, s.queued = slices.Delete(s.queue, 0, len(proposals)+len(stale)), s.queued-size
+	s.queue = slices.Delete(s.queue, 0, len(proposals)+len(stale))
+	s.queuedBytes -= size
 	for _, p := range stale {
-		r.probe("batch from beyond the horizon is refused")
-		r.renewHorizon()
-		r.answer(p, Stale, nil)
+		s.probe("batch from beyond the horizon is refused")
+		s.gateway.RenewHorizon()
+		s.answer(p, gateway.Stale, nil)
 	}
 	if len(proposals) == 0 {
 		return len(stale) > 0
 	}
-	entry := r.protocol.Propose(kind, parts...)
+	entry := s.protocol.Propose(kind, parts...)
 	s.pipeline.push(proposedEntry{entry.Point, size, proposals})
-	s.lastCut = r.now
+	s.lastProposedAt = s.now
 	if kind == vsr.KindSettings {
-		s.settings = entry.Point
+		s.lastSettings = entry.Point
 	}
 	return true
 }
 
-// executed answers the proposals in an entry. One that another primary's entry
-// has replaced gets no answer: its origin has sent it to that primary.
-func (r *Replica) executed(point vsr.Point, receipts []ledger.Receipt) {
-	for {
-		e, ok := r.sequencer.pipeline.pop(point.Index)
-		if !ok {
-			return
-		} else if e.point != point {
+// willRetain reports whether history from a horizon on is certain to be retained when the next entry
+// runs. That cannot be known while entries of an earlier view, or a change of settings, await execution.
+func (s *sequencer) willRetain(horizon ledger.Position) bool {
+	const sealBytes = 16 // any entry may end a segment, which adds this much to history
+	applied := s.stored.Applied
+	settingsPending := s.lastSettings.View == applied.View && s.lastSettings.Index > applied.Index
+	if applied.View != s.state.View || settingsPending {
+		return false
+	}
+	return s.store.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge())
+}
+
+// onExecuted answers the batches in an executed entry, and drops any earlier entries from the
+// pipeline. A batch in an entry that was replaced gets no answer: its gateway has sent it to the new primary.
+func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
+	for s.pipeline.reaches(point.Index) {
+		e := s.pipeline.pop()
+		if e.point != point {
 			continue
 		}
 		for _, p := range e.proposals {
-			r.answer(p, Committed, receipts[:p.Count:p.Count])
+			s.answer(p, gateway.Committed, receipts[:p.Count:p.Count])
 			receipts = receipts[p.Count:]
 		}
 	}
+}
+
+// dropThrough forgets the proposals up to an index, without answering them.
+func (s *sequencer) dropThrough(index vsr.Index) {
+	for s.pipeline.reaches(index) {
+		s.pipeline.pop()
+	}
+}
+
+// holds reports whether a batch of some kind is queued, or proposed and not yet executed.
+func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
+	return slices.ContainsFunc(s.queue, func(p proposal) bool { return kind(p.Kind) }) ||
+		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.proposals[0].Kind) })
+}
+
+// hasStandingQueue reports whether this is the primary, and its oldest batch has waited in a queue.
+func (s *sequencer) hasStandingQueue() bool {
+	oldest := s.queue
+	if len(s.pipeline.entries) > 0 {
+		oldest = s.pipeline.entries[0].proposals
+	}
+	return s.state.Leading && len(oldest) > 0 && s.gateway.Admission().ShowsQueue(s.now-oldest[0].arrivedAt)
 }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// serviceTime is the running time without the stalls of execution. The log ages by it.
+// serviceTime is a clock that runs with the cluster's running time, but stops while execution is
+// stalled. The log's age, which decides when history expires, is measured by this clock.
 //
 // A primary that cannot execute keeps leading if no other replica can do better. It answers
 // no write, so no client can retry one successfully. If history aged meanwhile, a write
@@ -17,7 +19,7 @@ type serviceTime struct {
 
 	running time.Duration // the running time at the last call of advance
 	applied vsr.Index     // the last entry that had been executed then
-	waited  time.Duration // for the entry after that one
+	waited  time.Duration // how long the next entry has waited to be executed
 }
 
 // advance takes in the running time, the last entry executed, and the last entry in the log.
@@ -33,3 +35,25 @@ func (s *serviceTime) advance(running time.Duration, applied, head vsr.Index) {
 	s.running, s.applied = running, applied
 	s.elapsed += step
 }
+
+// A logAge extrapolates the log's age between entries. The log goes on ageing while it has a
+// primary, even if nothing is written.
+type logAge struct {
+	headAge   time.Duration // the age in the log's last entry, as of the last update
+	idleSince time.Duration // the service time when headAge last changed, or a primary was last missing
+	latest    atomic.Int64  // the result of the last update, in nanoseconds
+}
+
+// update returns the log's age, given the age in its last entry and the service time.
+func (a *logAge) update(headAge, serviceTime time.Duration, hasPrimary bool) time.Duration {
+	if headAge != a.headAge || !hasPrimary {
+		a.headAge = headAge
+		a.idleSince = serviceTime
+	}
+	age := headAge + serviceTime - a.idleSince
+	a.latest.Store(int64(age))
+	return age
+}
+
+// load returns the result of the last update. It may be called from any goroutine.
+func (a *logAge) load() time.Duration { return time.Duration(a.latest.Load()) }

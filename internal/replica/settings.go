@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -26,7 +23,7 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 		done(ErrNotReady)
 		return
 	}
-	r.enqueue(vsr.KindSettings, r.newRequest(Write{Ops: next.Encode()}, func(_ []ledger.Receipt, err error) {
+	r.gateway.SubmitEntry(r.Position(), vsr.KindSettings, next.Encode(), func(err error) {
 		if err != nil {
 			done(err)
 			return
@@ -39,14 +36,14 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 			}
 			done(current.Outcome(next.Change()))
 		})
-	}))
+	})
 }
 
 // RetentionImpact is [statemachine.Machine.RetentionImpact] as of now. It may read the disk, so it
 // must be called from outside the loop.
 func (r *Replica) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	epoch := r.divergence.epoch.current()
-	impact := r.store.RetentionImpact(next, time.Duration(r.horizon.logAge.Load()))
+	impact := r.store.RetentionImpact(next, r.logAge.load())
 	if !r.divergence.epoch.soundSince(epoch) {
 		impact.Shortens = true // a store that was rolled back shows too little history, so ask the operator
 	}

@@ -36,13 +36,13 @@ var mutants = []mutant{
 	{name: "serves-before-knowing-revocations", patches: []patch{{"replica/revocations.go", `r.applied() >= r.seatedAt && `, ``}}},
 	// Disk space.
 	{name: "primary-ignores-space", tests: []string{"./internal/testing/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
-	{name: "full-follower-takes-entries", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `r.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
+	{name: "full-follower-takes-entries", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `s.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
 	{name: "no-ballast", tests: []string{"./internal/testing/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
-	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/space.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
-	{name: "nothing-expires-without-writes", tests: []string{"./internal/testing/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\tr.expireWithoutWrites()\n", ``}}},
+	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/sequencer.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
+	{name: "nothing-expires-without-writes", tests: []string{"./internal/testing/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\ts.expireWithoutWrites()\n", ``}}},
 	{name: "full-replica-never-deletes", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"rebuild/disk_space.go", `r.releaseExpiredSegments()`, ``}}},
 	{name: "full-voter-keeps-its-vote", tests: []string{"./internal/testing/sim", "-run=Powerless"}, patches: []patch{{"vsr/replica.go", "\tr.tickFullDisk()\n", ``}}},
-	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/space.go", "\t\ts.queue[0] = proposal{}\n", "\t\tif r.protocol.Accepting() { r.protocol.Propose(p.Kind, p.Body) }\n"}}},
+	{name: "refused-for-space-yet-proposed", patches: []patch{{"replica/sequencer.go", `s.refuseFirst(gateway.NoSpace)`, `if p := s.queue[0]; s.protocol.Accepting() { s.protocol.Propose(p.Kind, p.Body) }; s.refuseFirst(gateway.NoSpace)`}}},
 
 	// What must be on disk first.
 	{name: "ack-before-fsync", patches: []patch{
@@ -63,12 +63,12 @@ var mutants = []mutant{
 
 	// Corrupt memory.
 	{name: "checkpoint-needs-no-peer", patches: []patch{{"storage/flush.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
-	{name: "any-mark-confirms", patches: []patch{{"replica/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
-	{name: "one-peer-outvotes", patches: []patch{{"replica/comparison.go", `worst = max(worst, disputed)`, `worst = outvoted`}}},
+	{name: "any-mark-confirms", patches: []patch{{"health/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
+	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.report(f.Accounts.Verify(part.Accounts))`, ``}}},
 	{name: "diverged-replica-answers", patches: []patch{
-		{"replica/front.go", `if r.divergence.repairing() {`, `if false {`},
-		{"replica/read.go", `if q.err == nil && !r.divergence.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
+		{"replica/replica.go", `if r.divergence.repairing() {`, `if false {`},
+		{"replica/read.go", `if q.err == nil && !s.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
 	}},
 	{name: "read-spans-a-repair", tests: []string{"./internal/testing/sim", "-run", "SpansARepair"}, patches: []patch{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
@@ -83,7 +83,7 @@ var mutants = []mutant{
 		{"storage/screen.go", `if s.options.AwaitConfirmation {`, `if false {`},
 	}},
 	{name: "quiet-accounts-are-not-verified", stalls: true, patches: []patch{
-		{"replica/divergence.go", `if r.now-d.verifiedAt > r.config.VerifyInterval {`, `if false {`},
+		{"replica/divergence.go", `if d.now-d.verifiedAt > d.config.VerifyInterval {`, `if false {`},
 	}},
 	{name: "dispute-lasts-for-ever", stalls: true, patches: []patch{{"replica/divergence.go", `return d.disputedSince != 0 &&`, `return false &&`}}},
 
@@ -132,34 +132,34 @@ var mutants = []mutant{
 	{name: "read-without-confirmation", patches: []patch{{"vsr/read.go", `if s.open && r.confirmed(s.begun) {`, `if s.open {`}}},
 	{name: "read-before-view-is-settled", patches: []patch{{"vsr/read.go", ` && r.established() {`, ` {`}}},
 	{name: "read-joins-an-earlier-round", patches: []patch{{"vsr/read.go", `r.reads.wanted = r.reads.asked + 1`, `r.reads.wanted = r.reads.answered + 1`}}},
-	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > r.applied() || `, ``}}},
-	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != r.state.View:`, `case false:`}}},
-	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue, s.queued = append(s.queue, p),`, `r.renewHorizon(); p.Horizon = r.horizon.own; s.queue, s.queued = append(s.queue, p),`}}},
-	{name: "clients-horizon-is-ignored", patches: []patch{{"replica/horizon.go", `latest := cmp.Or(`, `w.Horizon = 0; latest := cmp.Or(`}}},
-	{name: "renewal-outlives-history", patches: []patch{{"replica/horizon.go", `req.horizon = min(r.Horizon(), req.latest)`, `req.horizon = r.Horizon()`}}},
-	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/horizon.go", `, r.protocol.HeadAge())`, `, applied.Age)`}}},
-	{name: "screen-trusts-stale-history", patches: []patch{{"replica/screen.go", `>= max(q.horizon, 1)`, `>= 1`}}},
-	{name: "shed-call-goes-on", patches: []patch{{"replica/front.go", `r.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; r.enqueue(vsr.KindOperations, rest)`}}},
-	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/horizon.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
-	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/horizon.go", `applied.View != r.state.View || `, ``}}},
-	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/horizon.go", `s.settings.Index > applied.Index`, `false`}}},
+	{name: "read-before-execution", patches: []patch{{"replica/read.go", `q.index > s.applied() || `, ``}}},
+	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != s.state.View:`, `case false:`}}},
+	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue = append(s.queue, p)`, `s.gateway.RenewHorizon(); p.Horizon = s.gateway.LocalHorizon(); s.queue = append(s.queue, p)`}}},
+	{name: "clients-horizon-is-ignored", patches: []patch{{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`}}},
+	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
+	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
+	{name: "screen-trusts-stale-history", patches: []patch{{"gateway/precheck.go", `>= max(q.horizon, 1)`, `>= 1`}}},
+	{name: "shed-call-goes-on", patches: []patch{{"gateway/gateway.go", `g.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; g.enqueue(vsr.KindOperations, rest)`}}},
+	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
+	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
+	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= kept.bytes || `, ``}}},
 	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && by-v.applied.Age >= kept.age`, ``}}},
 
 	// Clocks.
-	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/replica.go", `r.clock.Time(), r.serviceTime.elapsed`, `r.env.Wall().UnixNano(), r.serviceTime.elapsed`}}},
+	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/loop.go", `l.clock.Time(), l.serviceTime.elapsed`, `l.env.Wall().UnixNano(), l.serviceTime.elapsed`}}},
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
 	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))`, `c.reached(walls); _ = holdovers`}}},
 	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.running + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
 	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/servicetime.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
 	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.running`, `ageOffset: r.log.headAge() - r.running + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},
-	{name: "earlier-attempts-answer-is-final", patches: []patch{{"replica/front.go", `return receipt.Position < b.horizon`, `return false`}}},
-	{name: "doubtful-write-is-refused", patches: []patch{{"replica/front.go", `if b.inFlight || b.doubtful {`, `if b.inFlight {`}}},
+	{name: "earlier-attempts-answer-is-final", patches: []patch{{"gateway/forward.go", `return receipt.Position < b.horizon`, `return false`}}},
+	{name: "doubtful-write-is-refused", patches: []patch{{"gateway/forward.go", `if b.inFlight || b.inDoubt {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.
 	{name: "unknown-kind-is-taken-for-damage", patches: []patch{{"storage/wal/frame.go", `if errors.Is(err, vsr.ErrBadEntry) {`, `if errors.Is(err, vsr.ErrBadEntry) || err != nil {`}}},
-	{name: "index-opens-before-the-log-is-read", patches: []patch{{"replica/open.go", `return finding.Err()`, `return nil`}}},
+	{name: "index-opens-before-the-log-is-read", patches: []patch{{"replica/open.go", `return scan.Err()`, `return nil`}}},
 	{name: "gap-in-index-means-new-id", patches: []patch{{"storage/search.go", `return s.whyUnindexed(v)`, `return nil`}}},
 	{name: "rot-is-served", patches: []patch{
 		{"storage/segment/file.go", `!= binary.LittleEndian.Uint32(data[size:]) {`, `!= binary.LittleEndian.Uint32(data[size:]) && false {`},
@@ -192,7 +192,7 @@ var mutants = []mutant{
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
 	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
-		{"replica/courtesy.go", "\t\tc.owed = 0\n", ""}, {"replica/courtesy.go", `max(c.owed-elapsed, 0)`, `max(c.owed, 0)`},
+		{"flow/catchup.go", "\t\tc.pauseOwed = 0\n", ""}, {"flow/catchup.go", `max(c.pauseOwed-elapsed, 0)`, `max(c.pauseOwed, 0)`},
 	}},
 	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/copy.go", `(leading || r.peers`, `(leading && false || r.peers`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/pipeline.go", `point.Index > head; n--`, `point.Index == 0; n--`}}},

@@ -129,8 +129,8 @@ func (w *world) writeWithin(horizon ledger.Position, calls replica.Calls, p *pro
 		body, o.open = o.Append(body), append(o.open, r)
 	}
 	p.input(func() {
-		write := replica.Write{Ops: p.replica.Store().Shorten(body), Count: len(ops), Horizon: horizon, Calls: calls}
-		p.replica.Submit(write, p.replica.Store().PossibleDuplicates(body), func(receipts []ledger.Receipt, err error) {
+		write := replica.Write{Ops: body, Count: len(ops), Horizon: horizon, Calls: calls}
+		p.replica.Submit(p.replica.Prepare(write), func(receipts []ledger.Receipt, err error) {
 			w.clients.horizon = p.replica.Horizon()
 			r.receipts = slices.Clone(receipts)
 			w.end(r, err, func() { w.checkWrite(r, ops, oldest) })

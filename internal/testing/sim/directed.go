@@ -155,7 +155,7 @@ func (w *world) straggler(t *task, m *machine) {
 	}
 	m.slowness[work.Apply] = pick(w.rand, 2*election, 3*election)
 	w.kill(m, killed)
-	w.onEvent("writes wait while the primary rests", func(p *process) {
+	w.onEvent("writes wait for the catch-up throttle", func(p *process) {
 		w.inject(pick(w.rand, triggeredFaults...), pick(w.rand, p.machine, m, w.pickTarget()))
 	})
 	t.sleep(w.upTo(4 * election))

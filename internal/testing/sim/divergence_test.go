@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -73,13 +74,14 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	var receipts []ledger.Receipt
 	var err error
 	p.input(func() {
-		p.replica.Submit(replica.Write{Ops: op.Append(nil), Count: 1}, []statemachine.PossibleDuplicate{{Op: op}},
+		write := replica.Write{Ops: op.Append(nil), Count: 1}
+		p.replica.Submit(gateway.PreparedWrite{Write: write, Candidates: []statemachine.PossibleDuplicate{{Op: op}}},
 			func(r []ledger.Receipt, e error) { receipts, err = r, e })
 	})
 	s.runUntil(livenessTimeout, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
 	p.runHungJob(work.Precheck)
 	// A retry waits for half an election timeout. The simulator's is shorter than a repair, and a real one need not be.
-	began := reflect.ValueOf(p.replica).Elem().FieldByName("screen").FieldByName("began")
+	began := reflect.ValueOf(p.replica).Elem().FieldByName("gateway").Elem().FieldByName("precheck").FieldByName("startedAt")
 	*(*time.Duration)(began.Addr().UnsafePointer()) += livenessTimeout
 	s.playLines("lift marks", "expect probe diverged replica is repaired")
 	p.unhang(work.Precheck)

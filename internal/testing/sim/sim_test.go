@@ -41,7 +41,7 @@ func TestSeeds(t *testing.T) {
 		"roll call's seat is taken up late", "roll call's caller is the one behind",
 		"sim: writes resume before an old image has caught up",
 		"checkpoint replaces the log", "rebuild: the target became unavailable", "rebuild: repaired a blob",
-		"primary leaves a straggler time to catch up", "writes wait while the primary rests",
+		"catch-up throttle begins", "writes wait for the catch-up throttle",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found rot", "store: damaged checkpoint passed over",
 		"old retry is refused without the rest of its request",
 		"sim: late or repeated change of settings commits", "sim: change of settings is told of a conflict",

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -136,7 +137,7 @@ func (w *world) traceFrame(p *packet, fate string) {
 	case vsr.Prepare:
 		text = fmt.Sprintf("{View:%d Previous:%v Entries:%d Commit:%d Oldest:%d Stream:%d Round:%d}",
 			m.View, m.Previous, len(m.Entries), m.Commit, m.Oldest, m.Stream, m.Round)
-	case replica.Forward:
+	case gateway.Forward:
 		text = fmt.Sprintf("{Batch:%d Serial:%d Count:%d}", m.Batch, m.Serial, m.Count)
 	case replica.Rebuild:
 		text = rebuild.Describe(m)

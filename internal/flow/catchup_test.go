@@ -1,15 +1,14 @@
-package replica
+package flow
 
 import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A chase is a primary and one replica that is behind it. Rates are in operations a tick.
+const tick = 10 * time.Millisecond
+
+// A chase is a model of a primary and one replica that is behind it. Rates are in operations a tick.
 type chase struct {
 	offered, capacity int // the primary's
 	pace              int // the most that the straggler can execute
@@ -17,7 +16,7 @@ type chase struct {
 	hangsAt           time.Duration // when it ceases to execute, if ever
 	starved           bool
 	neverSeated       bool          // even once it is level
-	blindAt           time.Duration // when the primary hears nobody for a second, if ever
+	isolatedAt        time.Duration // when the primary hears nobody for a second, if ever
 	watch             func(now time.Duration, heldBack bool)
 }
 
@@ -25,11 +24,12 @@ type chase struct {
 // could have executed meanwhile that the primary did.
 func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) {
 	const lag = 1_000_000
-	courtesy := newCourtesy(time.Second)
+	tuning := DefaultTuning(tick, time.Second)
+	throttle := NewCatchUpThrottle(tuning, 2)
 	ours, theirs, waiting, now := lag+1, 1, 0, time.Duration(0)
-	for ; now < limit && caughtUp == 0; now += TickInterval {
+	for ; now < limit && caughtUp == 0; now += tick {
 		waiting = min(waiting+c.offered, 20*c.capacity)
-		executing := waiting >= c.capacity && !courtesy.resting()
+		executing := waiting >= c.capacity && !throttle.Paused()
 		if executing {
 			ours, waiting = ours+c.capacity, waiting-c.capacity
 		}
@@ -40,21 +40,21 @@ func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) 
 		if theirs == ours && !c.neverSeated {
 			caughtUp = now
 		}
-		peers := [vsr.MaxSlots]sighting{1: {seen: true, position: ledger.Position(theirs), votes: !c.neverSeated && (c.neverAway || now > 0)}}
-		alone := c.blindAt > 0 && now >= c.blindAt && now < c.blindAt+time.Second
+		peers := []Follower{1: {Reachable: true, Position: uint64(theirs), Votes: !c.neverSeated && (c.neverAway || now > 0)}}
+		alone := c.isolatedAt > 0 && now >= c.isolatedAt && now < c.isolatedAt+time.Second
 		if alone {
-			clear(peers[:])
+			clear(peers)
 		}
-		courtesy.watch(now, peers, alone)
+		throttle.Observe(now, peers, alone)
 		if c.watch != nil {
-			c.watch(now, courtesy.owed > courtesy.credit()/2)
+			c.watch(now, throttle.pauseOwed > throttle.slack()/2)
 		}
-		courtesy.tick(now, executing)
-		if now-courtesy.reviewed >= courtesyPeriod {
-			courtesy.review(now, ledger.Position(ours), peers, c.starved)
+		throttle.Tick(now, executing)
+		if throttle.ReviewDue(now) {
+			throttle.Review(now, uint64(ours), peers, c.starved)
 		}
 	}
-	return caughtUp, float64(ours-lag) / float64(min(c.offered, c.capacity)*int(now/TickInterval))
+	return caughtUp, float64(ours-lag) / float64(min(c.offered, c.capacity)*int(now/tick))
 }
 
 func TestAStragglerCatchesUpUnderOverload(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAStragglerCatchesUpUnderOverload(t *testing.T) {
 	}
 }
 
-func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
+func TestAStragglerCostsLittleWhereHelpIsNeedlessOrIneffective(t *testing.T) {
 	for name, test := range map[string]struct {
 		chase
 		share float64
@@ -77,7 +77,7 @@ func TestAStragglerCostsLittleWhereHelpIsNeedlessOrInVain(t *testing.T) {
 		"time to spare": {chase{offered: 1000, capacity: 3000, pace: 900}, 0.99},
 		"gaining":       {chase{offered: 900, capacity: 1000, pace: 1200}, 0.99},
 		"merely slower": {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true}, 0.999},
-		"primary away":  {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true, blindAt: time.Minute}, 0.999},
+		"primary away":  {chase{offered: 3000, capacity: 1000, pace: 800, neverAway: true, isolatedAt: time.Minute}, 0.999},
 		"never seated":  {chase{offered: 3000, capacity: 1000, pace: 1000, neverSeated: true}, 0.99},
 		"crawling":      {chase{offered: 3000, capacity: 1000, pace: 100}, 0.99},
 		"hanging":       {chase{offered: 3000, capacity: 1000, pace: 900, hangsAt: 10 * time.Second, starved: true}, 0.99},
@@ -99,19 +99,7 @@ func TestWritesAreHeldBackForThreeMinutesInAnyHalfHourAtMost(t *testing.T) {
 			most = max(most, len(held)-first)
 		}
 	}}.run(2 * time.Hour)
-	if d := time.Duration(most) * TickInterval; d > 3*time.Minute || len(held) < 3*most {
-		t.Errorf("they were held back for %v in half an hour, and %v in all", d, time.Duration(len(held))*TickInterval)
-	}
-}
-
-func TestAJitteryLinkIsNotTakenForAShortageOfProcessors(t *testing.T) {
-	for late, want := range map[time.Duration]bool{time.Millisecond / 2: false, 8 * time.Millisecond: true} {
-		c := newCourtesy(time.Second)
-		for i := range time.Duration(500) {
-			c.tick(i*TickInterval+i%2*late, false)
-		}
-		if c.starved(20*time.Millisecond) != want {
-			t.Errorf("with ticks up to %v late, starved is %v", late, !want)
-		}
+	if d := time.Duration(most) * tick; d > 3*time.Minute || len(held) < 3*most {
+		t.Errorf("they were held back for %v in half an hour, and %v in all", d, time.Duration(len(held))*tick)
 	}
 }

@@ -1,0 +1,185 @@
+package flow
+
+import "time"
+
+// The scenarios "overload" and "thin-links" set these.
+const (
+	admissionMinBytes = 16 << 10
+	admissionMaxBytes = 32 << 20
+	// burstBytes absorbs a burst of writes, or a change of primary, in a cluster that was keeping
+	// up. Once spent, the allowance comes back over burstRefill.
+	burstBytes  = 3 << 20
+	burstRefill = 8 * time.Second
+	// A batch did not wait in a queue if the log grew by less than unqueuedBytes, besides the batch
+	// itself, while it was in flight. This exceeds the minimum limits of all gateways together. So
+	// gateways that mistake a slow cluster for a queue always find out.
+	unqueuedBytes = 128 << 10
+	// periodsPerWindow is how many times in a window the throughput is measured.
+	periodsPerWindow = 6
+)
+
+// Admission is a gateway's admission control: an adaptive limit on the bytes of unanswered writes.
+//
+// The limit is what the cluster gets through for this gateway in one window. By Little's law that
+// bounds the queueing delay to about a window, whatever the bottleneck is and however much is
+// offered. The gateway refuses the rest at once, so no work is done for callers who will have
+// given up. The limit has two additions:
+//
+//   - Only a busy cluster shows its capacity. So until a queue forms, there is a burst allowance.
+//   - A cluster that is far away, or has slow disks, answers slowly even without a queue. So the
+//     window comes on top of this baseline latency.
+type Admission struct {
+	window   time.Duration
+	replicas int
+
+	ownBytes   float64 // smoothed: bytes answered to this gateway in a window
+	evenBytes  float64 // smoothed: the log's growth in a window, divided among all gateways
+	burstBytes float64 // what is left of the burst allowance
+	period     period
+
+	syncs, executions jobTimer
+	modelledLatency   time.Duration // the baseline that round trips, syncs and executions add up to
+	observedLatency   time.Duration // the baseline as seen in a batch that met no queue
+
+	logBytes  int64 // the log's length at the last tick
+	following bool  // whether this replica's log grows as the primary's does
+}
+
+// A period is one measurement of throughput. It runs from one sign of progress to another.
+type period struct {
+	began         time.Duration
+	logBytes      int64 // the log's length when the period began
+	answeredBytes int
+	minWait       time.Duration // the shortest queueing delay of any batch
+}
+
+// A Batch describes the latest sending of a batch of writes.
+type Batch struct {
+	Bytes    int
+	SentAt   time.Duration
+	LogBytes int64 // the log's length at SentAt
+}
+
+// NewAdmission returns the admission control for one of a cluster's gateways.
+func NewAdmission(t Tuning, replicas int) Admission {
+	return Admission{window: t.AdmissionWindow, replicas: replicas, burstBytes: burstBytes}
+}
+
+// Limit returns how many bytes of writes may be unanswered.
+//
+// Every gateway may count on an even share of the cluster's throughput. Otherwise the gateway
+// that had most in flight when an overload began would keep its lead until the overload ended.
+func (a *Admission) Limit() int {
+	share := max(a.ownBytes, a.evenBytes) * (1 + a.inWindows(a.baseline()))
+	return min(max(int(share+a.burstBytes), admissionMinBytes), admissionMaxBytes)
+}
+
+// Answered notes that a batch has committed, when the log has a given length.
+func (a *Admission) Answered(now time.Duration, b Batch, logBytes int64) {
+	latency := now - b.SentAt
+	metNoQueue := a.following && logBytes-b.LogBytes < int64(b.Bytes+unqueuedBytes)
+	switch {
+	case latency < a.observedLatency:
+		a.observedLatency -= (a.observedLatency - latency) / 16
+	case a.burstBytes == 0 && metNoQueue:
+		a.observedLatency = latency // admitting less has not helped, so the cluster is just this slow
+	}
+	a.period.answeredBytes += b.Bytes
+	a.advance(now, logBytes, latency-a.baseline())
+}
+
+// Unanswered is told at each tick about the oldest batch in flight, before [Admission.Tick].
+// A batch that is late while the log grows is in a queue. Waiting for its answer to show
+// that would let a sudden flood spend the whole burst allowance.
+func (a *Admission) Unanswered(now time.Duration, oldest Batch, logBytes int64) {
+	if wait := now - oldest.SentAt - a.baseline(); logBytes > a.logBytes && a.isQueueing(wait) {
+		a.advance(now, logBytes, wait)
+	}
+}
+
+// Tick notes the log's length, and whether this replica's log is following the primary's.
+func (a *Admission) Tick(logBytes int64, following bool) {
+	a.logBytes = logBytes
+	a.following = following
+}
+
+// ObserveRoundTrip updates the baseline latency from the network's part in a commit. It is given
+// the least of the recent round trips, and the latest. A longer route is believed at once,
+// except under overload, when the extra time may be a queue on the link.
+func (a *Admission) ObserveRoundTrip(least, latest time.Duration, overloaded bool) {
+	network := least
+	if !overloaded {
+		network = min(latest, least+a.window)
+	}
+	// This replica's disk stands in for the quorum's. It may be the only slow disk, hence the cap.
+	a.modelledLatency = network + min(a.syncs.delay()+a.executions.delay(), a.window)
+}
+
+// ObserveSync notes that a write of the log has finished.
+func (a *Admission) ObserveSync(queuedAt, now time.Duration) { a.syncs.finished(queuedAt, now) }
+
+// ObserveExecution notes that a job of execution has finished.
+func (a *Admission) ObserveExecution(queuedAt, now time.Duration) {
+	a.executions.finished(queuedAt, now)
+}
+
+// ShowsQueue reports whether a batch of this age is clearly older than the network and the disks explain.
+func (a *Admission) ShowsQueue(age time.Duration) bool { return a.isQueueing(age - a.modelledLatency) }
+
+// Reset drops the limit to its minimum. It is for when the primary is in touch but no answers come.
+func (a *Admission) Reset() { a.ownBytes, a.evenBytes, a.burstBytes = 0, 0, 0 }
+
+// baseline returns the latency of a batch that meets no queue.
+func (a *Admission) baseline() time.Duration { return max(a.modelledLatency, a.observedLatency) }
+
+func (a *Admission) inWindows(d time.Duration) float64 { return float64(d) / float64(a.window) }
+
+func (a *Admission) isQueueing(wait time.Duration) bool { return wait > a.window/periodsPerWindow }
+
+// advance notes a batch's queueing delay, and starts a new period if one is due.
+func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duration) {
+	// The first delayed batch may mark the end of a pause. Only what follows that batch
+	// shows the throughput, so it starts a new period too.
+	firstDelayed := a.isQueueing(wait) && !a.isQueueing(a.period.minWait)
+	a.period.minWait = min(a.period.minWait, wait)
+	if length := now - a.period.began; length >= a.window/periodsPerWindow || firstDelayed {
+		a.endPeriod(length, max(logBytes-a.period.logBytes, 0))
+		a.period = period{began: now, logBytes: logBytes, minWait: wait}
+	}
+}
+
+// endPeriod updates the throughputs and the burst allowance.
+func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
+	own := float64(a.period.answeredBytes)
+	even := float64(logGrowthBytes) / float64(a.replicas)
+	windows := a.inWindows(length)
+	a.ownBytes = a.ownBytes*max(1-windows, 0) + own/max(windows, 1)
+	a.evenBytes = a.evenBytes*max(1-windows, 0) + even/max(windows, 1)
+
+	done := max(own, even)
+	if a.isQueueing(a.period.minWait) {
+		// A queue stood throughout, so the capacity is known. Allow at most two windows'
+		// work, but keep enough for the bursts of a light load.
+		a.burstBytes = min(a.burstBytes, max(2*max(done/windows, a.ownBytes, a.evenBytes), unqueuedBytes/2))
+	}
+	if a.period.minWait > a.window/2 {
+		// The queue is long. Charge completed work to the allowance, so that the queue drains.
+		a.burstBytes = max(a.burstBytes-done, 0)
+	} else {
+		a.burstBytes = min(a.burstBytes+burstBytes*length.Seconds()/burstRefill.Seconds(), burstBytes)
+	}
+}
+
+// A jobTimer measures the service time of one lane's jobs, without their time in the lane's queue.
+type jobTimer struct {
+	finishedAt time.Duration    // when the last job ended
+	took       [2]time.Duration // the last two service times, latest first
+}
+
+func (t *jobTimer) finished(queuedAt, now time.Duration) {
+	t.took = [...]time.Duration{now - max(queuedAt, t.finishedAt), t.took[0]}
+	t.finishedAt = now
+}
+
+// delay returns what the lane adds to a batch's latency: the job before the batch's own, and then its own.
+func (t *jobTimer) delay() time.Duration { return 2 * min(t.took[0], t.took[1]) }

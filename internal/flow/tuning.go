@@ -1,0 +1,92 @@
+// Package flow holds a replica's admission control and flow control.
+//
+// Every type here is a pure controller: samples and a time go in, and a limit comes out. The
+// package does no I/O, reads no clock, and imports nothing else of ledgerlog. A time named
+// "now" is a reading of the replica's monotonic clock.
+//
+// At each gateway:
+//
+//	admission.go    how many bytes of writes may be unanswered; start reading here
+//	spacing.go      how long to gather a batch (the primary uses this too)
+//
+// At the primary, each of these can hold back the next entry:
+//
+//	window.go       how far proposals may run ahead of execution
+//	catchup.go      pauses that let a returning replica catch up under overload
+//	followerlag.go  a rate limit that keeps one follower beyond the quorum close behind
+//
+// On every replica:
+//
+//	background.go   how much of the disk's time background work may take
+package flow
+
+import "time"
+
+// Tuning holds the time scales of admission control and flow control.
+type Tuning struct {
+	// Tick is the interval at which the controllers' Tick methods are called.
+	Tick time.Duration
+
+	// AdmissionWindow is the longest queueing delay that [Admission] aims to allow.
+	AdmissionWindow time.Duration
+	// OverloadHold is how long a replica counts as overloaded after it has refused a write.
+	// A refused client backs off for a while, so refusals come in bursts.
+	OverloadHold time.Duration
+
+	// PrecheckWait is the longest expected wait for which a write joins the duplicate pre-check.
+	PrecheckWait time.Duration
+	// PrecheckStall is how long one pre-check may run before the disk counts as stalled.
+	PrecheckStall time.Duration
+
+	// BatchOverdue is how long a gateway waits for an answer before it suspects that a batch was lost.
+	BatchOverdue time.Duration
+	// BatchLifetime is how long a gateway waits for an answer before it fails a batch.
+	BatchLifetime time.Duration
+	// QueueLifetime is how long a batch may wait at the primary to be proposed.
+	QueueLifetime time.Duration
+	// ReadLifetime is how long a read may wait to be started.
+	ReadLifetime time.Duration
+
+	// ForwardSpacing and EntrySpacing are the steps of [SpacingElapsed] for a gateway's batches
+	// and for the primary's entries. The scenario "steady" set them.
+	ForwardSpacing, EntrySpacing time.Duration
+
+	// ExecutionWindow is how long a full [ExecutionWindow] takes to execute.
+	ExecutionWindow time.Duration
+	// CatchUpPeriod is the span over which [CatchUpThrottle] compares rates.
+	CatchUpPeriod time.Duration
+	// FollowerLag is the lag that [FollowerLagBound] aims for, as a time of the follower's work.
+	FollowerLag time.Duration
+	// FollowerLagPeriod is the span over which [FollowerLagBound] measures rates.
+	FollowerLagPeriod time.Duration
+
+	// MaxBackgroundPause is the longest that a duty cycle makes low-priority reads wait.
+	MaxBackgroundPause time.Duration
+	// LogIdle is how long the log must stand still before maintenance stops taking [Turns].
+	LogIdle time.Duration
+}
+
+// DefaultTuning returns the tuning for a replica's tick interval and election timeout.
+// Most values are multiples of that timeout, so a longer timeout also allows longer queues.
+func DefaultTuning(tick, election time.Duration) Tuning {
+	admissionWindow := election * 3 / 4
+	return Tuning{
+		Tick:               tick,
+		AdmissionWindow:    admissionWindow,
+		OverloadHold:       time.Second,
+		PrecheckWait:       admissionWindow / 3,
+		PrecheckStall:      election / 2,
+		BatchOverdue:       2 * election,
+		BatchLifetime:      5 * election,
+		QueueLifetime:      3 * election,
+		ReadLifetime:       3 * election,
+		ForwardSpacing:     80 * time.Microsecond,
+		EntrySpacing:       150 * time.Microsecond,
+		ExecutionWindow:    2 * election,
+		CatchUpPeriod:      min(2*time.Second, 5*election),
+		FollowerLag:        5 * election,
+		FollowerLagPeriod:  2 * election,
+		MaxBackgroundPause: election,
+		LogIdle:            election,
+	}
+}

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A batch is requests that arrived close together, and that are sent and answered as one.
+type batch struct {
+	flow.Batch // its size, and when its latest attempt was sent
+
+	id        uint64
+	kind      vsr.Kind
+	requests  []request
+	parts     [][]byte // the requests' bodies
+	count     int      // of operations
+	arrivedAt time.Duration
+	horizon   ledger.Position // the earliest of its requests' horizons
+
+	serial   uint64   // of the latest attempt; zero before the first
+	view     vsr.View // of the latest attempt; zero if the batch must be sent in any view
+	inFlight bool     // the latest attempt has had no answer
+	inDoubt  bool     // an earlier attempt had no answer, and may yet commit
+}
+
+// accepts reports whether a request may join the batch.
+func (b *batch) accepts(kind vsr.Kind, bytes int) bool {
+	bothOperations := kind == vsr.KindOperations && b.kind == kind
+	return bothOperations && b.serial == 0 && b.Bytes+bytes <= BatchBytes
+}
+
+// enqueue adds a request to the last batch, or to a new one.
+func (g *Gateway) enqueue(kind vsr.Kind, req request) {
+	if n := len(g.batches); n == 0 || !g.batches[n-1].accepts(kind, len(req.ops)) {
+		g.serial++
+		g.batches = append(g.batches, &batch{id: g.serial, kind: kind, arrivedAt: g.host.Now(), horizon: req.horizon})
+	}
+	b := g.batches[len(g.batches)-1]
+	b.requests = append(b.requests, req)
+	b.parts = append(b.parts, req.ops)
+	b.Bytes += len(req.ops)
+	b.count += req.count
+	b.horizon = min(b.horizon, req.horizon)
+	g.bytes += len(req.ops)
+	g.unsent = true
+}
+
+// Forward sends every batch that the current primary has not been sent.
+//
+// A follower spaces its batches, so that they grow with load. But if piggyback is set, another
+// frame is leaving anyway and sending costs next to nothing, so the batches go at once.
+func (g *Gateway) Forward(now time.Duration, state *vsr.State, piggyback bool) {
+	if !g.unsent || !state.InTouch {
+		return
+	}
+	free := state.Leading || piggyback
+	if !free && !flow.SpacingElapsed(now-g.lastSentAt, len(g.batches)-1, g.tuning.ForwardSpacing) {
+		return
+	}
+	g.unsent = false
+	g.lastSentAt = now
+
+	// On the primary, sending can finish a batch at once, and so change g.batches.
+	var due []*batch
+	for _, b := range g.batches {
+		if b.view != state.View {
+			due = append(due, b)
+		}
+	}
+	for _, b := range due {
+		g.serial++
+		b.inDoubt = b.inDoubt || b.inFlight
+		b.inFlight = true
+		b.serial = g.serial
+		b.view = state.View
+		b.SentAt = now
+		b.LogBytes = replicatedBytes(state)
+		g.host.Forward(Forward{
+			Attempt: Attempt{g.session, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
+			Horizon: b.horizon, Kind: b.kind, Count: b.count,
+		}, b.parts)
+	}
+}
+
+// OnNewView makes the next [Gateway.Forward] send every unanswered batch to the new primary.
+func (g *Gateway) OnNewView() { g.unsent = true }
+
+// OnReconnect makes the next [Gateway.Forward] send again what the old connection to the primary may
+// have lost. A request for a checkpoint has no id to deduplicate it by, so it waits for a new view.
+func (g *Gateway) OnReconnect() {
+	for _, b := range g.batches {
+		if b.inFlight && b.kind != vsr.KindCheckpoint {
+			b.view = 0
+			g.unsent = true
+		}
+	}
+}
+
+// OnResult takes in the primary's answer to an attempt.
+func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
+	i := slices.IndexFunc(g.batches, func(b *batch) bool { return b.id == m.Batch })
+	if m.Session != g.session || i < 0 {
+		return
+	}
+	b := g.batches[i]
+	g.observePrimaryHorizon(m.Horizon)
+
+	superseded := m.Serial != b.serial
+	beforeHorizon := func(receipt ledger.Receipt) bool { return receipt.Position < b.horizon }
+	switch {
+	case superseded && slices.ContainsFunc(m.Receipts, beforeHorizon):
+		// That operation may expire before the later attempt runs, which would then run it anew.
+		g.host.Probe("answer that a later attempt may overturn is dropped")
+	case m.Verdict == Committed && len(m.Receipts) == b.count:
+		g.remove(i)
+		g.complete(now, state, b, m.Receipts)
+	case m.Verdict == Committed: // with the wrong number of receipts
+	case superseded: // a refusal of an earlier attempt says nothing about the latest
+	case m.Verdict == NotPrimary:
+		b.inFlight = false // the batch waits for the next view
+	case m.Verdict == NoSpace:
+		b.inFlight = false
+		g.remove(i)
+		g.fail(b, ErrNoSpace)
+	case m.Verdict == Stale && !b.inDoubt:
+		g.remove(i)
+		g.resubmitStale(now, b)
+	default:
+		b.inFlight = false
+		g.remove(i)
+		g.fail(b, ErrOverloaded)
+	}
+}
+
+func (g *Gateway) remove(i int) {
+	g.bytes -= g.batches[i].Bytes
+	g.batches = slices.Delete(g.batches, i, i+1)
+}
+
+// complete hands out the receipts of a batch that has committed.
+func (g *Gateway) complete(now time.Duration, state *vsr.State, b *batch, receipts []ledger.Receipt) {
+	latency := now - b.arrivedAt
+	g.admission.Answered(now, b.Batch, replicatedBytes(state))
+	g.worstLatency = max(g.worstLatency, latency)
+	g.counters.Committed += int64(b.count)
+	g.counters.CommitLatency.Observe(latency, b.count)
+	for _, req := range b.requests {
+		req.done(receipts[:req.count:req.count], nil)
+		receipts = receipts[req.count:]
+	}
+}
+
+// fail ends a batch with a refusal, or with [ErrUnknown] if some attempt may have reached the log.
+func (g *Gateway) fail(b *batch, refusal error) {
+	if b.inFlight || b.inDoubt {
+		refusal = ErrUnknown
+		g.counters.Unknown += int64(b.count)
+	} else {
+		g.counters.Refused += int64(b.count)
+	}
+	if errors.Is(refusal, ErrNoSpace) {
+		g.counters.RefusedForSpace += int64(b.count)
+	}
+	for _, req := range b.requests {
+		req.done(nil, refusal)
+	}
+}
+
+// abandon removes and fails the batches that match.
+func (g *Gateway) abandon(matches func(*batch) bool) {
+	var failed []*batch
+	g.batches = slices.DeleteFunc(g.batches, func(b *batch) bool {
+		if matches(b) {
+			failed = append(failed, b)
+			return true
+		}
+		return false
+	})
+	for _, b := range failed {
+		g.bytes -= b.Bytes
+		g.fail(b, ErrNotReady)
+	}
+}

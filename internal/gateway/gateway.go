@@ -1,0 +1,260 @@
+// Package gateway takes the writes of one replica's clients and forwards them to the primary.
+// Every replica has a gateway, and the primary's own forwards to itself.
+//
+//	gateway.go         admission control, and the way in; start reading here
+//	precheck.go        answers old retries from the local disk, before they reach the log
+//	partialrefusal.go  under overload, refuses old retries without the rest of their request
+//	forward.go         batches requests, sends them, and handles the results
+//	horizon.go         keeps a long-delayed copy of a request from running twice
+//	messages.go        what a gateway and the primary say to each other
+//
+// A gateway runs on its replica's loop. It is given the time and the protocol's state as
+// arguments, and does everything else through a [Host].
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	// MaxRequestBytes bounds the encoded operations of one request.
+	MaxRequestBytes = 2 << 20
+	// BatchBytes is the size of a full batch. A larger request makes a batch by itself.
+	BatchBytes = 256 << 10
+)
+
+// A Host is what a gateway needs from its replica. No method may block.
+type Host interface {
+	// Now reads the monotonic clock. It may be later than the "now" of the call in progress.
+	Now() time.Duration
+	// Forward sends a batch to the primary, with its body in parts. If this replica is the
+	// primary, it may call [Gateway.OnResult] before it returns.
+	Forward(m Forward, body [][]byte)
+	// LookUp searches local history for operations, off the loop. It later calls done on the
+	// loop, with a receipt for each operation. A zero receipt means that none is known.
+	LookUp(ops []*ledger.Op, done func([]ledger.Receipt))
+	// LocalHorizon returns the horizon that this replica's own history recommends now.
+	LocalHorizon() ledger.Position
+	// Probe notes that a rare branch was reached.
+	Probe(name string)
+}
+
+// Config describes a gateway's replica and cluster.
+type Config struct {
+	Session  uint64 // must differ in every process
+	Replicas int
+	Tuning   flow.Tuning
+}
+
+// A Gateway is a forwarding proxy with at-least-once delivery. It holds each write until the primary
+// answers, and sends the write again if the primary or the connection changes. That is harmless,
+// because each operation's id is an idempotency key.
+//
+// It calls each write's callback exactly once. It reports a refusal only if no attempt can have
+// reached the log, and otherwise [ErrUnknown].
+type Gateway struct {
+	host    Host
+	tuning  flow.Tuning
+	session uint64
+
+	serial       uint64   // the last number given to a batch or an attempt
+	batches      []*batch // unanswered, oldest first
+	bytes        int      // in those batches
+	overdueBytes int      // in those of them that may have been lost
+	unsent       bool     // some batch may need sending
+	lastSentAt   time.Duration
+
+	admission flow.Admission
+	overload  flow.OverloadSignal
+	precheck  precheck
+	horizon   horizon
+
+	worstLatency time.Duration // of any commit since the last tick
+	counters     status.Counters
+}
+
+// A Write is a client's request to commit operations.
+type Write struct {
+	Ops   []byte // valid operations, encoded one after another; the gateway keeps the slice
+	Count int    // of operations
+	// The write runs only while all history from Horizon on is retained. If Horizon is zero, the
+	// gateway chooses it. That covers delays from this replica on, but not delays on the way here.
+	Horizon ledger.Position
+	// If Calls is set, some calls may be refused while the rest commit. Their receipts are then zero.
+	Calls Calls
+}
+
+// A PreparedWrite is a write for which the work that needs no loop has been done.
+type PreparedWrite struct {
+	Write // with Ops in the log's short form
+	// Candidates are the operations that may be retries of old operations, in order.
+	Candidates []statemachine.PossibleDuplicate
+}
+
+// A request is a write, or the body of another kind of entry, on its way through the gateway.
+type request struct {
+	ops        []byte
+	count      int // of operations
+	horizon    ledger.Position
+	maxHorizon ledger.Position // the latest that may replace a horizon that has expired
+	done       func([]ledger.Receipt, error)
+	original   *request // the request before the pre-check took retries out of it, or nil
+}
+
+// New returns an empty gateway. Call [Gateway.RenewHorizon] before the first write.
+func New(config Config, host Host) *Gateway {
+	return &Gateway{
+		host:      host,
+		tuning:    config.Tuning,
+		session:   config.Session,
+		admission: flow.NewAdmission(config.Tuning, config.Replicas),
+		overload:  flow.NewOverloadSignal(config.Tuning),
+	}
+}
+
+// Submit admits a write or refuses it as overloaded. It calls done with a receipt for each
+// operation, or an error. executed is the last position that this replica has executed.
+func (g *Gateway) Submit(now time.Duration, executed ledger.Position, w PreparedWrite, done func([]ledger.Receipt, error)) {
+	switch req := g.newRequest(w.Write, executed, done); {
+	case g.Full():
+		g.refuseOverloaded(now, req)
+	case len(w.Candidates) == 0:
+		g.enqueue(vsr.KindOperations, req)
+	default:
+		g.submitWithCandidates(now, req, w.Calls, w.Candidates)
+	}
+}
+
+func (g *Gateway) submitWithCandidates(now time.Duration, req request, calls Calls, candidates []statemachine.PossibleDuplicate) {
+	rest, refusedSome := g.refuseCandidateCalls(now, req, calls, candidates)
+	switch {
+	case refusedSome:
+		g.enqueue(vsr.KindOperations, rest)
+	case g.precheck.full(g.tuning.PrecheckWait):
+		g.refuseOverloaded(now, req)
+	default:
+		g.precheck.add(req, candidates)
+	}
+}
+
+// SubmitEntry commits a change of settings or a request for a checkpoint. Those are small and
+// rare, so admission control does not apply. executed is as for [Gateway.Submit].
+func (g *Gateway) SubmitEntry(executed ledger.Position, kind vsr.Kind, body []byte, done func(error)) {
+	g.enqueue(kind, g.newRequest(Write{Ops: body}, executed, func(_ []ledger.Receipt, err error) { done(err) }))
+}
+
+// Full reports whether admission control would refuse any write now.
+func (g *Gateway) Full() bool {
+	return g.bytes-g.overdueBytes+g.precheck.bytes > g.admission.Limit()
+}
+
+// Overloaded reports whether this replica has lately refused a write of its own accord, for overload.
+func (g *Gateway) Overloaded(now time.Duration) bool { return g.overload.Active(now) }
+
+// Idle reports whether every write has been answered.
+func (g *Gateway) Idle() bool { return len(g.precheck.queue) == 0 && len(g.batches) == 0 }
+
+// Holds reports whether a batch of some kind is waiting for its answer.
+func (g *Gateway) Holds(kind func(vsr.Kind) bool) bool {
+	return slices.ContainsFunc(g.batches, func(b *batch) bool { return kind(b.kind) })
+}
+
+// Admission returns the admission controller, to which the replica reports its disk's latency.
+func (g *Gateway) Admission() *flow.Admission { return &g.admission }
+
+// WorstLatency returns the longest that any commit took since the last tick, or zero if there was none.
+func (g *Gateway) WorstLatency() time.Duration { return g.worstLatency }
+
+// Counters returns the counters of writes. The other counters are zero.
+func (g *Gateway) Counters() status.Counters { return g.counters }
+
+// CountRefused counts operations that were refused, here or before they reached the gateway.
+func (g *Gateway) CountRefused(now time.Duration, count int, refusal error) {
+	switch {
+	case errors.Is(refusal, ErrOverloaded):
+		g.overload.Raise(now)
+	case errors.Is(refusal, ErrNoSpace):
+		g.counters.RefusedForSpace += int64(count)
+	}
+	g.counters.Refused += int64(count)
+}
+
+// CountCommitted counts retries that the replica answered without the gateway.
+func (g *Gateway) CountCommitted(count int) { g.counters.Committed += int64(count) }
+
+func (g *Gateway) refuseOverloaded(now time.Duration, req request) {
+	g.CountRefused(now, req.count, ErrOverloaded)
+	req.done(nil, ErrOverloaded)
+}
+
+// A Route is the state of the way from a gateway to a quorum.
+type Route struct {
+	// Lost says that no primary has been heard for an election timeout.
+	Lost bool
+	// LeastRTT and LatestRTT are the network's part in a commit, if Measured is set.
+	// See [flow.Admission.ObserveRoundTrip].
+	Measured            bool
+	LeastRTT, LatestRTT time.Duration
+}
+
+// Tick runs the gateway's timers.
+func (g *Gateway) Tick(now time.Duration, state *vsr.State, route Route) {
+	g.worstLatency = 0
+	g.RenewHorizon()
+	g.bypassStalledPrecheck(now)
+	if state.InTouch {
+		g.tickAdmission(now, state, route)
+	}
+	g.abandon(func(b *batch) bool { return route.Lost || now-b.arrivedAt > g.tuning.BatchLifetime })
+	g.discountOverdue(now, state)
+}
+
+func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route) {
+	if route.Measured {
+		g.admission.ObserveRoundTrip(route.LeastRTT, route.LatestRTT, g.Overloaded(now))
+	}
+	logBytes := replicatedBytes(state)
+	if len(g.batches) > 0 && g.batches[0].view == state.View {
+		g.admission.Unanswered(now, g.batches[0].Batch, logBytes)
+	}
+	g.admission.Tick(logBytes, !state.Behind)
+}
+
+// discountOverdue deals with batches that have gone unanswered for long, though the primary is in touch.
+//
+// Such a batch is probably in a queue, so it is not sent again, and the admission limit drops to
+// its minimum. But the batch may have been lost, and only the answer to a later batch can show
+// that. So its bytes stop counting against the limit, which lets a few more writes through.
+func (g *Gateway) discountOverdue(now time.Duration, state *vsr.State) {
+	g.overdueBytes = 0
+	for _, b := range g.batches {
+		if !state.InTouch || b.view != state.View || now-b.SentAt <= g.tuning.BatchOverdue {
+			break
+		}
+		g.admission.Reset()
+		g.overdueBytes += b.Bytes
+	}
+}
+
+// replicatedBytes returns the length of the log that is known to have reached followers' disks.
+// Entries go on arriving while disks pause, and counting those would make the pause look like a queue.
+func replicatedBytes(state *vsr.State) int64 {
+	if state.Leading {
+		return state.AppendedBytes - state.UncommittedBytes
+	}
+	return state.AppendedBytes - state.UnwrittenBytes
+}
+
+// Close fails every unanswered write.
+func (g *Gateway) Close() {
+	g.releaseCandidates(len(g.precheck.queue))
+	g.abandon(func(*batch) bool { return true })
+}

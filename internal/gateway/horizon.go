@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// A horizon is the bound on deduplication that keeps a late copy of a request from moving money twice.
+//
+// An id makes a second copy harmless only while that id is retained, and a copy can be arbitrarily
+// late. It may sit in the socket of a frozen replica long after its client has had an answer
+// elsewhere. So each request names a position, its horizon. The request runs only if, at its
+// place in the log, all history from that position on is still retained. No clock decides that.
+//
+// The recommended horizon is where the duplicate window began a moment ago. History is kept for
+// somewhat longer than the window, so a request has time to spare. But any position is safe, if
+// the sender of a copy remembers the position: an answer about an operation at or after the
+// horizon is final, and an answer about an older operation is not.
+type horizon struct {
+	local       ledger.Position // by this replica's history, as of the last tick or later
+	primary     ledger.Position // by the primary's history, which may be well ahead
+	recommended atomic.Uint64   // the later of the two
+}
+
+// Horizon returns the position that requests should name now. It may be called from any goroutine.
+func (g *Gateway) Horizon() ledger.Position { return ledger.Position(g.horizon.recommended.Load()) }
+
+// LocalHorizon returns the horizon by this replica's history alone. The primary puts it in each [Result].
+func (g *Gateway) LocalHorizon() ledger.Position { return g.horizon.local }
+
+// RenewHorizon brings the horizon up to date. It runs at each tick, and should also be called
+// before a request is refused as stale, so that the refusal can name a better horizon.
+func (g *Gateway) RenewHorizon() {
+	h := &g.horizon
+	h.local = g.host.LocalHorizon()
+	h.recommended.Store(uint64(max(h.local, h.primary)))
+}
+
+func (g *Gateway) observePrimaryHorizon(p ledger.Position) {
+	if g.horizon.primary != p {
+		g.horizon.primary = p
+		g.RenewHorizon()
+	}
+}
+
+// newRequest gives the recommended horizon to a write that names none. If that horizon expires,
+// a later horizon may replace it, but none beyond the next position to be executed here. From that
+// position on, a copy of the write may have committed through another replica.
+func (g *Gateway) newRequest(w Write, executed ledger.Position, done func([]ledger.Receipt, error)) request {
+	maxHorizon := cmp.Or(w.Horizon, executed+1)
+	return request{
+		ops:        w.Ops,
+		count:      w.Count,
+		horizon:    cmp.Or(w.Horizon, min(g.Horizon(), maxHorizon)),
+		maxHorizon: maxHorizon,
+		done:       done,
+	}
+}
+
+// resubmitStale deals with a batch whose horizon has expired, and which has certainly not run.
+// A request with that horizon gets a later one if it may, and is refused otherwise. It goes again
+// in its original form, since what the pre-check found relied on the old horizon.
+func (g *Gateway) resubmitStale(now time.Duration, b *batch) {
+	for _, req := range b.requests {
+		if req.horizon == b.horizon {
+			req = *cmp.Or(req.original, &req)
+			req.horizon = min(g.Horizon(), req.maxHorizon)
+			if req.horizon <= b.horizon {
+				g.CountRefused(now, req.count, ErrStale)
+				req.done(nil, ErrStale)
+				continue
+			}
+			g.host.Probe("request goes again, whole, with a later horizon")
+		}
+		g.enqueue(b.kind, req)
+	}
+}

@@ -1,0 +1,56 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestComparison(t *testing.T) {
+	right, wrong, later := HashSample{32, 1}, HashSample{32, 2}, HashSample{64, 3}
+	for _, test := range []struct {
+		name      string
+		own       []HashSample
+		peers     []HashSamples
+		want      Agreement
+		confirmed HashSample
+	}{
+		{"alone, nothing is confirmed", []HashSample{right}, nil, Unchallenged, HashSample{}},
+		{"one peer confirms", []HashSample{right}, []HashSamples{{Latest: right}}, Unchallenged, right},
+		{"a slower peer confirms an earlier sample", []HashSample{right, later}, []HashSamples{{Latest: right}}, Unchallenged, right},
+		{"one against one is a dispute", []HashSample{right}, []HashSamples{{Latest: wrong}}, Disputed, HashSample{}},
+		{"a third replica ends it", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: right}}, Unchallenged, right},
+		{"two that are differently wrong outvote nobody", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: HashSample{32, 9}}}, Disputed, HashSample{}},
+		{"a confirmed sample outvotes", []HashSample{wrong}, []HashSamples{{Latest: later, Confirmed: right}}, Outvoted, HashSample{}},
+		{
+			"no number of peers outvotes a confirmed state",
+			[]HashSample{right},
+			[]HashSamples{{Latest: right}, {wrong, wrong}, {wrong, wrong}, {wrong, wrong}},
+			Split, right,
+		},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var c Comparison
+			c.Add(test.own...)
+			for slot, samples := range test.peers {
+				c.peers[slot].waiting = samples
+			}
+			c.Compare()
+			if c.Agreement() != test.want || c.confirmed != test.confirmed {
+				t.Errorf("agreement %d with %v confirmed, want %d with %v", c.Agreement(), c.confirmed, test.want, test.confirmed)
+			}
+		})
+	}
+}
+
+func TestReplicaThatIsAlwaysBehindStillCompares(t *testing.T) {
+	var c Comparison
+	for i := range vsr.Index(10) {
+		c.Receive(1, HashSamples{Latest: HashSample{i + 3, 7}})
+		c.Add(HashSample{i + 1, 7})
+		c.Compare()
+	}
+	if c.confirmed.Index < 7 {
+		t.Errorf("only %v is confirmed", c.confirmed)
+	}
+}

@@ -1,0 +1,289 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const (
+	// applyBytes bounds the entries in one job, and replayBytes does if they come from the disk.
+	applyBytes  = 512 << 10
+	replayBytes = 2 << 20
+	// prefetchAheadBytes is how far prefetching may run ahead of execution. It exceeds the largest execution window.
+	prefetchAheadBytes = 16 << 20
+	// A replica has caught up, and may ask for a seat or lead, when at most caughtUpEntries
+	// committed entries remain to be executed.
+	caughtUpEntries = 128
+	// hashSampleInterval is the number of entries between the state hashes that replicas compare.
+	hashSampleInterval = 32
+)
+
+// The executor is the apply loop. It gives committed entries to the state machine, in log order
+// and each once, in jobs on the Apply lane.
+type executor struct {
+	*loop
+	sequencer  *sequencer
+	divergence *divergence
+	space      *diskSpace
+	health     *health.Monitor
+	window     *flow.ExecutionWindow
+	admission  *flow.Admission
+	afterJob   func() // starts the maintenance that a job has made due
+
+	jobs       int       // queued or running; at most two
+	offered    vsr.Index // the last entry given to a job
+	prefetched vsr.Index // the last entry queued for prefetching
+	readingLog bool      // a job is reading the next entries from the disk
+	installing bool      // a job is switching to a copied checkpoint
+	waiting    bool      // the store took less than it was offered; try again after maintenance or a tick
+	blocked    bool      // execution needs data that is corrupt
+
+	progressedAt time.Duration // when an entry was last executed, or there was none to execute
+	stalledOn    vsr.Index     // the commit index when a stall began
+}
+
+// An execution is what one job did.
+type execution struct {
+	entries  []*vsr.Entry       // those that it executed
+	receipts [][]ledger.Receipt // by entry, if they were wanted
+	samples  []health.HashSample
+	short    bool // the store took less than it was offered
+	err      error
+}
+
+// idle reports whether no job of the executor's is using the state.
+func (x *executor) idle() bool { return x.jobs == 0 && !x.readingLog && !x.installing }
+
+// stalled reports whether committed entries have waited for an election timeout without progress.
+func (x *executor) stalled() bool { return x.now-x.progressedAt > x.tuning.Election }
+
+// prefetch lets the store do the slow half of execution while entries are being replicated. It
+// takes the entries that will be executed next, and not those that have just arrived. Otherwise a
+// replica that had fallen behind would also be the slowest.
+func (x *executor) prefetch() {
+	x.prefetched = max(min(x.prefetched, x.state.Head.Index), x.applied())
+	entries := x.protocol.Upcoming(x.prefetched, x.applied(), prefetchAheadBytes)
+	x.prefetched += vsr.Index(len(entries))
+	if len(entries) == 0 || !x.store.QueuePrefetch(entries) {
+		return
+	}
+	x.env.Go(work.Prefetch, func() func() {
+		if err := x.store.Prefetch(); err != nil {
+			return x.then("search for retries", err, nil)
+		}
+		return nil
+	})
+}
+
+// step starts a job if none is running. Execution is the serial bottleneck, so once a full job's
+// worth of entries is waiting, step queues a second job to keep the lane busy.
+func (x *executor) step() {
+	if x.jobs == 0 {
+		x.offered = x.applied()
+	}
+	if x.space.gauge.Exhausted() || !x.divergence.mayExecute() {
+		return
+	}
+	for x.mayStartJob() && x.offered < x.state.Commit.Index {
+		entries := x.protocol.Committed(x.offered, applyBytes)
+		switch n := len(entries); {
+		case n > 0 && (x.jobs == 0 || entries[n-1].Index < x.state.Commit.Index):
+			x.startApply(entries)
+		case n == 0 && x.offered < x.state.Stored:
+			x.readLog()
+		default:
+			return
+		}
+	}
+}
+
+func (x *executor) mayStartJob() bool {
+	return x.jobs < 2 && !x.readingLog && !x.installing && !x.waiting
+}
+
+// readLog reads and prefetches the next entries, which are no longer in memory, while earlier
+// entries are being executed. A restart has up to a whole checkpoint interval of them.
+func (x *executor) readLog() {
+	from, through := x.offered+1, x.state.Stored
+	x.readingLog = true
+	x.env.Go(work.Prefetch, func() func() {
+		entries, err := x.log.Read(from, replayBytes)
+		entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through })
+		if err == nil && x.store.QueuePrefetch(entries) {
+			err = x.store.Prefetch()
+		}
+		return func() {
+			x.readingLog = false
+			if x.jobs == 0 {
+				x.offered = x.applied()
+			}
+			switch {
+			case from != x.offered+1 || x.installing: // meanwhile a job stopped short, or a checkpoint came
+			case !x.divergence.mayExecute():
+			case errors.Is(err, wal.ErrDamaged) && x.divergence.mayCopyPastDamage():
+				x.probe("replica that cannot read its log again copies a checkpoint")
+				x.divergence.awaitCopy()
+			case errors.Is(err, wal.ErrDamaged):
+				x.fail(fmt.Errorf("%w; start this replica again, and it will fetch the rest from its peers", err))
+			case err != nil:
+				x.fail(fmt.Errorf("replay entry %d: %w", from, err))
+			case len(entries) == 0:
+				x.waiting = true
+			default:
+				x.startApply(entries)
+			}
+		}
+	})
+}
+
+func (x *executor) startApply(entries []*vsr.Entry) {
+	x.jobs++
+	x.offered = entries[len(entries)-1].Index
+	wantReceipts := len(x.sequencer.pipeline.entries) > 0
+	caughtUp := x.offered == x.state.Commit.Index
+	queuedAt := x.now
+	x.env.Go(work.Apply, func() func() {
+		done := execution{short: true}
+		// The job before this one may have stopped short, and left a gap.
+		if entries[0].Index == x.store.State().Applied.Index+1 {
+			done = apply(x.store, entries, wantReceipts)
+		}
+		stored := x.store.State()
+		return func() {
+			x.onExecuted(done, stored)
+			// A job that leaves entries behind is long because of a queue, so it is no baseline for admission control.
+			if caughtUp {
+				x.admission.ObserveExecution(queuedAt, x.now)
+			}
+		}
+	})
+}
+
+// apply runs on the Apply lane. It samples the state hash after every hashSampleInterval'th entry of the log.
+func apply(store *statemachine.Machine, entries []*vsr.Entry, wantReceipts bool) (e execution) {
+	for rest := entries; len(rest) > 0 && !e.short; {
+		untilSample := int(hashSampleInterval - (rest[0].Index-1)%hashSampleInterval)
+		run := rest[:min(len(rest), untilSample)]
+		done, receipts, err := store.Apply(run, wantReceipts)
+		if wantReceipts {
+			e.receipts = append(e.receipts, receipts[:done]...)
+		}
+		if done == untilSample {
+			e.samples = append(e.samples, health.HashSample{Index: run[done-1].Index, Hash: store.State().Hash})
+		}
+		rest = rest[done:]
+		e.entries = entries[:len(e.entries)+done]
+		e.short = done < len(run)
+		e.err = err
+	}
+	return e
+}
+
+func (x *executor) onExecuted(done execution, stored statemachine.State) {
+	x.readClock()
+	x.jobs--
+	x.stored = stored
+	x.waiting = done.short || done.err != nil
+	if done.err != nil || len(done.entries) > 0 {
+		x.blocked = errors.Is(done.err, storage.ErrDamaged)
+	}
+	if done.err != nil && !x.blocked {
+		x.fail(fmt.Errorf("execute entry %d: %w", x.applied()+1, done.err))
+	}
+	for _, e := range done.entries {
+		x.progressedAt = x.now
+		x.window.Executed(len(e.Body))
+	}
+	if x.divergence.repairing() {
+		x.sequencer.dropThrough(x.applied()) // the receipts may be wrong; the gateways will ask the next primary
+	} else {
+		for i, receipts := range done.receipts {
+			x.sequencer.onExecuted(done.entries[i].Point, receipts)
+		}
+	}
+	x.divergence.hashes.Add(done.samples...)
+	x.afterJob()
+}
+
+// tick retries execution, and tells the protocol whether this replica is fit to vote.
+func (x *executor) tick(rebuilding bool) {
+	x.waiting = false
+	x.refreshStored()
+	lag := x.state.Commit.Index - min(x.applied(), x.state.Commit.Index)
+	if lag == 0 {
+		x.progressedAt = x.now
+		x.blocked = false
+	}
+	caughtUp := lag <= caughtUpEntries && !x.installing && !rebuilding
+	intact := !x.blocked && x.stored.Damaged == 0
+	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
+	x.handOverIfStalled()
+}
+
+// handOverIfStalled deals with a primary that commits but cannot execute, and so answers nobody.
+//
+// Every replica executes the same entries, so whatever stalls one replica may well stall all. A
+// successor must therefore have executed those entries. It may have used the last of its memory
+// for that, so it must also have flushed the results, as a working disk soon does when nothing new
+// commits. A long compaction looks like an unfinished flush, so that condition lapses in the end.
+func (x *executor) handOverIfStalled() {
+	switch stalledFor := x.now - x.progressedAt; {
+	case !x.stalled():
+		x.stalledOn = x.state.Commit.Index
+	case stalledFor > 2*x.tuning.Election && x.state.Leading:
+		successor := x.health.BestSuccessor(x.now)
+		p := x.health.Peer(successor)
+		gotPast := p.Applied >= max(x.stalledOn, x.applied()+1)
+		if gotPast && (!p.Backlogged || stalledFor > 10*x.tuning.Election) {
+			x.probe("primary that cannot execute hands over")
+			x.protocol.HandOver(successor, "it cannot execute")
+		}
+	}
+}
+
+// refreshStored takes in what other lanes have changed in the store. While a job is executing
+// entries, that job's continuation does this instead.
+func (x *executor) refreshStored() {
+	if x.jobs == 0 && !x.installing {
+		x.stored = x.store.State()
+	}
+}
+
+// restart resumes from an earlier state, to which a repair has rolled the store back.
+func (x *executor) restart() {
+	x.stored = x.store.State()
+	x.prefetched = 0
+	x.blocked = false
+	x.progressedAt = x.now
+}
+
+// install switches to a checkpoint that the rebuild agent has copied.
+func (x *executor) install(c storage.Checkpoint, done func(error)) {
+	x.installing = true
+	x.env.Go(work.Apply, func() func() {
+		err := x.store.Install(c)
+		return func() {
+			x.readClock()
+			x.installing, x.blocked, x.waiting = false, false, false
+			x.refreshStored()
+			if err == nil {
+				x.protocol.Installed(c.Base)
+				x.divergence.onInstalled()
+				x.sequencer.dropThrough(c.Base.Index)
+				x.record("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
+			}
+			done(err)
+		}
+	})
+}

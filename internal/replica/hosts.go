@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A gatewayHost adapts a replica to [gateway.Host].
+type gatewayHost struct{ r *Replica }
+
+func (h gatewayHost) Now() time.Duration { return h.r.env.Now() }
+func (h gatewayHost) Probe(name string)  { h.r.probe(name) }
+
+func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
+	r := h.r
+	if r.state.Leading {
+		m.Body = bytes.Join(body, nil)
+		r.sequencer.onForward(r.config.Slot, m)
+		return
+	}
+	r.env.Send(r.state.Primary, append([][]byte{m.AppendHeader(header(forwardChannel, r.state.Sender))}, body...)...)
+}
+
+func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
+	r := h.r
+	epoch := r.divergence.epoch.current()
+	r.env.Go(work.Precheck, func() func() {
+		receipts, err := r.store.LookupReceipts(ops)
+		return func() {
+			if err != nil && !isTemporary(err) {
+				r.fail(fmt.Errorf("search for old retries: %w", err))
+			}
+			if !r.divergence.epoch.soundSince(epoch) {
+				clear(receipts) // the primary will answer these operations
+			}
+			done(receipts)
+		}
+	})
+}
+
+// isTemporary reports whether a read of the store failed only for something that a repair or a rebuild will put right.
+func isTemporary(err error) bool {
+	return errors.Is(err, storage.ErrDamaged) || errors.Is(err, storage.ErrBusy)
+}
+
+func (h gatewayHost) LocalHorizon() ledger.Position {
+	r := h.r
+	return r.store.Horizon(r.logAge.update(r.protocol.HeadAge(), r.serviceTime.elapsed, r.state.InTouch))
+}
+
+// A rebuildHost adapts a replica to [rebuild.Host].
+type rebuildHost struct{ r *Replica }
+
+func (h rebuildHost) Go(lane work.Lane, job work.Job) { h.r.env.Go(lane, job) }
+func (h rebuildHost) Pace(to vsr.Slot, rate int64)    { h.r.env.Pace(to, rate) }
+func (h rebuildHost) Learn(committed []*vsr.Entry)    { h.r.protocol.Learn(committed) }
+func (h rebuildHost) CaughtUp()                       { h.r.protocol.CaughtUp() }
+func (h rebuildHost) Fail(err error)                  { h.r.fail(err) }
+func (h rebuildHost) Probe(name string)               { h.r.probe(name) }
+
+func (h rebuildHost) Checkpoint() { h.r.askForCheckpoint() }
+
+func (h rebuildHost) Install(c storage.Checkpoint, done func(error)) { h.r.executor.install(c, done) }
+
+func (h rebuildHost) Send(to vsr.Slot, parts ...[]byte)     { h.r.env.Send(to, h.frame(parts)...) }
+func (h rebuildHost) SendBulk(to vsr.Slot, parts ...[]byte) { h.r.env.SendBulk(to, h.frame(parts)...) }
+
+func (h rebuildHost) frame(parts [][]byte) [][]byte {
+	return append([][]byte{header(rebuildChannel, h.r.protocol.Self())}, parts...)
+}
+
+// local describes this replica to its rebuild agent.
+func (r *Replica) local() rebuild.Local {
+	s := r.protocol.State()
+	return rebuild.Local{
+		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, CatchUpThrottled: r.flowControl.catchUp.Active(),
+		Behind: s.Behind, Room: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
+		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.repairing(),
+		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
+		LiveBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum(),
+		Store: r.rebuildStoreState(),
+	}
+}
+
+// rebuildStoreState is the part of the store's state that a rebuild needs.
+func (r *Replica) rebuildStoreState() rebuild.StoreState {
+	s := r.store.State()
+	return rebuild.StoreState{
+		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
+		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
+		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
+	}
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// maintenance schedules the background writing of the store and the log: flushes, compactions,
+// and trimming. It works in short steps, with at most one step queued on each of its two lanes.
+type maintenance struct {
+	*loop
+	agent      *rebuild.Agent
+	executor   *executor
+	divergence *divergence
+	space      *diskSpace
+
+	turns             flow.Turns
+	flush, compaction task
+
+	checkpoint vsr.Index // the entry of the newest confirmed checkpoint
+	trimTarget vsr.Index // the entry of the checkpoint before that
+	trimmed    vsr.Index // the log has been trimmed through this entry
+}
+
+// A task is the maintenance that runs on one lane.
+type task struct {
+	running      bool
+	idleLogBytes int64 // the log's length when the task last had nothing to do
+}
+
+func (m *maintenance) tick() {
+	m.turns.Tick(m.now, m.state.AppendedBytes)
+	m.run()
+}
+
+// run starts whatever steps are due. It is called at each tick, and after each step or job of execution.
+func (m *maintenance) run() {
+	stored := m.store.State()
+	if !m.executor.installing {
+		m.divergence.compare(&stored)
+	}
+	// The log is kept from the checkpoint before the newest, so that a peer that is
+	// a little behind can catch up without copying a checkpoint.
+	if newest := stored.Checkpoint.Base.Index; newest > m.checkpoint {
+		m.trimTarget, m.checkpoint = m.checkpoint, newest
+	}
+	through := min(m.trimTarget, m.agent.KeepLogAfter())
+	trimDue := through > m.trimmed && through <= m.state.Stored
+	flushDue := stored.CollectDue || stored.FlushDue && m.space.gauge.MayFlush()
+	prepareDue := m.log.Due() && !m.space.report.Short() // a prepared log file only adds speed
+	switch {
+	case !m.mayStep(&m.flush, flushDue || trimDue || prepareDue):
+	case flushDue:
+		m.step(work.Flush, &m.flush, "write a segment or checkpoint", m.store.Flush)
+	case trimDue:
+		m.trimmed = through
+		m.step(work.Flush, &m.flush, "trim the log", func() error { return m.log.Trim(through) })
+	default:
+		m.step(work.Flush, &m.flush, "prepare a log file", m.log.Prepare)
+	}
+	compactionDue := stored.CompactDue && !m.space.gauge.Exhausted() && !m.divergence.discarding()
+	if m.mayStep(&m.compaction, compactionDue) {
+		m.step(work.Compact, &m.compaction, "maintain the id index", m.store.Compact)
+	}
+}
+
+// mayStep reports whether a task should take a step now. Replicas normally take [flow.Turns]. But a
+// replica does not wait for its turn if it has no vote, or if execution is waiting for maintenance.
+func (m *maintenance) mayStep(t *task, due bool) bool {
+	if t.running {
+		return false
+	}
+	if !due {
+		t.idleLogBytes = m.state.AppendedBytes
+		return false
+	}
+	return m.turns.MayRun(m.now, m.env.Wall(), m.state.AppendedBytes-t.idleLogBytes) || !m.state.Voter || m.executor.waiting
+}
+
+func (m *maintenance) step(lane work.Lane, t *task, what string, do func() error) {
+	t.running = true
+	m.env.Go(lane, func() func() {
+		return m.then(what, do(), func() {
+			t.running = false
+			// The step may have made room for execution, but it cannot have repaired corruption.
+			m.executor.waiting = m.executor.blocked
+			m.run()
+		})
+	})
+}

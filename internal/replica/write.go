@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+)
+
+type (
+	// A Write is a client's request to commit operations.
+	Write = gateway.Write
+	// Calls says how a write divides into its callers' calls.
+	Calls = gateway.Calls
+)
+
+// Prepare does the part of a write's handling that needs no loop. It finds the operations that may
+// be old retries, and puts all operations in the log's short form. It reads only memory, and may
+// be called from any goroutine.
+func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
+	candidates := r.store.PossibleDuplicates(w.Ops)
+	w.Ops = r.store.Shorten(w.Ops)
+	return gateway.PreparedWrite{Write: w, Candidates: candidates}
+}
+
+// Submit commits a write from [Replica.Prepare], and calls done with a receipt for each operation.
+func (r *Replica) Submit(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
+	switch {
+	case !r.Ready():
+		r.refuse(w.Count, ErrNotReady, done)
+	case w.Horizon != 0 && r.store.WillExpire(w.Horizon):
+		r.gateway.RenewHorizon()
+		r.refuse(w.Count, ErrStale, done)
+	case r.space.report.Refusing:
+		r.submitWithoutSpace(w.Write, done)
+	default:
+		r.gateway.Submit(r.now, r.Position(), w, done)
+	}
+}
+
+func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, error)) {
+	r.gateway.CountRefused(r.now, count, refusal)
+	done(nil, refusal)
+}
+
+// Full reports whether any write would be refused as overloaded. The caller may then refuse writes
+// by itself, before it spends anything on them, and report them to [Replica.CountOverloadRefusals].
+func (r *Replica) Full() bool { return r.Ready() && r.gateway.Full() }
+
+// CountOverloadRefusals counts operations that were refused because the replica was [Replica.Full].
+func (r *Replica) CountOverloadRefusals(count int) {
+	r.gateway.CountRefused(r.now, count, ErrOverloaded)
+}
+
+// Horizon returns the position that requests should name now. It may be called from any goroutine.
+func (r *Replica) Horizon() ledger.Position { return r.gateway.Horizon() }
+
+// submitWithoutSpace refuses a write, unless all of its operations are retries of committed
+// operations. Retries need no space, and their sender may have no other way to learn their
+// outcome. A linearizable look-up answers them as the log would have.
+func (r *Replica) submitWithoutSpace(w Write, done func([]ledger.Receipt, error)) {
+	// These look-ups must leave most of the capacity to clients' own look-ups.
+	if w.Count == 0 || r.reader.pendingLookups > maxPendingLookups/4 {
+		r.refuse(w.Count, ErrNoSpace, done)
+		return
+	}
+	ops, err := r.store.Expand(w.Ops)
+	if err != nil {
+		panic(errors.Join(errors.New("replica: asked to submit operations that were not checked"), err))
+	}
+	query := Query{Operations: make([]ledger.ID, len(ops)), internal: true}
+	for i := range ops {
+		query.Operations[i] = ops[i].ID
+	}
+	r.Read(query, func(answer Answer, err error) {
+		receipts := make([]ledger.Receipt, len(ops))
+		for i := range ops {
+			if err != nil || answer.Operations[i] == nil {
+				r.refuse(w.Count, ErrNoSpace, done)
+				return
+			}
+			receipts[i] = statemachine.RetryReceipt(&ops[i], answer.Operations[i])
+		}
+		r.probe("retry is answered while writes are refused for space")
+		r.gateway.CountCommitted(w.Count)
+		done(receipts, nil)
+	})
+}
