@@ -28,7 +28,7 @@ There are three separate mechanisms, because a loop can also hang without a pani
 ## Options not taken
 
 - **A goroutine for the loop.** It would end this kind of bug, but a commit passes through the loop about six times, and
-  [waking a thread](wake-ups.md) costs more than a pass.
+  [waking a thread](fewer-thread-wake-ups.md) costs more than a pass.
 - **Exit on any handler's panic.** Then a bug in decoding would let one request stop every replica.
   A panic in a handler that touches no replica state is still recovered.
 - **The watchdog ends the process.** A loop can wait on a full log pipe and then go on. Its peers have already replaced it,

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Five independent checks of the promises were made: the [first](promise-check.md), [second](second-promise-check.md),
-[third](third-promise-check.md), [fourth](fourth-promise-check.md) and [last](final-promise-check.md). From the second on, each wrote
+Five independent checks of the promises were made: the [first](checks/first-promise-check.md), [second](checks/second-promise-check.md),
+[third](checks/third-promise-check.md), [fourth](checks/fourth-promise-check.md) and [last](checks/fifth-promise-check.md). From the second on, each wrote
 new scenarios and a second checker, and left them out of the repository. So each check began by rebuilding the one before,
 some schedules could only be repeated "as nearly as their times are known", and the one failure that was left open had no test.
 Nobody could repeat the check after a change, because it took a person many hours.

@@ -23,7 +23,7 @@ func Build() string {
 
 // maxProcessors caps GOMAXPROCS. It is more than a replica uses at its peak. With more
 // processors, Go's scheduler spreads the same work over more threads, which then spend their time
-// being woken. journal/wake-ups.md has the measurements.
+// being woken. journal/fewer-thread-wake-ups.md has the measurements.
 const maxProcessors = 6
 
 // limitProcessors applies maxProcessors, unless the operator has set GOMAXPROCS.

@@ -10,7 +10,7 @@ const (
 	// A busy connection aims to have one request of each verb in flight for every
 	// requestInterval of latency, within these bounds. So a client that is far from the
 	// quorum sends as often as a near one. The steady scenario set these values: with four
-	// requests in flight in place of eight, p99 rose by 1.7 ms (journal/batching.md).
+	// requests in flight in place of eight, p99 rose by 1.7 ms (journal/paced-batching.md).
 	minInFlight     = 8
 	maxInFlight     = 32
 	requestInterval = 600 * time.Microsecond

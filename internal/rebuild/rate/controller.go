@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// journal/throttle.md, busy-machines.md and second-reading-of-the-throttle.md have the
-// measurements behind these constants. Many were tried first in the model in scheduler_test.go.
+// The measurements behind these constants are in journal/delay-based-rebuild-rate-control.md,
+// journal/rate-control-tolerates-jitter.md and journal/checks/rate-control-review.md. Many were
+// tried first in the model in scheduler_test.go.
 const (
 	// queueTarget is the queueing delay, above the path's noise, at which the path counts as full.
 	queueTarget = 400 * time.Microsecond

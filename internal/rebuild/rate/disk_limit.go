@@ -17,7 +17,7 @@ const (
 // A DiskLimit is an adaptive rate limit on a donor's reads for receivers. It keeps part of the
 // disk's throughput for the donor's own look-ups and execution, which would otherwise wait
 // behind the copy. Neither the [Controller] nor the [LatencyGuard] can see that problem, because
-// polls touch no disk and commits need only writes (journal/busy-machines.md).
+// polls touch no disk and commits need only writes (journal/rate-control-tolerates-jitter.md).
 //
 // The zero value is ready to use, and sets no limit.
 type DiskLimit struct {

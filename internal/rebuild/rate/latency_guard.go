@@ -10,7 +10,7 @@ const (
 	guardTicks = 32
 	// slowPeriods in a row trip the guard. A checkpoint or a garbage collection slows commits
 	// too, but passes by itself. With a guard that tripped after one period, other programs' noise
-	// took the copy to its minimum rate again and again (journal/throttle.md).
+	// took the copy to its minimum rate again and again (journal/delay-based-rebuild-rate-control.md).
 	slowPeriods = 3
 	// A copy counts as new if it follows at least quietPeriods without a copy at speed.
 	quietPeriods = 16

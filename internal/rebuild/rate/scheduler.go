@@ -237,7 +237,7 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 
 // rebalance moves the flows toward equal weighted loads, unless any flow is yielding. Without
 // it, the flow with the most jitter is the last to notice each queue, so the busiest donor ends
-// up with most of the work: three quarters, in journal/busy-machines.md.
+// up with most of the work: three quarters, in journal/rate-control-tolerates-jitter.md.
 func (s *Scheduler) rebalance(now, elapsed time.Duration) {
 	var least, most *Flow
 	for _, f := range s.flows {

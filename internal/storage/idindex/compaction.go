@@ -11,7 +11,7 @@ import (
 //
 // The read amplification is the number of runs that the average new id must check. A random id
 // checks every run that no shared filter covers. A time-ordered id checks one or two runs, however
-// many there are. journal/fewer-bytes.md has the measurements behind this policy.
+// many there are. journal/less-write-amplification.md has the measurements behind this policy.
 const (
 	// Above targetReadAmp, compaction begins slowly. At urgentReadAmp it reaches the pacer's full
 	// rate, and above that it is not paced.

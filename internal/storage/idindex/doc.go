@@ -44,5 +44,5 @@
 // run with more corruption than that is deleted.
 //
 // Start reading at index.go for writes, find.go for reads, and background.go for everything else.
-// journal/id-index.md compares this design with Pebble by measurement.
+// journal/id-index-of-immutable-runs.md compares this design with Pebble by measurement.
 package idindex

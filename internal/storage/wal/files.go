@@ -36,7 +36,7 @@ const (
 	prewriteBytes = 256 << 10
 	// heavyWriteBytes is the mean size of write above which no zeros are written ahead. Zeros save
 	// each write about 0.1 ms but double its bytes, and a log with such large writes is limited by
-	// bandwidth (journal/fewer-bytes.md).
+	// bandwidth (journal/less-write-amplification.md).
 	heavyWriteBytes = 32 << 10
 )
 
@@ -168,7 +168,8 @@ func (l *Log) Prepare() error {
 
 // zeros is one shared buffer. The kernel backs memory that has only been read with its zero page,
 // and a later write to such memory interrupts every core, once for each page. A fresh buffer for
-// each step would leave that cost to the memory's next user (journal/pauses.md).
+// each step would leave that cost to the memory's next user
+// (journal/page-faults-and-deletion-off-the-commit-path.md).
 var zeros = sync.OnceValue(func() []byte { return vfs.Aligned(prewriteBytes) })
 
 // growSpare writes one step of zeros to the next file. When the file is large enough, growSpare
