@@ -24,7 +24,7 @@ func (v *checkVerb) Run() error {
 		return err
 	}
 	if len(report.Violations) > 0 {
-		return errors.New("the history breaks a promise")
+		return errors.New("the recording breaks a promise")
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (v *benchVerb) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := load.Bench{
-		Plan:      load.Plan{Workload: workload, LogID: v.LogID, Certificates: v.Certs, CertificateName: v.As, History: v.History},
+		Plan:      load.Plan{Workload: workload, LogID: v.LogID, Certificates: v.Certs, CertificateName: v.As, RecordingDir: v.History},
 		Addresses: v.Address,
 		Shared:    v.Shared,
 		Timeout:   v.Timeout,

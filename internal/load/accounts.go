@@ -28,7 +28,7 @@ func OpenAccounts(ctx context.Context, plan Plan) error {
 		return err
 	}
 	o := &opener{script: plan.Workload.Script()}
-	if o.witness, err = plan.witness(recording.Witness{Name: "accounts"}); err != nil {
+	if o.recorder, err = plan.recorder(recording.Witness{Name: "accounts"}); err != nil {
 		return err
 	}
 	accounts := plan.Workload.Accounts
@@ -51,13 +51,13 @@ func OpenAccounts(ctx context.Context, plan Plan) error {
 			return err
 		})
 	}
-	return o.witness.close(group.Wait())
+	return o.recorder.close(group.Wait())
 }
 
 type opener struct {
-	script  *recording.Script
-	mutex   sync.Mutex
-	witness witness
+	script   *recording.Script
+	mutex    sync.Mutex
+	recorder optionalRecorder
 }
 
 func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) error {
@@ -79,7 +79,7 @@ func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) 
 			if err == nil {
 				setReceipt(&call, receipts[call.Subject-first])
 			}
-			o.witness.call(&call)
+			o.recorder.call(&call)
 		}
 		o.mutex.Unlock()
 		if err == nil {

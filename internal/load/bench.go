@@ -13,13 +13,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// returnPatience is how long a replica gets, after the load, to finish recovering.
-const returnPatience = 2 * time.Minute
+// recoveryTimeout is how long a replica gets, after the load, to finish recovering.
+const recoveryTimeout = 2 * time.Minute
 
-// A Bench is a whole run against a cluster that someone else operates. It opens
-// accounts of its own, so several may share a cluster, from several machines.
+// A Bench is a whole benchmark against a cluster that someone else operates. It opens its own
+// accounts, so several benchmarks may share a cluster, from several machines.
 type Bench struct {
-	// Plan needs no routes or sites: they are learnt from the replicas.
+	// Plan needs no routes or sites, because they are learnt from the replicas.
 	Plan      Plan
 	Addresses []string
 	Shared    bool          // others have used the cluster, or still do
@@ -28,16 +28,16 @@ type Bench struct {
 	Progress  io.Writer
 }
 
-// Run ends early if ctx does, and still reports on the load so far.
+// Run runs the benchmark. If ctx ends early, Run still reports on the load so far.
 func (b Bench) Run(ctx context.Context) (*Result, error) {
 	defer CollectRarely()()
-	meta, err := b.survey(ctx)
+	meta, err := b.discover(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var w watcher
-	if b.Plan.History != "" {
-		if w.journal, err = recording.Create(b.Plan.History, meta); err != nil {
+	if b.Plan.RecordingDir != "" {
+		if w.journal, err = recording.Create(b.Plan.RecordingDir, meta); err != nil {
 			return nil, err
 		}
 	}
@@ -45,7 +45,7 @@ func (b Bench) Run(ctx context.Context) (*Result, error) {
 	if err = w.start(ctx, &b); err == nil {
 		result, err = b.measure(ctx, &w)
 	}
-	if err == nil && b.Plan.History != "" {
+	if err == nil && b.Plan.RecordingDir != "" {
 		err = b.dump(context.WithoutCancel(ctx), meta.Before+1)
 	}
 	return result, errors.Join(err, w.stop())
@@ -59,8 +59,8 @@ func (b *Bench) client(addresses ...string) (*client.Client, error) {
 	return d.dial(addresses...)
 }
 
-// survey asks the replicas who they are, and completes the plan.
-func (b *Bench) survey(ctx context.Context) (meta recording.Meta, err error) {
+// discover asks the replicas for their slots, sites and retention, and completes the plan.
+func (b *Bench) discover(ctx context.Context) (meta recording.Meta, err error) {
 	ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 	defer cancel()
 	c, err := b.client(b.Addresses...)
@@ -88,7 +88,7 @@ func (b *Bench) survey(ctx context.Context) (meta recording.Meta, err error) {
 	b.Plan.LogID, b.Plan.Routes = ready.LogID, map[string][]string{}
 	for slot, report := range reports {
 		if report.Err == nil {
-			if b.Plan.History != "" && (report.Status.Slot != slot || len(reports) != meta.Replicas) {
+			if b.Plan.RecordingDir != "" && (report.Status.Slot != slot || len(reports) != meta.Replicas) {
 				return meta, errors.New("to record a history, give the addresses of all the replicas, in the order of their slots")
 			}
 			slot = report.Status.Slot
@@ -114,15 +114,15 @@ func (b *Bench) measure(ctx context.Context, watcher *watcher) (*Result, error) 
 		return nil, err
 	}
 	ended := make(chan struct{})
-	var narrator sync.WaitGroup
-	narrator.Go(func() { b.narrate(run, ended) })
+	var printer sync.WaitGroup
+	printer.Go(func() { b.printProgress(run, ended) })
 	stats, err := run.Wait()
 	close(ended)
-	narrator.Wait()
+	printer.Wait()
 	return resultOf(stats, run.Began, watcher.firstAbsence()), err
 }
 
-func (b *Bench) narrate(run *Run, ended <-chan struct{}) {
+func (b *Bench) printProgress(run *Run, ended <-chan struct{}) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var last Totals
@@ -145,7 +145,7 @@ func (b *Bench) dump(ctx context.Context, from uint64) error {
 	var group sync.WaitGroup
 	for slot, address := range b.Addresses {
 		group.Go(func() {
-			failures[slot] = Dump(ctx, b.Plan, slot, address, DumpOptions{From: from, Patience: returnPatience})
+			failures[slot] = Dump(ctx, b.Plan, slot, address, DumpOptions{From: from, Timeout: recoveryTimeout})
 		})
 	}
 	group.Wait()

@@ -92,10 +92,10 @@ func found(t *testing.T) Bench {
 // runChecked returns the result and the checker's report, which must be clean.
 func runChecked(ctx context.Context, t *testing.T, b Bench) (*Result, *checker.Report) {
 	t.Helper()
-	b.Plan.History = t.TempDir()
+	b.Plan.RecordingDir = t.TempDir()
 	result, err := b.Run(ctx)
 	must(t, err)
-	report, err := checker.Check(b.Plan.History)
+	report, err := checker.Check(b.Plan.RecordingDir)
 	must(t, err)
 	if len(report.Violations) > 0 || report.Acknowledged <= int64(b.Plan.Workload.Accounts) {
 		report.Print(t.Output())
@@ -136,7 +136,7 @@ func TestBenchRecordsHistoriesThatPass(t *testing.T) {
 func TestReadersStartBeforeTheFirstWrite(t *testing.T) {
 	b := found(t)
 	b.Plan.Workload.Duration.Duration, b.Plan.Workload.Rate = 0, 1e-6
-	_, err := b.survey(t.Context())
+	_, err := b.discover(t.Context())
 	must(t, err)
 	g, err := newGenerator(t.Context(), b.Plan, 0, 1)
 	must(t, err)

@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// An order goes from a run to a child process. The first holds the plan.
-type order struct {
+// A request goes from a run to a child process. The first request holds the plan.
+type request struct {
 	Plan        *Plan
 	Part, Parts int
 	Clock       recording.Anchor
@@ -28,7 +28,7 @@ type order struct {
 	StopAt time.Duration
 }
 
-// An update comes back. The first says that the child is ready.
+// An update goes from a child process to its run. The first update says that the child is ready.
 type update struct {
 	Totals Totals
 	Final  bool
@@ -38,13 +38,13 @@ type update struct {
 
 const updateEvery = 50 * time.Millisecond
 
-// Child is the whole life of one of a load's processes. It takes its orders from
-// in and reports to out. If in ends, so does the load.
+// Child is the main function of a load's child process. It reads requests from in and writes
+// updates to out. The load stops when in is closed.
 func Child(in io.Reader, out io.Writer) error {
 	defer CollectRarely()()
-	orders, updates := gob.NewDecoder(in), gob.NewEncoder(out)
-	var first order
-	if err := orders.Decode(&first); err != nil || first.Plan == nil {
+	requests, updates := gob.NewDecoder(in), gob.NewEncoder(out)
+	var first request
+	if err := requests.Decode(&first); err != nil || first.Plan == nil {
 		return errors.New("this command is started by a run, which sends it a plan")
 	}
 	first.Clock.Adopt()
@@ -57,7 +57,7 @@ func Child(in io.Reader, out io.Writer) error {
 		return g.close(err)
 	}
 	last := make(chan update, 1)
-	go obey(g, orders, last)
+	go serveRequests(g, requests, last)
 	ticker := time.NewTicker(updateEvery)
 	defer ticker.Stop()
 	for {
@@ -65,12 +65,12 @@ func Child(in io.Reader, out io.Writer) error {
 		case final := <-last:
 			return updates.Encode(final)
 		case <-ticker.C:
-			_ = updates.Encode(update{Totals: g.progress()}) // if the run is gone, obey sees that
+			_ = updates.Encode(update{Totals: g.progress()}) // if the run is gone, serveRequests notices
 		}
 	}
 }
 
-func obey(g *generator, orders *gob.Decoder, last chan<- update) {
+func serveRequests(g *generator, requests *gob.Decoder, last chan<- update) {
 	var once sync.Once
 	begin := func(at int64) {
 		once.Do(func() {
@@ -86,8 +86,8 @@ func obey(g *generator, orders *gob.Decoder, last chan<- update) {
 		})
 	}
 	for {
-		var o order
-		switch err := orders.Decode(&o); {
+		var o request
+		switch err := requests.Decode(&o); {
 		case err != nil:
 			g.stop(0)
 			begin(0)
@@ -102,13 +102,13 @@ func obey(g *generator, orders *gob.Decoder, last chan<- update) {
 	}
 }
 
-// processorsFor returns as many as some pacers and their clients can use. Given
-// more, a pacer spends its time waking threads, and its calls are a millisecond late.
+// processorsFor returns the number of processors that some pacers and their clients can use. With
+// more processors, a pacer spends its time waking threads, and its calls are a millisecond late.
 func processorsFor(pacers int) int { return 2 + 4*pacers }
 
-// CollectRarely tunes the garbage collector of a process that does nothing but
-// generate load, until undo is called. Its live heap is so small that by default
-// it would collect many times a second, and add its own pauses to the latencies.
+// CollectRarely makes garbage collection rare in a process that only generates load, until undo is
+// called. The live heap is so small that by default the process would collect many times a second,
+// and add its own pauses to the latencies.
 func CollectRarely() (undo func()) {
 	ballast := make([]byte, 128<<20) // never touched, so it takes no memory
 	percent := debug.SetGCPercent(200)
@@ -118,19 +118,19 @@ func CollectRarely() (undo func()) {
 	}
 }
 
-// A child is a part of a run that lives in another process.
+// A child is a part of a run that executes in another process.
 type child struct {
 	process *exec.Cmd
 	done    chan struct{}
 
-	sending sync.Mutex
-	orders  *gob.Encoder
+	sending  sync.Mutex
+	requests *gob.Encoder
 
 	mutex  sync.Mutex
 	latest update
 }
 
-func startChild(ctx context.Context, command []string, first order) (part, error) {
+func startChild(ctx context.Context, command []string, first request) (part, error) {
 	c := &child{process: exec.Command(command[0], command[1:]...), done: make(chan struct{})} //nolint:gosec // our own program
 	c.process.Stderr = os.Stderr
 	in, err := c.process.StdinPipe()
@@ -144,7 +144,7 @@ func startChild(ctx context.Context, command []string, first order) (part, error
 	if err := c.process.Start(); err != nil {
 		return nil, err
 	}
-	c.orders = gob.NewEncoder(in)
+	c.requests = gob.NewEncoder(in)
 	c.send(first)
 	updates := gob.NewDecoder(out)
 	forget := context.AfterFunc(ctx, func() { _ = c.process.Process.Kill() }) // it has recorded nothing yet
@@ -163,7 +163,7 @@ func startChild(ctx context.Context, command []string, first order) (part, error
 	return c, nil
 }
 
-// receive reports whether more is to come.
+// receive reads one update, and reports whether more will follow.
 func (c *child) receive(updates *gob.Decoder) bool {
 	var u update
 	if err := updates.Decode(&u); err != nil {
@@ -175,15 +175,15 @@ func (c *child) receive(updates *gob.Decoder) bool {
 	return !u.Final
 }
 
-func (c *child) send(o order) {
+func (c *child) send(o request) {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	_ = c.orders.Encode(o) // a child that has ended needs no orders; wait says how it ended
+	_ = c.requests.Encode(o) // a child that has ended needs no requests; wait says how it ended
 }
 
-func (c *child) begin(_ context.Context, at int64) { c.send(order{Begin: at}) }
-func (c *child) change(step Step)                  { c.send(order{Change: &step}) }
-func (c *child) stop(at time.Duration)             { c.send(order{Stop: true, StopAt: at}) }
+func (c *child) begin(_ context.Context, at int64) { c.send(request{Begin: at}) }
+func (c *child) change(step Step)                  { c.send(request{Change: &step}) }
+func (c *child) stop(at time.Duration)             { c.send(request{Stop: true, StopAt: at}) }
 
 func (c *child) progress() Totals {
 	c.mutex.Lock()

@@ -19,7 +19,7 @@ import (
 type DumpOptions struct {
 	From     uint64        // the first position
 	Accounts uint64        // how many balances
-	Patience time.Duration // with a replica that answers nothing; the default is 30 s
+	Timeout  time.Duration // how long to wait for a replica that answers nothing; the default is 30 s
 }
 
 // dumpStreams is how many requests a dump keeps going at once.
@@ -33,17 +33,17 @@ func Dump(ctx context.Context, plan Plan, slot int, address string, options Dump
 	if err != nil {
 		return err
 	}
-	if plan.History == "" {
+	if plan.RecordingDir == "" {
 		return errors.New("a dump needs a history to be recorded in")
 	}
-	d := &dump{plan: plan, slot: slot, script: plan.Workload.Script(), patience: cmp.Or(options.Patience, 30*time.Second)}
+	d := &dump{plan: plan, slot: slot, script: plan.Workload.Script(), timeout: cmp.Or(options.Timeout, 30*time.Second)}
 	if d.client, err = dialer.dial(address); err != nil {
 		return err
 	}
 	defer d.client.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	d.watchdog = time.AfterFunc(d.patience, func() { cancel(fmt.Errorf("no answer for %v", d.patience)) })
+	d.watchdog = time.AfterFunc(d.timeout, func() { cancel(fmt.Errorf("no answer for %v", d.timeout)) })
 	defer d.watchdog.Stop()
 
 	if err := d.run(ctx, options); err != nil {
@@ -53,14 +53,14 @@ func Dump(ctx context.Context, plan Plan, slot int, address string, options Dump
 }
 
 type dump struct {
-	plan     Plan
-	slot     int
-	script   *recording.Script
-	client   *client.Client
-	patience time.Duration
+	plan    Plan
+	slot    int
+	script  *recording.Script
+	client  *client.Client
+	timeout time.Duration
 
 	mutex    sync.Mutex
-	witness  witness
+	recorder optionalRecorder
 	watchdog *time.Timer
 }
 
@@ -69,32 +69,32 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 	if _, err := position(ctx, d.client, d.script); err != nil {
 		return err
 	}
-	if d.witness, err = d.plan.witness(recording.Witness{Name: fmt.Sprintf("replica-%d", d.slot), Final: true, Slot: d.slot}); err != nil {
+	if d.recorder, err = d.plan.recorder(recording.Witness{Name: fmt.Sprintf("replica-%d", d.slot), Final: true, Slot: d.slot}); err != nil {
 		return err
 	}
-	defer func() { err = d.witness.close(err) }()
+	defer func() { err = d.recorder.close(err) }()
 	accounts := d.script.Shape.Accounts
 	if err := d.balances(ctx, min(cmp.Or(options.Accounts, accounts), accounts)); err != nil {
 		return err
 	}
-	// The end is found last: a write that nobody awaits any more may still commit,
-	// and the log must reach every position at which a balance was read.
+	// Find the end of the log last. A write that no client awaits any more may still commit, and
+	// the recorded log must reach every position at which a balance was read.
 	last, err := position(ctx, d.client, d.script)
 	if err != nil {
 		return err
 	}
 	if options.From > 1 {
-		if err := d.horizon(ctx); err != nil {
+		if err := d.recordExpiry(ctx); err != nil {
 			return err
 		}
 	}
 	return d.log(ctx, max(min(options.From, last), 1), last)
 }
 
-// horizon records what has expired, which a dump from a later position would not
-// learn. The checker excuses a forgotten id only if a replica said so.
-func (d *dump) horizon(ctx context.Context) error {
-	w, err := d.plan.witness(recording.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
+// recordExpiry records how much history has expired, which a dump from a later position would not
+// learn. The checker accepts that an id has expired only if a replica said so.
+func (d *dump) recordExpiry(ctx context.Context) error {
+	w, err := d.plan.recorder(recording.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (d *dump) horizon(ctx context.Context) error {
 func (d *dump) record(write func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.watchdog.Reset(d.patience)
+	d.watchdog.Reset(d.timeout)
 	write()
 }
 
@@ -139,7 +139,7 @@ func (d *dump) statement(ctx context.Context, first, end uint64) error {
 			for i, account := range accounts {
 				s.Holdings[i] = toHolding(d.script, first+uint64(i), account)
 			}
-			d.record(func() { d.witness.Statement(&s) })
+			d.record(func() { d.recorder.Statement(&s) })
 			return nil
 		}
 		if ctx.Err() != nil {
@@ -152,7 +152,7 @@ func (d *dump) statement(ctx context.Context, first, end uint64) error {
 func (d *dump) log(ctx context.Context, first, last uint64) error {
 	// Reading one position first skips what has expired, so that the streams get
 	// equal shares of the rest.
-	deliver := func(page *recording.Page) { d.record(func() { d.witness.page(page) }) }
+	deliver := func(page *recording.Page) { d.record(func() { d.recorder.page(page) }) }
 	err := follow(ctx, d.client, d.script, first, min(first, last), func(page *recording.Page) {
 		first = max(page.Oldest, page.From+uint64(len(page.Records)))
 		deliver(page)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	callsPerPacer  = 250_000 // a second; it then uses about a third of a core
+	callsPerPacer  = 250_000 // each second; at that rate a pacer uses about a third of a core
 	connectTimeout = time.Minute
 )
 
@@ -27,18 +27,18 @@ type generator struct {
 	script      *recording.Script
 	part, parts int
 	connections []*connection
-	dealer      *dealer
+	dispatcher  *dispatcher
 	pacers      []*pacer
-	// first is where the readers start. It is taken before any part of the load writes:
-	// by the time that a reader has connected, the head may be well beyond it.
+	// first is the position at which the log readers start. It is read before any part of the load
+	// writes, because the log may be far ahead by the time that a reader has connected.
 	first uint64
 
-	end     atomic.Int64
-	began   int64
-	tailed  atomic.Int64
-	senders sync.WaitGroup
-	readers errgroup.Group
-	hangUp  context.CancelFunc // on the readers
+	end         atomic.Int64 // the time.Duration, from the start, at which to stop
+	began       int64        // by recording.Now
+	tailed      atomic.Int64 // records that the readers have received
+	senders     sync.WaitGroup
+	readers     errgroup.Group
+	stopReaders context.CancelFunc
 }
 
 // newGenerator returns once all its connections are ready.
@@ -83,9 +83,10 @@ func (g *generator) connect(ctx context.Context) error {
 	return nil
 }
 
-// pacers returns how many each of some processes needs.
+// pacers returns how many pacers each process needs, if the load is divided into the given number
+// of parts.
 func (p *Plan) pacers(parts int) int {
-	busiest := p.Surge
+	busiest := p.PeakRate
 	for _, step := range p.Workload.allSteps() {
 		busiest = max(busiest, step.Rate*step.Mix.calls())
 	}
@@ -95,35 +96,35 @@ func (p *Plan) pacers(parts int) int {
 func (g *generator) makePacers() error {
 	w := g.plan.Workload
 	count := min(g.plan.pacers(g.parts), len(g.connections))
-	g.dealer = &dealer{
+	g.dispatcher = &dispatcher{
 		schedule: newSchedule(w, g.script, g.plan.Preloaded),
-		pacerOf:  slices.Repeat([]int{-1}, w.Connections), hands: make([][]card, count),
+		pacerOf:  slices.Repeat([]int{-1}, w.Connections), queues: make([][]scheduledCall, count),
 	}
 	connections := make([]*connection, w.Connections)
 	for i, c := range g.connections {
-		connections[g.part+i*g.parts], g.dealer.pacerOf[g.part+i*g.parts] = c, i%count
+		connections[g.part+i*g.parts], g.dispatcher.pacerOf[g.part+i*g.parts] = c, i%count
 	}
 	for i := range count {
-		witness, err := g.plan.witness(recording.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
+		recorder, err := g.plan.recorder(recording.Witness{Name: fmt.Sprintf("calls-%d-%d", g.part, i)})
 		if err != nil {
 			return err
 		}
 		g.pacers = append(g.pacers, &pacer{
 			script:      g.script,
-			dealer:      g.dealer,
+			dispatcher:  g.dispatcher,
 			index:       i,
 			connections: connections,
 			deadline:    w.Deadline.Duration,
 			end:         &g.end,
 			ended:       make(chan struct{}),
-			witness:     witness,
+			recorder:    recorder,
 			stats:       newStats(),
 		})
 	}
 	return nil
 }
 
-// begin starts the schedule at a time on the history's clock.
+// begin starts the schedule at a time on the recording's clock.
 func (g *generator) begin(ctx context.Context, at int64) {
 	g.began = at
 	for _, p := range g.pacers {
@@ -131,15 +132,15 @@ func (g *generator) begin(ctx context.Context, at int64) {
 		g.senders.Go(func() { p.send(ctx) })
 		g.senders.Go(p.collect)
 	}
-	reading, hangUp := context.WithCancel(ctx)
-	g.hangUp = hangUp
+	reading, stopReaders := context.WithCancel(ctx)
+	g.stopReaders = stopReaders
 	w := g.plan.Workload
 	for i := g.part; i < w.Readers+w.StuckReaders; i += g.parts {
 		g.readers.Go(func() error { return g.read(reading, i) })
 	}
 }
 
-func (g *generator) change(step Step) { g.dealer.change(step) }
+func (g *generator) change(step Step) { g.dispatcher.change(step) }
 
 func (g *generator) stop(at time.Duration) {
 	for end := g.end.Load(); int64(at) < end && !g.end.CompareAndSwap(end, int64(at)); {
@@ -160,7 +161,7 @@ func (g *generator) progress() Totals {
 // wait returns once the load has ended and every call has its answer.
 func (g *generator) wait() (*Stats, error) {
 	g.senders.Wait()
-	g.hangUp()
+	g.stopReaders()
 	stats := newStats()
 	stats.Length = time.Duration(min(g.end.Load(), recording.Now()-g.began+int64(Grain)))
 	for _, p := range g.pacers {
@@ -174,7 +175,7 @@ func (g *generator) close(err error) error {
 		c.client.Close()
 	}
 	for _, p := range g.pacers {
-		err = p.witness.close(err)
+		err = p.recorder.close(err)
 	}
 	return err
 }

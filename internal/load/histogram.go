@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// A Histogram counts durations to within 0.8%, in the buckets of an HDR
-// histogram. It holds only the range between its extremes, because a run keeps
-// thousands of histograms and sends them between processes.
+// A Histogram counts durations to within 0.8%, in the buckets of an HDR histogram. It stores only
+// the buckets between its extremes, because a run keeps thousands of histograms and sends them
+// between processes.
 type Histogram struct {
 	First  int // the bucket of Counts[0]
 	Counts []uint32
@@ -23,7 +23,8 @@ func bucketOf(d time.Duration) int {
 	return shift<<precisionBits + int(micros>>shift)
 }
 
-// ceilingOf returns the least duration above a bucket, so that no figure flatters.
+// ceilingOf returns the least duration above a bucket. Rounding up means that no latency is
+// reported as lower than it was.
 func ceilingOf(bucket int) time.Duration {
 	shift := max(bucket>>precisionBits-1, 0)
 	return time.Duration(bucket-shift<<precisionBits+1) << shift * time.Microsecond

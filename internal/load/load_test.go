@@ -65,11 +65,11 @@ func TestScheduleFollowsTheSteps(t *testing.T) {
 
 func TestTheDealerGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
 	w, _ := parse(t, "connections = 4")
-	d := dealer{schedule: newSchedule(w, w.Script(), 0), pacerOf: []int{0, -1, 1, 0}, hands: make([][]card, 2)}
-	var dealt [2][]card
+	d := dispatcher{schedule: newSchedule(w, w.Script(), 0), pacerOf: []int{0, -1, 1, 0}, queues: make([][]scheduledCall, 2)}
+	var dealt [2][]scheduledCall
 	for ms := range 100 {
 		pacer := min(ms%7, 1)
-		dealt[pacer] = append(dealt[pacer], d.deal(pacer, nil, time.Duration(ms)*time.Millisecond)...)
+		dealt[pacer] = append(dealt[pacer], d.take(pacer, nil, time.Duration(ms)*time.Millisecond)...)
 	}
 	s := newSchedule(w, w.Script(), 0)
 	for due, connection := s.advance(); due < 90*time.Millisecond; due, connection = s.advance() {
@@ -80,9 +80,9 @@ func TestTheDealerGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
 			dealt[pacer] = dealt[pacer][1:]
 		}
 	}
-	d.deal(0, nil, time.Hour)
-	if len(d.hands[1]) > maxHand {
-		t.Errorf("a pacer that takes nothing holds %d calls", len(d.hands[1]))
+	d.take(0, nil, time.Hour)
+	if len(d.queues[1]) > maxQueuedCalls {
+		t.Errorf("a pacer that takes nothing holds %d calls", len(d.queues[1]))
 	}
 }
 

@@ -19,9 +19,9 @@ type Plan struct {
 	// none, or at least those that open the accounts.
 	Preloaded uint64
 
-	// Surge is the most calls a second that [Run.Change] may ask for, if that is
-	// more than the workload lists. The generator hires its pacers at the start.
-	Surge float64
+	// PeakRate is the most calls a second that [Run.Change] may ask for, if that is more than the
+	// workload lists. The generator needs it because it creates all its pacers at the start.
+	PeakRate float64
 
 	// Routes gives, for each site that has clients, every replica's address as
 	// reached from there, by slot.
@@ -32,7 +32,7 @@ type Plan struct {
 	Certificates    string // a directory; empty for plain text
 	CertificateName string // the default is "write"
 
-	History string // where to record; empty records nothing
+	RecordingDir string // where to record; empty records nothing
 }
 
 func (p Plan) validate() error {
@@ -64,7 +64,7 @@ func (p Plan) weights() map[string]float64 {
 	return weights
 }
 
-// siteOf places the i-th of n connections.
+// siteOf returns the site of the i-th of n connections.
 func (p Plan) siteOf(i, n int) string {
 	weights := p.weights()
 	sites := slices.Sorted(maps.Keys(weights))
@@ -82,8 +82,8 @@ func (p Plan) siteOf(i, n int) string {
 	return sites[len(sites)-1]
 }
 
-// addresses lists the replicas as a site's i-th connection prefers them: the
-// site's own first, and in turn, so that connections spread over them.
+// addresses lists the replicas in the order that a site's i-th connection prefers. The site's own
+// replicas come first, rotated by i so that connections spread over them.
 func (p Plan) addresses(site string, i int) []string {
 	var near, far []string
 	for slot, address := range p.Routes[site] {
@@ -113,7 +113,7 @@ func newDialer(plan Plan) (dialer, error) {
 	return dialerOf(plan)
 }
 
-// dialerOf also takes a plan whose routes are yet to be learnt.
+// dialerOf is like newDialer, but accepts a plan whose routes are not known yet.
 func dialerOf(plan Plan) (dialer, error) {
 	if plan.Certificates == "" {
 		return dialer{plan: plan}, nil
@@ -135,31 +135,31 @@ func (d dialer) dialNth(i, n int) (c *client.Client, site string, err error) {
 	return c, site, err
 }
 
-// A witness is a recorder that may be switched off.
-type witness struct{ *recording.Recorder }
+// An optionalRecorder is a recorder that does nothing if the plan records nothing.
+type optionalRecorder struct{ *recording.Recorder }
 
-func (p Plan) witness(w recording.Witness) (witness, error) {
-	if p.History == "" {
-		return witness{}, nil
+func (p Plan) recorder(w recording.Witness) (optionalRecorder, error) {
+	if p.RecordingDir == "" {
+		return optionalRecorder{}, nil
 	}
-	recorder, err := recording.NewRecorder(p.History, w)
-	return witness{recorder}, err
+	recorder, err := recording.NewRecorder(p.RecordingDir, w)
+	return optionalRecorder{recorder}, err
 }
 
-func (w witness) call(c *recording.Call) {
+func (w optionalRecorder) call(c *recording.Call) {
 	if w.Recorder != nil {
 		w.Call(c)
 	}
 }
 
-func (w witness) page(p *recording.Page) {
+func (w optionalRecorder) page(p *recording.Page) {
 	if w.Recorder != nil {
 		w.Page(p)
 	}
 }
 
 // close returns err, or else what went wrong with the recording.
-func (w witness) close(err error) error {
+func (w optionalRecorder) close(err error) error {
 	if w.Recorder != nil {
 		return cmp.Or(err, w.Close())
 	}

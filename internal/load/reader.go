@@ -21,7 +21,7 @@ func pause(ctx context.Context) {
 	}
 }
 
-// read is the life of the i-th log reader. It starts where the load's writes do.
+// read runs the i-th log reader, which starts at the first position that the load writes.
 func (g *generator) read(ctx context.Context, i int) error {
 	w := g.plan.Workload
 	c, _, err := g.dialNth(i, w.Readers+w.StuckReaders)
@@ -30,18 +30,18 @@ func (g *generator) read(ctx context.Context, i int) error {
 	}
 	defer c.Close()
 	if i >= w.Readers {
-		_ = c.Tail(ctx, g.first, func([]client.Record) error { <-ctx.Done(); return nil }) // whatever becomes of it is fine
+		_ = c.Tail(ctx, g.first, func([]client.Record) error { <-ctx.Done(); return nil }) // a stuck reader may end in any way
 		return nil
 	}
-	witness, err := g.plan.witness(recording.Witness{Name: fmt.Sprintf("tail-%d", i)})
+	recorder, err := g.plan.recorder(recording.Witness{Name: fmt.Sprintf("tail-%d", i)})
 	if err != nil {
 		return err
 	}
 	_ = follow(ctx, c, g.script, g.first, math.MaxUint64, func(page *recording.Page) { // it ends only with ctx
 		g.tailed.Add(int64(len(page.Records)))
-		witness.page(page)
+		recorder.page(page)
 	})
-	return witness.close(nil)
+	return recorder.close(nil)
 }
 
 // position returns the end of the log, trying until ctx ends.
@@ -57,9 +57,9 @@ func position(ctx context.Context, c *client.Client, script *recording.Script) (
 
 var errEnough = errors.New("the reader has all that it wants")
 
-// follow reads the log from first through last, skipping what has expired and
-// trying again after any other error, until ctx ends. It hands each page on as
-// it came: gaps and repeats are for the checker to find.
+// follow reads the log from first through last, until ctx ends. It skips expired history, and
+// retries after any other error. It delivers each page as received, so that the checker can find
+// gaps and repeats.
 func follow(ctx context.Context, c *client.Client, script *recording.Script, first, last uint64, deliver func(*recording.Page)) error {
 	page, next := recording.Page{}, first
 	for next <= last {

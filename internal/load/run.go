@@ -11,9 +11,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// notice is how far ahead a start or a change is set, so that every process has
-// heard of it by then.
-const notice = 20 * time.Millisecond
+// leadTime is how far in the future a start or a change is scheduled, so that every process learns
+// of it in time.
+const leadTime = 20 * time.Millisecond
 
 // A part is a generator, in this process or another.
 type part interface {
@@ -54,8 +54,8 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 	}
 	err := group.Wait()
 
-	at := recording.Now() + int64(notice)
-	r.Began = time.Now().Add(notice)
+	at := recording.Now() + int64(leadTime)
+	r.Began = time.Now().Add(leadTime)
 	for _, p := range r.parts {
 		if p != nil {
 			if err != nil {
@@ -78,7 +78,7 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 
 func newPart(ctx context.Context, plan Plan, command []string, i, parts int) (part, error) {
 	if len(command) > 0 {
-		return startChild(ctx, command, order{Plan: &plan, Part: i, Parts: parts, Clock: recording.ClockAnchor()})
+		return startChild(ctx, command, request{Plan: &plan, Part: i, Parts: parts, Clock: recording.ClockAnchor()})
 	}
 	g, err := newGenerator(ctx, plan, i, parts)
 	if err != nil {
@@ -108,9 +108,9 @@ func (r *Run) gather() (*Stats, error) {
 	return all, failure
 }
 
-// Change takes a step now, whatever its At says.
+// Change applies a step now, and ignores the step's At.
 func (r *Run) Change(step Step) {
-	step.At.Duration, step.Ramp = time.Since(r.Began)+notice, false
+	step.At.Duration, step.Ramp = time.Since(r.Began)+leadTime, false
 	r.each(func(p part) { p.change(step) })
 }
 

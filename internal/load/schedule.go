@@ -9,12 +9,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// A schedule is the one sequence of calls that a workload makes. Every process walks
-// all of it and sends only the calls of its own connections. Skipping a call costs a few
-// nanoseconds, and in return the draws don't depend on how the work is divided.
+// A schedule is the deterministic sequence of calls that a workload makes. Every process walks the
+// whole schedule, and sends only the calls of its own connections. Skipping a call costs a few
+// nanoseconds, and in return the calls don't depend on how the work is divided.
 //
-// Calls are numbered on from the preloaded operations, and a first-time transfer
-// is the script's operation of the same number.
+// The calls' numbers continue from the preloaded operations. A first-time transfer is the script's
+// operation with the same number as the call.
 type schedule struct {
 	script      *recording.Script
 	connections uint64
@@ -24,8 +24,8 @@ type schedule struct {
 
 	current Step
 	ahead   []Step
-	calls   float64 // a transfer, in the current mix
-	// Calls whose draw is at least this are transfers in every mix so far.
+	calls   float64 // the number of calls for each transfer, in the current mix
+	// A call whose draw is at least surelyTransfer is a first-time transfer in every mix so far.
 	surelyTransfer float64
 
 	number uint64  // of the current call
@@ -108,7 +108,8 @@ func (s *schedule) call() recording.Call {
 	return recording.Call{Kind: recording.Write, Subject: s.number}
 }
 
-// waits reports whether the current call, if it is a write, goes with the next.
+// waits reports whether the current call, if it is a write, is batched with its connection's next
+// write.
 func (s *schedule) waits() bool {
 	return s.batched > 0 && float64(recording.Hash(s.key+3, s.number)>>11)/(1<<53) < s.batched
 }

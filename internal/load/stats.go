@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// Grain is the finest at which [Stats] can be cut into phases.
+// Grain is the resolution in time of [Stats].
 const Grain = 100 * time.Millisecond
 
 // Stats are a run's measurements, by client site and time since it began.
@@ -19,9 +19,9 @@ type Stats struct {
 
 // A Slice covers one [Grain] for one site.
 type Slice struct {
-	// These are about the calls that were due in it, however they ended.
+	// These fields count the calls that were due in the slice, however they ended.
 	Writes, Reads Histogram
-	Failures      Histogram // the writes that were refused or unknown, once more
+	Failures      Histogram // the writes that were refused or unknown; Writes includes them too
 	Lateness      Histogram // how long after it was due the generator sent each
 	Offered       int64     // first-time transfers
 	Refused       int64     // writes
@@ -29,7 +29,7 @@ type Slice struct {
 	Unknown       int64
 	FailedReads   int64
 
-	// These are about the answers that came in it.
+	// These fields count the answers that arrived in the slice.
 	Committed int64     // first-time transfers
 	Executed  int64     // writes that took a place in the log, whichever call brought them
 	Answered  [2]uint64 // a bit for each millisecond in which a write was acknowledged
@@ -118,9 +118,9 @@ func (s *Stats) Sites() []string { return slices.Sorted(maps.Keys(s.Slices)) }
 type Summary struct {
 	Seconds float64 `json:"seconds"`
 	Offered float64 `json:"offered"` // first-time transfers a second that were due
-	Rate    float64 `json:"rate"`    // and that were acknowledged
-	// Commits are the writes a second that ran, and whose callers were told so in time. A
-	// transfer that was refused at first counts if a retry commits it; a duplicate never does.
+	Rate    float64 `json:"rate"`    // first-time transfers a second that were acknowledged
+	// Commits is the number of writes a second that ran and were acknowledged in time. A transfer
+	// that was refused at first counts if a retry commits it. A duplicate never counts.
 	Commits float64 `json:"commits"`
 
 	P50Ms            float64 `json:"p50_ms"`
@@ -133,13 +133,13 @@ type Summary struct {
 	Refused      int64   `json:"refused"`
 	NoSpace      int64   `json:"no_space"` // of those, for want of disk space
 	Unknown      int64   `json:"unknown"`
-	FailureP99Ms float64 `json:"failure_p99_ms"` // how long those took
+	FailureP99Ms float64 `json:"failure_p99_ms"` // the latency of the writes that were refused or unknown
 
 	ReadP50Ms   float64 `json:"read_p50_ms"`
 	ReadP99Ms   float64 `json:"read_p99_ms"`
 	FailedReads int64   `json:"failed_reads"`
 
-	// These are the generator's own part in the latencies.
+	// These fields are the generator's own delay in sending, which the latencies include.
 	LatenessP99Ms float64 `json:"generator_lateness_p99_ms"`
 	LatenessMaxMs float64 `json:"generator_lateness_max_ms"`
 }

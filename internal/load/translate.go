@@ -7,8 +7,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
-// The checker has its own types, so that it shares no mistakes with the client
-// or the server. This file translates, and judges nothing.
+// A recording has its own types, so that the checker shares no mistakes with the client or the
+// server. This file only converts between those types and the client's, and checks nothing.
 
 func toClient(op *recording.Op) client.Op {
 	if op.Opens {

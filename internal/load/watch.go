@@ -12,7 +12,7 @@ import (
 
 const sampleEvery = 100 * time.Millisecond
 
-// A watcher follows what the replicas say of themselves during a [Bench].
+// A watcher polls the replicas' status during a [Bench].
 type watcher struct {
 	journal *recording.Journal // may be nil
 	cancel  context.CancelFunc

@@ -1,10 +1,13 @@
-// Package load drives a cluster through its public API, measures what clients
-// would feel, and can record all that they see as a history for the checker.
+// Package load is an open-loop load generator. It drives a cluster through the public API, measures
+// latency as clients see it, and can record every call for the checker.
 //
-// The load is open loop. Calls arrive by a Poisson schedule that the seed fixes,
-// and are sent when due whether or not earlier ones were answered. Latency runs
-// from the time that a call was due to its final answer, so that a stall, in the
-// cluster or in the generator, counts against every call that it delayed.
+// Calls arrive on a Poisson schedule that the seed fixes, and are sent when due whether or not
+// earlier calls were answered. Latency runs from the time that a call was due to its final answer.
+// That avoids coordinated omission: a stall, in the cluster or in the generator, counts against
+// every call that it delayed.
+//
+// Start reading at [Start]. A [Run] has a [generator] in each process. A generator's [dispatcher]
+// walks the [schedule], and its pacers send the calls and record the answers.
 package load
 
 import (
@@ -28,27 +31,27 @@ type Workload struct {
 	Mix
 	Steps []Step `toml:"step"`
 
-	// Batched is the share of writes, old or new, that wait for their connection's next
-	// one, and go with it in one call. At 0.75 a call has four on average.
+	// Batched is the share of writes, including retries, that wait for the next write on their
+	// connection and are sent with it in one call. At 0.75 a call has four writes on average.
 	Batched float64 `toml:"batched"`
 
 	Duration config.Duration `toml:"duration"` // zero runs until stopped
 	Deadline config.Duration `toml:"deadline"` // for each call, from when it was due
 
-	// Sessions are spread evenly over Connections, and those over Sites by
-	// weight. Without Sites, each replica's site gets an equal share for it.
+	// Sessions are spread evenly over Connections, and connections are spread over Sites by weight.
+	// Without Sites, a site's weight is its number of replicas.
 	Connections int                `toml:"connections"`
 	Sites       map[string]float64 `toml:"sites"`
 	Processes   int                `toml:"processes"` // zero picks enough for the connections
 
-	Readers      int `toml:"readers"`       // follow the log
-	StuckReaders int `toml:"stuck_readers"` // ask for it, and never read
+	Readers      int `toml:"readers"`       // clients that tail the log
+	StuckReaders int `toml:"stuck_readers"` // clients that start a tail and never read from it
 }
 
-// A Mix gives the calls that come on top of the transfers, per transfer.
+// A Mix gives the number of other calls that are made for each first-time transfer.
 type Mix struct {
-	// Retries and look-ups name a transfer of any age, from one that is still in
-	// flight to the oldest, with each order of magnitude equally likely.
+	// Retries and look-ups name a transfer of any age, from a transfer that is still in flight to
+	// the oldest. Each order of magnitude of age is equally likely.
 	Retries        float64 `toml:"retries"`
 	ChangedRetries float64 `toml:"changed_retries"` // the same id with another body
 	BalanceReads   float64 `toml:"balance_reads"`
@@ -72,9 +75,9 @@ func (m Mix) calls() float64 {
 // A Step changes the load from some time on. A burst is two steps.
 type Step struct {
 	At   config.Duration `toml:"at"`
-	Rate float64         `toml:"rate"` // zero keeps it
+	Rate float64         `toml:"rate"` // zero keeps the previous rate
 	Ramp bool            `toml:"ramp"` // reach the rate gradually, from the step before
-	Mix  *Mix            `toml:"mix"`  // nil keeps it
+	Mix  *Mix            `toml:"mix"`  // nil keeps the previous mix
 }
 
 // Harborline returns the reference user's load.
@@ -139,7 +142,8 @@ func (s Step) validate() error {
 	return nil
 }
 
-// allSteps includes the start, and fills in what each step keeps.
+// allSteps returns the initial settings as a first step, followed by the listed steps. It fills in
+// the fields that a step inherits from the previous step.
 func (w Workload) allSteps() []Step {
 	steps := []Step{{Rate: w.Rate, Mix: &w.Mix}}
 	for _, step := range w.Steps {

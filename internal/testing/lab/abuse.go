@@ -18,23 +18,24 @@ import (
 )
 
 const (
-	// abuserName is the read certificate that abusers hold. The load does not share it.
+	// abuserName names the read certificate that the abusive clients hold. The load uses another
+	// certificate.
 	abuserName = "abuser"
 	// abusePause is how long an abuser waits before it reconnects.
 	abusePause = time.Second
 )
 
 // issueAbuser makes the abusers' certificate.
-func (d *deed) issueAbuser() error {
+func (d *stepRun) issueAbuser() error {
 	if d.Count <= 0 || d.For.Duration <= 0 {
 		return errors.New(`say how many connections and for how long, such as count = 1500, for = "20s"`)
 	}
 	return pki.IssueClient(d.workspace.path("certs"), abuserName, pki.RoleRead)
 }
 
-// abuse keeps Count misbehaving connections at each of a member's ports, for a time.
-// It returns at once, so that later steps can add other faults.
-func (d *deed) abuse(m *member) error {
+// abuse keeps Count misbehaving connections open to each of a member's ports, for the time For. It
+// returns at once, so that later steps can add other faults.
+func (d *stepRun) abuse(m *member) error {
 	if !m.running() {
 		return errNotRunning
 	}
@@ -42,7 +43,7 @@ func (d *deed) abuse(m *member) error {
 	if err != nil {
 		return err
 	}
-	order := AbuseOrder{
+	request := AbuseRequest{
 		Addresses: []string{m.listen.Client, m.listen.Peer}, Certs: d.workspace.path("certs"),
 		Connections: d.Count, Duration: d.For.Duration,
 	}
@@ -50,7 +51,7 @@ func (d *deed) abuse(m *member) error {
 		defer context.AfterFunc(d.ctx, abuser.kill)()
 		defer abuser.kill()
 		var opened int64
-		err := abuser.control.Call("Abuse.Run", order, &opened)
+		err := abuser.control.Call("Abuse.Run", request, &opened)
 		d.locked(func() {
 			d.report.AbusiveConnections += opened
 			if err != nil {
@@ -68,8 +69,8 @@ func ServeAbuse() error {
 	return serveControl(map[string]any{"Abuse": abuseService{}})
 }
 
-// An AbuseOrder says which ports to abuse. It is exported only because net/rpc insists.
-type AbuseOrder struct {
+// An AbuseRequest says which ports to attack. It is exported only because net/rpc requires that.
+type AbuseRequest struct {
 	Addresses   []string
 	Certs       string // the directory of the abuser's certificate
 	Connections int    // to each address
@@ -78,22 +79,22 @@ type AbuseOrder struct {
 
 type abuseService struct{}
 
-// Run shares the connections among every attack, and every way in: plain text, TLS without
-// a certificate, and a read certificate. Half come from the address of the real clients and
-// peers, and each of the others from an address of its own.
-func (abuseService) Run(order AbuseOrder, opened *int64) error {
-	reader, err := client.LoadTLS(order.Certs, abuserName)
+// Run divides the connections among all the attacks, and among three ways to connect: plain text,
+// TLS without a certificate, and TLS with a read certificate. Half of the connections come from the
+// same address as the real clients and peers. Each of the others has its own address.
+func (abuseService) Run(request AbuseRequest, opened *int64) error {
+	reader, err := client.LoadTLS(request.Certs, abuserName)
 	if err != nil {
 		return err
 	}
 	ways := []*tls.Config{nil, {InsecureSkipVerify: true}, reader}
-	ctx, cancel := context.WithTimeout(context.Background(), order.Duration)
+	ctx, cancel := context.WithTimeout(context.Background(), request.Duration)
 	defer cancel()
 	var connections sync.WaitGroup
 	var total atomic.Int64
-	for i := range order.Connections {
+	for i := range request.Connections {
 		attack, round := abuse.Attacks[i%len(abuse.Attacks)], i/len(abuse.Attacks)
-		for _, address := range order.Addresses {
+		for _, address := range request.Addresses {
 			target := abuse.Target{Address: address, TLS: ways[round%len(ways)]}
 			if round%2 == 1 {
 				target.From = net.IPv4(127, 255, byte(i>>8), byte(i))

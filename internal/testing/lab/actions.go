@@ -19,19 +19,20 @@ import (
 type need uint8
 
 const (
-	emulator     need = 1 << iota // every route goes through it
+	emulator     need = 1 << iota // every route goes through the link emulator
 	faultyDisk                    // replicas run as `ledgerlab replica`
-	volatileDisk                  // and can lose power
-	chosenDisks                   // but only those that a step says
+	volatileDisk                  // the replicas' disks can lose power
+	chosenDisks                   // only the replicas that a step instruments get a faulty disk
 	fullDump                      // the checker reads the preloaded history back from this replica too
 )
 
-// An action is done once for the step, and then to each of its members. One
-// that would have no effect is an error: a fault that never struck proves nothing.
+// An action is what a step does. The function first runs once for the step, and then each runs for
+// every selected member. An action that would have no effect returns an error, because a fault that
+// was never injected proves nothing.
 type action struct {
 	needs need
-	first func(*deed) error
-	each  func(*deed, *member) error
+	first func(*stepRun) error
+	each  func(*stepRun, *member) error
 }
 
 var actions map[string]action
@@ -40,55 +41,55 @@ func init() { // chaos takes steps, so the table refers to itself
 	actions = map[string]action{
 		"": {},
 
-		"kill":    {each: (*deed).kill},
-		"stop":    {each: (*deed).stop},
-		"start":   {each: func(d *deed, m *member) error { return d.start(m) }},
-		"restart": {each: (*deed).restart},
-		"pause":   {each: (*deed).pause},
-		"resume":  {each: (*deed).resume},
-		"replace": {needs: emulator | fullDump, each: (*deed).replace},
-		"wake":    {needs: emulator, each: (*deed).wake},
+		"kill":    {each: (*stepRun).kill},
+		"stop":    {each: (*stepRun).stop},
+		"start":   {each: func(d *stepRun, m *member) error { return d.start(m) }},
+		"restart": {each: (*stepRun).restart},
+		"pause":   {each: (*stepRun).pause},
+		"resume":  {each: (*stepRun).resume},
+		"replace": {needs: emulator | fullDump, each: (*stepRun).replace},
+		"wake":    {needs: emulator, each: (*stepRun).wake},
 
-		"wipe":          {needs: fullDump, each: (*deed).wipe},
-		"save-image":    {each: (*deed).saveImage},
-		"restore-image": {needs: fullDump, each: (*deed).restoreImage},
-		"flip-bits":     {needs: fullDump, each: (*deed).flipBits},
-		"bad-sectors":   {needs: faultyDisk | fullDump, each: (*deed).breakSectors},
-		"instrument":    {needs: chosenDisks, each: (*deed).instrument},
-		"power-loss":    {needs: emulator | faultyDisk | volatileDisk, first: (*deed).darken, each: (*deed).losePower},
-		"slow-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor}) }},
-		"stall-disk":    {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Stalled: true}) }},
-		"fill-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{Full: true}) }},
-		"resize-disk":   {needs: faultyDisk, each: func(d *deed, m *member) error { return d.resizeDisk(m, int64(d.Size)) }},
-		"exhaust-disk":  {needs: faultyDisk, each: (*deed).exhaustDisk},
-		"mend-disk":     {needs: faultyDisk, each: func(d *deed, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
+		"wipe":          {needs: fullDump, each: (*stepRun).wipe},
+		"save-image":    {each: (*stepRun).saveImage},
+		"restore-image": {needs: fullDump, each: (*stepRun).restoreImage},
+		"flip-bits":     {needs: fullDump, each: (*stepRun).flipBits},
+		"bad-sectors":   {needs: faultyDisk | fullDump, each: (*stepRun).breakSectors},
+		"instrument":    {needs: chosenDisks, each: (*stepRun).instrument},
+		"power-loss":    {needs: emulator | faultyDisk | volatileDisk, first: (*stepRun).powerOff, each: (*stepRun).losePower},
+		"slow-disk":     {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor}) }},
+		"stall-disk":    {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.setDisk(m, faultfs.Condition{Stalled: true}) }},
+		"fill-disk":     {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.setDisk(m, faultfs.Condition{Full: true}) }},
+		"resize-disk":   {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.resizeDisk(m, int64(d.Size)) }},
+		"exhaust-disk":  {needs: faultyDisk, each: (*stepRun).exhaustDisk},
+		"mend-disk":     {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.setDisk(m, faultfs.Condition{}) }},
 
-		"corrupt-memory": {needs: faultyDisk | fullDump, each: (*deed).corruptMemory},
-		"set-clock":      {needs: faultyDisk, each: (*deed).spoilClock},
+		"corrupt-memory": {needs: faultyDisk | fullDump, each: (*stepRun).corruptMemory},
+		"set-clock":      {needs: faultyDisk, each: (*stepRun).setWrongClock},
 
-		"partition":    {needs: emulator, first: (*deed).partition},
-		"cut-clients":  {needs: emulator, first: (*deed).cutClients},
-		"heal":         {needs: emulator, first: (*deed).heal},
-		"limit":        {needs: emulator, each: func(d *deed, m *member) error { return d.limit(m, d.Shape) }},
-		"hold":         {needs: emulator, each: (*deed).hold},
-		"release":      {needs: emulator, each: (*deed).release},
-		"drop-clients": {needs: emulator, first: (*deed).dropClients},
+		"partition":    {needs: emulator, first: (*stepRun).partition},
+		"cut-clients":  {needs: emulator, first: (*stepRun).cutClients},
+		"heal":         {needs: emulator, first: (*stepRun).heal},
+		"limit":        {needs: emulator, each: func(d *stepRun, m *member) error { return d.limit(m, d.Shape) }},
+		"hold":         {needs: emulator, each: (*stepRun).hold},
+		"release":      {needs: emulator, each: (*stepRun).release},
+		"drop-clients": {needs: emulator, first: (*stepRun).dropClients},
 
-		"abuse": {first: (*deed).issueAbuser, each: (*deed).abuse},
+		"abuse": {first: (*stepRun).issueAbuser, each: (*stepRun).abuse},
 
-		"load":      {first: (*deed).changeLoad},
-		"climb":     {first: (*deed).climb},
-		"max-rate":  {first: (*deed).setMaxRate},
-		"retention": {first: (*deed).setRetention},
-		"restore":   {first: (*deed).restore},
-		"chaos":     {needs: emulator | faultyDisk | volatileDisk, first: (*deed).chaos},
+		"load":      {first: (*stepRun).changeLoad},
+		"climb":     {first: (*stepRun).climb},
+		"max-rate":  {first: (*stepRun).setMaxRate},
+		"retention": {first: (*stepRun).setRetention},
+		"restore":   {first: (*stepRun).restore},
+		"chaos":     {needs: emulator | faultyDisk | volatileDisk, first: (*stepRun).chaos},
 	}
 }
 
 var errNotRunning = errors.New("it is not running")
 
-func (d *deed) kill(m *member) error {
-	if !m.life.alive() {
+func (d *stepRun) kill(m *member) error {
+	if !m.instance.alive() {
 		return errNotRunning
 	}
 	d.halt(m)
@@ -97,64 +98,64 @@ func (d *deed) kill(m *member) error {
 
 // halt kills a member if it is alive.
 func (c *cluster) halt(m *member) {
-	c.end(m.life)
+	c.end(m.instance)
 	c.note(recording.Down, m)
 }
 
 const stopTimeout = 30 * time.Second
 
-func (d *deed) stop(m *member) error {
+func (d *stepRun) stop(m *member) error {
 	if !m.running() {
 		return errNotRunning
 	}
-	d.doom(m.life)
-	m.life.signal(syscall.SIGTERM)
+	d.expectExit(m.instance)
+	m.instance.signal(syscall.SIGTERM)
 	select {
-	case <-m.life.exited:
+	case <-m.instance.exited:
 	case <-d.ctx.Done():
 	case <-time.After(stopTimeout):
 	}
 	d.halt(m)
-	if !m.life.command.ProcessState.Success() {
-		return fmt.Errorf("it did not stop cleanly on SIGTERM: %v", m.life.command.ProcessState)
+	if !m.instance.command.ProcessState.Success() {
+		return fmt.Errorf("it did not stop cleanly on SIGTERM: %v", m.instance.command.ProcessState)
 	}
 	return nil
 }
 
-func (d *deed) restart(m *member) error {
+func (d *stepRun) restart(m *member) error {
 	if err := d.stop(m); err != nil {
 		return err
 	}
 	return d.start(m)
 }
 
-func (d *deed) pause(m *member) error {
+func (d *stepRun) pause(m *member) error {
 	if !m.running() {
 		return errNotRunning
 	}
-	m.life.freeze()
-	d.locked(func() { m.life.paused = true })
+	m.instance.freeze()
+	d.locked(func() { m.instance.paused = true })
 	d.note(recording.Down, m)
 	return nil
 }
 
-func (d *deed) resume(m *member) error {
-	if !m.life.alive() || m.running() {
+func (d *stepRun) resume(m *member) error {
+	if !m.instance.alive() || m.running() {
 		return errors.New("it is not paused")
 	}
 	d.note(recording.Up, m)
-	d.thaw(m.life)
+	d.unfreeze(m.instance)
 	return nil
 }
 
-func (c *cluster) thaw(l *life) {
+func (c *cluster) unfreeze(l *instance) {
 	c.locked(func() { l.paused = false })
 	l.signal(syscall.SIGCONT)
 }
 
-// replace freezes a process, and starts a blank machine at its address. The old
-// one keeps its disk and its connections, and can open more once it is woken.
-func (d *deed) replace(m *member) (err error) {
+// replace pauses a process, and starts a blank machine at its address. The old process keeps its
+// disk and its connections, and can open more connections once it is woken.
+func (d *stepRun) replace(m *member) (err error) {
 	if m.twin != nil {
 		return errors.New("it has a twin already")
 	}
@@ -163,8 +164,8 @@ func (d *deed) replace(m *member) (err error) {
 	}
 	d.note(recording.Wiped, m)
 	d.locked(func() {
-		m.twin, m.blank, m.wipedAgain, m.life.doomed = m.life, true, true, true
-		m.dir = d.workspace.path("%s-%d", slotWord(m.slot), len(d.lives))
+		m.twin, m.blank, m.wipedAgain, m.instance.exitExpected = m.instance, true, true, true
+		m.dir = d.workspace.path("%s-%d", slotWord(m.slot), len(d.instances))
 		err = d.chooseAddresses(m)
 	})
 	return errors.Join(err, d.writeConfig(m),
@@ -173,15 +174,15 @@ func (d *deed) replace(m *member) (err error) {
 		d.start(m))
 }
 
-func (d *deed) wake(m *member) error {
+func (d *stepRun) wake(m *member) error {
 	if m.twin == nil || !m.twin.paused {
 		return errors.New("it has no frozen twin; replace it first")
 	}
-	d.thaw(m.twin)
+	d.unfreeze(m.twin)
 	return nil
 }
 
-func (d *deed) partition() error {
+func (d *stepRun) partition() error {
 	var fresh [][2]*member
 	cut := func(from, to link.Node) bool {
 		path := link.Path{From: from.Name, To: to.Name}
@@ -217,8 +218,9 @@ func (d *deed) partition() error {
 	return err
 }
 
-// cutClients parts some replicas from the clients in From's sites, and leaves them their peers.
-func (d *deed) cutClients() error {
+// cutClients cuts some replicas off from the clients in From's sites. Their links to their peers
+// stay up.
+func (d *stepRun) cutClients() error {
 	if len(d.on) == 0 {
 		return errors.New("say whose clients to cut off")
 	}
@@ -235,7 +237,7 @@ func (d *deed) cutClients() error {
 }
 
 // heal ends every partition, or only those between On and From.
-func (d *deed) heal() error {
+func (d *stepRun) heal() error {
 	before := len(d.cuts)
 	for _, from := range d.members {
 		for _, to := range d.members {
@@ -259,36 +261,36 @@ func (d *deed) heal() error {
 
 func (c *cluster) limit(m *member, shape Shape) error {
 	c.locked(func() { m.limit = shape })
-	return c.links.control.Call("Links.Limit", LimitOrder{m.node().Name, shape.emulated()}, nil)
+	return c.links.control.Call("Links.Limit", LimitRequest{m.node().Name, shape.emulated()}, nil)
 }
 
-func (d *deed) hold(m *member) error {
+func (d *stepRun) hold(m *member) error {
 	if !m.running() {
 		return errNotRunning
 	}
 	d.locked(func() {
-		m.held, m.life.muffled = true, true
+		m.held, m.instance.held = true, true
 		d.noteHealth(m)
 	})
 	return d.links.control.Call("Links.Hold", m.node().Name, nil)
 }
 
-func (d *deed) release(m *member) error {
+func (d *stepRun) release(m *member) error {
 	if !m.held {
-		return errors.New("nothing of it is held")
+		return errors.New("none of its messages are held")
 	}
 	var bytes int64
 	err := d.links.control.Call("Links.Release", m.node().Name, &bytes)
 	d.detail("%s delivered late", formatBytes(bytes))
 	d.locked(func() {
-		m.held, m.life.muffled = false, false
+		m.held, m.instance.held = false, false
 		d.noteHealth(m)
 	})
 	return err
 }
 
 // dropClients resets the clients' connections to some replicas, or to all.
-func (d *deed) dropClients() error {
+func (d *stepRun) dropClients() error {
 	var paths []link.Path
 	for _, m := range d.members {
 		if d.On == "" || slices.Contains(d.on, m) {
@@ -303,7 +305,7 @@ func (d *deed) dropClients() error {
 	return nil
 }
 
-func (d *deed) setMaxRate() error {
+func (d *stepRun) setMaxRate() error {
 	var addresses []string
 	for _, m := range d.members {
 		if m.running() {
@@ -318,11 +320,11 @@ func (d *deed) setMaxRate() error {
 	return operator.SetRebuildMaxRate(d.ctx, int64(d.Bandwidth))
 }
 
-// restore undoes every fault that is in force, and starts whoever is down. It
-// does nothing that an operator's mending of machines and cables wouldn't.
-func (d *deed) restore() (err error) {
+// restore undoes every fault that is in force, and starts every replica that is down. It does only
+// what an operator would do by fixing machines and cables.
+func (d *stepRun) restore() (err error) {
 	if len(d.cuts) > 0 {
-		err = (&deed{lab: d.lab}).heal()
+		err = (&stepRun{lab: d.lab}).heal()
 	}
 	for _, m := range d.members {
 		m.touched = false
@@ -330,7 +332,7 @@ func (d *deed) restore() (err error) {
 			d.end(m.twin)
 			var seated bool
 			d.locked(func() { seated = m.role().Votes() })
-			if !seated { // it may be about to yield to the twin
+			if !seated { // the process may be about to exit in favour of the twin
 				d.halt(m)
 			}
 			d.locked(func() { m.twin = nil; d.noteHealth(m) })
@@ -344,13 +346,13 @@ func (d *deed) restore() (err error) {
 		if m.diskCapacity != 0 {
 			err = errors.Join(err, d.resizeDisk(m, 0))
 		}
-		if !m.life.alive() {
+		if !m.instance.alive() {
 			err = errors.Join(err, d.start(m))
 		}
-		if m.life.paused {
+		if m.instance.paused {
 			err = errors.Join(err, d.resume(m))
 		}
-		err = errors.Join(err, d.mendClock(m))
+		err = errors.Join(err, d.correctClock(m))
 		if m.disk != (faultfs.Condition{}) {
 			err = errors.Join(err, d.setDisk(m, faultfs.Condition{}))
 		}

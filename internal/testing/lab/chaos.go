@@ -11,10 +11,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 )
 
-// chaos draws episodes from the seed until its time is up. In each, a few faults
-// overlap, and are then undone. The next usually begins before the cluster has
-// recovered from the last.
-func (d *deed) chaos() error {
+// chaos runs random episodes, drawn from the seed, until its time is up. In each episode a few
+// faults overlap, and are then undone. The next episode usually begins before the cluster has
+// recovered.
+func (d *stepRun) chaos() error {
 	plan := chaosPlan{rand.New(rand.NewPCG(d.scenario.Seed, 1)), len(d.members)}
 	clocks := rand.New(rand.NewPCG(d.scenario.Seed, 2)) // wrong clocks come on top of an episode's other faults
 	steps := []Step{{Do: "save-image", On: "all"}, {Do: "restore"}}
@@ -43,20 +43,20 @@ func (p chaosPlan) episode() []Step {
 		blackout := Step{Do: "power-loss", On: "running", Tear: p.IntN(3) > 0}
 		return []Step{opening, blackout, {Do: "restore", After: p.upTo(time.Second)}}
 	}
-	// The promises hold while at most f disks have forgotten. A disk counts until
-	// it has voted again, so such an episode begins with everyone voting.
+	// The promises hold while at most f disks have forgotten. A disk counts as forgotten until its
+	// replica votes again, so an episode that makes disks forget waits until all replicas vote.
 	mayForget := 0
 	if p.IntN(2) == 0 {
 		mayForget, opening.When = p.slots/2, fmt.Sprintf("leader && voters == %d", p.slots)
 	}
 	steps := []Step{opening}
 	for i := range 1 + p.IntN(3) {
-		// A victim is drawn from those that no fault of this episode has struck.
+		// Choose a replica that no fault of this episode has affected.
 		victim := "one untouched"
 		if i == 0 && p.IntN(2) == 0 {
 			victim = "primary"
 		}
-		fault := p.passing()
+		fault := p.transient()
 		if mayForget > 0 && p.IntN(3) > 0 {
 			fault, mayForget = p.forgetting(), mayForget-1
 		}
@@ -71,8 +71,8 @@ func (p chaosPlan) episode() []Step {
 	return append(steps, Step{Do: "restore", After: p.upTo(4 * time.Second)})
 }
 
-// passing returns a fault that leaves a disk's memory intact.
-func (p chaosPlan) passing() []Step {
+// transient returns a fault after which the disk still holds all that it acknowledged.
+func (p chaosPlan) transient() []Step {
 	slowLink := Shape{RoundTrip: p.upTo(200 * time.Millisecond), Bandwidth: Bandwidth(1e5 + p.IntN(1e7))}
 	faults := [][]Step{
 		{{Do: "kill"}},
@@ -102,7 +102,8 @@ func (p chaosPlan) forgetting() []Step {
 		{{Do: "restore-image"}},
 		{{Do: "hold"}, {Do: "wipe", After: p.upTo(time.Second)}},
 		{{Do: "replace"}, {Do: "wake", After: p.upTo(2 * time.Second)}},
-		// Rot can cost a disk its checkpoints, which a restart finds out within the episode.
+		// Corruption can destroy a disk's checkpoints. The restart makes that show within the
+		// episode.
 		{{Do: "flip-bits", Files: "blobs/*", Count: 1 + p.IntN(3)}, {Do: "kill", After: p.upTo(2 * time.Second)}, {Do: "start"}},
 		{{Do: "kill"}, {Do: "flip-bits", Files: "wal/*", Count: 1 + p.IntN(8)}, {Do: "start"}},
 		{{Do: "bad-sectors", Files: "*/*", Count: 1 + p.IntN(8)}, {Do: "kill", After: p.upTo(2 * time.Second)}, {Do: "start"}},

@@ -14,34 +14,34 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// ServeLinks is the process that emulates the links. It is a process of its own
-// so that nobody else's garbage collector can pause a packet.
+// ServeLinks is the main function of the process that emulates the links. It is a separate process
+// so that no other code's garbage collection can delay a packet.
 func ServeLinks() error { return serveControl(map[string]any{"Links": &linkService{}}) }
 
 // A linkService offers a [link.Network] in the form that net/rpc wants.
 type linkService struct{ network *link.Network }
 
-// These are exported only because net/rpc insists.
+// These types are exported only because net/rpc requires that.
 type (
-	// LinksOrder starts the network.
-	LinksOrder struct {
+	// LinksRequest starts the network.
+	LinksRequest struct {
 		Links []link.Link
 		Seed  uint64
 	}
-	// LimitOrder shapes one node's own link.
-	LimitOrder struct {
+	// LimitRequest shapes one node's own link.
+	LimitRequest struct {
 		Node  string
 		Shape link.Shape
 	}
-	// PowerOrder cuts a disk's power.
-	PowerOrder struct {
+	// PowerRequest cuts a disk's power.
+	PowerRequest struct {
 		Tear bool
 		Seed uint64
 	}
 )
 
-func (s *linkService) Start(order LinksOrder, _ *bool) (err error) {
-	s.network, err = link.New(order.Links, order.Seed)
+func (s *linkService) Start(request LinksRequest, _ *bool) (err error) {
+	s.network, err = link.New(request.Links, request.Seed)
 	return err
 }
 
@@ -60,8 +60,8 @@ func (s *linkService) Cut(paths []link.Path, _ *bool) error {
 	return nil
 }
 
-func (s *linkService) Limit(order LimitOrder, _ *bool) error {
-	s.network.Limit(order.Node, order.Shape)
+func (s *linkService) Limit(request LimitRequest, _ *bool) error {
+	s.network.Limit(request.Node, request.Shape)
 	return nil
 }
 
@@ -141,10 +141,10 @@ func (s diskService) Set(condition faultfs.Condition, _ *bool) error {
 	return nil
 }
 
-func (s diskService) LosePower(order PowerOrder, loss *faultfs.Loss) (err error) {
+func (s diskService) LosePower(request PowerRequest, loss *faultfs.Loss) (err error) {
 	var tear *rand.Rand
-	if order.Tear {
-		tear = rand.New(rand.NewPCG(order.Seed, 0))
+	if request.Tear {
+		tear = rand.New(rand.NewPCG(request.Seed, 0))
 	}
 	*loss, err = s.disk.LosePower(tear)
 	return err

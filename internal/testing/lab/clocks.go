@@ -50,41 +50,42 @@ func (c *faultyClock) now() time.Time {
 	return now.Add(e.Offset + time.Duration(e.Drift*float64(now.UnixNano()-e.Since)))
 }
 
-// setClock changes a machine's wall clock, which stays so when its process restarts.
+// setClock changes a machine's wall clock. The change survives restarts of the process.
 func (c *cluster) setClock(m *member, offset time.Duration, drift float64) error {
 	if !m.faultyDisk {
 		return errors.New("its clock cannot be set; instrument it first")
 	}
-	if m.life.alive() && !m.running() {
+	if m.instance.alive() && !m.running() {
 		return errors.New("it is paused")
 	}
 	wrong := ClockError{Offset: offset, Drift: drift, Since: time.Now().UnixNano()}
 	c.locked(func() { m.clock = wrong })
 	c.journal.Event(recording.Event{Time: recording.Now(), Kind: recording.ClockSet, Slot: m.slot, Offset: wrong.worst()})
-	if !m.life.alive() {
+	if !m.instance.alive() {
 		return nil
 	}
-	return m.life.control.Call("Clock.Set", wrong, nil)
+	return m.instance.control.Call("Clock.Set", wrong, nil)
 }
 
-func (d *deed) spoilClock(m *member) error {
+func (d *stepRun) setWrongClock(m *member) error {
 	return d.setClock(m, d.Ahead.Duration-d.Behind.Duration, d.Drift)
 }
 
-// mendClock puts a machine's clock right, if it is wrong.
-func (c *cluster) mendClock(m *member) error {
+// correctClock sets a machine's clock to the true time, if the clock is wrong.
+func (c *cluster) correctClock(m *member) error {
 	if m.clock.Offset == 0 && m.clock.Drift == 0 {
 		return nil
 	}
 	return c.setClock(m, 0, 0)
 }
 
-// drawClockFault returns steps that spoil up to f clocks, or briefly all of them, or none.
+// drawClockFault returns steps that make up to f clocks wrong, or all the clocks, or none.
 func drawClockFault(random *rand.Rand, slots int) (steps []Step) {
 	moment, day := config.Duration{Duration: 5 * time.Second}, config.Duration{Duration: 24 * time.Hour}
 	switch random.IntN(8) {
 	case 0:
-		// The log's time stays ahead for as long as the jump was, and so the jump is short.
+		// After a forward jump the log's time stays ahead for the length of the jump, so the jump
+		// is short.
 		jumps := []Step{{Do: "set-clock", On: "all", Ahead: moment}, {Do: "set-clock", On: "all", Behind: day}}
 		steps = append(steps, jumps[random.IntN(len(jumps))])
 	case 1, 2, 3:

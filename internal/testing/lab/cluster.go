@@ -33,68 +33,69 @@ type cluster struct {
 	routes    map[string][]string // by clients' site, then by slot
 	watchers  sync.WaitGroup
 
-	// The mutex guards the rest, and the members. Only the goroutine that takes
-	// the steps changes what is done to a member; watchers add what they see.
-	mutex    sync.Mutex
-	members  []*member
-	lives    []*life
-	random   *rand.Rand
-	names    map[string][]*member
-	previous []*member // whom the last step that chose any was on
-	cuts     map[link.Path]bool
-	views    []time.Time // when each new primary was first seen
-	lastView uint64
-	rebuilds []*Rebuild
-	graves   []string // discarded directories
-	failures []string
+	// The mutex guards the remaining fields and the members. Only the goroutine that takes the
+	// steps changes a member's faults. Watchers only add their observations.
+	mutex     sync.Mutex
+	members   []*member
+	instances []*instance
+	random    *rand.Rand
+	names     map[string][]*member
+	previous  []*member // the members of the last step that selected any
+	cuts      map[link.Path]bool
+	views     []time.Time // when each new primary was first seen
+	lastView  uint64
+	rebuilds  []*Rebuild
+	discarded []string // directories that await deletion
+	failures  []string
 }
 
-// A member is one slot, and what has been done to it.
+// A member is one slot, with the faults that are in force on it.
 type member struct {
 	slot   int
 	site   string
 	dir    string
-	routed config.Replica // where the routes to it were first aimed
+	routed config.Replica // the addresses that routes to the member were created with
 	listen config.Replica // where its process listens now
 	pprof  string
 	peers  []config.Replica // every slot, as this one reaches it
 
-	life *life // the latest
-	twin *life // one that was replaced while it lived
+	instance *instance // the latest process
+	twin     *instance // an earlier process that was replaced while it was alive
 
 	blank        bool // its disk has not voted since it was wiped
-	wipedAgain   bool // since its latest life began
+	wipedAgain   bool // its disk was wiped after its latest process started
 	faultyDisk   bool // it runs as `ledgerlab replica`
 	disk         faultfs.Condition
 	diskCapacity int64 // bytes; zero means no limit
 	clock        ClockError
 	limit        Shape
-	dark         bool                // it has no power, so not even its kernel answers
-	held         bool                // the emulator keeps back what it, or a former life, sent
+	poweredOff   bool                // the machine has no power, so not even its kernel answers
+	held         bool                // the emulator holds back what this process or an earlier process sent
 	altered      bool                // its disk is no longer the preloaded one plus what it wrote itself
-	touched      bool                // by a step, since all faults were last undone
-	health       recording.EventKind // as the journal has it
+	touched      bool                // a step has acted on it since all faults were last undone
+	health       recording.EventKind // as last written to the journal
 }
 
 func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
 
 func clientsOf(site string) link.Node { return link.Node{Name: "clients-" + site, Site: site} }
 
-// running may be asked of a member that has yet to be started, by another's watcher.
-func (m *member) running() bool { return m.life != nil && m.life.alive() && !m.life.paused }
+// running reports whether the member's process is alive and not paused. Another member's watcher
+// may call it before this member has been started.
+func (m *member) running() bool { return m.instance != nil && m.instance.alive() && !m.instance.paused }
 
-// role returns what the member last said, or "" if it cannot say.
+// role returns the role that the member last reported, or "" if it is not running.
 func (m *member) role() status.Role {
 	if !m.running() {
 		return ""
 	}
-	return m.life.status.Role
+	return m.instance.status.Role
 }
 
 // primary returns the running primary of the latest view, or nil.
 func (c *cluster) primary() (primary *member) {
 	for _, m := range c.members {
-		if m.role() == status.Primary && (primary == nil || m.life.status.View > primary.life.status.View) {
+		if m.role() == status.Primary && (primary == nil || m.instance.status.View > primary.instance.status.View) {
 			primary = m
 		}
 	}
@@ -148,21 +149,21 @@ func (c *cluster) chooseAddresses(m *member) error {
 }
 
 func (c *cluster) startLinks() (err error) {
-	order := LinksOrder{Seed: c.scenario.Seed}
+	request := LinksRequest{Seed: c.scenario.Seed}
 	for _, l := range c.scenario.Links {
-		order.Links = append(order.Links, link.Link{Sites: l.Between, Shape: l.emulated()})
+		request.Links = append(request.Links, link.Link{Sites: l.Between, Shape: l.emulated()})
 	}
-	if len(order.Links) == 0 && !c.scenario.needs(emulator) {
+	if len(request.Links) == 0 && !c.scenario.needs(emulator) {
 		return nil
 	}
 	if c.links, err = spawn(c.logPath("links"), c.options.Self, "links"); err != nil {
 		return err
 	}
-	return c.links.control.Call("Links.Start", order, nil)
+	return c.links.control.Call("Links.Start", request, nil)
 }
 
-// route returns the address at which one node reaches a replica. A route that
-// has no delay and no cap, and that no step could touch, bypasses the emulator.
+// route returns the address at which one node reaches a replica. A route bypasses the emulator if
+// it has no delay and no cap, and no step can affect it.
 func (c *cluster) route(from link.Node, to *member, target string) (address string, err error) {
 	plain := c.scenario.shape(from.Site, to.site) == Shape{} && !c.scenario.needs(emulator)
 	if plain || from == to.node() {
@@ -206,7 +207,7 @@ func (c *cluster) logPath(name string) string { return filepath.Join(c.options.O
 
 // start runs a member's process, with the ordinary command whatever its disk holds.
 func (c *cluster) start(m *member) error {
-	if m.life != nil && m.life != m.twin && m.life.alive() {
+	if m.instance != nil && m.instance != m.twin && m.instance.alive() {
 		return errors.New("it is already running")
 	}
 	argv := []string{c.options.Binary, "start"}
@@ -228,7 +229,7 @@ func (c *cluster) start(m *member) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	m.disk = faultfs.Condition{}
-	m.life = c.newLife(m, p)
+	m.instance = c.newInstance(m, p)
 	c.noteHealth(m)
 	return nil
 }
@@ -237,12 +238,13 @@ func (c *cluster) note(kind recording.EventKind, m *member) {
 	c.journal.Event(recording.Event{Time: recording.Now(), Kind: kind, Slot: m.slot})
 }
 
-// noteHealth tells the checker whether a member has an excuse for not working.
+// noteHealth records in the journal whether a member is impaired, so that the checker allows for
+// that.
 func (c *cluster) noteHealth(m *member) {
 	health := recording.Restored
 	if m.twin != nil {
 		health = recording.Twinned
-	} else if m.disk != (faultfs.Condition{}) || m.life.muffled {
+	} else if m.disk != (faultfs.Condition{}) || m.instance.held {
 		health = recording.Impaired
 	}
 	if health != m.health {
@@ -270,26 +272,28 @@ func bothWays(a, b link.Node) []link.Path {
 	return []link.Path{{From: a.Name, To: b.Name}, {From: b.Name, To: a.Name}}
 }
 
-// applyCuts gives the emulator the partitions and the dark machines together.
+// applyCuts sends the emulator all the paths that are cut, by partitions or by machines without
+// power.
 func (c *cluster) applyCuts() error {
 	paths := slices.Collect(maps.Keys(c.cuts))
 	for _, m := range c.members {
-		if m.dark {
+		if m.poweredOff {
 			paths = append(paths, c.pathsOf(m)...)
 		}
 	}
 	return c.links.control.Call("Links.Cut", paths, nil)
 }
 
-// restorePower boots a dark machine, whose kernel knows none of the old connections.
+// restorePower boots a machine that had no power. Its kernel knows none of the old connections, so
+// they are reset.
 func (c *cluster) restorePower(m *member) error {
-	if !m.dark {
+	if !m.poweredOff {
 		return nil
 	}
 	err := c.links.control.Call("Links.Drop", c.pathsOf(m), nil)
 	c.mutex.Lock() // several may boot at once
 	defer c.mutex.Unlock()
-	m.dark = false
+	m.poweredOff = false
 	return errors.Join(err, c.applyCuts())
 }
 
@@ -299,7 +303,7 @@ func (c *cluster) fail(format string, args ...any) {
 
 // close ends every process.
 func (c *cluster) close() {
-	for _, l := range c.lives {
+	for _, l := range c.instances {
 		c.end(l)
 	}
 	c.watchers.Wait()

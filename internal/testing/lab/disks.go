@@ -17,7 +17,7 @@ import (
 )
 
 // wipe destroys a member's disk, and starts it on a blank one.
-func (d *deed) wipe(m *member) error {
+func (d *stepRun) wipe(m *member) error {
 	d.halt(m)
 	if err := d.discard(m.dir); err != nil {
 		return err
@@ -27,19 +27,19 @@ func (d *deed) wipe(m *member) error {
 	return d.start(m)
 }
 
-// discard moves a directory out of the way. Deleting it would disturb the disk
-// that all replicas share, so that waits until several have piled up.
+// discard moves a directory out of the way. Deleting it would disturb the disk that all the
+// replicas share, so a directory is deleted only once several have accumulated.
 func (c *cluster) discard(dir string) error {
-	grave, err := os.MkdirTemp(c.workspace.dir, "discarded-")
+	trash, err := os.MkdirTemp(c.workspace.dir, "discarded-")
 	if err != nil {
 		return err
 	}
-	err = os.Rename(dir, filepath.Join(grave, "data"))
+	err = os.Rename(dir, filepath.Join(trash, "data"))
 	c.locked(func() {
-		c.graves = append(c.graves, grave)
-		if len(c.graves) > 2 {
-			grave, c.graves = c.graves[0], c.graves[1:]
-			c.watchers.Go(func() { _ = os.RemoveAll(grave) }) // what is left goes with the workspace
+		c.discarded = append(c.discarded, trash)
+		if len(c.discarded) > 2 {
+			trash, c.discarded = c.discarded[0], c.discarded[1:]
+			c.watchers.Go(func() { _ = os.RemoveAll(trash) }) // what is left goes with the workspace
 		}
 	})
 	return err
@@ -49,7 +49,7 @@ func (c *cluster) imagePath(m *member) string { return c.workspace.path("%s-imag
 
 // saveImage takes a snapshot of a disk, as a hypervisor would: with the machine
 // frozen for a moment.
-func (d *deed) saveImage(m *member) error {
+func (d *stepRun) saveImage(m *member) error {
 	if err := os.RemoveAll(d.imagePath(m)); err != nil {
 		return err
 	}
@@ -59,8 +59,8 @@ func (d *deed) saveImage(m *member) error {
 	return errors.Join(d.pause(m), cloneDir(m.dir, d.imagePath(m)), d.resume(m))
 }
 
-// restoreImage puts the snapshot back, and starts the member without a word.
-func (d *deed) restoreImage(m *member) error {
+// restoreImage puts the snapshot back, and starts the member without telling it.
+func (d *stepRun) restoreImage(m *member) error {
 	if _, err := os.Stat(d.imagePath(m)); err != nil {
 		return errors.New("it has no image; save-image first")
 	}
@@ -71,8 +71,8 @@ func (d *deed) restoreImage(m *member) error {
 	return d.start(m)
 }
 
-// flipBits damages finished files, behind a running replica's back or not.
-func (d *deed) flipBits(m *member) error {
+// flipBits corrupts finished files, whether or not the replica is running.
+func (d *stepRun) flipBits(m *member) error {
 	return d.damageFiles(m, func(file *os.File, offset, _ int64, random *rand.Rand) error {
 		one := make([]byte, 1)
 		if _, err := file.ReadAt(one, offset); err != nil {
@@ -85,7 +85,7 @@ func (d *deed) flipBits(m *member) error {
 }
 
 // breakSectors makes sectors of finished files unreadable, until they are written again.
-func (d *deed) breakSectors(m *member) error {
+func (d *stepRun) breakSectors(m *member) error {
 	if !m.faultyDisk {
 		return errors.New("its disk cannot fail; instrument it first")
 	}
@@ -97,8 +97,8 @@ func (d *deed) breakSectors(m *member) error {
 // A damage changes a file of this size at an offset.
 type damage func(file *os.File, offset, size int64, random *rand.Rand) error
 
-// damageFiles does damage at as many random places as the step says.
-func (d *deed) damageFiles(m *member, do damage) error {
+// damageFiles applies a damage at as many random places as the step's Count.
+func (d *stepRun) damageFiles(m *member, do damage) error {
 	pattern := cmp.Or(d.Files, "blobs/*")
 	random := d.randomFor(m)
 	for damaged, tries := 0, 0; damaged < max(d.Count, 1); tries++ {
@@ -117,7 +117,7 @@ func (d *deed) damageFiles(m *member, do damage) error {
 }
 
 // randomFor returns draws that don't depend on the order in which members act.
-func (d *deed) randomFor(m *member) *rand.Rand {
+func (d *stepRun) randomFor(m *member) *rand.Rand {
 	return rand.New(rand.NewPCG(d.scenario.Seed, uint64(len(d.taken)<<8|m.slot)))
 }
 
@@ -126,7 +126,7 @@ func damageFile(path string, random *rand.Rand, do damage) error {
 	if err != nil || info.IsDir() || info.Size() == 0 {
 		return cmp.Or(err, os.ErrNotExist)
 	}
-	if info.Sys().(*syscall.Stat_t).Nlink > 1 { // rot must not reach the others, or the cache
+	if info.Sys().(*syscall.Stat_t).Nlink > 1 { // the corruption must not reach the other replicas or the cache
 		private := filepath.Join(filepath.Dir(filepath.Dir(path)), "unshared")
 		if err := errors.Join(copyFile(path, private), os.Rename(private, path)); err != nil {
 			return err
@@ -143,9 +143,9 @@ func damageFile(path string, random *rand.Rand, do damage) error {
 	return file.Sync()
 }
 
-// instrument restarts a member on a disk that can fail, so that the others can
-// go on as the real binary.
-func (d *deed) instrument(m *member) error {
+// instrument restarts a member on a disk that can fail. The other members keep running the real
+// binary.
+func (d *stepRun) instrument(m *member) error {
 	m.faultyDisk = true
 	return d.restart(m)
 }
@@ -159,7 +159,7 @@ func (m *member) canFail() error {
 	return nil
 }
 
-func (d *deed) setDisk(m *member, condition faultfs.Condition) error {
+func (d *stepRun) setDisk(m *member, condition faultfs.Condition) error {
 	if err := m.canFail(); err != nil {
 		return err
 	}
@@ -167,25 +167,25 @@ func (d *deed) setDisk(m *member, condition faultfs.Condition) error {
 		m.disk = condition
 		d.noteHealth(m)
 	})
-	return m.life.control.Call("Disk.Set", condition, nil)
+	return m.instance.control.Call("Disk.Set", condition, nil)
 }
 
-// darken silences machines that are about to lose power, so that their peers
-// don't even hear the connections close.
-func (d *deed) darken() error {
+// powerOff cuts the links of machines that are about to lose power, so that their peers don't even
+// see the connections close.
+func (d *stepRun) powerOff() error {
 	for _, m := range d.on {
-		m.dark = true
+		m.poweredOff = true
 	}
 	return d.applyCuts()
 }
 
-func (d *deed) losePower(m *member) error {
+func (d *stepRun) losePower(m *member) error {
 	if err := m.canFail(); err != nil {
 		return err
 	}
-	d.doom(m.life)
+	d.expectExit(m.instance)
 	var loss faultfs.Loss
-	err := m.life.control.Call("Disk.LosePower", PowerOrder{d.Tear, d.randomFor(m).Uint64()}, &loss)
+	err := m.instance.control.Call("Disk.LosePower", PowerRequest{d.Tear, d.randomFor(m).Uint64()}, &loss)
 	d.halt(m)
 	d.detail("%s: %d writes and %d names unsynced", slotWord(m.slot), loss.Writes, loss.Names)
 	return err

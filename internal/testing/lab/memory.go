@@ -12,23 +12,24 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
-// A MemoryOrder corrupts a replica's memory. It is exported only because net/rpc insists.
-type MemoryOrder struct {
+// A MemoryRequest corrupts a replica's memory. It is exported only because net/rpc requires that.
+type MemoryRequest struct {
 	Target memfault.Target
 	Seed   uint64
 }
 
-func (d *deed) corruptMemory(m *member) error {
+func (d *stepRun) corruptMemory(m *member) error {
 	if err := m.canFail(); err != nil {
 		return err
 	}
-	d.locked(func() { m.life.divergencesDue = m.life.status.Counters.Divergences + 1 })
-	return m.life.control.Call("Disk.CorruptMemory", MemoryOrder{d.Target, d.randomFor(m).Uint64()}, nil)
+	d.locked(func() { m.instance.divergencesDue = m.instance.status.Counters.Divergences + 1 })
+	return m.instance.control.Call("Disk.CorruptMemory", MemoryRequest{d.Target, d.randomFor(m).Uint64()}, nil)
 }
 
-// comparableEntry returns the entry at which the checker is to compare a replica's state with the
-// others'. That is none from when the lab corrupts its memory until it says that it is repaired.
-func (c *cluster) comparableEntry(l *life, s *status.Replica) uint64 {
+// comparableEntry returns the entry at which the checker should compare a replica's state with its
+// peers'. It returns zero, for no comparison, from when the lab corrupts the replica's memory until
+// the replica reports the repair.
+func (c *cluster) comparableEntry(l *instance, s *status.Replica) uint64 {
 	var due int64
 	c.locked(func() { due = l.divergencesDue })
 	if s.Counters.Divergences < due || s.Counters.Divergences == due && s.Diverged {
@@ -42,10 +43,10 @@ type memoryService struct {
 	store atomic.Pointer[statemachine.Machine]
 }
 
-func (s *memoryService) CorruptMemory(order MemoryOrder, _ *bool) error {
+func (s *memoryService) CorruptMemory(request MemoryRequest, _ *bool) error {
 	store := s.store.Load()
 	if store == nil {
 		return errors.New("it has not opened its directory yet")
 	}
-	return memfault.Corrupt(store, order.Target, rand.New(rand.NewPCG(order.Seed, 0)))
+	return memfault.Corrupt(store, request.Target, rand.New(rand.NewPCG(request.Seed, 0)))
 }

@@ -79,15 +79,15 @@ func (r *Report) writePage(out io.Writer) error {
 			r.clientSeries("p99.9", func(p point) float64 { return p.P999Ms })),
 	}
 	if len(r.Rebuilds) > 0 {
-		plots = append(plots, r.plot("Rebuild, per cent copied", false, r.replicaSeries(func(_, g glimpse, _ time.Duration) float64 {
+		plots = append(plots, r.plot("Rebuild, per cent copied", false, r.replicaSeries(func(_, g replicaSample, _ time.Duration) float64 {
 			return cmp.Or(100*g.copied, math.NaN())
 		})...))
 	}
 	plots = append(plots,
-		r.plot("CPU, cores", false, r.replicaSeries(func(before, g glimpse, span time.Duration) float64 {
+		r.plot("CPU, cores", false, r.replicaSeries(func(before, g replicaSample, span time.Duration) float64 {
 			return float64(g.cpu-before.cpu) / float64(span)
 		})...),
-		r.plot("Memory, MB", false, r.replicaSeries(func(_, g glimpse, _ time.Duration) float64 { return float64(g.memory) / 1e6 })...))
+		r.plot("Memory, MB", false, r.replicaSeries(func(_, g replicaSample, _ time.Duration) float64 { return float64(g.memory) / 1e6 })...))
 
 	var marks, phases, times, slots []label
 	for _, step := range r.Steps {
@@ -120,7 +120,7 @@ func (r *Report) clientSeries(name string, value func(point) float64) series {
 }
 
 // replicaSeries returns a series for each slot, of a value worked out from two moments.
-func (r *Report) replicaSeries(value func(before, now glimpse, span time.Duration) float64) (all []series) {
+func (r *Report) replicaSeries(value func(before, now replicaSample, span time.Duration) float64) (all []series) {
 	stride := max(2, len(r.timeline)/400)
 	for slot, replica := range r.Replicas {
 		s := series{name: slotWord(slot) + " " + replica.Site}

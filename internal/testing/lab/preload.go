@@ -27,13 +27,14 @@ import (
 
 // A Preload is the history that a cluster starts with.
 //
-// It is made offline, by handing made-up entries to the real store, and every
-// replica gets the same files by hard link. To the replicas it looks like a
-// power cut, so the run begins with a roll call. The checker is told only how
-// many operations there were, and replays them with its own model.
+// The lab builds it offline, by applying generated entries to a real state machine, and gives every
+// replica the same files by hard link. To the replicas that looks like a power cut, so the run
+// begins with a roll call. The checker is told only the number of operations, and replays them with
+// its own model.
 type Preload struct {
-	// Size is reached with transfers after all the accounts are open. If it is
-	// zero, the cluster starts blank, and is founded and filled through the API.
+	// Size is the size of the history: all the accounts are opened, and then transfers are added
+	// until it is reached. If Size is zero, the cluster starts blank, and is founded and filled
+	// through the API.
 	Size config.Size `toml:"size"`
 }
 
@@ -44,8 +45,8 @@ type Preloaded struct {
 	StateBytes   int64  `json:"state_bytes"` // of one checkpoint, without its segments
 }
 
-// A recipe is everything that a preload's files depend on.
-type recipe struct {
+// A preloadSpec is everything that a preload's files depend on.
+type preloadSpec struct {
 	Shape       recording.Shape
 	Slots       int
 	Bytes       int64
@@ -64,7 +65,7 @@ const (
 // the cache holds it.
 func (l *lab) preload(ctx context.Context, dirs []string) (p Preloaded, err error) {
 	s := l.scenario
-	r := recipe{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
+	r := preloadSpec{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
 	if r.Format, err = formatFingerprint(ctx, l.workspace.path("fingerprint")); err != nil {
 		return p, err
 	}
@@ -82,7 +83,7 @@ func (l *lab) preload(ctx context.Context, dirs []string) (p Preloaded, err erro
 
 	data, done := filepath.Join(entry, "data"), filepath.Join(entry, "done.json")
 	if text, err := os.ReadFile(done); err != nil || json.Unmarshal(text, &p) != nil {
-		l.say("preloading %d accounts and %s of history", r.Shape.Accounts, formatBytes(r.Bytes))
+		l.progress("preloading %d accounts and %s of history", r.Shape.Accounts, formatBytes(r.Bytes))
 		trimCache(cache, cacheBytes-r.Bytes)
 		if p, err = r.make(ctx, data); err != nil {
 			return p, errors.Join(fmt.Errorf("preloading: %w", err), os.RemoveAll(data))
@@ -114,10 +115,10 @@ func trimCache(cache string, room int64) {
 	}
 }
 
-// formatFingerprint hashes a tiny preload. A change to any format on disk, or
-// to the script, changes it, so the cache needs no version to be kept up by hand.
+// formatFingerprint hashes a tiny preload. Any change to a format on disk or to the script changes
+// the hash, so the cache needs no version number that is maintained by hand.
 func formatFingerprint(ctx context.Context, dir string) (string, error) {
-	tiny := recipe{
+	tiny := preloadSpec{
 		Shape: recording.Shape{Accounts: 2000, Zipf: 1.1, RandomIDs: 0.3, CounterIDs: 0.3, Sessions: 7, MemoBytes: 5},
 		Slots: 3, Bytes: 1 << 19, Settings: statemachine.Settings{SegmentBytes: 1 << 18, CheckpointBytes: 1 << 30, ChunkBytes: 1 << 16},
 	}
@@ -136,7 +137,7 @@ func formatFingerprint(ctx context.Context, dir string) (string, error) {
 	return fmt.Sprintf("%x", hash.Sum(nil)), errors.Join(err, os.RemoveAll(dir))
 }
 
-func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
+func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return p, err
 	}
@@ -148,7 +149,7 @@ func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
 	if err != nil {
 		return p, err
 	}
-	f := startFiller(ctx, store)
+	f := startPreloader(ctx, store)
 	err = r.fill(f)
 	if err = errors.Join(err, f.finish(), store.Close()); err != nil {
 		return p, err
@@ -163,7 +164,7 @@ func (r recipe) make(ctx context.Context, dir string) (p Preloaded, err error) {
 	return p, errors.Join(err, log.Close())
 }
 
-func (r recipe) fill(f *filler) error {
+func (r preloadSpec) fill(f *preloader) error {
 	// View v is slot v mod n's, so the roll call's view is not fixed by this one.
 	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled"))}
 	for slot := range r.Slots {
@@ -233,8 +234,9 @@ func encode(script *recording.Script, first, count uint64) []byte {
 	return body
 }
 
-// A filler plays the part of a replica's lanes around a store.
-type filler struct {
+// A preloader applies entries to a state machine, and runs its flushes and compactions as a
+// replica's lanes would.
+type preloader struct {
 	ctx   context.Context
 	store *statemachine.Machine
 	last  vsr.Point
@@ -242,9 +244,9 @@ type filler struct {
 	lanes chan error
 }
 
-func startFiller(ctx context.Context, store *statemachine.Machine) *filler {
+func startPreloader(ctx context.Context, store *statemachine.Machine) *preloader {
 	ctx, fail := context.WithCancelCause(ctx)
-	f := &filler{ctx: ctx, store: store, done: make(chan struct{}), lanes: make(chan error, 2)}
+	f := &preloader{ctx: ctx, store: store, done: make(chan struct{}), lanes: make(chan error, 2)}
 	lane := func(due func() bool, step func() error) {
 		for finishing := false; ctx.Err() == nil && (!finishing || due()); {
 			if due() {
@@ -269,7 +271,7 @@ func startFiller(ctx context.Context, store *statemachine.Machine) *filler {
 // preloadTime is when the preloaded entries claim to have been appended.
 var preloadTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-func (f *filler) apply(e vsr.Entry, body []byte) error {
+func (f *preloader) apply(e vsr.Entry, body []byte) error {
 	e.Index, e.View, e.Parent, e.Commit = f.last.Index+1, 0, f.last.Hash, f.last.Index
 	e.Age = time.Duration(e.Index) * time.Millisecond
 	e.Time = preloadTime.Add(e.Age).UnixNano()
@@ -283,7 +285,7 @@ func (f *filler) apply(e vsr.Entry, body []byte) error {
 }
 
 // finish waits until everything is on disk.
-func (f *filler) finish() error {
+func (f *preloader) finish() error {
 	close(f.done)
 	err := errors.Join(<-f.lanes, <-f.lanes)
 	for err == nil && f.store.State().CompactDue { // the last flush may have made more

@@ -10,7 +10,7 @@ import (
 )
 
 func BenchmarkPreload(b *testing.B) {
-	r := recipe{Shape: load.Harborline().Shape, Slots: 5, Bytes: 1e9, Settings: statemachine.DefaultSettings()}
+	r := preloadSpec{Shape: load.Harborline().Shape, Slots: 5, Bytes: 1e9, Settings: statemachine.DefaultSettings()}
 	for b.Loop() {
 		p, err := r.make(b.Context(), b.TempDir())
 		if err != nil {

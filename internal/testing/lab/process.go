@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// A process is a child of the lab. It cannot outlive the lab, however that ends.
+// A process is a child process of the lab. It cannot outlive the lab, however the lab exits.
 type process struct {
 	command *exec.Cmd
 	control *rpc.Client // served by ledgerlab's own verbs only
@@ -47,7 +47,8 @@ func spawn(logPath string, argv ...string) (*process, error) {
 
 	p := &process{command: exec.Command(argv[0], argv[1:]...), control: rpc.NewClient(conn), exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr, p.command.ExtraFiles = log, log, []*os.File{theirs}
-	// A group of its own keeps Ctrl-C from it, so that the lab ends it in order.
+	// A separate process group keeps Ctrl-C from reaching the child, so that the lab can shut it
+	// down in order.
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := p.command.Start(); err != nil {
 		return nil, errors.Join(err, p.control.Close())

@@ -9,15 +9,16 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
-// A Rebuild is one blank disk's way back to the vote, across any crashes.
+// A Rebuild describes how a replica with a blank disk became a voter again, including any crashes
+// on the way.
 type Rebuild struct {
 	Slot     int     `json:"slot"`
 	Site     string  `json:"site"`
 	At       float64 `json:"at_seconds"`
 	Finished bool    `json:"finished"`
 	Seconds  float64 `json:"seconds"` // from the process's start until it voted
-	// IdealSeconds is the retained bytes over what its link has to spare beside
-	// the live log. It is zero if the link has no cap, or nothing to spare.
+	// IdealSeconds is the retained bytes divided by the bandwidth that the link has left after the
+	// live log. It is zero if the link has no cap, or no bandwidth left.
 	IdealSeconds float64 `json:"ideal_seconds"`
 
 	RetainedBytes int64   `json:"retained_bytes"` // at its start: the newest checkpoint and its segments
@@ -26,7 +27,7 @@ type Rebuild struct {
 	BytesByDonor  []int64 `json:"bytes_by_donor"`
 	PrimaryShare  float64 `json:"primary_share"` // of the bytes, from whoever was primary at the time
 
-	// While it ran, this many checkpoints were made and operations expired.
+	// The number of checkpoints that were made, and of operations that expired, during the rebuild.
 	Checkpoints       int    `json:"checkpoints"`
 	ExpiredOperations uint64 `json:"expired_operations"`
 	// DonorDiskBytes is the most that any voter's disk held meanwhile.
@@ -39,14 +40,14 @@ type Rebuild struct {
 }
 
 func (c *cluster) beginRebuild(m *member) *Rebuild {
-	if l := m.life; l.rebuilding() {
+	if l := m.instance; l.rebuilding() {
 		l.rebuild.abandoned = true
 	}
 	r := &Rebuild{Slot: m.slot, Site: m.site, BytesByDonor: make([]int64, len(c.members)), began: time.Now()}
 	var fastest Bandwidth
 	for _, other := range c.members {
 		if other.role().Votes() {
-			r.RetainedBytes = max(r.RetainedBytes, other.life.status.CheckpointBytes)
+			r.RetainedBytes = max(r.RetainedBytes, other.instance.status.CheckpointBytes)
 		}
 		fastest = max(fastest, c.scenario.shape(m.site, other.site).Bandwidth)
 	}
@@ -71,7 +72,7 @@ func (c *cluster) countWritten(before, after *status.Replica) {
 }
 
 // countCopied adds what a rebuilder has received since its last status.
-func (c *cluster) countCopied(l *life) {
+func (c *cluster) countCopied(l *instance) {
 	r := l.rebuild
 	for donor, bytes := range l.status.Rebuild.BytesByDonor {
 		more := bytes - l.copied[donor]
@@ -96,7 +97,7 @@ func (r *Rebuild) finish(at time.Time) {
 }
 
 // copiedShare returns how much of its copy a rebuilder says that it has done.
-func (l *life) copiedShare() float64 {
+func (l *instance) copiedShare() float64 {
 	progress := l.status.Rebuild
 	return float64(progress.BytesDone) / float64(max(progress.BytesDone+progress.BytesLeft, l.rebuild.RetainedBytes, 1))
 }

@@ -44,7 +44,7 @@ type Report struct {
 	Restarts []Restart         `json:"restarts"`
 	Replicas []Replica         `json:"replicas"`
 	Capacity float64           `json:"capacity,omitempty"` // the best rate of a climb
-	Climb    []Rung            `json:"climb,omitempty"`
+	Climb    []ClimbStep       `json:"climb,omitempty"`
 
 	Steps    []Taken            `json:"steps"`
 	Coverage []checker.Coverage `json:"coverage"`
@@ -55,7 +55,7 @@ type Report struct {
 
 	order    []*Phase
 	points   []point
-	timeline []moment
+	timeline []sample
 }
 
 // A Phase is the figures for a stretch of the run. A call belongs to the phase
@@ -70,14 +70,15 @@ type Phase struct {
 	PrimarySite string  `json:"primary_site"`
 	FloorMs     float64 `json:"floor_ms"`
 	ViewChanges int     `json:"view_changes"`
-	// NormalAfterSeconds is how far into the phase the last second began whose
-	// p99 was above twice that of the phase called "steady", or that had no answer.
+	// NormalAfterSeconds is the time from the start of the phase to the start of its last abnormal
+	// second. A second is abnormal if it has no answer, or if its p99 is more than twice that of
+	// the phase called "steady".
 	NormalAfterSeconds float64 `json:"normal_after_seconds"`
 
 	Cores        []float64 `json:"cores"` // by slot
 	BusiestCores float64   `json:"busiest_cores"`
 	MemoryBytes  int64     `json:"memory_bytes"` // the most that any replica held
-	DiskBytes    int64     `json:"disk_bytes"`   // likewise
+	DiskBytes    int64     `json:"disk_bytes"`   // the most that any replica's disk held
 
 	name     string
 	from, to time.Duration
@@ -105,7 +106,7 @@ type Replica struct {
 	Instrumented bool `json:"instrumented"`
 }
 
-// Emulator is the links' own cost: how late they were, on each crossing.
+// Emulator describes the link emulator's own overhead: how late it delivered each write.
 type Emulator struct {
 	Writes     int64   `json:"writes"`
 	Bytes      int64   `json:"bytes"`
@@ -128,10 +129,10 @@ func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 func (l *lab) describeEmulator() *Emulator {
 	var stats link.Stats
 	if err := l.links.control.Call("Links.Stats", true, &stats); err != nil {
-		l.locked(func() { l.fail("the link emulator stopped: %s", lastWords(l.logPath("links"))) })
+		l.locked(func() { l.fail("the link emulator stopped: %s", exitReason(l.logPath("links"))) })
 		return nil
 	}
-	if stats.Starved {
+	if stats.OutOfDescriptors {
 		l.locked(func() {
 			l.fail("the link emulator ran out of open files, and turned connections away; it needs two for each, so lower load.connections")
 		})
@@ -173,7 +174,7 @@ func (l *lab) summarize(stats *load.Stats, verdict *checker.Report) {
 	r.points = plotPoints(stats, end)
 
 	r.Failures = append([]string{}, l.failures...)
-	r.judge(l.scenario.Targets)
+	r.evaluateTargets(l.scenario.Targets)
 	r.Passed = len(r.Violations) == 0 && len(r.Failures) == 0
 }
 
@@ -197,7 +198,7 @@ func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 		p.PrimarySite = l.scenario.Sites[p.primary]
 		p.FloorMs = milliseconds(l.scenario.quorumRoundTrip(p.primary)) + l.report.Machine.SyncMs
 	}
-	var during []moment
+	var during []sample
 	for _, m := range l.timeline {
 		if m.at >= p.from && m.at < p.to {
 			during = append(during, m)
@@ -210,12 +211,12 @@ func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 	p.BusiestCores = slices.Max(p.Cores)
 }
 
-// boundary returns where the statistics are cut for a phase that began at a
-// time. The calls that were in flight when a fault struck belong to its phase.
+// boundary returns the time at which the statistics are cut for a phase that began at the given
+// time. The calls that were in flight when a fault began belong to the fault's phase.
 func boundary(at time.Duration) time.Duration { return max(0, at-load.Grain/2).Truncate(load.Grain) }
 
-// cores returns each slot's average use of CPU over some moments.
-func cores(moments []moment, slots int) []float64 {
+// cores returns each slot's average use of CPU over some samples.
+func cores(moments []sample, slots int) []float64 {
 	used := make([]float64, slots)
 	if len(moments) >= 2 {
 		first, last := moments[0], moments[len(moments)-1]
@@ -250,13 +251,13 @@ func (l *lab) summarizeReplicas() {
 		}
 		r.Replicas = append(r.Replicas, replica)
 	}
-	for _, life := range l.lives {
-		replica := &r.Replicas[life.member.slot]
-		replica.PeakMemoryBytes = max(replica.PeakMemoryBytes, life.peakMemory)
-		if life.rebuild == nil && life.started.After(l.began) {
-			restart := Restart{Slot: replica.Slot, At: life.started.Sub(l.began).Seconds(), Voted: !life.voted.IsZero()}
+	for _, instance := range l.instances {
+		replica := &r.Replicas[instance.member.slot]
+		replica.PeakMemoryBytes = max(replica.PeakMemoryBytes, instance.peakMemory)
+		if instance.rebuild == nil && instance.started.After(l.began) {
+			restart := Restart{Slot: replica.Slot, At: instance.started.Sub(l.began).Seconds(), Voted: !instance.voted.IsZero()}
 			if restart.Voted {
-				restart.Seconds = life.voted.Sub(life.started).Seconds()
+				restart.Seconds = instance.voted.Sub(instance.started).Seconds()
 			}
 			r.Restarts = append(r.Restarts, restart)
 		}

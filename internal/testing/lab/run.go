@@ -1,17 +1,17 @@
 //go:build linux
 
-// Package lab runs a real cluster on one machine, under load and faults, and
-// checks what its clients saw against the ledger's promises.
+// Package lab is the fault lab. It runs a real cluster on one machine, under load and injected
+// faults, and checks what the clients saw against the ledger's promises.
 //
-// A [Scenario] says what to do. [Run] starts the replicas as processes of the
-// real binary, joins their sites by emulated links, starts the load, and takes
-// the scenario's steps in order. Then it undoes every fault, waits for the
-// cluster to recover by itself, collects each replica's log, and hands the
-// record to package history, which shares no logic with the server.
+// A [Scenario] says what to do. [Run], which is the place to start reading, starts the replicas as
+// processes of the real binary, joins their sites by emulated links, starts the load, and takes the
+// scenario's steps in order. It then undoes every fault, waits for the cluster to recover by
+// itself, and reads each replica's log. Finally it gives the recording to package checker, which
+// shares no logic with the server.
 //
-// A [Report] keeps three verdicts apart. A violation is a broken promise. A
-// failure is an experiment that went wrong: a step never fired, or a replica
-// crashed. A missed target is only a figure that should be better.
+// A [Report] distinguishes three kinds of bad result. A violation is a broken promise. A failure is
+// an experiment that went wrong: a step never fired, or a replica crashed. A missed target is only
+// a figure that should be better.
 package lab
 
 import (
@@ -41,41 +41,41 @@ type Options struct {
 	WorkDir string // holds each run's data while it lasts, and the cache of preloads
 	OutDir  string // receives the reports, logs and profiles
 
-	// Keep leaves the history and the replicas' directories in OutDir. The
-	// history of a run that broke a promise is always kept.
+	// Keep leaves the recording and the replicas' directories in OutDir. The recording of a run
+	// that broke a promise is always kept.
 	Keep bool
-	// Unchecked records no history and checks no promise, for a quick look at the figures.
+	// Unchecked records no calls and checks no promise, for a quick look at the figures.
 	Unchecked bool
 	Profile   []string // phases in which to profile each replica
 	Progress  io.Writer
 }
 
-// A lab is one run.
+// A lab is the state of one run.
 type lab struct {
 	*cluster
-	memory   *workspace // for the history
-	plan     load.Plan
-	load     *load.Run
-	rate     float64 // offered now
-	report   *Report
-	profiles sync.WaitGroup
-	abusers  sync.WaitGroup
-	saying   sync.Mutex
+	memory        *workspace // holds the recording, in memory if possible
+	plan          load.Plan
+	load          *load.Run
+	rate          float64 // transfers a second that are offered now
+	report        *Report
+	profiles      sync.WaitGroup
+	abusers       sync.WaitGroup
+	progressMutex sync.Mutex
 
-	began      time.Time // the load
-	lastStep   time.Time
-	lastAction time.Time
-	excused    int // failures that no longer cut a wait short
-	taken      []Taken
-	phases     []*Phase
-	timeline   []moment // guarded by the cluster's mutex
+	began                  time.Time // when the load began
+	lastStep               time.Time
+	lastAction             time.Time
+	failuresBeforeRecovery int // the number of failures that no longer end a wait early
+	taken                  []Taken
+	phases                 []*Phase
+	timeline               []sample // guarded by the cluster's mutex
 }
 
 const (
-	// recoveryTimeout is how long a healed cluster has to make all its replicas
-	// ready, beyond the time that copying its data could take at a crawl.
+	// recoveryTimeout is how long a healed cluster has to make all its replicas ready, in addition
+	// to the time for copying its data at slowestCopyRate.
 	recoveryTimeout = time.Minute
-	crawl           = 10e6 // bytes a second
+	slowestCopyRate = 10e6 // bytes a second
 )
 
 // Run runs a scenario. An error means that there is no verdict at all.
@@ -124,11 +124,11 @@ func (l *lab) check(ctx context.Context) (verdict *checker.Report, err error) {
 		totals := l.load.Progress()
 		return &checker.Report{Violations: []checker.Violation{}, Acknowledged: totals.Acknowledged, Refused: totals.Refused, Unknown: totals.Unknown}, nil
 	}
-	l.say("checking the history")
+	l.progress("checking the recording")
 	checked := make(chan struct{})
 	var result *checker.Report
 	var failure error
-	go func() { result, failure = checker.Check(l.plan.History); close(checked) }()
+	go func() { result, failure = checker.Check(l.plan.RecordingDir); close(checked) }()
 	select {
 	case <-checked:
 		return result, failure
@@ -147,10 +147,10 @@ func (l *lab) explained(err error) error {
 	return fmt.Errorf("%w\nthe logs are in %s", err, l.options.OutDir)
 }
 
-func (l *lab) say(format string, args ...any) {
+func (l *lab) progress(format string, args ...any) {
 	if l.options.Progress != nil {
-		l.saying.Lock()
-		defer l.saying.Unlock()
+		l.progressMutex.Lock()
+		defer l.progressMutex.Unlock()
 		fmt.Fprintf(l.options.Progress, format+"\n", args...)
 	}
 }
@@ -166,14 +166,14 @@ func (l *lab) setUp(ctx context.Context) error {
 		Routes: l.routes, ReplicaSites: s.Sites,
 	}
 	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "climb" || step.TimesCapacity > 0 }) {
-		l.plan.Surge = s.Load.Rate * surgeFactor
+		l.plan.PeakRate = s.Load.Rate * peakRateFactor
 	}
 	if s.ClientTLS {
 		l.plan.Certificates = l.workspace.path("certs")
 	}
 	var err error
 	if !l.options.Unchecked {
-		l.plan.History = l.memory.path("history")
+		l.plan.RecordingDir = l.memory.path("history")
 	}
 	l.journal, err = recording.Create(l.memory.path("history"), recording.Meta{
 		Shape: s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
@@ -182,7 +182,7 @@ func (l *lab) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.say("starting %d replicas", len(l.members))
+	l.progress("starting %d replicas", len(l.members))
 	for _, m := range l.members {
 		if err := l.start(m); err != nil {
 			return err
@@ -243,10 +243,10 @@ func (l *lab) awaitRecovery(ctx context.Context) error {
 	var bytes int64
 	l.locked(func() {
 		for _, m := range l.members {
-			bytes = max(bytes, m.life.status.CheckpointBytes)
+			bytes = max(bytes, m.instance.status.CheckpointBytes)
 		}
 	})
-	timeout := recoveryTimeout + time.Duration(bytes/crawl)*time.Second
+	timeout := recoveryTimeout + time.Duration(bytes/slowestCopyRate)*time.Second
 	return l.await(ctx, fmt.Sprintf("leader && voters == %d && ready == voters", len(l.members)), timeout, nil)
 }
 
@@ -259,7 +259,7 @@ func (l *lab) experiment(ctx context.Context) (*load.Stats, error) {
 	l.began, l.lastStep = l.load.Began, l.load.Began
 	sampling, stopSampling := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
-	sampler.Go(func() { l.sample(sampling) })
+	sampler.Go(func() { l.keepTimeline(sampling) })
 
 	for i, step := range l.scenario.Steps {
 		if err := l.take(ctx, step); err != nil {
@@ -281,14 +281,14 @@ func (l *lab) experiment(ctx context.Context) (*load.Stats, error) {
 	return stats, cmp.Or(context.Cause(ctx), err)
 }
 
-// recover ends all faults, and holds the cluster to P5 with the load still on.
+// recover ends all faults, and checks P5 while the load continues.
 func (l *lab) recover(ctx context.Context) {
-	lives := len(l.lives)
-	l.locked(func() { l.excused = len(l.failures) })
-	if err := (&deed{lab: l, ctx: ctx}).restore(); err != nil {
+	instances := len(l.instances)
+	l.locked(func() { l.failuresBeforeRecovery = len(l.failures) })
+	if err := (&stepRun{lab: l, ctx: ctx}).restore(); err != nil {
 		l.locked(func() { l.fail("undoing the faults: %v", err) })
 	}
-	if len(l.lives) > lives {
+	if len(l.instances) > instances {
 		l.taken = append(l.taken, Taken{At: time.Since(l.began).Seconds(), Do: "restore"})
 	}
 	l.lastAction = time.Now()
@@ -307,11 +307,11 @@ func (l *lab) recover(ctx context.Context) {
 	}
 }
 
-// notices returns what each replica last said of its state.
+// notices returns each replica's last reported state, for an error message.
 func (c *cluster) notices() (text string) {
 	c.locked(func() {
 		for _, m := range c.members {
-			s := &m.life.status
+			s := &m.instance.status
 			text += fmt.Sprintf("\n  %s: %s in view %d, commit %d of %d, copy %s. %s",
 				slotWord(m.slot), cmp.Or(m.role(), "down"), s.View, s.Commit, s.Head, s.Rebuild.Phase, s.Notice)
 		}
@@ -325,18 +325,18 @@ func (l *lab) collect(ctx context.Context) {
 		l.report.Emulator = l.describeEmulator()
 	}
 	l.locked(func() {
-		for _, life := range l.lives {
-			life.measure()
-			life.measured = true
+		for _, instance := range l.instances {
+			instance.measure()
+			instance.measured = true
 		}
 	})
 	if l.options.Unchecked {
 		return
 	}
-	l.say("reading the replicas' final logs")
+	l.progress("reading the replicas' final logs")
 	var dumps sync.WaitGroup
 	for _, m := range l.members {
-		// The preloaded history is read from whoever had to get it from a peer.
+		// Read the preloaded history only from replicas that may have got it from a peer.
 		var options load.DumpOptions
 		if !m.altered {
 			options.From = l.plan.Preloaded
@@ -357,8 +357,8 @@ func (l *lab) cleanUp(report *Report) (err error) {
 			err = errors.Join(err, moveDir(m.dir, filepath.Join(l.options.OutDir, slotWord(m.slot))))
 		}
 	}
-	if l.plan.History != "" && report != nil && (l.options.Keep || len(report.Violations) > 0) {
-		err = errors.Join(err, moveDir(l.plan.History, filepath.Join(l.options.OutDir, "history")))
+	if l.plan.RecordingDir != "" && report != nil && (l.options.Keep || len(report.Violations) > 0) {
+		err = errors.Join(err, moveDir(l.plan.RecordingDir, filepath.Join(l.options.OutDir, "history")))
 	}
 	if l.memory != nil {
 		err = errors.Join(err, l.memory.close())

@@ -212,44 +212,44 @@ func explain(err error) error {
 	return err
 }
 
-// validate finds, before a long run begins, whatever would make it fail.
+// validate finds mistakes in a scenario before a long run begins.
 func (s *Scenario) validate() error {
-	mistakes := []error{s.Load.Validate()}
-	mistake := func(format string, args ...any) { mistakes = append(mistakes, fmt.Errorf(format, args...)) }
+	problems := []error{s.Load.Validate()}
+	problem := func(format string, args ...any) { problems = append(problems, fmt.Errorf(format, args...)) }
 	if !slices.Contains([]int{3, 5, 7}, len(s.Sites)) {
-		mistake("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))
+		problem("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))
 	}
 	for i, l := range s.Links {
 		for _, site := range l.Between {
 			if !slices.Contains(s.Sites, site) && !slices.Contains(s.clientSites(), site) {
-				mistake("link %d: there is no site %q with replicas or clients", i+1, site)
+				problem("link %d: there is no site %q with replicas or clients", i+1, site)
 			}
 		}
 	}
 	if len(s.Steps) == 0 {
-		mistake("step: a scenario needs at least one, since it ends with the last")
+		problem("step: a scenario needs at least one, since it ends with the last")
 	}
 	for name, selector := range s.Names {
 		if err := s.checkSelector(selector, 0); err != nil {
-			mistake("names.%s: %w", name, err)
+			problem("names.%s: %w", name, err)
 		}
 	}
 	phases := map[string]bool{}
 	for i, step := range s.Steps {
 		if err := s.checkStep(step); err != nil {
-			mistake("step %d: %w", i+1, err)
+			problem("step %d: %w", i+1, err)
 		}
 		if step.Phase != "" && phases[step.Phase] {
-			mistake("step %d: there is already a phase called %q", i+1, step.Phase)
+			problem("step %d: there is already a phase called %q", i+1, step.Phase)
 		}
 		phases[step.Phase] = true
 	}
 	for i, target := range s.Targets {
 		if err := target.check(); err != nil {
-			mistake("target %d: %w", i+1, err)
+			problem("target %d: %w", i+1, err)
 		}
 	}
-	return errors.Join(mistakes...)
+	return errors.Join(problems...)
 }
 
 // needs reports whether any step uses an action with this need.

@@ -43,7 +43,7 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}
 		}
-		r.judge(s.Targets)
+		r.evaluateTargets(s.Targets)
 		for _, outcome := range r.Targets {
 			if outcome.Error != "" {
 				t.Errorf("%s: %s", s.Name, outcome.Error)
@@ -88,7 +88,7 @@ func TestMistakesAreFoundBeforeTheRun(t *testing.T) {
 
 func TestOnlyARequiredTargetFailsARun(t *testing.T) {
 	r := &Report{Lost: 3, Phases: map[string]*Phase{}}
-	r.judge([]Target{
+	r.evaluateTargets([]Target{
 		{Name: "met", Figure: "lost", AtLeast: "3", Required: true},
 		{Name: "missed", Figure: "lost", AtMost: "1 + 1"},
 		{Name: "absent", Figure: "rebuilds[0].seconds", AtMost: "1", Required: true},

@@ -12,8 +12,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
-// A selector picks replicas by what they are at the moment. Its words narrow
-// each other, "!" negates one, and commas join alternatives:
+// A selector picks replicas by their current state. A replica must match every word, "!" negates
+// a word, and commas separate alternatives:
 //
 //	one follower near-site    primary, victim    two running !slot-0
 //
@@ -29,19 +29,19 @@ func (s *Scenario) count(word string) int {
 	return counts[word]
 }
 
-// roles are the words that don't depend on the scenario.
+// roles holds the selector words that don't depend on the scenario.
 var roles = map[string]func(c *cluster, m *member) bool{
 	"all":       func(*cluster, *member) bool { return true },
 	"running":   func(_ *cluster, m *member) bool { return m.running() },
-	"down":      func(_ *cluster, m *member) bool { return !m.life.alive() },
+	"down":      func(_ *cluster, m *member) bool { return !m.instance.alive() },
 	"previous":  func(c *cluster, m *member) bool { return slices.Contains(c.previous, m) },
 	"untouched": func(_ *cluster, m *member) bool { return m.running() && !m.touched },
 	"primary":   func(c *cluster, m *member) bool { return m == c.primary() },
 	"follower":  func(_ *cluster, m *member) bool { return m.role() == status.Follower },
-	"rebuilder": func(_ *cluster, m *member) bool { return m.running() && m.life.rebuilding() },
+	"rebuilder": func(_ *cluster, m *member) bool { return m.running() && m.instance.rebuilding() },
 	"donor": func(c *cluster, m *member) bool {
 		return m.running() && slices.ContainsFunc(c.members, func(to *member) bool {
-			return to.running() && to.life.rebuilding() && to.life.copied[m.slot] > 0
+			return to.running() && to.instance.rebuilding() && to.instance.copied[m.slot] > 0
 		})
 	},
 	"primary-site": func(c *cluster, m *member) bool { return c.siteRank(m.site) == 0 },
@@ -49,8 +49,8 @@ var roles = map[string]func(c *cluster, m *member) bool{
 	"far-site":     func(c *cluster, m *member) bool { return c.siteRank(m.site) == 2 },
 }
 
-// siteRank counts the sites that are nearer to the primary than this one, its
-// own included. It is -1 while there is no primary.
+// siteRank ranks a site by its round trip from the primary. The primary's own site is 0. The result
+// is -1 while there is no primary.
 func (c *cluster) siteRank(site string) int {
 	primary := c.primary()
 	if primary == nil {
@@ -116,7 +116,7 @@ func (c *cluster) pick(selector string) (picked []*member, ok bool) {
 	return slices.Compact(picked), true
 }
 
-// bind fixes the meaning of a word that is one of the scenario's names.
+// bind resolves one of the scenario's names when it is first used, and keeps the result.
 func (c *cluster) bind(word string) (ok bool) {
 	selector, isName := c.scenario.Names[word]
 	if !isName || c.names[word] != nil {

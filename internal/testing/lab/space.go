@@ -9,29 +9,29 @@ import (
 
 // resizeDisk gives a member's disk a size, which lasts through restarts and wipes. A size of
 // zero lifts the limit.
-func (d *deed) resizeDisk(m *member, bytes int64) error {
+func (d *stepRun) resizeDisk(m *member, bytes int64) error {
 	if bytes != 0 {
 		d.note(recording.Limited, m)
 	} else {
 		defer d.note(recording.Enlarged, m)
 	}
 	d.locked(func() { m.diskCapacity = bytes })
-	if !m.life.alive() {
+	if !m.instance.alive() {
 		return nil
 	}
 	if err := m.canFail(); err != nil {
 		return err
 	}
-	return m.life.control.Call("Disk.Resize", bytes, nil)
+	return m.instance.control.Call("Disk.Resize", bytes, nil)
 }
 
 // exhaustDisk is another program that takes all of a disk's free space, once.
-func (d *deed) exhaustDisk(m *member) error {
+func (d *stepRun) exhaustDisk(m *member) error {
 	return d.resizeDisk(m, max(faultfs.DirBytes(m.dir), 1))
 }
 
 // setRetention sets the size of retained history, as an operator would, and confirms it.
-func (d *deed) setRetention() error {
+func (d *stepRun) setRetention() error {
 	var addresses []string
 	for _, m := range d.members {
 		if m.running() {

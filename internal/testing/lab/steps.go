@@ -24,7 +24,7 @@ import (
 // taken in order, and the run ends with the last.
 type Step struct {
 	At      config.Duration `toml:"at"`      // not before this long after the load began
-	After   config.Duration `toml:"after"`   // nor this long after the previous step
+	After   config.Duration `toml:"after"`   // and not before this long after the previous step
 	When    string          `toml:"when"`    // then as soon as this condition holds
 	Timeout config.Duration `toml:"timeout"` // for the condition, and for the selectors to match
 
@@ -33,7 +33,7 @@ type Step struct {
 	On    string `toml:"on"` // a selector
 
 	// The rest are particular actions' arguments.
-	Shape                         // limit, ceiling
+	Shape                         // limit, max-rate
 	From          string          `toml:"from"`           // partition, cut-clients: a selector; all others if empty
 	OneWay        string          `toml:"one_way"`        // partition, cut-clients: "deaf" or "mute"
 	Clients       bool            `toml:"clients"`        // partition: also from the clients in From's sites
@@ -57,40 +57,40 @@ const defaultTimeout = time.Minute
 type facts struct {
 	Replicas   int     `expr:"replicas"`   // the size of the cluster
 	Voters     int     `expr:"voters"`     // running replicas that vote
-	Ready      int     `expr:"ready"`      // and those that serve clients
+	Ready      int     `expr:"ready"`      // running replicas that serve clients
 	Leader     bool    `expr:"leader"`     // some replica is primary, and serves clients
-	Settled    bool    `expr:"settled"`    // and no other slot is nearer to a quorum
+	Settled    bool    `expr:"settled"`    // there is such a primary, and no other slot is nearer to a quorum
 	Down       int     `expr:"down"`       // replicas whose process has ended
 	Rebuilding int     `expr:"rebuilding"` // running replicas that began blank, and don't vote yet
 	Copied     float64 `expr:"copied"`     // the share of its copy that the furthest of them has done
 	Skewed     int     `expr:"skewed"`     // running replicas that report their own clocks to be wrong
 	FullDisks  int     `expr:"full_disks"` // running replicas that store no more of the log
 	NoSpace    bool    `expr:"no_space"`   // the primary refuses writes for want of space
-	Repaired   int64   `expr:"repaired"`   // files that the running replicas have mended
-	Unreadable int64   `expr:"unreadable"` // blocks that their disks have failed to read
-	Damaged    int     `expr:"damaged"`    // files of theirs that await repair
+	Repaired   int64   `expr:"repaired"`   // files that the running replicas have repaired
+	Unreadable int64   `expr:"unreadable"` // blocks that the running replicas' disks have failed to read
+	Damaged    int     `expr:"damaged"`    // files on the running replicas that await repair
 
-	Divergences int64 `expr:"divergences"` // times that they have begun to repair their state
+	Divergences int64 `expr:"divergences"` // times that the running replicas have begun to repair their state
 }
 
-// facts trusts only what replicas have said since a given time.
+// facts gathers the current facts. It ignores any status that was requested before the given time.
 func (c *cluster) facts(since time.Time) (f facts) {
 	f.Replicas = len(c.members)
 	for _, m := range c.members {
-		if !m.life.alive() {
+		if !m.instance.alive() {
 			f.Down++
 		}
 		if !m.running() {
 			continue
 		}
-		if s := &m.life.status; m.life.asked.After(since) && reportsSkew(s) {
+		if s := &m.instance.status; m.instance.asked.After(since) && reportsSkew(s) {
 			f.Skewed++
 		}
-		if m.life.rebuilding() {
+		if m.instance.rebuilding() {
 			f.Rebuilding++
-			f.Copied = max(f.Copied, m.life.copiedShare())
+			f.Copied = max(f.Copied, m.instance.copiedShare())
 		}
-		if s := &m.life.status; m.life.asked.After(since) {
+		if s := &m.instance.status; m.instance.asked.After(since) {
 			f.Repaired += s.Rebuild.Repaired
 			f.Unreadable += s.Counters.UnreadableBlocks
 			f.Damaged += s.Damaged
@@ -154,8 +154,8 @@ func (t Taken) String() string {
 	return strings.TrimSpace(strings.Join(words, " "))
 }
 
-// await returns once a condition holds, and then whatever else ready demands.
-// It calls ready with the cluster's mutex held.
+// await returns once the condition holds and ready, unless it is nil, returns true. It calls ready
+// with the cluster's mutex held.
 func (l *lab) await(ctx context.Context, condition string, timeout time.Duration, ready func() bool) error {
 	program, err := expr.Compile(cmp.Or(condition, "true"), expr.Env(facts{}), expr.AsBool())
 	if err != nil {
@@ -163,7 +163,7 @@ func (l *lab) await(ctx context.Context, condition string, timeout time.Duration
 	}
 	for began := time.Now(); ; {
 		l.mutex.Lock()
-		now, failed := l.facts(l.lastAction), len(l.failures) > l.excused
+		now, failed := l.facts(l.lastAction), len(l.failures) > l.failuresBeforeRecovery
 		holds, err := expr.Run(program, now)
 		done := err == nil && holds.(bool) && (ready == nil || ready())
 		l.mutex.Unlock()
@@ -189,14 +189,14 @@ func (l *lab) take(ctx context.Context, step Step) error {
 	if err := sleep(ctx, wait); err != nil {
 		return err
 	}
-	d := &deed{lab: l, Step: step, ctx: ctx}
+	d := &stepRun{lab: l, Step: step, ctx: ctx}
 	if err := l.await(ctx, step.When, cmp.Or(step.Timeout.Duration, defaultTimeout), d.resolve); err != nil {
 		return err
 	}
 	taken := Taken{At: time.Since(l.began).Seconds(), Do: step.Do, Phase: step.Phase}
 	for _, m := range d.on {
 		taken.Slots = append(taken.Slots, m.slot)
-		m.touched = m.touched || step.Do != "set-clock" // a wrong clock leaves a replica fit for other faults
+		m.touched = m.touched || step.Do != "set-clock" // a replica with a wrong clock may still be chosen for other faults
 		l.previous = d.on
 		m.altered = m.altered || actions[step.Do].needs&fullDump != 0
 	}
@@ -212,13 +212,13 @@ func (l *lab) take(ctx context.Context, step Step) error {
 		l.lastAction = l.lastStep
 	}
 	if text := l.taken[index].String(); text != "" {
-		l.say("%6.1fs  %s", taken.At, text)
+		l.progress("%6.1fs  %s", taken.At, text)
 	}
 	return err
 }
 
-// A deed is a step as it is being done.
-type deed struct {
+// A stepRun is a step that is being executed, with the members that its selectors chose.
+type stepRun struct {
 	*lab
 	Step
 	ctx      context.Context
@@ -226,7 +226,7 @@ type deed struct {
 	details  []string
 }
 
-func (d *deed) resolve() (ok bool) {
+func (d *stepRun) resolve() (ok bool) {
 	if d.On == "" {
 		return true
 	}
@@ -237,8 +237,9 @@ func (d *deed) resolve() (ok bool) {
 	return ok
 }
 
-// do acts on all the chosen members at once, as a fire would.
-func (d *deed) do() error {
+// do runs the step's action on all the chosen members concurrently, so that their faults are
+// simultaneous.
+func (d *stepRun) do() error {
 	a := actions[d.Do]
 	if a.first != nil {
 		if err := a.first(d); err != nil {
@@ -265,7 +266,7 @@ func (d *deed) do() error {
 	return err
 }
 
-func (d *deed) detail(format string, args ...any) {
+func (d *stepRun) detail(format string, args ...any) {
 	d.locked(func() { d.details = append(d.details, fmt.Sprintf(format, args...)) })
 }
 

@@ -20,14 +20,15 @@ type Target struct {
 	Figure  string `toml:"figure"`
 	AtMost  string `toml:"at_most"`
 	AtLeast string `toml:"at_least"`
-	// EachSite judges it once for each site that has clients, as `site`.
+	// EachSite evaluates the target once for each site that has clients, with that site's name as
+	// `site`.
 	EachSite bool `toml:"each_site"`
-	// Required makes a miss a failure. It is for what must happen on any machine,
-	// such as a scenario's own premise, and never for speed.
+	// Required makes a miss a failure. It is for what must happen on any machine, such as the event
+	// that the scenario exists to test. It is never for speed.
 	Required bool `toml:"required"`
 }
 
-// An Outcome is a target, judged.
+// An Outcome is the result of evaluating a target.
 type Outcome struct {
 	Name   string  `json:"name"`
 	Figure float64 `json:"figure"`
@@ -46,7 +47,7 @@ func (t Target) check() error {
 	return errors.Join(figure, bound)
 }
 
-func (r *Report) judge(targets []Target) {
+func (r *Report) evaluateTargets(targets []Target) {
 	figures := map[string]any{}
 	encoded, err := json.Marshal(r)
 	if err = errors.Join(err, json.Unmarshal(encoded, &figures)); err != nil {
@@ -70,7 +71,7 @@ func (r *Report) judge(targets []Target) {
 		}
 		for _, site := range each {
 			figures["site"] = site
-			outcome := t.judge(figures, site)
+			outcome := t.evaluate(figures, site)
 			r.Targets = append(r.Targets, outcome)
 			if t.Required && !outcome.Met {
 				r.Failures = append(r.Failures, fmt.Sprintf("%s: %s", outcome.Name, outcome.comparison()))
@@ -79,7 +80,7 @@ func (r *Report) judge(targets []Target) {
 	}
 }
 
-func (t Target) judge(figures map[string]any, site string) Outcome {
+func (t Target) evaluate(figures map[string]any, site string) Outcome {
 	o := Outcome{Name: t.Name, AtMost: t.AtMost != ""}
 	if site != "" {
 		o.Name += ", " + site

@@ -82,8 +82,8 @@ func (r *Report) phaseTable() *table {
 
 func (r *Report) climbTable() *table {
 	t := newTable(append([]string{"offered/s"}, latencyHeading...)...)
-	for _, rung := range r.Climb {
-		t.add(append([]any{rung.Offered}, latencies(rung.Summary)...)...)
+	for _, step := range r.Climb {
+		t.add(append([]any{step.Offered}, latencies(step.Summary)...)...)
 	}
 	return t
 }

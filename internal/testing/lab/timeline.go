@@ -23,37 +23,37 @@ const (
 	profileDuration = 10 * time.Second
 )
 
-// A moment is the replicas as they were at one time since the load began.
-type moment struct {
+// A sample is the state of all the replicas at one time, measured from the start of the load.
+type sample struct {
 	at       time.Duration
-	replicas []glimpse // by slot
+	replicas []replicaSample // by slot
 }
 
-type glimpse struct {
+type replicaSample struct {
 	role   status.Role   // empty if it is down or paused
-	cpu    time.Duration // of all its lives so far
+	cpu    time.Duration // of all the slot's processes so far
 	memory int64
 	disk   int64
 	lag    uint64  // entries that it knows to be committed, and has not executed
-	copied float64 // the share, while it rebuilds
+	copied float64 // the share of its rebuild that is done
 }
 
-// sample keeps the timeline, and says how things are going.
-func (l *lab) sample(ctx context.Context) {
+// keepTimeline samples the replicas until ctx ends, and prints the progress.
+func (l *lab) keepTimeline(ctx context.Context) {
 	last, lastAt := l.load.Progress(), time.Now()
 	for n := 1; ctx.Err() == nil; n++ {
-		now := l.takeMoment()
+		now := l.takeSample()
 		if n%samplesPerLine == 0 {
 			totals, seconds := l.load.Progress(), time.Since(lastAt).Seconds()
-			l.say("%6.1fs  %9.0f acknowledged/s  %s", now.at.Seconds(), float64(totals.Acknowledged-last.Acknowledged)/seconds, now)
+			l.progress("%6.1fs  %9.0f acknowledged/s  %s", now.at.Seconds(), float64(totals.Acknowledged-last.Acknowledged)/seconds, now)
 			last, lastAt = totals, time.Now()
 		}
 		_ = sleep(ctx, sampleInterval)
 	}
 }
 
-func (l *lab) takeMoment() moment {
-	now := moment{replicas: make([]glimpse, len(l.members))}
+func (l *lab) takeSample() sample {
+	now := sample{replicas: make([]replicaSample, len(l.members))}
 	for slot, m := range l.members {
 		var dir string
 		l.locked(func() { dir = m.dir })
@@ -62,18 +62,18 @@ func (l *lab) takeMoment() moment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now.at = time.Since(l.began)
-	for _, life := range l.lives {
-		g, u := &now.replicas[life.member.slot], life.measure()
+	for _, instance := range l.instances {
+		g, u := &now.replicas[instance.member.slot], instance.measure()
 		g.cpu, g.memory = g.cpu+u.cpu, max(g.memory, u.memory)
 	}
 	for slot, m := range l.members {
 		g := &now.replicas[slot]
-		if s := &m.life.status; m.running() {
+		if s := &m.instance.status; m.running() {
 			g.lag = s.Commit - min(s.Applied, s.Commit)
 		}
 		g.role = m.role()
-		if m.life.rebuilding() {
-			g.copied = min(m.life.copiedShare(), 1)
+		if m.instance.rebuilding() {
+			g.copied = min(m.instance.copiedShare(), 1)
 		}
 		for _, r := range l.rebuilds {
 			if r.underWay() && g.role.Votes() {
@@ -85,7 +85,7 @@ func (l *lab) takeMoment() moment {
 	return now
 }
 
-func (m moment) String() string {
+func (m sample) String() string {
 	var roles []string
 	for _, g := range m.replicas {
 		role := string(cmp.Or(g.role, "-"))
@@ -132,7 +132,7 @@ func (l *lab) profile(ctx context.Context, m *member, phase string) {
 	for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", profileDuration.Seconds())}, {"heap", "heap"}} {
 		path := filepath.Join(l.options.OutDir, fmt.Sprintf("%s-%s-%s.pprof", phase, slotWord(m.slot), kind[0]))
 		if err := download(ctx, "http://"+m.pprof+"/debug/pprof/"+kind[1], path); err != nil {
-			l.say("no profile of %s: %v", slotWord(m.slot), err)
+			l.progress("no profile of %s: %v", slotWord(m.slot), err)
 			return
 		}
 	}

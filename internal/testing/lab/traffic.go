@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/load"
 )
 
-func (d *deed) changeLoad() error {
+func (d *stepRun) changeLoad() error {
 	change := d.Load
 	if d.TimesCapacity > 0 {
 		if d.report.Capacity == 0 {
@@ -28,32 +28,32 @@ func (l *lab) offer(change load.Step) {
 	l.load.Change(change)
 }
 
-// A Rung is one rate of a climb.
-type Rung struct {
+// A ClimbStep is the result of offering one rate during a climb.
+type ClimbStep struct {
 	load.Summary
 
 	from, to time.Duration
 }
 
 const (
-	rungTime   = 3 * time.Second
-	rungFactor = 1.15
-	maxRungs   = 60
+	climbStepTime   = 3 * time.Second
+	climbStepFactor = 1.15
+	maxClimbSteps   = 60
 )
 
-// climb finds the cluster's capacity. It raises the rate until the cluster falls
-// short twice in a row, since once may be a hiccup, and then puts the rate back.
-func (d *deed) climb() error {
+// climb finds the cluster's capacity. It raises the rate until the cluster falls short twice in a
+// row, because one shortfall may be noise. It then restores the rate.
+func (d *stepRun) climb() error {
 	usual, shortfalls := d.rate, 0
-	for rate := usual; shortfalls < 2 && len(d.report.Climb) < maxRungs; rate *= rungFactor {
+	for rate := usual; shortfalls < 2 && len(d.report.Climb) < maxClimbSteps; rate *= climbStepFactor {
 		d.offer(load.Step{Rate: rate})
 		from, before := time.Since(d.began), d.load.Progress().Acknowledged
-		if err := sleep(d.ctx, rungTime); err != nil {
+		if err := sleep(d.ctx, climbStepTime); err != nil {
 			return err
 		}
 		to := time.Since(d.began)
 		achieved := float64(d.load.Progress().Acknowledged-before) / (to - from).Seconds()
-		d.report.Climb = append(d.report.Climb, Rung{from: from, to: to})
+		d.report.Climb = append(d.report.Climb, ClimbStep{from: from, to: to})
 		d.report.Capacity = max(d.report.Capacity, min(achieved, rate))
 		shortfalls++
 		if achieved > 0.9*rate {
@@ -65,6 +65,6 @@ func (d *deed) climb() error {
 	return nil
 }
 
-// surgeFactor is how many times its usual rate a load must be able to offer, in a
+// peakRateFactor is how many times its usual rate a load must be able to offer, in a
 // scenario that seeks the cluster's capacity.
-const surgeFactor = 40
+const peakRateFactor = 40

@@ -23,8 +23,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// A workspace is the directory that holds one run's data. It is locked while
-// the run lasts, so that the next run can tell and delete what a killed one left.
+// A workspace is the directory that holds one run's data. It is locked during the run, so that the
+// next run can recognise and delete a directory that a killed run left behind.
 type workspace struct {
 	dir  string
 	lock *os.File
@@ -45,8 +45,8 @@ func openWorkspace(parent string) (*workspace, error) {
 	for _, dir := range leftovers {
 		removeUnlessLocked(dir)
 	}
-	// With an address of its own, a port that was free stays free while its
-	// replica is down: other programs draw their ports from 127.0.0.1.
+	// With its own loopback address, a replica's port stays free while the replica is down, because
+	// other programs take their ports on 127.0.0.1.
 	w := &workspace{host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
 	if w.dir, err = os.MkdirTemp(parent, "run-"); err != nil {
 		return nil, err
@@ -162,8 +162,8 @@ func moveDir(from, to string) error {
 	return os.CopyFS(to, os.DirFS(from)) // it is on another file system
 }
 
-// memoryDir returns a roomy directory in memory, if there is one. A history that
-// is written there takes nothing from the replicas' disk.
+// memoryDir returns a directory in memory with plenty of free space, or "" if there is none.
+// Writing the recording there keeps it off the replicas' disk.
 func memoryDir() string {
 	var shared unix.Statfs_t
 	if unix.Statfs("/dev/shm", &shared) != nil || shared.Bavail*uint64(shared.Bsize) < 16<<30 {

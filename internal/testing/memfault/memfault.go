@@ -1,7 +1,8 @@
-// Package memfault corrupts the memory of a running store, as failing hardware would.
+// Package memfault corrupts the memory of a running state machine, as failing hardware would. Start
+// reading at [Corrupt].
 //
-// It reaches the store's private fields by reflection, so the server needs no hook for it. Only
-// the simulator, the lab and tests may import it. If a field is renamed, it panics.
+// It reaches private fields by reflection, so the server needs no hook for it. Only the simulator,
+// the lab and tests may import it. It panics if one of those fields has been renamed.
 package memfault
 
 import (
@@ -20,7 +21,7 @@ import (
 // A Target is a part of the state.
 type Target string
 
-// The targets. All but Money lose one bit.
+// The targets. Every target but Money has one bit flipped.
 const (
 	Balance Target = "balance"
 	Terms   Target = "terms"  // an account's id, currency or overdraft
@@ -75,7 +76,8 @@ func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) erro
 		term := terms.Field(random.IntN(terms.NumField()))
 		return flipOne(unsafe.Slice(pointer[byte](term), term.Type().Size()), random)
 	case Table:
-		// Tags differ from run to run, so the bit is one of the ordinal's, or no seed would replay.
+		// Flip a bit of the ordinal. The entry's tag differs from run to run, so flipping a bit of
+		// the tag would make a seed unrepeatable.
 		slot := findSlot(field(accounts, "directory", "table", "shards"), one)
 		if slot == nil {
 			return fmt.Errorf("the table has already lost account %d", one)

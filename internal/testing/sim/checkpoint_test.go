@@ -11,25 +11,25 @@ import (
 
 // Two unwritten checkpoints stop execution, so no replica may ask for a second one.
 func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
-	slowExecution := func(c *crush) { c.plan.jobTime[work.Apply] = 20 * time.Millisecond }
+	slowExecution := func(c *overloadCluster) { c.plan.jobTime[work.Apply] = 20 * time.Millisecond }
 	for name, test := range map[string]struct {
-		strike      func(*crush)
+		strike      func(*overloadCluster)
 		checkpoints int // entries that ask for one
 	}{
 		"slow execution": {slowExecution, 1},
-		"corrupt log": {func(c *crush) {
+		"corrupt log": {func(c *overloadCluster) {
 			c.offer(100, time.Second)
 			for range 20 {
 				c.corruptSector(c.machines[1], "wal/0")
 			}
 		}, 1},
-		"slow execution after a change of settings": {func(c *crush) {
+		"slow execution after a change of settings": {func(c *overloadCluster) {
 			slowExecution(c)
 			c.sendSettingsChange(c.primary(), c.newSettingsChange(func(*statemachine.Settings) {}))
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCrush(func(p *plan) { p.replica.ScrubPause = time.Second })
+			c := newOverloadCluster(func(p *plan) { p.replica.ScrubPause = time.Second })
 			for _, m := range c.machines {
 				m.process.hang(work.Flush)
 			}

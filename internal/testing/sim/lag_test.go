@@ -12,28 +12,28 @@ import (
 func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 	const slow = 300 * time.Millisecond
 	for name, test := range map[string]struct {
-		strike   func(c *crush, follower *machine)
+		strike   func(c *overloadCluster, follower *machine)
 		degraded bool
 	}{
-		"slow disk":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow }, true},
-		"less slow":   {func(_ *crush, m *machine) { m.slowness[work.Log] = slow / 5 }, true},
-		"a bit slow":  {func(_ *crush, m *machine) { m.slowness[work.Log] = slow / 30 }, false},
-		"all as slow": {func(c *crush, _ *machine) { c.plan.jobTime[work.Log] = slow / 2 }, false},
-		"one hiccup":  {func(c *crush, m *machine) { c.after(2*slow, m.process.hang(work.Log)) }, false},
-		"late stream": {func(c *crush, m *machine) { c.net.links[c.primary().slot][m.slot].rate /= 20 }, false},
+		"slow disk":   {func(_ *overloadCluster, m *machine) { m.slowness[work.Log] = slow }, true},
+		"less slow":   {func(_ *overloadCluster, m *machine) { m.slowness[work.Log] = slow / 5 }, true},
+		"a bit slow":  {func(_ *overloadCluster, m *machine) { m.slowness[work.Log] = slow / 30 }, false},
+		"all as slow": {func(c *overloadCluster, _ *machine) { c.plan.jobTime[work.Log] = slow / 2 }, false},
+		"one hiccup":  {func(c *overloadCluster, m *machine) { c.after(2*slow, m.process.hang(work.Log)) }, false},
+		"late stream": {func(c *overloadCluster, m *machine) { c.net.links[c.primary().slot][m.slot].rate /= 20 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCrush(func(*plan) {})
+			c := newOverloadCluster(func(*plan) {})
 			follower := c.machines[(c.primary().slot+1)%3]
 			test.strike(c, follower)
-			c.offer(crushCapacity/10, 3*time.Second)
+			c.offer(linkCapacity/10, 3*time.Second)
 			for _, m := range c.machines {
 				if got := m.process.replica.Status().Degraded; got != (test.degraded && m == follower) {
 					t.Errorf("replica %d: degraded is %v", m.slot, got)
 				}
 			}
 			follower.slowness[work.Log] = 0
-			c.offer(crushCapacity/10, 9*time.Second)
+			c.offer(linkCapacity/10, 9*time.Second)
 			if follower.process.replica.Status().Degraded {
 				t.Error("it stays degraded")
 			}
@@ -42,7 +42,7 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 }
 
 func TestAReplicaThatWasLongFrozenServesOnlyOnceItHasCaughtUp(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	primary, sleeper := c.primary(), c.machines[(c.primary().slot+1)%3].process
 	sleeper.pause()
 	missed := c.write(primary, c.next())

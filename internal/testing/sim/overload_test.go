@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A crush is a cluster with real timeouts and thin links, and clients that never hold back.
-type crush struct {
+// An overloadCluster is a cluster with real timeouts, slow links, and clients that never back off.
+type overloadCluster struct {
 	*world
 	calls []timedCall
 	next  func() *operation
@@ -29,29 +29,29 @@ type timedCall struct {
 	ops  int
 }
 
-// A goodput is what came of some seconds' calls.
+// A goodput counts the outcomes of the calls in some period.
 type goodput struct {
 	timely, late, refused, unknown int // operations
 	slowest, slowestRefusal        time.Duration
 }
 
 const (
-	crushDeadline = time.Second
-	crushCapacity = 2000 // of the large operations, a second, on each link
-	crushOpBytes  = 1100
+	callDeadline = time.Second
+	linkCapacity = 2000 // of the large operations, a second, on each link
+	largeOpBytes = 1100
 )
 
-func newCrush(change func(*plan)) *crush {
+func newOverloadCluster(change func(*plan)) *overloadCluster {
 	p := steadyPlan(3)
 	p.auditing, p.replica = 0, replica.Config{Cluster: "sim", Sites: p.replica.Sites}
 	p.settings = statemachine.Settings{SegmentBytes: 1 << 20, CheckpointBytes: 1 << 30, ChunkBytes: 64 << 10}
 	change(&p)
-	c := &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}
+	c := &overloadCluster{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}
 	c.next = func() *operation { return c.transfer(1024) }
 	for from, m := range c.machines {
 		c.start(m, 0)
 		for to := range c.machines {
-			c.net.links[from][to].rate = crushCapacity * crushOpBytes
+			c.net.links[from][to].rate = linkCapacity * largeOpBytes
 		}
 	}
 	c.found(c.machines[0].process)
@@ -60,13 +60,13 @@ func newCrush(change func(*plan)) *crush {
 	return c
 }
 
-func (c *crush) transfer(memoBytes int) *operation {
+func (c *overloadCluster) transfer(memoBytes int) *operation {
 	return c.clients.operation(ledger.Op{Kind: ledger.Transfer, ID: c.newID(), Debit: c.newID(), Credit: c.newID(), Amount: 1, Memo: make([]byte, memoBytes)})
 }
 
-// offer spreads so many operations a second over the replicas. It counts the answers that
-// come meanwhile, whenever their calls were made.
-func (c *crush) offer(rate int, span time.Duration) (g goodput) {
+// offer spreads rate operations a second over the replicas. It counts the answers that arrive
+// during span, even for calls that were made earlier.
+func (c *overloadCluster) offer(rate int, span time.Duration) (g goodput) {
 	const step = 2 * time.Millisecond
 	owed := 0
 	for range span / step {
@@ -96,7 +96,7 @@ func (g *goodput) count(call timedCall, took time.Duration) (ended bool) {
 		g.unknown += call.ops
 	case call.err != nil:
 		g.refused, g.slowestRefusal = g.refused+call.ops, max(g.slowestRefusal, took)
-	case took > crushDeadline:
+	case took > callDeadline:
 		g.late, g.slowest = g.late+call.ops, max(g.slowest, took)
 	default:
 		g.timely, g.slowest = g.timely+call.ops, max(g.slowest, took)
@@ -110,16 +110,16 @@ func TestAnOverloadedClusterWorksAtCapacityAndRefusesTheRestAtOnce(t *testing.T)
 	// Ten times the capacity has queued more than a second's work before the queue shows.
 	for times, grace := range map[float64]time.Duration{1.5: 0, 3: 0, 10: 2 * time.Second} {
 		t.Run(fmt.Sprint(times), func(t *testing.T) {
-			c, rate := newCrush(func(*plan) {}), int(times*crushCapacity)
+			c, rate := newOverloadCluster(func(*plan) {}), int(times*linkCapacity)
 			c.offer(rate, grace)
 			for second := range 4 {
 				g := c.offer(rate, time.Second)
-				if g.timely < crushCapacity*9/10 || g.late+g.unknown > 0 || g.slowestRefusal > tick || second > 1 && g.slowest > crushDeadline*2/3 {
+				if g.timely < linkCapacity*9/10 || g.late+g.unknown > 0 || g.slowestRefusal > tick || second > 1 && g.slowest > callDeadline*2/3 {
 					t.Errorf("second %d: %+v", second, g)
 				}
 			}
-			c.offer(crushCapacity/2, time.Second)
-			if g := c.offer(crushCapacity/2, time.Second); g.lost() > 0 || g.slowest > 2*tick {
+			c.offer(linkCapacity/2, time.Second)
+			if g := c.offer(linkCapacity/2, time.Second); g.lost() > 0 || g.slowest > 2*tick {
 				t.Errorf("afterwards: %+v", g)
 			}
 		})
@@ -127,29 +127,29 @@ func TestAnOverloadedClusterWorksAtCapacityAndRefusesTheRestAtOnce(t *testing.T)
 }
 
 func TestSlowAnswersWithNoQueueAreNoOverload(t *testing.T) {
-	for name, slow := range map[string]func(*crush){
-		"distance":  func(c *crush) { c.net.latency = 100 * time.Millisecond },
-		"disks":     func(c *crush) { c.plan.jobTime[work.Log] = 150 * time.Millisecond },
-		"execution": func(c *crush) { c.plan.jobTime[work.Apply] = 200 * time.Millisecond },
+	for name, slow := range map[string]func(*overloadCluster){
+		"distance":  func(c *overloadCluster) { c.net.latency = 100 * time.Millisecond },
+		"disks":     func(c *overloadCluster) { c.plan.jobTime[work.Log] = 150 * time.Millisecond },
+		"execution": func(c *overloadCluster) { c.plan.jobTime[work.Apply] = 200 * time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCrush(func(*plan) {})
+			c := newOverloadCluster(func(*plan) {})
 			slow(c)
 			for _, when := range []string{"before", "after"} {
-				c.offer(crushCapacity/2, 4*time.Second)
-				if g := c.offer(crushCapacity/2, 2*time.Second); g.lost() > 0 {
+				c.offer(linkCapacity/2, 4*time.Second)
+				if g := c.offer(linkCapacity/2, 2*time.Second); g.lost() > 0 {
 					t.Errorf("%s an overload: %+v", when, g)
 				}
-				c.offer(3*crushCapacity, 2*time.Second)
+				c.offer(3*linkCapacity, 2*time.Second)
 			}
 		})
 	}
 }
 
-// Beacons take two seconds to show it.
+// Status messages take two seconds to show the rise.
 func TestASuddenRiseOfTheRoundTripIsNoOverload(t *testing.T) {
-	for _, rate := range []int{crushCapacity / 10, crushCapacity / 2} {
-		c := newCrush(func(*plan) {})
+	for _, rate := range []int{linkCapacity / 10, linkCapacity / 2} {
+		c := newOverloadCluster(func(*plan) {})
 		c.offer(rate, 2*time.Second)
 		c.net.latency += 100 * time.Millisecond
 		for second := range 4 {
@@ -160,27 +160,27 @@ func TestASuddenRiseOfTheRoundTripIsNoOverload(t *testing.T) {
 	}
 }
 
-// Nothing but the answers tells a replica that it is the others' disks that are slow.
-func TestHoldingBackInVainEnds(t *testing.T) {
-	c := newCrush(func(*plan) {})
+// Only the latency of the answers tells a replica that the other replicas' disks are slow.
+func TestIneffectiveAdmissionControlEnds(t *testing.T) {
+	c := newOverloadCluster(func(*plan) {})
 	for _, m := range c.machines {
 		if m.process != c.primary() {
 			m.slowness[work.Log] = 250 * time.Millisecond
 		}
 	}
-	c.offer(3*crushCapacity, 2*time.Second)
-	c.offer(crushCapacity/10, 4*time.Second)
-	if g := c.offer(crushCapacity/10, 2*time.Second); g.lost() > 0 {
+	c.offer(3*linkCapacity, 2*time.Second)
+	c.offer(linkCapacity/10, 4*time.Second)
+	if g := c.offer(linkCapacity/10, 2*time.Second); g.lost() > 0 {
 		t.Errorf("%+v", g)
 	}
 }
 
 func TestAPauseIsNoOverload(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	for range 3 {
-		g, primary := c.offer(crushCapacity/2, time.Second), c.primary()
+		g, primary := c.offer(linkCapacity/2, time.Second), c.primary()
 		primary.hang(work.Apply)
-		paused := c.offer(crushCapacity/2, 300*time.Millisecond)
+		paused := c.offer(linkCapacity/2, 300*time.Millisecond)
 		primary.unhang(work.Apply)
 		if g.lost()+paused.lost() > 0 {
 			t.Fatalf("%+v, then %+v", g, paused)
@@ -188,13 +188,14 @@ func TestAPauseIsNoOverload(t *testing.T) {
 	}
 }
 
-// Followers go on receiving entries while none is written, which is no sign of a queue. And
-// a usual share of old retries is no storm, though they pile up before the screen gives way.
+// Followers keep receiving entries while none is written, which is not a sign of a queue. A normal
+// share of old retries is not a retry storm either, although they accumulate until the duplicate
+// pre-check times out.
 func TestAStallOfEveryDiskIsNoOverload(t *testing.T) {
 	for name, retryEvery := range map[string]int{"new": math.MaxInt, "with old retries": 20} {
 		t.Run(name, func(t *testing.T) {
-			const rate = 3 * crushCapacity
-			c := newCrush(func(p *plan) { p.replica.Store.MemoryBytes = 16 << 20 })
+			const rate = 3 * linkCapacity
+			c := newOverloadCluster(func(p *plan) { p.replica.Store.MemoryBytes = 16 << 20 })
 			for from := range c.net.links {
 				clear(c.net.links[from][:])
 			}
@@ -219,16 +220,16 @@ func TestAStallOfEveryDiskIsNoOverload(t *testing.T) {
 }
 
 func TestClientsDoNotWaitForTheirReplicaToCatchUp(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	c.net.links[c.primary().slot][(c.primary().slot+1)%3].rate /= 4
-	if g := c.offer(crushCapacity*3/4, 4*time.Second); g.lost() > 0 || g.slowest > crushDeadline/2 {
+	if g := c.offer(linkCapacity*3/4, 4*time.Second); g.lost() > 0 || g.slowest > callDeadline/2 {
 		t.Errorf("%+v", g)
 	}
 }
 
-// outrun returns five replicas, of which the last two have links of a part of the others' capacity.
-func outrun(part int64) (c *crush, quick *process) {
-	c = newCrush(func(p *plan) {
+// newClusterWithSlowFollowers returns five replicas, of which the last two have links of a part of the others' capacity.
+func newClusterWithSlowFollowers(part int64) (c *overloadCluster, quick *process) {
+	c = newOverloadCluster(func(p *plan) {
 		five := steadyPlan(5)
 		five.auditing, five.settings, five.replica = 0, p.settings, replica.Config{Cluster: "sim", Sites: five.replica.Sites}
 		*p = five
@@ -241,27 +242,28 @@ func outrun(part int64) (c *crush, quick *process) {
 	return c, c.machines[(primary+1)%5].process
 }
 
-// It took as long as the overload had lasted.
-func TestAFailureUnderOverloadDoesNotWaitLongForThoseWhoWereOutrun(t *testing.T) {
-	c, quick := outrun(2)
-	c.offer(2*crushCapacity, 10*time.Second)
+// Without a bound on the followers' lag, recovery from the failure took as long as the overload had
+// lasted.
+func TestAFailureUnderOverloadDoesNotWaitLongForLaggingFollowers(t *testing.T) {
+	c, quick := newClusterWithSlowFollowers(2)
+	c.offer(2*linkCapacity, 10*time.Second)
 	quick.hang(work.Log)
-	c.offer(2*crushCapacity, time.Second)
-	if g := c.offer(2*crushCapacity, 3*time.Second); g.timely+g.late == 0 {
+	c.offer(2*linkCapacity, time.Second)
+	if g := c.offer(2*linkCapacity, 3*time.Second); g.timely+g.late == 0 {
 		t.Errorf("%+v", g)
 	}
 }
 
 func TestNobodyWaitsForReplicasThatAreFarTooSlow(t *testing.T) {
-	c, _ := outrun(5)
-	c.offer(2*crushCapacity, 3*time.Second)
-	if g := c.offer(2*crushCapacity, 3*time.Second); g.timely < 3*crushCapacity*9/10 {
+	c, _ := newClusterWithSlowFollowers(5)
+	c.offer(2*linkCapacity, 3*time.Second)
+	if g := c.offer(2*linkCapacity, 3*time.Second); g.timely < 3*linkCapacity*9/10 {
 		t.Errorf("%+v", g)
 	}
 }
 
 func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
-	c := newCrush(func(p *plan) {
+	c := newOverloadCluster(func(p *plan) {
 		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*time.Millisecond
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
@@ -269,13 +271,13 @@ func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 	c.offer(5000, 2*time.Second)
 	c.offer(0, time.Second)
 	c.next = func() *operation { return pick(c.rand, c.clients.sent[:5000]...) }
-	if g := c.offer(20_000, 3*time.Second); g.timely < 20_000 || g.refused == 0 || g.slowest > crushDeadline/2 {
+	if g := c.offer(20_000, 3*time.Second); g.timely < 20_000 || g.refused == 0 || g.slowest > callDeadline/2 {
 		t.Errorf("%+v", g)
 	}
 }
 
 func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
-	c := newCrush(func(p *plan) {
+	c := newOverloadCluster(func(p *plan) {
 		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*time.Millisecond
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
@@ -305,7 +307,7 @@ func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
 }
 
 func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	burst := func() (taken int) {
 		for range 8 {
 			if !c.read(c.primary(), replica.Query{Operations: make([]ledger.ID, 1024)}).ended {
@@ -317,21 +319,21 @@ func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
 	if taken := burst(); taken != 8 {
 		t.Errorf("an idle replica took %d requests", taken)
 	}
-	c.offer(3*crushCapacity, time.Second)
+	c.offer(3*linkCapacity, time.Second)
 	if taken := burst(); taken != 1 {
 		t.Errorf("an overloaded replica took %d requests", taken)
 	}
 }
 
-// A client that has been refused tries again with a single id, so if a resting replica
-// refused those, its jobs would be of one id each.
-func TestLookupsGatherWhileTheyRest(t *testing.T) {
-	c := newCrush(func(p *plan) { p.jobTime[work.Lookup] = 10 * time.Millisecond })
-	c.offer(3*crushCapacity, time.Second)
+// A client that has been refused retries with a single id. If a replica refused those look-ups
+// while it was throttling them, each of its jobs would hold one id.
+func TestLookupsAreBatchedWhileThrottled(t *testing.T) {
+	c := newOverloadCluster(func(p *plan) { p.jobTime[work.Lookup] = 10 * time.Millisecond })
+	c.offer(3*linkCapacity, time.Second)
 	var reads []*request
 	for range 100 {
 		reads = append(reads, c.read(c.primary(), replica.Query{Operations: make([]ledger.ID, 1)}))
-		c.offer(3*crushCapacity, 20*time.Millisecond)
+		c.offer(3*linkCapacity, 20*time.Millisecond)
 	}
 	c.offer(0, 2*time.Second)
 	if i := slices.IndexFunc(reads, func(r *request) bool { return !r.ended || r.err != nil }); i >= 0 {
@@ -339,16 +341,16 @@ func TestLookupsGatherWhileTheyRest(t *testing.T) {
 	}
 }
 
-// Without previews it would wait for the disk at every step, and never catch up.
-func TestAReplicaFarBehindStillHasPreviews(t *testing.T) {
+// Without prefetching, the replica would wait for the disk at every step, and never catch up.
+func TestAReplicaFarBehindStillPrefetches(t *testing.T) {
 	const backlogBytes, groupBytes, probe = 52 << 20, 128 << 10, "store: execution used a preview"
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	for from := range c.net.links {
 		clear(c.net.links[from][:])
 	}
 	straggler := c.machines[(c.primary().slot+1)%3].process
 	straggler.hang(work.Apply)
-	c.offer(backlogBytes/crushOpBytes, time.Second)
+	c.offer(backlogBytes/largeOpBytes, time.Second)
 	c.offer(0, time.Second)
 	before := c.probes[probe]
 	straggler.unhang(work.Apply)
@@ -359,7 +361,7 @@ func TestAReplicaFarBehindStillHasPreviews(t *testing.T) {
 }
 
 func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	primary := c.primary()
 	checkpoint := func() vsr.Index { return primary.replica.Store().State().Checkpoint.Base.Index }
 	before := checkpoint()
@@ -380,7 +382,7 @@ func TestSlowExecutionBringsACheckpointForward(t *testing.T) {
 
 func TestARestartExecutesLittleHoweverSlowExecutionWas(t *testing.T) {
 	for name, lane := range map[string]work.Lane{"execution": work.Apply, "previews": work.Prefetch} {
-		c := newCrush(func(*plan) {})
+		c := newOverloadCluster(func(*plan) {})
 		m := c.machines[(c.primary().slot+1)%3]
 		m.slowness[lane] = 20 * time.Millisecond
 		c.offer(100, 2500*time.Millisecond)
@@ -393,9 +395,9 @@ func TestARestartExecutesLittleHoweverSlowExecutionWas(t *testing.T) {
 	}
 }
 
-// Keeping up with a trickle shows nothing about a flood.
+// Keeping up with a light load shows nothing about a heavy load.
 func TestALightLoadDoesNotEarnSlowExecutionALongPipeline(t *testing.T) {
-	c := newCrush(func(p *plan) { p.jobTime[work.Apply] = 100 * time.Millisecond })
+	c := newOverloadCluster(func(p *plan) { p.jobTime[work.Apply] = 100 * time.Millisecond })
 	for from := range c.net.links {
 		clear(c.net.links[from][:])
 	}
@@ -404,53 +406,53 @@ func TestALightLoadDoesNotEarnSlowExecutionALongPipeline(t *testing.T) {
 		m.process.hang(work.Apply)
 	}
 	before := c.oracle.reference.position()
-	c.offer(50*crushCapacity, 100*time.Millisecond)
-	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 1<<20 {
+	c.offer(50*linkCapacity, 100*time.Millisecond)
+	if ahead := int(c.oracle.reference.position()-before) * largeOpBytes; ahead > 1<<20 {
 		t.Errorf("it committed %d bytes beyond execution", ahead)
 	}
 }
 
 // Even one full entry can be more than execution gets through before callers give up.
-func TestThePipelineOfACrawlingClusterHoldsLessThanAnEntry(t *testing.T) {
-	c := newCrush(func(*plan) {})
+func TestThePipelineOfAVerySlowClusterHoldsLessThanAnEntry(t *testing.T) {
+	c := newOverloadCluster(func(*plan) {})
 	for _, m := range c.machines {
 		m.process.hang(work.Apply)
 	}
 	before := c.oracle.reference.position()
 	c.offer(5, 3*time.Second)
-	c.offer(crushCapacity, time.Second)
-	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 64<<10 {
+	c.offer(linkCapacity, time.Second)
+	if ahead := int(c.oracle.reference.position()-before) * largeOpBytes; ahead > 64<<10 {
 		t.Errorf("it committed %d bytes beyond execution", ahead)
 	}
 }
 
 // After a power cut, every client comes back at once, and execution may be slow.
 func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	for from, m := range c.machines {
 		clear(c.net.links[from][:])
 		m.process.hang(work.Apply)
 	}
 	before := c.oracle.reference.position()
-	c.offer(50*crushCapacity, 100*time.Millisecond)
+	c.offer(50*linkCapacity, 100*time.Millisecond)
 	c.offer(0, 2*time.Second)
 	for _, m := range c.machines {
 		m.process.unhang(work.Apply)
 	}
 	c.offer(0, 2*time.Second)
-	if ahead := int(c.oracle.reference.position()-before) * crushOpBytes; ahead > 1<<20 {
+	if ahead := int(c.oracle.reference.position()-before) * largeOpBytes; ahead > 1<<20 {
 		t.Errorf("it committed %d bytes for callers who had given up", ahead)
 	}
-	if g := c.offer(crushCapacity/2, time.Second); g.lost() > 0 {
+	if g := c.offer(linkCapacity/2, time.Second); g.lost() > 0 {
 		t.Errorf("afterwards: %+v", g)
 	}
 }
 
-// A pause makes a queue stand and the quorum look slow, and holding back keeps the queue standing.
+// A pause builds a queue and makes the quorum look slow. Throttling would then keep the queue long.
 func TestAPauseDoesNotMakeThePrimaryWaitForSlowReplicas(t *testing.T) {
-	const rate = crushCapacity / 2
+	const rate = linkCapacity / 2
 	for _, after := range []time.Duration{10 * time.Second, 10600 * time.Millisecond} {
-		c, _ := outrun(5)
+		c, _ := newClusterWithSlowFollowers(5)
 		c.offer(rate, after)
 		for _, m := range c.machines {
 			c.after(700*time.Millisecond, m.process.hang(work.Log))

@@ -20,12 +20,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// TestScripts plays the stories in testdata, whose README lists the commands.
+// TestScripts runs the scripts in testdata, whose README lists the commands.
 // Every check of a random run is in force throughout.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
-		// The whole story is played before any output is compared, so that a mere
-		// difference doesn't hide the broken promise that it leads to.
+		// The whole script runs before any output is compared, so that a difference in the output
+		// doesn't hide the broken promise that it leads to.
 		s := &script{t: t}
 		var stories []string
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
@@ -69,8 +69,9 @@ func (s *script) play(words []string) {
 	}
 }
 
-// astray reports a script that no longer tells its story. That is not a violation.
-func (s *script) astray(format string, arguments ...any) {
+// failScript reports that a script no longer reaches the state that it is meant to test. That is
+// not a violation.
+func (s *script) failScript(format string, arguments ...any) {
 	s.t.Fatalf("%s\n%sthe script has gone astray: %s\n  %s", s.where, s.story.String(), fmt.Sprintf(format, arguments...), s.describeAll())
 }
 
@@ -95,7 +96,7 @@ func (s *script) slots(word string) (set slotSet) {
 func (s *script) process(word string) *process {
 	p := s.machines[s.number(word)].process
 	if p == nil {
-		s.astray("replica %s is down", word)
+		s.failScript("replica %s is down", word)
 	}
 	return p
 }
@@ -145,7 +146,7 @@ func (s *script) command(verb string, words []string) {
 	switch verb {
 	case "await":
 		if !s.runUntil(livenessTimeout, s.condition(words)) {
-			s.astray("it never came about")
+			s.failScript("it never came about")
 		}
 	case "allow":
 		s.runUntil(5*election, s.condition(words))
@@ -288,7 +289,7 @@ func (s *script) networkCommand(verb string, words []string) bool {
 			prepare, _ := p.message.(vsr.Prepare)
 			return from.has(p.from.slot) && to.has(p.to) &&
 				(slices.Contains(kinds, kindOf(p.message)) || slices.Contains(kinds, "Entries") && len(prepare.Entries) > 0 ||
-					slices.Contains(kinds, "Copy") && p.bulk && s.aiming(p.to))
+					slices.Contains(kinds, "Copy") && p.bulk && s.holdsTargetManifest(p.to))
 		})
 	case "lift":
 		for _, name := range words {
@@ -297,7 +298,7 @@ func (s *script) networkCommand(verb string, words []string) bool {
 	case "release": // NAME -> TO
 		to := s.slots(words[2])
 		if s.release(s.rules[words[0]], func(p *packet) bool { return to.has(p.to) }) == 0 {
-			s.astray("nothing was held")
+			s.failScript("nothing was held")
 		}
 		s.runFor(tick)
 	default:
@@ -306,17 +307,17 @@ func (s *script) networkCommand(verb string, words []string) bool {
 	return true
 }
 
-// aiming reports whether a slot holds the manifest of a checkpoint that it is copying.
-func (s *script) aiming(slot vsr.Slot) bool {
+// holdsTargetManifest reports whether a slot holds the manifest of a checkpoint that it is copying.
+func (s *script) holdsTargetManifest(slot vsr.Slot) bool {
 	report, err := statemachine.Inspect(s.machines[slot].disk.contents())
 	return err == nil && report.Copying != 0
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {
 	if slices.Contains([]string{"wipe", "restore", "rot", "rot-history", "unreadable", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
-		s.astray("more disks would have forgotten than the promises allow")
+		s.failScript("more disks would have forgotten than the promises allow")
 	}
-	// What the script itself does needs no telling.
+	// The script's own commands are not traced.
 	s.quietly(func() {
 		switch p := m.process; verb {
 		case "start":
@@ -351,7 +352,7 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			}
 		case "corrupt":
 			if !s.corrupt(p, memfault.Target(words[0])) {
-				s.astray("there was nothing to corrupt")
+				s.failScript("there was nothing to corrupt")
 			}
 		case "twin":
 			d := &disk{fs: memfs.New()}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
-	c := newCrush(func(*plan) {})
+	c := newOverloadCluster(func(*plan) {})
 	primary := c.primary()
 	stuck := c.machines[(int(primary.slot)+1)%len(c.machines)].process
 	resume := stuck.hang(work.Apply)
@@ -44,7 +44,7 @@ func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
 }
 
 func TestALimitOnAgeNeedsConfirmationOnAnIdleCluster(t *testing.T) {
-	c := newCrush(func(p *plan) { p.settings.RetainAge, p.settings.RetainBytes = 0, 0 })
+	c := newOverloadCluster(func(p *plan) { p.settings.RetainAge, p.settings.RetainBytes = 0, 0 })
 	primary := c.primary()
 	c.write(primary, c.next())
 	c.runFor(20 * time.Second)

@@ -22,7 +22,7 @@ const (
 
 // A finiteCluster is five replicas under load, whose disks the test gives a size.
 type finiteCluster struct {
-	*crush
+	*overloadCluster
 	t *testing.T
 }
 
@@ -31,7 +31,7 @@ func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
 	p := steadyPlan(5)
 	p.auditing, p.bookmarking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
 	p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
-	c := &finiteCluster{crush: &crush{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
+	c := &finiteCluster{overloadCluster: &overloadCluster{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
 	c.next, c.supervised = func() *operation { return c.transfer(1024) }, true
 	for _, m := range c.machines {
 		c.start(m, 0)

@@ -1,5 +1,6 @@
-// Package abuse holds clients that try to make a replica hold memory or waste processor
-// time. The lab aims them at a cluster under load, and unit tests at a single port.
+// Package abuse provides hostile clients that try to make a replica hold memory or waste processor
+// time. The lab aims them at a cluster under load, and unit tests aim them at a single port. Start
+// reading at [Attacks].
 package abuse
 
 import (
@@ -20,13 +21,13 @@ type Target struct {
 // An Attack misbehaves on one connection. Errors are ignored, since being cut off is expected.
 type Attack struct {
 	Name string
-	// Protocol is what it speaks, by the name that TLS negotiates. If that is empty, the
-	// attack is on the handshake itself, and does not use the target's TLS.
+	// Protocol is the ALPN name of the protocol that the attack speaks. If it is empty, the attack
+	// is on the TLS handshake itself, and does not use the target's TLS configuration.
 	Protocol string
 	send     func(net.Conn)
 }
 
-// Attacks lists all of them.
+// Attacks lists all the attacks.
 var Attacks = []Attack{
 	{Name: "silence", send: func(net.Conn) {}},
 	{Name: "an unfinished hello", send: unfinishedHello},

@@ -1,11 +1,11 @@
 //go:build linux
 
-// Package faultfs makes a real directory behave like a bad disk: slow, stalled,
-// full, or about to lose power.
+// Package faultfs injects disk faults into a real directory: it can be slow, stalled, full or
+// unreadable, or lose power. Start reading at [FS].
 //
-// Killing a process loses nothing that it wrote, since the kernel still holds
-// it. So to lose power, the FS remembers how to undo every change that has not
-// been synced. When the power goes, it stops all calls for good, and undoes them.
+// Killing a process loses none of its writes, because the kernel still holds them. To simulate a
+// power cut, the FS therefore keeps an undo log of every change that has not been synced. When the
+// power fails, the FS blocks all further changes for ever, and undoes the unsynced changes.
 package faultfs
 
 import (

@@ -35,7 +35,8 @@ func (d *Finite) Resize(capacityBytes int64) {
 
 // DirBytes adds up the sizes of the files under a directory.
 func DirBytes(dir string) (bytes int64) {
-	// Files come and go during the walk, so an error only means that one takes no space.
+	// Files are created and deleted during the walk, so an error means only that a file takes no
+	// space.
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return nil
@@ -48,7 +49,8 @@ func DirBytes(dir string) (bytes int64) {
 	return bytes
 }
 
-// take reports whether the files may grow by so many bytes, and counts those.
+// take reports whether the files may grow by the given number of bytes, and if so counts the
+// growth.
 func (d *Finite) take(bytes int64) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -18,13 +18,13 @@ import (
 
 const sectorBytes = 512
 
-// An undoLog holds what a power cut could take back. Its methods, and those of
-// contents, just pass the call on when the receiver is nil.
+// An undoLog records the changes that a power cut could undo. If the receiver is nil, its methods
+// and those of [contents] only make the wrapped call.
 type undoLog struct {
-	root, attic string
+	root, trash string
 
-	// power is read-held by whatever changes the disk or learns that a change is
-	// durable. A power cut takes it and never gives it back.
+	// power is read-locked by every call that changes the disk or learns that a change is durable.
+	// A power cut write-locks it and never unlocks it.
 	power sync.RWMutex
 
 	mutex  sync.Mutex
@@ -37,7 +37,7 @@ type undoLog struct {
 type nameChange struct {
 	serial   int
 	from, to string // from is set only for a renaming
-	replaced string // in the attic: the file that was at to, if any
+	replaced string // in the trash directory: the file that was at to, if any
 }
 
 // contents is one file's unsynced changes.
@@ -47,7 +47,7 @@ type contents struct {
 	handles int      // guarded by the log's mutex
 
 	mutex   sync.Mutex
-	synced  int // changes that came before those listed
+	synced  int // the number of earlier changes, which are durable and no longer listed
 	changes []change
 }
 
@@ -58,12 +58,12 @@ type change struct {
 	oldSize     int64
 }
 
-// Volatile lets the disk lose power. It must be called before any other method.
-// Root is the wrapped directory; attic is a directory beside it, on the same
-// file system, which keeps removed files until their removal is durable.
-func (fs *FS) Volatile(root, attic string) error {
-	fs.undo = &undoLog{root: root, attic: attic, files: map[uint64]*contents{}}
-	return errors.Join(os.RemoveAll(attic), os.Mkdir(attic, 0o700))
+// Volatile lets the disk lose power. It must be called before any other method. The argument root
+// is the wrapped directory. The argument trash is a directory on the same file system, which keeps
+// removed files until their removal is durable.
+func (fs *FS) Volatile(root, trash string) error {
+	fs.undo = &undoLog{root: root, trash: trash, files: map[uint64]*contents{}}
+	return errors.Join(os.RemoveAll(trash), os.Mkdir(trash, 0o700))
 }
 
 func (u *undoLog) path(name string) string { return filepath.Join(u.root, name) }
@@ -77,7 +77,7 @@ func (u *undoLog) changeName(from, to string, call func() error) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.serial++
-	change := nameChange{u.serial, from, to, filepath.Join(u.attic, strconv.Itoa(u.serial))}
+	change := nameChange{u.serial, from, to, filepath.Join(u.trash, strconv.Itoa(u.serial))}
 	if err := os.Link(u.path(to), change.replaced); errors.Is(err, os.ErrNotExist) {
 		change.replaced = ""
 	} else if err != nil {
@@ -200,9 +200,9 @@ func (c *contents) sync(call func() error) error {
 // A Loss counts what was not yet durable when the power went.
 type Loss struct{ Writes, Names int }
 
-// LosePower takes back what was not synced: all of it if tear is nil, or else
-// some sectors of each write, and the later changes of name. No call that
-// changes or syncs the disk returns after this; the process must be killed.
+// LosePower undoes the unsynced changes. If tear is nil it undoes all of them. Otherwise it undoes
+// random sectors of each write, and a random suffix of the changes of name. Afterwards no call that
+// changes or syncs the disk returns, and the process must be killed.
 func (fs *FS) LosePower(tear *rand.Rand) (loss Loss, err error) {
 	u := fs.undo
 	if u == nil {

@@ -17,13 +17,13 @@ var epoch = time.Now()
 
 func now() instant { return time.Since(epoch) }
 
-// A bottleneck is a first-in, first-out queue that drains at a fixed rate. It
-// holds no packets, only the instant at which it will be empty.
+// A bottleneck is a first-in, first-out queue that drains at a fixed rate. It stores no packets,
+// only the instant at which it will be empty.
 //
-// Its queue is finite in this way: a flow may always book its next packet, but
-// may not book another until that one is within the queue's length of leaving.
-// So when the queue is full, the flows that want it take turns a packet at a
-// time, and each waits one full queue, with no list of waiters to keep.
+// The queue is bounded as follows. A flow may always book its next packet, but may not book another
+// until that packet is within the queue's length of leaving. When the queue is full, the flows
+// therefore take turns, one packet at a time, and each packet waits for one full queue. No list of
+// waiters is needed.
 type bottleneck struct {
 	bytesPerSecond atomic.Int64 // zero means no cap
 
@@ -46,9 +46,8 @@ const (
 	minPacketBytes   = 1500
 )
 
-// book queues the first packet of some bytes that are ready at an instant. It
-// returns the packet's size, when it will have left, and when its flow may book
-// again.
+// book queues the first packet of some bytes that are ready at an instant. It returns the packet's
+// size, when the packet will have left, and when its flow may book again.
 func (b *bottleneck) book(ready instant, bytes int) (size int, left, again instant) {
 	rate := b.bytesPerSecond.Load()
 	if rate == 0 {

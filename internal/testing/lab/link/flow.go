@@ -10,7 +10,7 @@ import (
 const (
 	// windowBytes bounds what one flow has in the emulator, as a TCP window would.
 	windowBytes = 16 << 20
-	// readBytes bounds one read, and so what waits outside a full queue.
+	// readBytes limits one read, and so limits the bytes that wait outside a full queue.
 	readBytes = 64 << 10
 )
 
@@ -27,13 +27,13 @@ type flow struct {
 	leaving  packets // through both queues when their time comes
 	ready    int     // bytes that are due, but that the receiver has no room for
 
-	pushingBack bool // the sender has bytes that the flow would not take
-	held        bool
-	stalled     bool    // was cut or held when last advanced
-	drained     bool    // the sender has closed, and everything it sent has been read
-	endsAt      instant // when the receiver learns of that; zero until it is on its way
-	ended       bool
-	lastDue     instant // of the last packet put on the wire, which jitter must not overtake
+	backpressure bool // the sender has bytes that the flow has declined to read
+	held         bool
+	stalled      bool    // was cut or held when last advanced
+	drained      bool    // the sender has closed, and everything it sent has been read
+	endsAt       instant // when the receiver learns of the close; zero until the close is on the wire
+	ended        bool
+	lastDue      instant // of the last packet put on the wire, which jitter must not overtake
 
 	wakeAt instant
 	index  int // in the loop's heap, or -1
@@ -93,8 +93,8 @@ func (s *stage) pass(b *bottleneck) (passed packet) {
 	return passed
 }
 
-// wantsBytes reports whether to read from the sender. Not reading is how a full
-// queue or a slow receiver pushes back.
+// wantsBytes reports whether to read from the sender. A full queue or a slow receiver applies
+// backpressure by not reading.
 func (f *flow) wantsBytes(at instant) bool {
 	if f.drained || f.buffer.len() >= windowBytes {
 		return false

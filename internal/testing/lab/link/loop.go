@@ -15,9 +15,9 @@ import (
 
 // A loop is one thread and the connections that it serves.
 type loop struct {
-	poller, timer, doorbell int
-	requests                chan func()
-	stopping                bool
+	poller, timer, wakeup int
+	requests              chan func()
+	stopping              bool
 
 	connections map[*connection]struct{}
 	sockets     map[int32]*socket
@@ -36,8 +36,8 @@ func startLoop(seed, stream uint64) (*loop, error) {
 	var errs [3]error
 	l.poller, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	l.doorbell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err := errors.Join(errs[0], errs[1], errs[2], l.watch(l.timer, 0), l.watch(l.doorbell, 0)); err != nil {
+	l.wakeup, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err := errors.Join(errs[0], errs[1], errs[2], l.watch(l.timer, 0), l.watch(l.wakeup, 0)); err != nil {
 		l.closeDescriptors()
 		return nil, fmt.Errorf("starting the link emulator: %w", err)
 	}
@@ -54,7 +54,7 @@ func (l *loop) watch(fd int, events uint32) error {
 func (l *loop) do(request func()) {
 	done := make(chan struct{})
 	l.requests <- func() { request(); close(done) }
-	_, _ = unix.Write(l.doorbell, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+	_, _ = unix.Write(l.wakeup, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 	<-done
 }
 
@@ -69,7 +69,7 @@ func (l *loop) stop() {
 }
 
 func (l *loop) closeDescriptors() {
-	for _, fd := range []int{l.poller, l.timer, l.doorbell} {
+	for _, fd := range []int{l.poller, l.timer, l.wakeup} {
 		_ = unix.Close(fd)
 	}
 }
@@ -165,7 +165,7 @@ func (l *loop) advance(f *flow) {
 		if f.from.readable && f.wantsBytes(at) {
 			wakeAt = now()
 		} else if f.from.readable {
-			f.pushingBack = true
+			f.backpressure = true
 		}
 	}
 	if f.connection.finished() {
@@ -182,15 +182,15 @@ func (l *loop) receive(f *flow) {
 	bytes, age, more := l.reader.read(f.from)
 	f.drained = !more
 	if len(bytes) > 0 {
-		// The time that the loop took to wake is part of the link's delay, not
-		// on top of it. Time spent behind a full queue is not.
-		if f.pushingBack {
+		// The time that the loop took to wake counts as part of the link's delay. Time spent behind
+		// a full queue is additional.
+		if f.backpressure {
 			age = 0
 		}
 		f.buffer.write(bytes)
 		f.sending.push(packet{len(bytes), now() - min(age, maxLateness)})
 	}
-	f.pushingBack = f.pushingBack && f.from.readable
+	f.backpressure = f.backpressure && f.from.readable
 }
 
 func (l *loop) deliver(f *flow, at instant) {

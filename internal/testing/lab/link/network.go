@@ -61,7 +61,7 @@ type Network struct {
 	turn  atomic.Uint64
 	wires map[[2]string]*wire
 
-	starved atomic.Bool // it has run out of descriptors
+	outOfDescriptors atomic.Bool
 
 	mutex     sync.Mutex
 	ports     map[string]*port
@@ -156,7 +156,7 @@ func (n *Network) accept(listener net.Listener, target string, out, back *path) 
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			n.suffer(err)
+			n.noteError(err)
 			time.Sleep(10 * time.Millisecond) // out of descriptors: let some close
 			continue
 		}
@@ -164,27 +164,28 @@ func (n *Network) accept(listener net.Listener, target string, out, back *path) 
 		if near == noSocket {
 			continue
 		}
-		// A refusal is news that must cross the link like any other, so it
-		// becomes a connection whose far end has already closed.
+		// A refused connection must be reported across the link like anything else, so it becomes a
+		// connection whose far end has already closed.
 		far := noSocket
-		if listening, err := net.DialTimeout("tcp", n.present(target), time.Second); err == nil {
+		if listening, err := net.DialTimeout("tcp", n.currentTarget(target), time.Second); err == nil {
 			far = n.detach(listening)
 		} else {
-			n.suffer(err)
+			n.noteError(err)
 		}
 		l := n.loops[n.turn.Add(1)%uint64(len(n.loops))]
 		l.do(func() { l.add(newConnection(near, far, out, back)) })
 	}
 }
 
-// suffer notes whether an error is for want of descriptors, which is a fault that nobody asked for.
-func (n *Network) suffer(err error) {
+// noteError records whether the emulator ran out of file descriptors, which is a fault that no
+// scenario asked for.
+func (n *Network) noteError(err error) {
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
-		n.starved.Store(true)
+		n.outOfDescriptors.Store(true)
 	}
 }
 
-func (n *Network) present(target string) string {
+func (n *Network) currentTarget(target string) string {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if moved, ok := n.moved[target]; ok {
@@ -200,7 +201,7 @@ func (n *Network) detach(conn net.Conn) int {
 	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
-			n.suffer(err)
+			n.noteError(err)
 		})
 	}
 	return socket
@@ -237,8 +238,8 @@ func (n *Network) Limit(node string, shape Shape) {
 	n.port(node).delay.Store(int64(shape.RoundTrip / 2))
 }
 
-// Hold keeps back whatever a node sends on the connections that it has now,
-// even beyond its death. Its successor's connections pass.
+// Hold delays whatever a node sends on its current connections, even after the node's process has
+// died. The connections of its next process are not held.
 func (n *Network) Hold(node string) {
 	n.eachFlow(func(f *flow) { f.held = f.held || f.path.From == node })
 }
@@ -287,8 +288,8 @@ func (n *Network) eachFlow(visit func(*flow)) {
 
 // Stats describes the traffic since the network started.
 type Stats struct {
-	Bytes   map[Path]int64 // delivered
-	Starved bool           // some connection was delayed or dropped for want of descriptors
+	Bytes            map[Path]int64 // delivered
+	OutOfDescriptors bool           // some connection was delayed or dropped for want of descriptors
 	// The emulator's own added delay: from when each write to a receiver was
 	// due, counted from the kernel's timestamp of its arrival, until it was done.
 	Writes                             int64
@@ -305,7 +306,7 @@ func (n *Network) Stats() Stats {
 		return time.Duration(late.ValueAtQuantile(quantile)) * time.Microsecond
 	}
 	stats := Stats{
-		Bytes: map[Path]int64{}, Starved: n.starved.Load(), Writes: late.TotalCount(),
+		Bytes: map[Path]int64{}, OutOfDescriptors: n.outOfDescriptors.Load(), Writes: late.TotalCount(),
 		LateP50: at(50), LateP99: at(99), LateP999: at(99.9), Latest: at(100),
 	}
 	n.mutex.Lock()

@@ -222,7 +222,7 @@ func BenchmarkGoTimer(b *testing.B) {
 func TestRunningOutOfDescriptorsIsReported(t *testing.T) {
 	b := newBench(t, Shape{})
 	b.connect()
-	if b.Stats().Starved {
+	if b.Stats().OutOfDescriptors {
 		t.Fatal("one connection starved it")
 	}
 	socket := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0))
@@ -234,7 +234,7 @@ func TestRunningOutOfDescriptorsIsReported(t *testing.T) {
 
 	address := netip.MustParseAddrPort(b.address)
 	must(0, unix.Connect(socket, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
-	for began := time.Now(); !b.Stats().Starved; runtime.Gosched() {
+	for began := time.Now(); !b.Stats().OutOfDescriptors; runtime.Gosched() {
 		if time.Since(began) > time.Minute {
 			t.Fatal("it said nothing")
 		}

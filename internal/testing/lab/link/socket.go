@@ -22,7 +22,7 @@ type socket struct {
 	fd                 int
 	in, out            *flow // what is read from it, and what is written to it
 	readable, writable bool
-	hungUp             bool // the peer has closed, so a short read is not the last word
+	hungUp             bool // the peer has closed, so another read is needed after a short read
 	broken             bool // a write failed; later ones are thrown away
 }
 
@@ -57,8 +57,8 @@ func (c *connection) finished() bool {
 
 func (s *socket) open() bool { return s.fd != noSocket && !s.broken }
 
-// prepare asks for arrival timestamps, and keeps the kernel from hiding
-// megabytes in front of the emulated queue.
+// prepare asks for arrival timestamps. It also shrinks the receive buffer, so that the kernel
+// cannot queue megabytes in front of the emulated queue.
 func (s *socket) prepare() {
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 256<<10)

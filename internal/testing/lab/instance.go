@@ -18,19 +18,19 @@ import (
 // pollInterval bounds how late the lab sees a condition, or a replica's vote.
 const pollInterval = 50 * time.Millisecond
 
-// A life is one process of one member, and what the lab has seen of it. The
-// cluster's mutex guards it.
-type life struct {
+// An instance is one process of one member, with what the lab has observed of it. The cluster's
+// mutex guards it.
+type instance struct {
 	*process
 	member *member
 
-	paused  bool
-	muffled bool // its messages are held
-	twinned bool // it began while its predecessor lived
-	doomed  bool // the lab means it to die, or has given it cause
+	paused       bool
+	held         bool // its messages are held
+	twinned      bool // it started while its predecessor was alive
+	exitExpected bool // the lab is ending the process, or has given it a reason to exit
 
-	// divergencesDue is what its count of divergences will be, once it has found the last
-	// corruption of its memory. It is zero if its memory was never corrupted.
+	// divergencesDue is the count of divergences that the process will report once it has detected
+	// the last corruption of its memory. It is zero if the memory was never corrupted.
 	divergencesDue int64
 
 	started, voted time.Time
@@ -38,44 +38,45 @@ type life struct {
 	status         status.Replica
 	peakMemory     int64
 	lastCPU        time.Duration
-	measured       bool // the load has ended, and what it uses from now on is for the checker
+	measured       bool // the load has ended, so later usage is the checker's and does not count
 
 	rebuild *Rebuild // if it began on a blank disk, in a founded cluster
-	copied  []int64  // by donor, as last reported
+	copied  []int64  // bytes by donor, as last reported
 }
 
-func (l *life) rebuilding() bool { return l.rebuild != nil && l.voted.IsZero() }
+func (l *instance) rebuilding() bool { return l.rebuild != nil && l.voted.IsZero() }
 
-func (c *cluster) newLife(m *member, p *process) *life {
-	l := &life{process: p, member: m, twinned: m.twin != nil, started: time.Now(), copied: make([]int64, len(c.members))}
+func (c *cluster) newInstance(m *member, p *process) *instance {
+	l := &instance{process: p, member: m, twinned: m.twin != nil, started: time.Now(), copied: make([]int64, len(c.members))}
 	if m.blank {
-		l.rebuild = m.life.rebuild
-		if !m.life.rebuilding() || m.wipedAgain {
+		l.rebuild = m.instance.rebuild
+		if !m.instance.rebuilding() || m.wipedAgain {
 			l.rebuild = c.beginRebuild(m)
 		}
 		m.wipedAgain = false
 	}
-	c.lives = append(c.lives, l)
+	c.instances = append(c.instances, l)
 	address := m.listen.Client
 	c.watchers.Go(func() { c.watch(l, address) })
 	return l
 }
 
 // end kills a process.
-func (c *cluster) end(l *life) {
-	c.doom(l)
+func (c *cluster) end(l *instance) {
+	c.expectExit(l)
 	l.kill()
 }
 
-func (c *cluster) doom(l *life) {
+func (c *cluster) expectExit(l *instance) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	l.doomed = true
+	l.exitExpected = true
 	l.measure()
 }
 
-// measure returns the process's usage, and keeps what dies with it.
-func (l *life) measure() usage {
+// measure returns the process's usage, and saves the figures that will be unavailable after it
+// exits.
+func (l *instance) measure() usage {
 	u := l.usage()
 	if !l.measured {
 		l.peakMemory, l.lastCPU = max(l.peakMemory, u.peakMemory), max(l.lastCPU, u.cpu)
@@ -94,7 +95,7 @@ func (c *cluster) operator(addresses ...string) (*client.Client, error) {
 }
 
 // watch asks a process for its status until it exits.
-func (c *cluster) watch(l *life, address string) {
+func (c *cluster) watch(l *instance, address string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { <-l.exited; cancel() }()
 	operator, err := c.operator(address)
@@ -119,10 +120,10 @@ func (c *cluster) watch(l *life, address string) {
 	}
 	operator.Close()
 	m, ending := l.member, l.command.ProcessState
-	last := lastWords(c.logPath(slotWord(m.slot)))
-	// Of two live processes for one slot, either may be the one that is told to go.
+	last := exitReason(c.logPath(slotWord(m.slot)))
+	// Of two live processes for one slot, either may be told to exit.
 	yielded := l.twinned && ending.ExitCode() == 1 && strings.Contains(last, vsr.ErrSlotTaken.Error())
-	if !l.doomed && !yielded || ending.ExitCode() == panicked {
+	if !l.exitExpected && !yielded || ending.ExitCode() == panicked {
 		c.fail("%s stopped by itself (%v): %s", slotWord(m.slot), ending, last)
 	}
 }
@@ -130,8 +131,8 @@ func (c *cluster) watch(l *life, address string) {
 // panicked is the exit code of a Go program that panics.
 const panicked = 2
 
-// lastWords returns the line of a log that best says why its process ended.
-func lastWords(path string) string {
+// exitReason returns the line of a log that best says why its process ended.
+func exitReason(path string) string {
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	for _, line := range slices.Backward(lines) {
@@ -142,13 +143,13 @@ func lastWords(path string) string {
 	return lines[len(lines)-1]
 }
 
-func (c *cluster) observe(l *life, s status.Replica, asked time.Time) {
+func (c *cluster) observe(l *instance, s status.Replica, asked time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.Role == status.Primary && (len(c.views) == 0 || s.View > c.lastView) {
 		c.views, c.lastView = append(c.views, asked), s.View
 	}
-	if l.member == c.primary() && l == l.member.life && s.Role == status.Primary {
+	if l.member == c.primary() && l == l.member.instance && s.Role == status.Primary {
 		c.countWritten(&l.status, &s)
 	}
 	l.status, l.asked = s, asked
@@ -160,7 +161,7 @@ func (c *cluster) observe(l *life, s status.Replica, asked time.Time) {
 		if l.rebuild != nil {
 			l.rebuild.finish(l.voted)
 		}
-		if l == l.member.life && !l.doomed {
+		if l == l.member.instance && !l.exitExpected {
 			l.member.blank = false
 		}
 	}
