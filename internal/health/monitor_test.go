@@ -65,3 +65,90 @@ func TestAJitteryLinkIsNotTakenForAShortageOfProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEchoExcludesTheTimeThatThePeerHeldIt(t *testing.T) {
+	here, there := newMonitor(), newMonitor()
+	const theirClock = time.Hour
+	there.Receive(theirClock, 1, Beacon{Sent: start})
+	reply := Beacon{Echo: there.Echo(theirClock+70*ms, 1)}
+	here.Receive(start+3*ms+70*ms+3*ms, 1, reply)
+	if rtt := here.Peer(1).RTT(); rtt != 6*ms {
+		t.Errorf("the round trip is %v, want 6ms", rtt)
+	}
+}
+
+func TestTheQuorumIsTheNearestVotersThatAreReachable(t *testing.T) {
+	m := newMonitor()
+	m.Receive(start, 1, follower(start, 2*ms, 0))
+	m.Receive(start+election, 2, follower(start+election, 30*ms, 0))
+	for elapsed, want := range map[time.Duration]time.Duration{election: 2 * ms, 2 * election: 30 * ms, 3 * election: Unreachable} {
+		if got := m.QuorumRTT(start + elapsed); got != want {
+			t.Errorf("after %v the quorum is %v away, want %v", elapsed, got, want)
+		}
+	}
+}
+
+func TestTheElectionTimeoutGrowsWithJitterUpToThreeTimes(t *testing.T) {
+	for jitter, want := range map[time.Duration]time.Duration{0: election, 2 * ms: election, 12 * ms: 2 * election, time.Second: 3 * election} {
+		m := newMonitor()
+		fillSamples(m, start, ms, func(i time.Duration) time.Duration { return 50*ms + i*jitter/8 })
+		if got := m.ElectionTimeout(start, &vsr.State{}); got != want {
+			t.Errorf("with a jitter of %v the timeout is %v, want %v", jitter, got, want)
+		}
+	}
+}
+
+func TestAMisplacedPrimaryHandsOverOnlyAfterAWhile(t *testing.T) {
+	m := newMonitor()
+	for now := start; now < start+time.Minute; now += 100 * ms {
+		m.Receive(now, 1, follower(now, 20*ms, 20*ms))
+		m.Receive(now, 2, follower(now, 20*ms, ms))
+		if successor, handOver := m.ReviewPlacement(now, true); handOver {
+			if successor != 2 || now-start <= misplacedTimeouts*election {
+				t.Errorf("it handed over to slot %d after %v", successor, now-start)
+			}
+			return
+		}
+	}
+	t.Error("it never handed over")
+}
+
+func TestNearerReplicasAndThenLowerSlotsStandForElectionFirst(t *testing.T) {
+	for peersRTT, want := range map[time.Duration]int{ms: 2, 10 * ms: 1, 40 * ms: 0} {
+		m := newMonitor()
+		m.config.Slot = 1
+		m.Receive(start, 0, follower(start, 10*ms, peersRTT))
+		m.Receive(start, 2, follower(start, 10*ms, peersRTT))
+		if got := m.ElectionRank(start); got != want {
+			t.Errorf("10ms from a quorum, with peers at %v: the rank is %d, want %d", peersRTT, got, want)
+		}
+	}
+}
+
+func TestADiskIsSlowOnlyIfItKeepsTrailingCommits(t *testing.T) {
+	m, now := newMonitor(), time.Duration(0)
+	state := vsr.State{Head: vsr.Point{Index: 100}}
+	// run appends an entry at every tick. The lags are in ticks.
+	run := func(span time.Duration, commitLag, diskLag vsr.Index) bool {
+		for range span / tick {
+			now += tick
+			state.Head.Index++
+			state.Commit.Index = state.Head.Index - commitLag
+			state.Durable = state.Head.Index - diskLag
+			m.Tick(now, &state, true)
+		}
+		return m.SlowDisk()
+	}
+	switch {
+	case run(10*time.Second, 20, 20):
+		t.Error("it is slow, though commits are as slow")
+	case run(time.Second/2, 1, 20):
+		t.Error("it is slow after a brief stall")
+	case !run(2*time.Second, 1, 20):
+		t.Error("it is not slow after a long stall")
+	case !run(time.Second, 1, 1):
+		t.Error("it recovered at once")
+	case run(10*time.Second, 1, 1):
+		t.Error("it never recovered")
+	}
+}

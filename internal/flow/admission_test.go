@@ -1,0 +1,67 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+var tuning = DefaultTuning(tick, 400*ms)
+
+// runQueue offers batches to a gateway that forwards them to one server with a FIFO queue.
+// Rates are in batches a tick. It describes the batches of the last two of ten seconds.
+func runQueue(offered, capacity int) (served, refused int, worstLatency time.Duration) {
+	const batchBytes, warmUp, end = 4 << 10, 8 * time.Second, 10 * time.Second
+	a := NewAdmission(tuning, 1)
+	var queue []Batch
+	var logBytes int64
+	for now := tick; now <= end; now += tick {
+		if now == warmUp+tick {
+			served, refused, worstLatency = 0, 0, 0
+		}
+		for range min(capacity, len(queue)) {
+			logBytes += batchBytes
+			a.Answered(now, queue[0], logBytes)
+			served++
+			worstLatency = max(worstLatency, now-queue[0].SentAt)
+			queue = queue[1:]
+		}
+		a.ObserveRoundTrip(tick, tick, false)
+		if len(queue) > 0 {
+			a.Unanswered(now, queue[0], logBytes)
+		}
+		a.Tick(logBytes, true)
+		for range offered {
+			if len(queue)*batchBytes > a.Limit() {
+				refused++
+			} else {
+				queue = append(queue, Batch{Bytes: batchBytes, SentAt: now, LogBytes: logBytes})
+			}
+		}
+	}
+	return served, refused, worstLatency
+}
+
+func TestAdmissionKeepsAnOverloadedServerBusyAndItsQueueShort(t *testing.T) {
+	for _, offered := range []int{15, 30, 100} {
+		served, _, worst := runQueue(offered, 10)
+		if served != 2000 || worst > tuning.AdmissionWindow*3/2 {
+			t.Errorf("%d offered a tick: %d of 2000 served, in up to %v", offered, served, worst)
+		}
+	}
+}
+
+func TestAdmissionRefusesNothingBelowCapacity(t *testing.T) {
+	if _, refused, _ := runQueue(9, 10); refused > 0 {
+		t.Errorf("%d batches were refused", refused)
+	}
+}
+
+func TestAdmissionResetsToItsMinimum(t *testing.T) {
+	a := NewAdmission(tuning, 5)
+	a.Reset()
+	if a.Limit() != admissionMinBytes {
+		t.Errorf("the limit is %d bytes", a.Limit())
+	}
+}

@@ -1,0 +1,236 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+var tuning = flow.DefaultTuning(10*time.Millisecond, 400*time.Millisecond)
+
+// A fixture is a follower's gateway and its [Host]. The test plays the primary and the disk.
+type fixture struct {
+	*Gateway
+	t       *testing.T
+	now     time.Duration
+	state   vsr.State
+	horizon ledger.Position
+	sent    []Forward
+	lookups []func([]ledger.Receipt)
+}
+
+type fakeHost struct{ f *fixture }
+
+func (h fakeHost) Now() time.Duration            { return h.f.now }
+func (h fakeHost) LocalHorizon() ledger.Position { return h.f.horizon }
+func (h fakeHost) Probe(string)                  {}
+
+func (h fakeHost) Forward(m Forward, body [][]byte) {
+	m.Body = bytes.Join(body, nil)
+	h.f.sent = append(h.f.sent, m)
+}
+
+func (h fakeHost) LookUp(_ []*ledger.Op, done func([]ledger.Receipt)) {
+	h.f.lookups = append(h.f.lookups, done)
+}
+
+// executed is the last position that the fixture's replica has executed.
+const executed = 100
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, now: time.Minute, horizon: 10}
+	f.state.InTouch, f.state.View = true, 1
+	f.Gateway = New(Config{Session: 7, Replicas: 3, Tuning: tuning}, fakeHost{f})
+	f.RenewHorizon()
+	return f
+}
+
+// An outcome is what a client has been told of a write.
+type outcome struct {
+	calls     int // of its callback
+	positions []ledger.Position
+	err       error
+}
+
+// prepare returns a write of some transfers, of which those at the given places may be old retries.
+func prepare(count int, candidates ...int) (w PreparedWrite) {
+	w.Count = count
+	for place := range count {
+		op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1, byte(place)}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+		w.Ops = op.Append(w.Ops)
+		if slices.Contains(candidates, place) {
+			w.Candidates = append(w.Candidates, statemachine.PossibleDuplicate{Op: op, Place: place})
+		}
+	}
+	return w
+}
+
+func receiptsAt(positions ...ledger.Position) (receipts []ledger.Receipt) {
+	for _, p := range positions {
+		receipts = append(receipts, ledger.Receipt{Position: p})
+	}
+	return receipts
+}
+
+func (f *fixture) submit(w PreparedWrite) *outcome {
+	o := &outcome{}
+	f.Submit(f.now, executed, w, func(receipts []ledger.Receipt, err error) {
+		o.calls++
+		o.err = err
+		for _, receipt := range receipts {
+			o.positions = append(o.positions, receipt.Position)
+		}
+	})
+	return o
+}
+
+// forward returns the one batch that the gateway must have to send.
+func (f *fixture) forward() Forward {
+	f.t.Helper()
+	f.sent = nil
+	f.Forward(f.now, &f.state, true)
+	if len(f.sent) != 1 {
+		f.t.Fatalf("%d batches were sent, want 1", len(f.sent))
+	}
+	return f.sent[0]
+}
+
+func (f *fixture) answer(m Forward, verdict Verdict, positions ...ledger.Position) {
+	f.OnResult(f.now, &f.state, Result{Attempt: m.Attempt, Verdict: verdict, Horizon: f.horizon, Receipts: receiptsAt(positions...)})
+}
+
+func (f *fixture) changeView() {
+	f.state.View++
+	f.OnNewView()
+}
+
+func (f *fixture) expect(o *outcome, err error, positions ...ledger.Position) {
+	f.t.Helper()
+	if o.calls != 1 || !errors.Is(o.err, err) || !slices.Equal(o.positions, positions) {
+		f.t.Errorf("the client was told %+v, want %v at %v", *o, err, positions)
+	}
+}
+
+func TestWritesShareABatchAndGetTheirOwnReceipts(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.submit(prepare(2)), f.submit(prepare(1))
+	m := f.forward()
+	f.answer(m, Committed, 101, 102, 103)
+	f.answer(m, Committed, 101, 102, 103) // the network repeats it
+	f.expect(first, nil, 101, 102)
+	f.expect(second, nil, 103)
+	if !f.Idle() || f.bytes != 0 || f.Counters().Committed != 3 {
+		t.Errorf("%d bytes are unanswered, and %d operations committed", f.bytes, f.Counters().Committed)
+	}
+}
+
+func TestARefusalIsDefiniteOnlyIfEveryAttemptWasAnswered(t *testing.T) {
+	for firstAnswered, want := range map[bool]error{true: ErrOverloaded, false: ErrUnknown} {
+		f := newFixture(t)
+		o := f.submit(prepare(1))
+		first := f.forward()
+		if firstAnswered {
+			f.answer(first, NotPrimary)
+		}
+		f.changeView()
+		f.answer(f.forward(), Overloaded)
+		f.expect(o, want)
+	}
+}
+
+func TestARefusalOfAnEarlierAttemptIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	o := f.submit(prepare(1))
+	first := f.forward()
+	f.OnReconnect()
+	second := f.forward()
+	f.answer(first, Overloaded)
+	f.answer(second, Committed, 101)
+	f.expect(o, nil, 101)
+}
+
+func TestLosingThePrimaryRefusesOnlyWhatWasNotSent(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submit(prepare(1))
+	f.forward()
+	unsent := f.submit(prepare(1))
+	f.state.InTouch = false
+	f.Tick(f.now, &f.state, Route{Lost: true})
+	f.expect(sent, ErrUnknown)
+	f.expect(unsent, ErrNotReady)
+}
+
+func TestAFullGatewayRefusesAtOnce(t *testing.T) {
+	f := newFixture(t)
+	for !f.Full() {
+		f.submit(prepare(100))
+	}
+	f.expect(f.submit(prepare(1)), ErrOverloaded)
+	if !f.Overloaded(f.now) || f.Overloaded(f.now+tuning.OverloadHold) {
+		t.Errorf("the overload does not last for %v", tuning.OverloadHold)
+	}
+}
+
+func TestAnExpiredHorizonIsRenewedOnlyIfTheGatewayChoseIt(t *testing.T) {
+	f := newFixture(t)
+	named := prepare(1)
+	named.Horizon = f.horizon
+	clientChose, gatewayChose := f.submit(named), f.submit(prepare(1))
+	first := f.forward()
+	f.horizon = 50
+	f.answer(first, Stale)
+	f.expect(clientChose, ErrStale)
+
+	second := f.forward()
+	f.horizon = 500
+	f.answer(second, Stale)
+	third := f.forward()
+	f.answer(third, Stale)
+	f.expect(gatewayChose, ErrStale)
+	if second.Horizon != 50 || third.Horizon != executed+1 {
+		t.Errorf("the horizon became %d and then %d, want 50 and then %d", second.Horizon, third.Horizon, executed+1)
+	}
+}
+
+func TestThePrecheckAnswersOnlyRetriesWithinTheHorizon(t *testing.T) {
+	f := newFixture(t)
+	o := f.submit(prepare(4, 0, 1, 2))
+	f.StartPrecheck(f.now)
+	f.lookups[0](receiptsAt(f.horizon-1, f.horizon, 0)) // too old to rely on, found, and not found
+	f.answer(f.forward(), Committed, 101, 102, 103)
+	f.expect(o, nil, 101, f.horizon, 102, 103)
+}
+
+func TestAStalledPrecheckLetsAFewThroughAndRefusesTheRest(t *testing.T) {
+	f := newFixture(t)
+	var last *outcome
+	for range 1000 {
+		last = f.submit(prepare(1, 0))
+	}
+	f.StartPrecheck(f.now)
+	f.now += tuning.PrecheckStall + 1
+	f.Tick(f.now, &f.state, Route{})
+	f.expect(last, ErrOverloaded)
+	want := stalledCandidatesPerTick * int(tuning.PrecheckStall/tuning.Tick)
+	if got := f.forward().Count; got != want {
+		t.Errorf("%d operations went on, want %d", got, want)
+	}
+	f.lookups[0](make([]ledger.Receipt, candidatesPerJob)) // the late result must find nothing to release
+}
+
+func TestPartialRefusalDropsOnlyTheCallsWithCandidates(t *testing.T) {
+	f := newFixture(t)
+	f.precheck.nextWholeAt = f.now + 1
+	w := prepare(8, 3)
+	w.Calls = Calls{0b0101_0101} // four calls of two operations
+	o := f.submit(w)
+	f.answer(f.forward(), Committed, 101, 102, 103, 104, 105, 106)
+	f.expect(o, nil, 101, 102, 0, 0, 103, 104, 105, 106)
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const ms = time.Millisecond
+
+// A cluster is five real replicas in virtual time, with no faults. Unlike the simulator, it
+// gives each machine its own distance from the others, and lets a test look inside a replica.
+type cluster struct {
+	t        *testing.T
+	now      time.Duration
+	events   []event // in order of time, and then of scheduling
+	machines []*machine
+	lastID   int
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+// A machine is one replica and its [Env].
+type machine struct {
+	c        *cluster
+	slot     vsr.Slot
+	replica  *Replica
+	distance time.Duration // a frame takes the sum of its two ends' distances
+	forwards int           // how many batches it has sent to the primary
+}
+
+// newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
+func newCluster(t *testing.T, distances [5]time.Duration) *cluster {
+	c := &cluster{t: t, now: time.Second}
+	for slot, distance := range distances {
+		m := &machine{c: c, slot: vsr.Slot(slot), distance: distance}
+		config := Config{
+			Cluster: "test", Slot: m.slot, Sites: []string{"a", "b", "c", "d", "e"},
+			FS: memfs.New(), Rand: rand.New(rand.NewPCG(1, uint64(slot))),
+		}
+		var err error
+		if m.replica, err = Open(config, m); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { m.replica.Close() })
+		c.machines = append(c.machines, m)
+		m.tick()
+	}
+	c.runFor(time.Second)
+	founder := c.machines[0]
+	founder.after(0, func() {
+		founder.replica.Found(statemachine.DefaultSettings(), func(_ vsr.LogID, err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
+	c.runFor(time.Second)
+	if primary := c.primary(); primary != founder {
+		t.Fatalf("slot %d leads, and not the founder", primary.slot)
+	}
+	return c
+}
+
+func (c *cluster) runFor(span time.Duration) {
+	end := c.now + span
+	for len(c.events) > 0 && c.events[0].at <= end {
+		next := c.events[0]
+		c.events = c.events[1:]
+		c.now = next.at
+		next.do()
+	}
+	c.now = end
+}
+
+func (c *cluster) primary() *machine {
+	i := slices.IndexFunc(c.machines, func(m *machine) bool { return m.replica.state.Leading })
+	if i < 0 {
+		c.t.Fatal("there is no primary")
+	}
+	return c.machines[i]
+}
+
+// after gives the replica an input after a delay, and then steps it.
+func (m *machine) after(delay time.Duration, input func()) {
+	c, at := m.c, m.c.now+delay
+	i := sort.Search(len(c.events), func(i int) bool { return c.events[i].at > at })
+	c.events = slices.Insert(c.events, i, event{at, func() {
+		input()
+		m.replica.Step()
+		if err := m.replica.Err(); err != nil {
+			c.t.Fatalf("slot %d: %v", m.slot, err)
+		}
+	}})
+}
+
+func (m *machine) tick() {
+	m.after(TickInterval, func() {
+		m.replica.Tick()
+		m.tick()
+	})
+}
+
+// write submits one new operation, and calls committed with its latency.
+func (m *machine) write(committed func(latency time.Duration)) {
+	c, began := m.c, m.c.now
+	c.lastID++
+	op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1, byte(c.lastID >> 8), byte(c.lastID)}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+	m.after(0, func() {
+		m.replica.Submit(m.replica.Prepare(Write{Ops: op.Append(nil), Count: 1}), func(_ []ledger.Receipt, err error) {
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			committed(c.now - began)
+		})
+	})
+}
+
+func (m *machine) Now() time.Duration { return m.c.now }
+func (m *machine) Wall() time.Time    { return time.Unix(1_700_000_000, 0).Add(m.c.now) }
+
+// Go runs a job at once, as on an infinitely fast disk.
+func (m *machine) Go(_ work.Lane, job work.Job) {
+	m.after(0, func() {
+		if then := job(); then != nil {
+			then()
+		}
+	})
+}
+
+func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
+	frame, peer := bytes.Join(parts, nil), m.c.machines[to]
+	_, message, _ := DecodeFrame(m.slot, frame)
+	if _, ok := message.(gateway.Forward); ok {
+		m.forwards++
+	}
+	peer.after(m.distance+peer.distance, func() { peer.replica.Receive(m.slot, frame, nil) })
+}
+
+func (m *machine) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
+func (m *machine) SendBulk(to vsr.Slot, parts ...[]byte)   { m.Send(to, parts...) }
+func (m *machine) Pace(vsr.Slot, int64)                    {}
