@@ -146,6 +146,23 @@ var mutants = []mutant{
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= kept.bytes || `, ``}}},
 	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && by-v.applied.Age >= kept.age`, ``}}},
 
+	// Mechanisms that only affect speed.
+	{name: "entries-are-not-spaced", tests: []string{"./internal/replica", "-run=SpacesEntries"}, patches: []patch{
+		{"replica/sequencer.go", `s.limits.EntrySpacing`, `0`},
+	}},
+	{name: "batches-are-not-spaced", tests: []string{"./internal/replica", "-run=SpacesBatches"}, patches: []patch{
+		{"gateway/forward.go", `g.tuning.ForwardSpacing`, `0`},
+	}},
+	{name: "leadership-never-moves", tests: []string{"./internal/replica", "-run=LeadershipMoves"}, patches: []patch{
+		{"replica/beacons.go", `r.protocol.HandOver(successor, "another replica is nearer to a quorum")`, `_ = successor`},
+	}},
+	{name: "rebuild-is-not-told-the-commit-latency", tests: []string{"./internal/replica", "-run=ToldTheCommitLatency"}, patches: []patch{
+		{"replica/hosts.go", `r.gateway.WorstLatency()`, `0`},
+	}},
+	{name: "rebuild-is-not-told-who-is-outside-the-quorum", tests: []string{"./internal/replica", "-run=OutsideTheQuorum"}, patches: []patch{
+		{"replica/hosts.go", `r.health.OutsideQuorum()`, `false`},
+	}},
+
 	// Clocks.
 	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/loop.go", `l.clock.Time(), l.serviceTime.elapsed`, `l.env.Wall().UnixNano(), l.serviceTime.elapsed`}}},
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
