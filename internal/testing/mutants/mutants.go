@@ -63,7 +63,7 @@ var mutants = []mutant{
 
 	// Corrupt memory.
 	{name: "checkpoint-needs-no-peer", patches: []patch{{"storage/flush.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
-	{name: "any-mark-confirms", patches: []patch{{"health/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
+	{name: "any-hash-confirms", patches: []patch{{"health/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
 	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.report(f.Accounts.Verify(part.Accounts))`, ``}}},
 	{name: "diverged-replica-answers", patches: []patch{
@@ -138,8 +138,8 @@ var mutants = []mutant{
 	{name: "clients-horizon-is-ignored", patches: []patch{{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`}}},
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
-	{name: "screen-trusts-stale-history", patches: []patch{{"gateway/precheck.go", `>= max(q.horizon, 1)`, `>= 1`}}},
-	{name: "shed-call-goes-on", patches: []patch{{"gateway/gateway.go", `g.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; g.enqueue(vsr.KindOperations, rest)`}}},
+	{name: "precheck-trusts-stale-history", patches: []patch{{"gateway/precheck.go", `>= max(q.horizon, 1)`, `>= 1`}}},
+	{name: "refused-call-goes-on", patches: []patch{{"gateway/gateway.go", `g.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; g.enqueue(vsr.KindOperations, rest)`}}},
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
@@ -172,7 +172,7 @@ var mutants = []mutant{
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
 	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.running`, `ageOffset: r.log.headAge() - r.running + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},
 	{name: "earlier-attempts-answer-is-final", patches: []patch{{"gateway/forward.go", `return receipt.Position < b.horizon`, `return false`}}},
-	{name: "doubtful-write-is-refused", patches: []patch{{"gateway/forward.go", `if b.inFlight || b.inDoubt {`, `if b.inFlight {`}}},
+	{name: "write-in-doubt-is-refused", patches: []patch{{"gateway/forward.go", `if b.inFlight || b.inDoubt {`, `if b.inFlight {`}}},
 
 	// Storage and rebuilds.
 	{name: "unknown-kind-is-taken-for-damage", patches: []patch{{"storage/wal/frame.go", `if errors.Is(err, vsr.ErrBadEntry) {`, `if errors.Is(err, vsr.ErrBadEntry) || err != nil {`}}},
@@ -192,7 +192,7 @@ var mutants = []mutant{
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.Stored, d.log.Last())`, `d.log.Last()`}}},
 
 	// Stalls. The last seven were real.
-	{name: "bookmark-outruns-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
+	{name: "bookmark-is-ahead-of-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
 	{name: "second-unwritten-checkpoint", stalls: true, patches: []patch{{"replica/checkpoint.go", `if r.checkpointUnderWay() {`, `if false {`}}},
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View {`, `if false {`}}},
@@ -208,7 +208,7 @@ var mutants = []mutant{
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.matched, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
-	{name: "primary-rests-for-ever", stalls: true, patches: []patch{
+	{name: "catch-up-throttle-never-ends", stalls: true, patches: []patch{
 		{"flow/catchup.go", "\t\tc.pauseOwed = 0\n", ""}, {"flow/catchup.go", `max(c.pauseOwed-elapsed, 0)`, `max(c.pauseOwed, 0)`},
 	}},
 	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/copy.go", `(leading || r.peers`, `(leading && false || r.peers`}}},
