@@ -95,7 +95,8 @@ func (t *runner) build(ctx context.Context, mutant string) error {
 	return goTool("build", "-overlay="+overlay, "-o", dir, "./cmd/ledgerlog", "./cmd/ledgerlab")
 }
 
-// take runs a process, and returns the report that it left, if any, and how it failed, if it did.
+// take runs one run's process. It returns the report that the process wrote, if any, and the way in
+// which the process failed, if it did.
 func (t *runner) take(ctx context.Context, r *run) (*report, error) {
 	// A report from an earlier check in the same directory must not stand for this run.
 	if err := errors.Join(os.RemoveAll(r.evidence), os.MkdirAll(r.evidence, 0o755)); err != nil {
@@ -156,7 +157,7 @@ type blackBoxJob struct {
 // recordFile holds the record of a black-box run that did not pass.
 const recordFile = "record.json.gz"
 
-// runBlackBox is the whole life of a black-box run's process.
+// runBlackBox is the main function of a black-box run's process.
 func runBlackBox(ctx context.Context, jobFile string) error {
 	var job blackBoxJob
 	if err := readJSON(jobFile, &job); err != nil {

@@ -35,8 +35,8 @@ type outcome struct {
 	doubts  []string          // why the run is inconclusive
 }
 
-// judge turns a run's report, which is nil if it left none, into an outcome.
-// A run is conclusive only if its report and its exit status both say so.
+// judge turns a run's report into an outcome. The report is nil if the run wrote none. A run is
+// conclusive only if both its report and its exit status say so.
 func (p *plan) judge(r *run, left *report, failure error) outcome {
 	o := outcome{checked: map[string]int64{}, broken: map[string]string{}}
 	for _, id := range r.Shows {

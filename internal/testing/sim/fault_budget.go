@@ -124,7 +124,7 @@ func (w *world) corruptSector(m *machine, dir string) bool {
 	if !ok {
 		return false
 	}
-	w.note("disk %d rots in %s", m.slot, name)
+	w.note("disk %d is corrupted in %s", m.slot, name)
 	w.probes["sim: corrupt sector"]++
 	content, err := vfs.ReadFile(m.disk.contents(), name)
 	must(err)

@@ -220,7 +220,7 @@ func (w *world) cut(from, to slotSet) (reconnect func()) {
 	w.note("cut %v -> %v", from, to)
 	change(+1)
 	return func() {
-		w.note("mend %v -> %v", from, to)
+		w.note("reconnect %v -> %v", from, to)
 		change(-1)
 	}
 }

@@ -27,29 +27,29 @@ func TestScripts(t *testing.T) {
 		// The whole script runs before any output is compared, so that a difference in the output
 		// doesn't hide the broken promise that it leads to.
 		s := &script{t: t}
-		var stories []string
+		var outputs []string
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			for line := range strings.Lines(d.Input) {
 				line, _, _ = strings.Cut(line, "#")
 				s.where = fmt.Sprintf("%s: %s", d.Pos, strings.TrimSpace(line))
 				s.play(strings.Fields(line))
 			}
-			stories = append(stories, s.story.String())
-			s.story.Reset()
+			outputs = append(outputs, s.output.String())
+			s.output.Reset()
 			return d.Expected
 		})
-		datadriven.RunTest(t, path, func(*testing.T, *datadriven.TestData) (story string) {
-			story, stories = stories[0], stories[1:]
-			return story
+		datadriven.RunTest(t, path, func(*testing.T, *datadriven.TestData) (output string) {
+			output, outputs = outputs[0], outputs[1:]
+			return output
 		})
 	})
 }
 
 type script struct {
 	*world
-	t     *testing.T
-	where string
-	story strings.Builder
+	t      *testing.T
+	where  string
+	output strings.Builder
 
 	writes map[string]*operation
 	names  []string // of the writes, in order
@@ -65,14 +65,14 @@ func (s *script) play(words []string) {
 		return
 	}
 	if violation := s.catchViolation(func() { s.command(words[0], words[1:]) }); violation != nil {
-		s.t.Fatalf("%s\n%s%v", s.where, s.story.String(), violation)
+		s.t.Fatalf("%s\n%s%v", s.where, s.output.String(), violation)
 	}
 }
 
 // failScript reports that a script no longer reaches the state that it is meant to test. That is
 // not a violation.
 func (s *script) failScript(format string, arguments ...any) {
-	s.t.Fatalf("%s\n%sthe script has gone astray: %s\n  %s", s.where, s.story.String(), fmt.Sprintf(format, arguments...), s.describeAll())
+	s.t.Fatalf("%s\n%sthe script did not reach the state that it tests: %s\n  %s", s.where, s.output.String(), fmt.Sprintf(format, arguments...), s.describeAll())
 }
 
 func (s *script) number(word string) int {
@@ -129,7 +129,7 @@ func (s *script) newCluster(words []string) {
 	if slices.Contains(words, "narrow") {
 		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1
 	}
-	s.world = newWorld(p, rand.New(rand.NewPCG(1, 1)), &s.story)
+	s.world = newWorld(p, rand.New(rand.NewPCG(1, 1)), &s.output)
 	s.trace.untimed = true
 	s.writes, s.rules, s.names = map[string]*operation{}, map[string]*rule{}, nil
 	s.quietly(func() {

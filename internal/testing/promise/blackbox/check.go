@@ -171,9 +171,9 @@ func (c *checker) explainLog() {
 	}
 }
 
-// explain returns when the earliest call that may have caused an entry was sent.
-// An answered call explains only the position on its receipt. A call of unknown
-// outcome explains any one position, and is then spent. A refused call explains none.
+// explain returns when the earliest call that may have caused an entry was sent. An answered call
+// explains only the position on its receipt. A call of unknown outcome explains any one position,
+// but no second position. A refused call explains no position.
 func (c *checker) explain(entry Entry, spent map[attempt]bool) time.Duration {
 	c.count(CallsRunOnce)
 	var answered, unknown []attempt

@@ -8,32 +8,33 @@ import (
 // resumeWithin is the longest that a healthy cluster may go without committing (docs/guarantees.md).
 const resumeWithin = 10 * time.Second
 
-// checkSilences tests the calls that were sent while the cluster had no quorum of voters.
-// Repeating an old receipt needs no quorum. A new position does, and so does a read.
+// checkSilences checks the calls that were sent while the cluster had no quorum of voters.
+// Repeating an old receipt needs no quorum. Assigning a new position and answering a read both need
+// a quorum.
 func (c *checker) checkSilences() {
 	for _, fault := range c.Faults {
 		if fault.Silence == "" {
 			continue
 		}
 		for _, call := range c.Calls {
-			if call.Forbidden != "" || call.Sent <= fault.Struck || call.Sent >= fault.Mending {
+			if call.Forbidden != "" || call.Sent <= fault.Injected || call.Sent >= fault.Undoing {
 				continue
 			}
 			c.count(fault.Silence)
-			if len(call.Ops) == 0 && call.Ending == Answered && call.Done < fault.Mending {
+			if len(call.Ops) == 0 && call.Ending == Answered && call.Done < fault.Undoing {
 				c.violate(fault.Silence, "this read was answered during %+v: %+v", fault, call)
 			}
 		}
 		for position, sent := range c.sentAt {
-			if sent > fault.Struck && c.seenBy[position] < fault.Mending {
+			if sent > fault.Injected && c.seenBy[position] < fault.Undoing {
 				c.violate(fault.Silence, "%+v was sent and committed during %+v", c.log[position], fault)
 			}
 		}
 	}
 }
 
-// checkResumption looks for a long wait between the acknowledgements of new
-// writes. Only a fault that takes away the quorum excuses one.
+// checkResumption looks for a long wait between the acknowledgements of new writes. Such a wait is
+// allowed only during a fault that removes the quorum.
 func (c *checker) checkResumption() {
 	var acknowledged []time.Duration
 	for _, call := range c.Calls {

@@ -138,7 +138,7 @@ func executeADepositAgain(r *Record) {
 
 // prolong claims that a fault lasted while the cluster was in fact committing.
 func prolong(r *Record, silence Rule) {
-	r.Faults[slices.IndexFunc(r.Faults, func(f Fault) bool { return f.Silence == silence })].Mending = time.Hour
+	r.Faults[slices.IndexFunc(r.Faults, func(f Fault) bool { return f.Silence == silence })].Undoing = time.Hour
 }
 
 // forbid claims that a write which is in the log was forbidden, and that its caller saw it fail.

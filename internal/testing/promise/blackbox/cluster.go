@@ -24,7 +24,7 @@ type cluster struct {
 	processors int
 	addresses  []string   // for clients, by slot
 	processes  []*process // by slot; nil while a replica is meant to be down
-	mishaps    []error    // what went wrong with the experiment itself
+	failures   []error    // what went wrong with the experiment itself
 }
 
 type process struct {
@@ -74,7 +74,7 @@ func (c *cluster) command(ctx context.Context, arguments ...string) error {
 
 func (c *cluster) try(err error) {
 	if err != nil {
-		c.mishaps = append(c.mishaps, err)
+		c.failures = append(c.failures, err)
 	}
 }
 

@@ -66,7 +66,7 @@ func (l *load) tailWithStock(ctx context.Context, c *caller) {
 	}
 }
 
-// readFinalBalances reads every health account from one replica, and returns the position of the last read.
+// readFinalBalances reads each of the fixed accounts from one replica, and returns the position of the last read.
 func (l *load) readFinalBalances(ctx context.Context, slot int) (position uint64, _ error) {
 	for n := 0; n < accountCount; {
 		call := l.readBalance(l.stock[slot][0], accountName(n))

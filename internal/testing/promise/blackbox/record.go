@@ -1,12 +1,13 @@
-// Package blackbox is a second opinion on the ledger's promises. It starts real
-// ledgerlog processes, calls them through the public API while it makes them
-// fail, and checks a record of every request and response.
+// Package blackbox is a second, independent checker of the ledger's promises. It starts real
+// ledgerlog processes, calls them through the public API while it injects faults, and checks a
+// record of every request and response.
 //
-// It imports nothing from the server or from the lab's checker. Its model of the
-// ledger was written from docs/api.md, and it trusts no clock but its own. So a
-// misunderstanding that the server and the lab share is unlikely to be here too.
+// It imports nothing from the server or from the lab's checker. Its model of the ledger was written
+// from docs/api.md, and it trusts only its own clock. So it is unlikely to share a misunderstanding
+// with the server and the lab.
 //
-// [Run] makes a [Record], and [Check] turns a Record into a [Report].
+// Start reading at [Run], which makes a [Record], and at [Check], which turns a Record into a
+// [Report].
 package blackbox
 
 import "time"
@@ -105,11 +106,14 @@ type FinalLog struct {
 	Last  uint64
 }
 
-// A Fault is one injected failure. It was in full force from Struck until Mending.
+// A Fault is one injected failure. It was in full force from Injected until Undoing.
 type Fault struct {
-	Name                          string
-	Slots                         []int
-	Began, Struck, Mending, Ended time.Duration
+	Name     string
+	Slots    []int
+	Began    time.Duration
+	Injected time.Duration `json:"Struck"`
+	Undoing  time.Duration `json:"Mending"`
+	Ended    time.Duration
 	// Silence names the rule under which the cluster must answer nothing while
 	// the fault is in force. It is empty if a quorum of voters remains.
 	Silence Rule `json:",omitempty"`

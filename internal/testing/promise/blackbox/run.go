@@ -83,7 +83,7 @@ func Run(ctx context.Context, settings Settings, options Options) (*Record, erro
 
 	cluster.try(e.run(ctx))
 	cluster.signal(syscall.SIGKILL, e.slots()...)
-	return &load.record, errors.Join(append(cluster.mishaps, ctx.Err())...)
+	return &load.record, errors.Join(append(cluster.failures, ctx.Err())...)
 }
 
 func (e *experiment) slots() (slots []int) {
@@ -214,11 +214,11 @@ func (e *experiment) inject(ctx context.Context, name string, primary int) Fault
 	longest := time.Duration(cmp.Or(e.FaultMillis, 3000)) * time.Millisecond
 
 	fault := Fault{Name: name, Slots: all, Silence: kind.silence, Began: e.load.now()}
-	mend := kind.strike(&scene{e.cluster, ctx, func() { e.load.burst(source) }, all, all[:f], all[:f+1], primary})
-	fault.Struck = e.load.now()
+	undo := kind.inject(&faultTargets{e.cluster, ctx, func() { e.load.burst(source) }, all, all[:f], all[:f+1], primary})
+	fault.Injected = e.load.now()
 	sleep(ctx, longest/10+time.Duration(e.random.Int64N(int64(longest*9/10))))
-	fault.Mending = e.load.now()
-	mend()
+	fault.Undoing = e.load.now()
+	undo()
 	fault.Ended = e.load.now()
 	return fault
 }
