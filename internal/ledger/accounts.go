@@ -20,8 +20,8 @@ func (o Ordinal) locate() (page, row uint32) {
 	return uint32(o-1) / pageAccounts, uint32(o-1) % pageAccounts
 }
 
-// terms are the part of an account that never changes. Two fill a cache line.
-type terms struct {
+// attributes are the fields of an account that never change. Two of them fill a cache line.
+type attributes struct {
 	id        ID
 	overdraft int64
 	currency  Currency
@@ -29,10 +29,10 @@ type terms struct {
 
 type balancePage [pageAccounts]int64
 
-// A Directory maps ordinals to ids, and back. It is a value that later openings don't
-// disturb, so any goroutine may read it without a lock.
+// A Directory is a snapshot of which accounts exist. It maps ordinals to ids, and ids to ordinals.
+// Later openings don't disturb it, so any goroutine may read it without a lock.
 type Directory struct {
-	pages []*[pageAccounts]terms
+	pages []*[pageAccounts]attributes
 	count int
 	table *table
 }
@@ -41,31 +41,30 @@ type Directory struct {
 func (d Directory) Len() int { return d.count }
 
 // ID returns the id of an account whose ordinal is from 1 to Len.
-func (d Directory) ID(o Ordinal) ID { return d.terms(o).id }
+func (d Directory) ID(o Ordinal) ID { return d.attributes(o).id }
 
-func (d *Directory) terms(o Ordinal) *terms {
+func (d *Directory) attributes(o Ordinal) *attributes {
 	page, row := o.locate()
 	return &d.pages[page][row]
 }
 
-// Accounts are the ledger's whole state.
+// Accounts are the ledger's whole state: an in-memory column store with copy-on-write snapshots.
 //
-// They lie in two columns of pages: terms, which are only appended to, and
-// balances, whose pages are copied on write while a [Snapshot] is open. No page
-// holds a pointer, so the collector does not look at ten million accounts.
+// There are two columns, each a list of pages. Attributes are only appended to. A page of balances
+// is copied on write while a [Snapshot] is open. No page holds a pointer, so the garbage collector
+// does not scan ten million accounts.
 //
-// Get only reads, and may run beside itself. The caller keeps the
-// other methods apart from it and from one another.
+// Methods that only read, such as Get, may run concurrently. Any other method needs exclusive access.
 type Accounts struct {
-	directory Directory
-	balances  []*balancePage
-	shared    []bool      // pages that a snapshot may still be reading
-	snapshots []*Snapshot // not yet seen to be released, oldest first
-	spare     []*balancePage
-	termsSum  uint64 // see [checksum]
+	directory     Directory
+	balances      []*balancePage
+	shared        []bool         // for each page of balances, whether a snapshot may be reading it
+	snapshots     []*Snapshot    // not yet seen to be released, oldest first
+	spare         []*balancePage // free pages, for copies
+	attributesSum uint64         // see [checksum]
 
-	termsArena   arena[[pageAccounts]terms]
-	balanceArena arena[balancePage]
+	attributesArena arena[[pageAccounts]attributes]
+	balanceArena    arena[balancePage]
 }
 
 // NewAccounts returns an empty ledger.
@@ -80,7 +79,7 @@ func (a *Accounts) Get(id ID) *Account {
 	if o == 0 {
 		return nil
 	}
-	t := a.directory.terms(o)
+	t := a.directory.attributes(o)
 	return &Account{ID: id, Currency: t.currency, Overdraft: t.overdraft, Balance: a.Balance(o)}
 }
 
@@ -92,67 +91,10 @@ func (a *Accounts) Balance(o Ordinal) int64 {
 
 func (a *Accounts) find(id *ID) Ordinal {
 	d := &a.directory
-	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.terms(o).id == *id })
+	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.attributes(o).id == *id })
 }
 
-// Execute carries out a first-time operation. The route is what Resolve gave for
-// it, or zero, and is left with the parties that exist. An abridged transfer
-// needs either a route or its accounts' ids.
-func (a *Accounts) Execute(op *Op, route *Route) Outcome {
-	if op.Kind == OpenAccount {
-		if a.find(&op.ID) != 0 {
-			return AccountExists
-		}
-		a.add(terms{id: op.ID, overdraft: op.Overdraft, currency: op.Currency})
-		a.directory.table.insert(a.directory.table.hash(&op.ID), Ordinal(a.directory.count), func(Ordinal) bool { return false })
-		return Applied
-	}
-	oneCurrency := true
-	if !route.Known() {
-		route.Parties = (Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)})
-		if route.Known() {
-			*route, oneCurrency = a.directory.route(route.Parties)
-		}
-	}
-	switch {
-	case route.Debit == route.Credit && op.Debit == op.Credit:
-		return SameAccount
-	case route.Debit == 0:
-		return UnknownDebitAccount
-	case route.Credit == 0:
-		return UnknownCreditAccount
-	case !oneCurrency:
-		return CurrencyMismatch
-	}
-	return a.move(route, op.Amount)
-}
-
-// Redo repeats an operation that history records as applied, between these parties
-// if it is a transfer. It reports false if that cannot have been so.
-func (a *Accounts) Redo(op *Op, parties Parties) bool {
-	if op.Kind == OpenAccount {
-		return a.Execute(op, new(Route)) == Applied
-	}
-	return a.has(parties) && a.move(&Route{parties, Unlimited}, op.Amount) == Applied
-}
-
-func (a *Accounts) has(p Parties) bool {
-	return p.Known() && a.directory.Holds(p)
-}
-
-func (a *Accounts) move(route *Route, amount int64) Outcome {
-	from, to := a.Balance(route.Debit), a.Balance(route.Credit)
-	switch {
-	case from < math.MinInt64+amount || to > math.MaxInt64-amount:
-		return Overflow
-	case route.overdraft != Unlimited && from-amount < -route.overdraft:
-		return InsufficientFunds
-	}
-	*a.writable(route.Debit) = from - amount
-	*a.writable(route.Credit) = to + amount
-	return Applied
-}
-
+// writable returns the address of a balance, after copying its page if a snapshot shares the page.
 func (a *Accounts) writable(o Ordinal) *int64 {
 	page, row := o.locate()
 	if a.shared[page] {
@@ -162,20 +104,29 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 }
 
 // add appends an account to the columns, but not to the table.
-func (a *Accounts) add(t terms) {
+func (a *Accounts) add(t attributes) {
 	if uint64(a.directory.count) == math.MaxUint32 {
-		panic("ledger: more accounts than ordinals") // the store's limit comes first
+		panic("ledger: more accounts than ordinals") // the limit on accounts is reached first
 	}
 	if a.directory.count%pageAccounts == 0 {
-		a.directory.pages = append(a.directory.pages, a.termsArena.next())
-		a.balances, a.shared = append(a.balances, a.balanceArena.next()), append(a.shared, false)
-		// A snapshot has nearly every page copied within a moment, which is no time for
-		// the first touch of that much memory. So each page brings its spare, touched.
+		a.directory.pages = append(a.directory.pages, a.attributesArena.next())
+		a.balances = append(a.balances, a.balanceArena.next())
+		a.shared = append(a.shared, false)
+		// After a snapshot, nearly every page is copied within a moment, and page faults on that
+		// much new memory would stall execution. So each page comes with a pre-faulted spare.
 		spare := a.balanceArena.next()
-		spare[0], a.spare = 0, append(a.spare, spare)
+		spare[0] = 0
+		a.spare = append(a.spare, spare)
 	}
 	a.directory.count++
 	o := Ordinal(a.directory.count)
-	*a.directory.terms(o), *a.writable(o) = t, 0
-	a.termsSum += t.checksum(o)
+	*a.directory.attributes(o) = t
+	*a.writable(o) = 0
+	a.attributesSum += t.checksum(o)
+}
+
+// Prefix returns the directory as it was when it had at most count accounts.
+func (d Directory) Prefix(count int) Directory {
+	d.count = min(d.count, count)
+	return d
 }

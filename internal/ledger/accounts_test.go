@@ -28,8 +28,8 @@ func transfer(debit, credit int, amount int64) *Op {
 func populated(count int) *Accounts {
 	a := NewAccounts()
 	for n := 1; n <= count; n++ {
-		a.Execute(opening(n, euro, Unlimited), new(Route))
-		a.Execute(transfer(n-1, n, int64(n)), new(Route))
+		a.Execute(opening(n, euro, Unlimited), new(Resolved), NoAccountLimit)
+		a.Execute(transfer(n-1, n, int64(n)), new(Resolved), NoAccountLimit)
 	}
 	return a
 }
@@ -59,7 +59,7 @@ func TestOutcomes(t *testing.T) {
 		{transfer(2, 4, 1), Applied},
 		{transfer(2, 4, 1), Overflow}, // of the debit
 	} {
-		if got := a.Execute(step.op, new(Route)); got != step.want {
+		if got := a.Execute(step.op, new(Resolved), NoAccountLimit); got != step.want {
 			t.Fatalf("step %d: got %v, want %v", i, got, step.want)
 		}
 	}
@@ -74,20 +74,20 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	for i := range ops {
 		ops[i] = *transfer(i+1, 1, 1)
 	}
-	// A stranger's word in the table, with the very tag of account count+1.
+	// Another account's cell in the table, with the same tag of account count+1.
 	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7, func(Ordinal) bool { return false })
-	routes, resolved := make([]Route, len(ops)), 0
-	a.Directory().Resolve(ops, make([]Parties, len(ops)), routes)
-	for i, route := range routes {
+	resolved, known := make([]Resolved, len(ops)), 0
+	a.Directory().Resolve(ops, make([]Parties, len(ops)), resolved)
+	for i, route := range resolved {
 		p := route.Parties
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
-			resolved++
+			known++
 		} else if p != (Parties{}) {
 			t.Fatalf("account %d resolved to %+v", i+1, p)
 		}
 	}
-	if resolved < count-10 || a.Get(ops[count].Debit) != nil {
-		t.Errorf("resolved %d of %d", resolved, count)
+	if known < count-10 || a.Get(ops[count].Debit) != nil {
+		t.Errorf("resolved %d of %d", known, count)
 	}
 }
 
@@ -98,16 +98,16 @@ func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
 	for i := range ops {
 		ops[i] = *transfer(i+1, 1, 1)
 	}
-	directory, routes := a.Directory(), make([]Route, len(ops))
+	directory, resolved := a.Directory(), make([]Resolved, len(ops))
 	var opener sync.WaitGroup
 	opener.Go(func() {
 		for n := count + 1; n <= len(ops); n++ {
-			a.Execute(opening(n, euro, 0), new(Route))
+			a.Execute(opening(n, euro, 0), new(Resolved), NoAccountLimit)
 		}
 	})
 	for range 2 { // during, and after
-		directory.Resolve(ops, make([]Parties, len(ops)), routes)
-		if !routes[count-1].Known() || slices.ContainsFunc(routes[count:], Route.Known) {
+		directory.Resolve(ops, make([]Parties, len(ops)), resolved)
+		if !resolved[count-1].Known() || slices.ContainsFunc(resolved[count:], Resolved.Known) {
 			t.Error("the directory did not keep to the accounts that it was taken with")
 		}
 		opener.Wait()
@@ -118,9 +118,9 @@ func TestSnapshotsStandStill(t *testing.T) {
 	const count = 3*pageAccounts + 7
 	a := populated(count)
 	churn := func(extra int) {
-		a.Execute(opening(extra, euro, 0), new(Route))
+		a.Execute(opening(extra, euro, 0), new(Resolved), NoAccountLimit)
 		for n := 1; n <= count; n += 100 {
-			a.Execute(transfer(n, extra, 5), new(Route))
+			a.Execute(transfer(n, extra, 5), new(Resolved), NoAccountLimit)
 		}
 	}
 	first := a.Snapshot()
@@ -139,9 +139,9 @@ func TestSnapshotsStandStill(t *testing.T) {
 	}
 }
 
-func restore(count int, terms, balances []byte) (*Accounts, error) {
+func restore(count int, attributes, balances []byte) (*Accounts, error) {
 	r := NewRestorer(count)
-	if err := errors.Join(r.AddTerms(terms, count), r.AddBalances(balances, count)); err != nil {
+	if err := errors.Join(r.AddAttributes(attributes, count), r.AddBalances(balances, count)); err != nil {
 		return nil, err
 	}
 	return r.Finish()
@@ -153,7 +153,7 @@ func TestASnapshotNeedsNoNewMemory(t *testing.T) {
 	before := a.balanceArena.total - len(a.balanceArena.rest)
 	defer a.Snapshot().Release()
 	for n := 2; n <= count; n++ {
-		a.Execute(transfer(n-1, n, 1), new(Route))
+		a.Execute(transfer(n-1, n, 1), new(Resolved), NoAccountLimit)
 	}
 	if taken := a.balanceArena.total - len(a.balanceArena.rest) - before; taken != 0 {
 		t.Errorf("execution had to touch %d new pages", taken)
@@ -161,11 +161,11 @@ func TestASnapshotNeedsNoNewMemory(t *testing.T) {
 }
 
 func TestRestore(t *testing.T) {
-	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 * minSharedAccounts} {
+	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 * minParallelAccounts} {
 		want := populated(count)
 		s := want.Snapshot()
-		terms, balances := s.AppendTerms(nil, 0, count), s.AppendBalances(nil, 0, count)
-		restored, err := restore(count, terms, balances)
+		attributes, balances := s.AppendAttributes(nil, 0, count), s.AppendBalances(nil, 0, count)
+		restored, err := restore(count, attributes, balances)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -177,7 +177,7 @@ func TestRestore(t *testing.T) {
 		if count == 0 {
 			continue
 		}
-		if _, err := restore(count+1, s.AppendTerms(terms, 0, 1), s.AppendBalances(balances, 0, 1)); err == nil {
+		if _, err := restore(count+1, s.AppendAttributes(attributes, 0, 1), s.AppendBalances(balances, 0, 1)); err == nil {
 			t.Error("an account was restored twice")
 		}
 	}
@@ -190,7 +190,7 @@ func TestAuditFindsMoneyFromNowhere(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	*a.writable(3)--
-	a.directory.terms(1).overdraft = 0
+	a.directory.attributes(1).overdraft = 0
 	if err := a.Audit(); err == nil || !strings.Contains(err.Error(), "overdraft") {
 		t.Errorf("got %v", err)
 	}
@@ -198,9 +198,9 @@ func TestAuditFindsMoneyFromNowhere(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	s := populated(3).Snapshot()
-	f.Add(s.AppendTerms(nil, 0, 3), s.AppendBalances(nil, 0, 3))
-	f.Fuzz(func(t *testing.T, terms, balances []byte) {
-		a, err := restore(3, terms, balances)
+	f.Add(s.AppendAttributes(nil, 0, 3), s.AppendBalances(nil, 0, 3))
+	f.Fuzz(func(t *testing.T, attributes, balances []byte) {
+		a, err := restore(3, attributes, balances)
 		if err != nil {
 			return
 		}

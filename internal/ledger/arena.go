@@ -8,23 +8,22 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// maxBlockBytes bounds the pause when accounts outgrow what was reserved.
+	// maxBlockBytes bounds the pause when accounts outgrow what was preallocated.
 	maxBlockBytes = 2 * hugePageBytes
 )
 
-// An arena hands out zeroed pages from large blocks.
+// An arena is a bump allocator that hands out zeroed pages from large blocks.
 //
-// Accounts are read at random. On ordinary memory each read would miss the
-// processor's table of addresses as well as its cache, and in a virtual machine
-// that is the dearer of the two. Large blocks can be backed by huge pages.
+// Accounts are read at random. In ordinary memory each read would miss the TLB as well as the cache,
+// and in a virtual machine the TLB miss costs more. Large blocks can be backed by huge pages.
 type arena[Page any] struct {
-	rest  []Page
-	total int
+	rest  []Page // the unused pages of the newest block
+	total int    // how many pages all the blocks have
 }
 
-// reserve gives an empty arena its first pages.
-func (a *arena[Page]) reserve(count int) {
-	a.rest, a.total = touchedBlock[Page](count), count
+// preallocate gives an empty arena its first pages.
+func (a *arena[Page]) preallocate(count int) {
+	a.rest, a.total = prefaultedBlock[Page](count), count
 }
 
 func (a *arena[Page]) next() *Page {
@@ -47,9 +46,9 @@ func block[T any](count int) []T {
 	return s
 }
 
-// touchedBlock is a block that has been given its memory. In a virtual machine that
-// can take milliseconds a huge page, so it is done once, by several cores.
-func touchedBlock[T any](count int) []T {
+// prefaultedBlock returns a block whose page faults have already happened. In a virtual machine a
+// fault can take milliseconds for each huge page, so several cores take the faults in advance.
+func prefaultedBlock[T any](count int) []T {
 	s := block[T](count)
 	bytes := bytesOf(s)
 	workers := workersFor(len(bytes) > maxBlockBytes)
@@ -67,7 +66,7 @@ func bytesOf[T any](s []T) []byte {
 
 const maxWorkers = 4
 
-// workersFor says among how many cores some work is shared.
+// workersFor returns how many cores should do a job.
 func workersFor(large bool) int {
 	if large {
 		return maxWorkers

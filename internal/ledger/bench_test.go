@@ -19,16 +19,16 @@ func BenchmarkTransfer(b *testing.B) {
 			accounts[i] = int32(draw())
 		}
 		b.Run(name, func(b *testing.B) {
-			ops, named, routes := make([]Op, batch), make([]Parties, batch), make([]Route, batch)
+			ops, named, resolved := make([]Op, batch), make([]Parties, batch), make([]Resolved, batch)
 			for done := 0; done < b.N; done += batch {
 				for i := range ops {
 					at := 2 * (done + i) % len(accounts)
 					ops[i] = *transfer(int(accounts[at]), int(accounts[at+1]), 1)
 				}
-				a.Directory().Resolve(ops, named, routes)
-				a.Warm(ops, routes)
+				a.Directory().Resolve(ops, named, resolved)
+				a.Warm(ops, resolved)
 				for i := range ops {
-					a.Execute(&ops[i], &routes[i])
+					a.Execute(&ops[i], &resolved[i], NoAccountLimit)
 				}
 			}
 		})

@@ -11,14 +11,14 @@ import (
 // Keeping it costs a transfer nothing: a transfer leaves the sum of all balances at zero, and
 // the other two sums change only when an account is opened.
 type checksum struct {
-	balances uint64
-	terms    uint64
-	table    uint64 // of the slots of the table that maps ids to ordinals
+	balances   uint64
+	attributes uint64
+	table      uint64 // of the cells of the table that maps ids to ordinals
 }
 
-// checksum weighs the terms by their ordinal, so that equal errors in two accounts don't cancel.
+// checksum weighs the attributes by their ordinal, so that equal errors in two accounts don't cancel.
 // Every factor is odd, and so loses no bit.
-func (t *terms) checksum(o Ordinal) uint64 {
+func (t *attributes) checksum(o Ordinal) uint64 {
 	const factor = 0x9e3779b97f4a7c15
 	sum := binary.LittleEndian.Uint64(t.id[:8])
 	sum = sum*factor + binary.LittleEndian.Uint64(t.id[8:])
@@ -29,7 +29,7 @@ func (t *terms) checksum(o Ordinal) uint64 {
 
 // expectedChecksum returns what the accounts should add up to.
 func (a *Accounts) expectedChecksum() checksum {
-	expected := checksum{terms: a.termsSum}
+	expected := checksum{attributes: a.attributesSum}
 	for _, sum := range a.directory.table.sums {
 		expected.table += sum
 	}
@@ -42,7 +42,7 @@ type verification struct {
 	accounts, shards int // how many have been added to found
 }
 
-// Verify reads the next count accounts, and a like share of the table. The call that reaches
+// Verify reads the next count accounts, and the same share of the table. The call that reaches
 // the last account returns an error if the snapshot's memory has been corrupted.
 func (s *Snapshot) Verify(count int) error {
 	v := &s.verification
@@ -50,7 +50,7 @@ func (s *Snapshot) Verify(count int) error {
 		o := Ordinal(v.accounts + 1)
 		page, row := o.locate()
 		v.found.balances += uint64(s.balances[page][row])
-		v.found.terms += s.pages[page][row].checksum(o)
+		v.found.attributes += s.pages[page][row].checksum(o)
 	}
 	for ; v.shards*s.count < v.accounts*shardCount; v.shards++ {
 		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
@@ -64,7 +64,7 @@ func (s *Snapshot) Verify(count int) error {
 	switch {
 	case v.found.balances != v.expected.balances:
 		return errors.New("the balances in memory don't sum to zero")
-	case v.found.terms != v.expected.terms:
+	case v.found.attributes != v.expected.attributes:
 		return errors.New("the accounts' terms in memory fail their checksum")
 	case v.found.table != v.expected.table:
 		return errors.New("the table of accounts in memory fails its checksum")
@@ -72,18 +72,12 @@ func (s *Snapshot) Verify(count int) error {
 	return nil
 }
 
-// sum adds up the slots of the accounts through an ordinal. Later ones may be arriving meanwhile.
+// sum adds up the cells of the accounts up to an ordinal. Later accounts may be inserted meanwhile.
 func (s *shard) sum(through Ordinal) (sum uint64) {
 	for i := range *s {
-		if value := (*s)[i].Load(); slot(value).ordinal() <= through {
+		if value := (*s)[i].Load(); cell(value).ordinal() <= through {
 			sum += value
 		}
 	}
 	return sum
-}
-
-// Prefix returns the directory as it was when it had at most count accounts.
-func (d Directory) Prefix(count int) Directory {
-	d.count = min(d.count, count)
-	return d
 }

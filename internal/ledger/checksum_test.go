@@ -11,7 +11,7 @@ func openedAccounts(count int) *Accounts {
 	for i := range count {
 		op := Op{Kind: OpenAccount, Currency: Currency{'E', 'U', 'R'}, Overdraft: Unlimited}
 		binary.BigEndian.PutUint64(op.ID[:], uint64(i+1))
-		a.Execute(&op, new(Route))
+		a.Execute(&op, new(Resolved), NoAccountLimit)
 	}
 	return a
 }
@@ -27,19 +27,19 @@ func verifyInSteps(a *Accounts) (err error) {
 }
 
 func TestEveryFlippedBitOfAnAccountIsFound(t *testing.T) {
-	const struck = Ordinal(600)
+	const flipped = Ordinal(600)
 	a := openedAccounts(1001)
-	a.move(&Route{Parties{struck, 1}, Unlimited}, 12345)
-	terms := a.directory.terms(struck)
+	a.Apply(Effects{parties: Parties{flipped, 1}, amount: 12345})
+	attributes := a.directory.attributes(flipped)
 	parts := map[string][]byte{
-		"id": terms.id[:], "currency": terms.currency[:],
-		"overdraft": bytesOf(unsafe.Slice(&terms.overdraft, 1)), "balance": bytesOf(unsafe.Slice(a.writable(struck), 1)),
+		"id": attributes.id[:], "currency": attributes.currency[:],
+		"overdraft": bytesOf(unsafe.Slice(&attributes.overdraft, 1)), "balance": bytesOf(unsafe.Slice(a.writable(flipped), 1)),
 	}
 	for i := range a.directory.table.shards {
-		slots := *a.directory.table.shards[i].Load()
-		for at := range slots {
-			if slot(slots[at].Load()).ordinal() == struck {
-				parts["slot"] = bytesOf(slots[at : at+1])
+		cells := *a.directory.table.shards[i].Load()
+		for at := range cells {
+			if cell(cells[at].Load()).ordinal() == flipped {
+				parts["cell"] = bytesOf(cells[at : at+1])
 			}
 		}
 	}
@@ -61,9 +61,9 @@ func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
 	a := openedAccounts(10)
 	s := a.Snapshot()
 	for i := range 5000 {
-		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Route))
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
 	}
-	a.move(&Route{Parties{1, 4000}, Unlimited}, 5)
+	a.Apply(Effects{parties: Parties{1, 4000}, amount: 5})
 	if err := s.Verify(s.Len()); err != nil {
 		t.Error(err)
 	}

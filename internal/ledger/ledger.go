@@ -1,17 +1,23 @@
-// Package ledger holds the rules of money: what a client may ask, what can come
-// of it, and the accounts that it acts on.
+// Package ledger holds the rules of money: what a client may ask, what can come of it, and the
+// accounts that it acts on. No other package knows what an operation means.
 //
-// It knows nothing of logs, replicas or disks, and it does not know whether an
-// operation is a retry. Its caller hands it each first-time operation once, in
-// the agreed order, and every replica then reaches the same balances.
+// The package knows nothing of logs, replicas or disks, and does no deduplication. Its caller hands
+// it each new operation once, in the agreed order, and every replica then reaches the same balances.
+//
+// Start with [Op], and then read execute.go, which has all the rules. An operation has three
+// encodings: the client's (op.go), the log's short form (short.go) and history's (record.go).
+// The other files keep millions of accounts in memory, and copy them to and from checkpoints.
 package ledger
 
 import (
 	"encoding/hex"
 	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
-// An ID names an account or a transfer. The client chooses it. It is never zero.
+// An ID is an operation's idempotency key, and also the name of the account that an operation
+// opens. The client chooses it. It is never zero.
 type ID [16]byte
 
 // String formats the id as a UUID.
@@ -20,9 +26,8 @@ func (id ID) String() string {
 	return s[:8] + "-" + s[8:12] + "-" + s[12:16] + "-" + s[16:20] + "-" + s[20:]
 }
 
-// A Position is a place in the one total order. Positions are dense and start
-// at 1. Each first-time operation takes one, whatever its outcome; a retry takes none.
-type Position uint64
+// A Position is an operation's sequence number in the one total order.
+type Position = order.Position
 
 // A Currency is a code of three capital letters or digits, such as USD.
 type Currency [3]byte

@@ -46,7 +46,7 @@ const (
 // An Op is one thing that a client asks of the ledger.
 type Op struct {
 	Kind Kind
-	// ID makes the operation happen once however often it is sent. For
+	// ID is the idempotency key: the operation happens once however often it is sent. For
 	// OpenAccount it is also the account's id, so accounts and transfers share
 	// one space of ids.
 	ID ID
@@ -188,26 +188,26 @@ func uvarint(b []byte) (v uint64, rest []byte, ok bool) {
 	return v, b[n:], true
 }
 
-// CountOps returns the number of operations that a client has joined in b, all of
-// which must be valid.
+// CountOps returns the number of operations in a client's batch, or an error if any
+// of them is malformed.
 func CountOps(b []byte) (int, error) { return countOps(b, false) }
 
-// CountLogged is CountOps for operations that may be abridged.
+// CountLogged is CountOps for operations that may be in short form.
 func CountLogged(b []byte) (int, error) { return countOps(b, true) }
 
-func countOps(b []byte, abridged bool) (count int, err error) {
+func countOps(b []byte, allowShort bool) (count int, err error) {
 	var op Op
 	for ; len(b) > 0; count++ {
 		var named Parties
-		if named, b, err = DecodeLogged(b, &op); err != nil || named.Known() && !abridged {
+		if named, b, err = DecodeLogged(b, &op); err != nil || named.Known() && !allowShort {
 			return 0, fmt.Errorf("operation %d: %w", count, ErrMalformed)
 		}
 	}
 	return count, nil
 }
 
-// Split yields the place and the encoding of each valid operation, abridged or not,
-// that is joined in b.
+// Split yields the index and the encoding of each operation in a batch, in short form or not.
+// It stops at the first operation that is malformed.
 func Split(b []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		var op Op

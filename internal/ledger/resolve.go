@@ -2,37 +2,38 @@ package ledger
 
 import "runtime"
 
-// Stride is how many operations are resolved or warmed together: enough to keep a
-// core's memory requests overlapping, and few enough that what they fetch is still
-// in its first cache when it is used.
+// Stride is how many operations are resolved or warmed together. It is large enough for a core to
+// overlap its cache misses, and small enough that the data is still in the first-level cache when
+// it is used.
 const Stride = 32
 
-// A Route is all that a transfer needs to know of its accounts but their balances.
-// None of it ever changes, so it can be found long before the transfer's turn.
-// The zero Route leaves Execute to find out.
-type Route struct {
+// Resolved is all that a transfer needs to know about its accounts, except their balances. None of
+// it ever changes, so it can be prefetched long before the transfer is executed. With the zero
+// value, [Accounts.Decide] looks the accounts up itself.
+type Resolved struct {
 	Parties         // two accounts of one currency
 	overdraft int64 // the debit account's
 }
 
-func (d *Directory) route(p Parties) (Route, bool) {
-	debit := d.terms(p.Debit)
-	return Route{p, debit.overdraft}, debit.currency == d.terms(p.Credit).currency
+// resolve reads the attributes of two accounts that exist, and reports whether they have one currency.
+func (d *Directory) resolve(p Parties) (Resolved, bool) {
+	debit := d.attributes(p.Debit)
+	return Resolved{p, debit.overdraft}, debit.currency == d.attributes(p.Credit).currency
 }
 
-// Resolve finds a route for each operation, where this directory has one. Named has
-// the parties of those that are abridged.
-func (d Directory) Resolve(ops []Op, named []Parties, routes []Route) {
-	clear(routes)
+// Resolve sets resolved[i] for each transfer between two accounts of one currency that are in this
+// directory. It clears the other elements. If ops[i] is in short form, named[i] has its parties.
+func (d Directory) Resolve(ops []Op, named []Parties, resolved []Resolved) {
+	clear(resolved)
 	for i := 0; i < len(ops) && d.count > 0; i += Stride {
-		d.resolveStride(ops[i:min(i+Stride, len(ops))], named[i:], routes[i:])
+		d.resolveStride(ops[i:min(i+Stride, len(ops))], named[i:], resolved[i:])
 	}
 }
 
-// Among millions of accounts, finding one costs two cache misses: its slot and its
-// terms. One operation at a time, they would be waited for one after another. So
-// each step is a tight loop over many operations, whose loads overlap.
-func (d *Directory) resolveStride(ops []Op, named []Parties, routes []Route) {
+// resolveStride is software prefetching. Among millions of accounts, finding one costs two cache
+// misses: its cell in the table, and its attributes. Taken one operation at a time, the misses would
+// come one after another. So each step is a tight loop over many operations, whose loads overlap.
+func (d *Directory) resolveStride(ops []Op, named []Parties, resolved []Resolved) {
 	var (
 		guesses [Stride]Parties
 		touched int64 // keeps the compiler from dropping loads that only warm the cache
@@ -41,25 +42,29 @@ func (d *Directory) resolveStride(ops []Op, named []Parties, routes []Route) {
 	d.guess(ops, guesses[:])
 	for i, p := range guesses[:len(ops)] {
 		if p.Known() && d.Holds(p) {
-			touched += d.terms(p.Debit).overdraft + d.terms(p.Credit).overdraft
+			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
 		} else {
 			guesses[i] = Parties{}
 		}
 	}
 	runtime.KeepAlive(touched)
 
-	// A tag can match the wrong account. That leaves no route, and Execute looks again.
+	// A tag can match the wrong account. The transfer then stays unresolved, and Decide looks again.
 	for i := range ops {
 		op, p := &ops[i], guesses[i]
-		if p.Known() && (named[i].Known() || d.terms(p.Debit).id == op.Debit && d.terms(p.Credit).id == op.Credit) {
-			if route, ok := d.route(p); ok {
-				routes[i] = route
+		if !p.Known() {
+			continue
+		}
+		if named[i].Known() || d.attributes(p.Debit).id == op.Debit && d.attributes(p.Credit).id == op.Credit {
+			if accounts, ok := d.resolve(p); ok {
+				resolved[i] = accounts
 			}
 		}
 	}
 }
 
-// guess asks the table for the parties of the transfers that have none yet.
+// guess asks the table for the parties of the transfers that have none yet. It compares only
+// hash tags, so the caller must check the ids.
 func (d *Directory) guess(ops []Op, guesses []Parties) {
 	var (
 		places  [Stride]int
@@ -69,7 +74,8 @@ func (d *Directory) guess(ops []Op, guesses []Parties) {
 	count := 0
 	for i := range ops {
 		if ops[i].Kind == Transfer && !guesses[i].Known() {
-			places[count], hashes[2*count], hashes[2*count+1] = i, d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
+			places[count] = i
+			hashes[2*count], hashes[2*count+1] = d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
 			count++
 		}
 	}
@@ -83,12 +89,12 @@ func (d *Directory) guess(ops []Op, guesses []Parties) {
 	}
 }
 
-// Warm fetches what up to Stride operations are about to need, all at once.
-func (a *Accounts) Warm(ops []Op, routes []Route) {
+// Warm loads into the processor's cache what up to Stride operations are about to need.
+func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	touched := int64(0)
 	for i := range ops {
-		if route := &routes[i]; route.Known() {
-			touched += a.Balance(route.Debit) + a.Balance(route.Credit)
+		if accounts := &resolved[i]; accounts.Known() {
+			touched += a.Balance(accounts.Debit) + a.Balance(accounts.Credit)
 		} else if table := a.directory.table; ops[i].Kind == OpenAccount {
 			touched += int64(table.first(table.hash(&ops[i].ID)))
 		}
@@ -96,11 +102,11 @@ func (a *Accounts) Warm(ops []Op, routes []Route) {
 	runtime.KeepAlive(touched)
 }
 
-// Touch is Warm for one operation that is about to be redone.
-func (a *Accounts) Touch(op *Op, parties Parties) {
-	if a.has(parties) {
-		runtime.KeepAlive(a.Balance(parties.Debit) + a.Balance(parties.Credit))
-	} else if table := a.directory.table; op.Kind == OpenAccount {
-		runtime.KeepAlive(table.first(table.hash(&op.ID)))
+// warmRecord is Warm for one record that is about to be redone.
+func (a *Accounts) warmRecord(r *StoredRecord) {
+	if a.has(r.Parties) {
+		runtime.KeepAlive(a.Balance(r.Parties.Debit) + a.Balance(r.Parties.Credit))
+	} else if table := a.directory.table; r.Op.Kind == OpenAccount {
+		runtime.KeepAlive(table.first(table.hash(&r.Op.ID)))
 	}
 }

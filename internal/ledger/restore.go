@@ -10,30 +10,30 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// minSharedAccounts is the size of ledger from which several cores restore it.
-const minSharedAccounts = 1 << 16
+// minParallelAccounts is the number of accounts from which several cores build the table.
+const minParallelAccounts = 1 << 16
 
-// A Restorer makes accounts again from what a [Snapshot] encoded. An account's
-// terms come before its balance, perhaps long before.
+// A Restorer rebuilds the accounts from what a [Snapshot] encoded. An account's attributes must be
+// added before its balance, and may be added long before.
 type Restorer struct {
 	accounts          *Accounts
-	indexed, balanced int // how many are in the table, and have their balances
+	indexed, balanced int // how many accounts are in the table, and how many have balances
 }
 
 // NewRestorer prepares for about this many accounts.
 func NewRestorer(count int) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
-	a.termsArena.reserve(pages)
-	a.balanceArena.reserve(2 * pages) // half for the copies that a snapshot causes
-	a.directory.table.reserve(count)
+	a.attributesArena.preallocate(pages)
+	a.balanceArena.preallocate(2 * pages) // half for the copies that a snapshot causes
+	a.directory.table.preallocate(count)
 	return &Restorer{accounts: a}
 }
 
-// AddTerms takes the next count accounts, as AppendTerms encoded them.
-func (r *Restorer) AddTerms(encoded []byte, count int) error {
+// AddAttributes takes the next count accounts, as AppendAttributes encoded them.
+func (r *Restorer) AddAttributes(encoded []byte, count int) error {
 	rows := wire.NewReader(encoded)
 	for ; count > 0 && rows.Len() > 0; count-- {
-		var t terms
+		var t attributes
 		rows.Fill(t.id[:])
 		rows.Fill(t.currency[:])
 		t.overdraft = int64(rows.Uvarint() - 1)
@@ -61,24 +61,24 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 	return nil
 }
 
-// Index enters the accounts added so far in the table, which spares Finish that.
+// Index inserts the accounts that were added so far into the table, so that Finish need not.
 func (r *Restorer) Index() error { return r.index(1) }
 
-// index goes by rounds: the workers each hash some of the accounts, and then each
-// enter those that belong in their share of the table's shards.
+// index works in rounds of two phases. First each worker hashes some of the accounts. Then each
+// worker inserts the accounts that belong in its own range of the table's shards.
 func (r *Restorer) index(workers int) error {
 	const roundAccounts = 1 << 18
 	d := &r.accounts.directory
-	var sorted [maxWorkers][maxWorkers][]entrant // by who hashed them, and who enters them
+	var sorted [maxWorkers][maxWorkers][]tableEntry // by the worker that hashed them, then the one that inserts them
 	var errs [maxWorkers]error
 	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
 		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
 		work.Parallel(workers, workers, func(worker, _ int) {
-			sorted[worker] = d.sortOut(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
+			sorted[worker] = d.partition(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
 		})
 		work.Parallel(workers, workers, func(worker, _ int) {
 			for from := 0; from < workers && errs[worker] == nil; from++ {
-				errs[worker] = d.enter(sorted[from][worker])
+				errs[worker] = d.insertAll(sorted[from][worker])
 			}
 		})
 		r.indexed += count
@@ -92,40 +92,40 @@ func (r *Restorer) Finish() (*Accounts, error) {
 	if r.balanced != count {
 		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
 	}
-	return r.accounts, r.index(workersFor(count-r.indexed >= minSharedAccounts))
+	return r.accounts, r.index(workersFor(count-r.indexed >= minParallelAccounts))
 }
 
-// An entrant is an account on its way into the table.
-type entrant struct {
+// A tableEntry is an account that is about to be inserted into the table.
+type tableEntry struct {
 	hash    uint64
 	ordinal Ordinal
 }
 
-// sortOut hashes the accounts after one ordinal and through another, and deals them
-// into some lists by their shards.
-func (d *Directory) sortOut(lists [maxWorkers][]entrant, after, through, shares int) [maxWorkers][]entrant {
+// partition hashes the accounts with ordinals in (after, through], and divides them by their shards
+// among the first shares lists.
+func (d *Directory) partition(lists [maxWorkers][]tableEntry, after, through, shares int) [maxWorkers][]tableEntry {
 	for i := range lists {
 		lists[i] = lists[i][:0]
 	}
 	for i := after; i < through; i++ {
 		ordinal := Ordinal(i + 1)
-		hash := d.table.hash(&d.terms(ordinal).id)
+		hash := d.table.hash(&d.attributes(ordinal).id)
 		list := &lists[int(hash%shardCount)*shares/shardCount]
-		*list = append(*list, entrant{hash, ordinal})
+		*list = append(*list, tableEntry{hash, ordinal})
 	}
 	return lists
 }
 
-// enter overlaps its cache misses as Resolve does.
-func (d *Directory) enter(entrants []entrant) error {
-	for batch := range slices.Chunk(entrants, 2*Stride) {
-		touched := slot(0)
+// insertAll inserts accounts into the table. It overlaps its cache misses as Resolve does.
+func (d *Directory) insertAll(entries []tableEntry) error {
+	for batch := range slices.Chunk(entries, 2*Stride) {
+		touched := cell(0)
 		for _, e := range batch {
 			touched += d.table.first(e.hash)
 		}
 		runtime.KeepAlive(touched)
 		for _, e := range batch {
-			if !d.table.insert(e.hash, e.ordinal, func(o Ordinal) bool { return d.terms(o).id == d.terms(e.ordinal).id }) {
+			if !d.table.insert(e.hash, e.ordinal, func(o Ordinal) bool { return d.attributes(o).id == d.attributes(e.ordinal).id }) {
 				return fmt.Errorf("account %v is listed twice", d.ID(e.ordinal))
 			}
 		}

@@ -6,14 +6,14 @@ import (
 	"sync/atomic"
 )
 
-// A Snapshot is the accounts at one moment. Another goroutine may read it while
+// A Snapshot is a copy-on-write copy of the accounts. Another goroutine may read it while
 // execution goes on. Taking one copies a pointer for every 512 accounts.
 type Snapshot struct {
 	Directory
 	balances []*balancePage
 	released atomic.Bool
 	// replaced are the pages that execution copied while this was the newest
-	// snapshot. They are free once it and all older ones are released.
+	// snapshot. They are free once this snapshot and all older ones are released.
 	replaced []*balancePage
 
 	verification verification
@@ -49,9 +49,12 @@ func (a *Accounts) unshare(page uint32) {
 	}
 	old, fresh, newest := a.balances[page], a.spare[len(a.spare)-1], a.snapshots[len(a.snapshots)-1]
 	*fresh = *old
-	a.balances[page], a.spare, newest.replaced = fresh, a.spare[:len(a.spare)-1], append(newest.replaced, old)
+	a.balances[page] = fresh
+	a.spare = a.spare[:len(a.spare)-1]
+	newest.replaced = append(newest.replaced, old)
 }
 
+// reclaim frees the pages that only released snapshots were using.
 func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
@@ -59,11 +62,17 @@ func (a *Accounts) reclaim() {
 	}
 }
 
-// AppendTerms encodes the id, currency and overdraft of each of count accounts,
+// These bound what AppendAttributes and AppendBalances take for one account.
+const (
+	MaxAttributesBytes = 16 + 3 + binary.MaxVarintLen64
+	MaxBalanceBytes    = binary.MaxVarintLen64
+)
+
+// AppendAttributes encodes the id, currency and overdraft of each of count accounts,
 // after skipping some. These bytes never change.
-func (s *Snapshot) AppendTerms(b []byte, skip, count int) []byte {
+func (s *Snapshot) AppendAttributes(b []byte, skip, count int) []byte {
 	for i := range count {
-		t := s.terms(Ordinal(skip + i + 1))
+		t := s.attributes(Ordinal(skip + i + 1))
 		b = binary.AppendUvarint(append(append(b, t.id[:]...), t.currency[:]...), uint64(t.overdraft)+1)
 	}
 	return b

@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// A table finds an account's ordinal from the hash of its id. It holds no ids
-// and no pointers, only words: half of the hash as a tag, and the ordinal.
+// A table is a sharded, open-addressing hash table from an account's id to its ordinal. It holds no
+// ids and no pointers. Each cell is one word: half of the id's hash as a tag, and the ordinal.
 //
-// One table of ten million accounts would stop execution for a tenth of a second
-// whenever it doubled. So it is cut into shards that double one by one, and each
-// does so at a load of its own, or they would all reach theirs together.
+// A single array for ten million accounts would stop execution for a tenth of a second whenever it
+// doubled. So the shards double one at a time. Each has a different load limit, or they would all
+// double together.
 //
 // One goroutine inserts, and any may search meanwhile.
 type table struct {
@@ -20,8 +20,8 @@ type table struct {
 	// differ between replicas and between runs of one simulation.
 	seed   maphash.Seed
 	shards [shardCount]atomic.Pointer[shard]
-	counts [shardCount]int
-	sums   [shardCount]uint64 // of each shard's slots; see [checksum]
+	counts [shardCount]int    // of the cells that each shard has in use
+	sums   [shardCount]uint64 // of each shard's cells; see [checksum]
 }
 
 func newTable() *table {
@@ -36,38 +36,38 @@ func (t *table) hash(id *ID) uint64 { return maphash.Bytes(t.seed, id[:]) }
 
 const shardCount = 256
 
-// A shard is probed linearly from the slot that the top bits of a tag choose.
-// Tags therefore lie nearly in order, and doubling is one sequential pass.
-// It has a power of two of slots, and is never full.
+// A shard is an array of cells with linear probing. The top bits of a tag choose the first cell to
+// try. Tags therefore lie nearly in order, and doubling is one sequential pass. A shard's length
+// is a power of two, and a shard is never full.
 type shard []atomic.Uint64
 
-// A slot is a tag above an ordinal. Zero is empty.
-type slot uint64
+// A cell has a tag in its high 32 bits and an ordinal in its low 32. Zero means empty.
+type cell uint64
 
-func (s slot) ordinal() Ordinal { return Ordinal(s) }
+func (s cell) ordinal() Ordinal { return Ordinal(s) }
 
-func (s slot) matches(hash uint64) bool { return (uint64(s)^hash)>>32 == 0 }
+func (s cell) matches(hash uint64) bool { return (uint64(s)^hash)>>32 == 0 }
 
 func (s shard) home(hash uint64) int { return int(hash >> 32 * uint64(len(s)) >> 32) }
 
-// first returns the slot at which a search for hash begins.
-func (t *table) first(hash uint64) slot {
+// first returns the cell at which a search for hash begins.
+func (t *table) first(hash uint64) cell {
 	s := *t.shards[hash%shardCount].Load()
-	return slot(s[s.home(hash)].Load())
+	return cell(s[s.home(hash)].Load())
 }
 
-// find returns the first ordinal with hash's tag that accept takes, or zero.
+// find returns the first ordinal that has hash's tag and for which accept is true, or zero.
 func (t *table) find(hash uint64, accept func(Ordinal) bool) Ordinal {
 	s := *t.shards[hash%shardCount].Load()
 	for i := s.home(hash); ; i = (i + 1) & (len(s) - 1) {
-		if found := slot(s[i].Load()); found == 0 || found.matches(hash) && accept(found.ordinal()) {
+		if found := cell(s[i].Load()); found == 0 || found.matches(hash) && accept(found.ordinal()) {
 			return found.ordinal()
 		}
 	}
 }
 
-// insert enters an ordinal, and reports false instead if there is one with hash's tag
-// that same takes.
+// insert adds an ordinal. If same is true for an existing ordinal with hash's tag, insert adds
+// nothing and reports false.
 func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bool {
 	i := int(hash % shardCount)
 	s := *t.shards[i].Load()
@@ -77,7 +77,7 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 		t.shards[i].Store(new(s))
 	}
 	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
-		switch found := slot(s[at].Load()); {
+		switch found := cell(s[at].Load()); {
 		case found == 0:
 			value := hash>>32<<32 | uint64(ordinal)
 			s[at].Store(value)
@@ -90,8 +90,8 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	}
 }
 
-// reserve spares an empty table the doublings on its way to count accounts.
-func (t *table) reserve(count int) {
+// preallocate sizes an empty table for count accounts, so that it need not double on the way.
+func (t *table) preallocate(count int) {
 	if count < shardCount {
 		return
 	}
@@ -100,10 +100,10 @@ func (t *table) reserve(count int) {
 	for i := range t.shards {
 		total += size(i)
 	}
-	slots := shard(touchedBlock[atomic.Uint64](total))
+	cells := shard(prefaultedBlock[atomic.Uint64](total))
 	for i := range t.shards {
-		t.shards[i].Store(new(slots[:size(i)]))
-		slots = slots[size(i):]
+		t.shards[i].Store(new(cells[:size(i)]))
+		cells = cells[size(i):]
 	}
 }
 

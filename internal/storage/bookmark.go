@@ -4,60 +4,48 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"time"
+	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// A checkpoint writes every balance, so checkpoints are far apart, and to execute
-// the log between two again takes seconds. But nearly all of that work is to find
-// out what the segments already say: which operations were new, whose accounts they
-// named and what came of them. So its owner has the store leave bookmarks. A restart
-// moves the money as the records up to the last bookmark say, and executes only the
-// entries after it.
-//
-// Nothing rests on a bookmark. The log is kept, and checked, from the checkpoint on,
-// and if anything is amiss it is executed from there.
+// A bookmark records how far history had come at some entry between two checkpoints. A restart
+// can then replay the records up to the bookmark, which is much quicker than executing their
+// entries again. Correctness never depends on a bookmark: the log is kept, and checked, from the
+// checkpoint on, and is executed from there if anything is wrong.
 
-// A place is a bookmark that is not yet written.
-type place struct {
-	view          *view
-	checkpointAge time.Duration
+// A pendingBookmark is a bookmark that Flush has yet to write.
+type pendingBookmark struct {
+	checkpoint.Bookmark
+	open segment.Image // the open segment as it was at the bookmark's entry
 }
 
-// Bookmark asks for one after the next entry that is executed. It never blocks.
-func (s *Store) Bookmark() { s.bookmarkWanted.Store(true) }
-
-func (s *Store) beginBookmark() {
-	m := &s.machine
-	s.drain(m.open)
-	s.group.staged = append(s.group.staged, task{bookmark: &place{m.view(), m.checkpointAge}})
+// StageBookmark stages a bookmark at the end of this history. The caller sets CheckpointAge,
+// EntryBytes, and the manifest's Base, Hash and Settings.
+func (a *Appender) StageBookmark(b checkpoint.Bookmark, chunkBytes int) {
+	a.StageWrites(chunkBytes)
+	a.staged = append(a.staged, task{bookmark: &pendingBookmark{Bookmark: b, open: a.open.Image()}})
 }
 
-// writeBookmark comes after all earlier tasks. So the newest checkpoint is the one
-// that it follows, and the segments since are on the disk.
-func (s *Store) writeBookmark(p *place) error {
-	f, v := &s.flusher, p.view
-	b := &checkpoint.Bookmark{
-		Manifest:      checkpoint.Manifest{Base: v.applied, Hash: v.hash, Settings: v.settings.Encode(), Oldest: 1},
-		CheckpointAge: p.checkpointAge, EntryBytes: v.entryBytes, Open: checkpoint.OpenSegment{Count: v.open.Count, LastAge: v.open.LastAge},
-	}
+// writeBookmark runs after all earlier tasks. So the bookmark follows the checkpoint that was
+// written last, and all the segments since that checkpoint are on disk.
+func (s *Store) writeBookmark(pending *pendingBookmark) error {
+	f, b := &s.flusher, new(pending.Bookmark)
+	b.Manifest.Oldest = 1
 	if newest := s.lastWritten(); newest != nil {
-		b.From, b.Manifest.Oldest = newest.Manifest, newest.manifest.End()
+		b.From = newest.Manifest
+		b.Manifest.Oldest = newest.Contents.End()
 	}
-	for _, each := range f.unlisted {
-		b.Manifest.Segments = append(b.Manifest.Segments, checkpoint.Segment{Span: each.Span, Ref: *each.ref.Load()})
-	}
+	b.Manifest.Segments = listed(f.sinceCheckpoint)
+	b.Open = checkpoint.OpenSegment{Count: pending.open.Count, LastAge: pending.open.LastAge}
 	if f.segment != nil {
 		var err error
 		if b.Open.Stored, err = f.segment.Sync(); err != nil {
 			return err
 		}
 	}
-	b.Open.Rest = v.open.Rest(b.Open.Stored)
+	b.Open.Rest = pending.open.Rest(b.Open.Stored)
 	return s.replaceBookmark(b)
 }
 
@@ -67,9 +55,10 @@ func (s *Store) replaceBookmark(b *checkpoint.Bookmark) error {
 	return b.WriteAfter(last, s.fs)
 }
 
-// redirectBookmark tells the last bookmark what a draft that it relies on is about
-// to be called, so that there is no moment at which a crash would orphan it.
-func (s *Store) redirectBookmark(ended *sealed) error {
+// redirectBookmark runs just before a segment's draft file is renamed to its final name. If the
+// last bookmark relies on that draft, the bookmark is written again with the final name too.
+// Whenever a crash comes, the bookmark can then find the segment.
+func (s *Store) redirectBookmark(ended *sealedSegment) error {
 	last := s.flusher.bookmark
 	if last == nil || last.Manifest.End() != ended.First || last.Open.Stored == 0 {
 		return nil
@@ -79,96 +68,78 @@ func (s *Store) redirectBookmark(ended *sealed) error {
 	return s.replaceBookmark(&b)
 }
 
-// SkipToBookmark moves a store that has just been opened to its last bookmark that the log
-// vouches for, if there is one and all that it needs is sound.
-func (s *Store) SkipToBookmark(committed func(vsr.Point) bool) error {
-	found, err := checkpoint.Bookmarks(s.fs, s.options.Repairs)
-	if err != nil || s.machine.lacking != nil {
-		return err
-	}
-	for _, b := range found {
-		if b.From != s.State().Checkpoint.Manifest || !committed(b.Manifest.Base.Point) || !s.holdsSegments(b) {
-			s.options.Probe("store: bookmark passed over")
-			continue
-		}
-		if err = s.skipTo(b); isDamage(err) {
-			s.options.Probe("store: damage on the way to a bookmark")
-			s.options.Repairs.Record(checkpoint.Dir, "a segment that the bookmark needs is damaged; executing the log from the checkpoint")
-			err = s.startOver()
-		}
-		s.view.Store(s.machine.view())
-		return err
-	}
-	return nil
+// LastBookmark returns the latest bookmark since the last written checkpoint, or nil. It waits
+// for Flush.
+func (s *Store) LastBookmark() *checkpoint.Bookmark {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.flusher.bookmark
 }
 
-func (s *Store) holdsSegments(b *checkpoint.Bookmark) bool {
-	for _, listed := range b.Manifest.Segments {
-		if !s.blobs.Has(listed.Ref) {
-			return false
-		}
-	}
-	return true
+// Bookmarks returns the intact bookmarks on the disk, newest first.
+func (s *Store) Bookmarks() ([]*checkpoint.Bookmark, error) {
+	return checkpoint.Bookmarks(s.fs, s.options.Repairs)
 }
 
-// startOver goes back to the checkpoint. Apply will load its accounts again.
-func (s *Store) startOver() (err error) {
-	s.machine, s.flusher = newMachine(s.slabs), (flusher{})
-	if s.shelf.newest != nil {
-		s.machine, err = s.restore(s.shelf.newest)
+// CanReplayTo reports whether a bookmark follows the newest checkpoint, and all the sealed
+// segments that the bookmark lists are on disk.
+func (s *Store) CanReplayTo(b *checkpoint.Bookmark) bool {
+	if b.From != s.Status().Checkpoint.Manifest {
+		return false
 	}
-	return err
+	return !slices.ContainsFunc(b.Manifest.Segments, func(each checkpoint.Segment) bool { return !s.blobs.Has(each.Ref) })
 }
 
-// skipTo changes nothing but the machine and the flusher until it has read everything.
-func (s *Store) skipTo(b *checkpoint.Bookmark) error {
-	index, err := s.openIndex(b.Manifest.Base.Roster.Log)
-	if err != nil {
-		return err
-	}
-	m, unindexed := &s.machine, make([][][16]byte, len(b.Manifest.Segments))
-	for i, listed := range b.Manifest.Segments {
-		if !s.covers(listed.First, listed.End()) {
-			unindexed[i] = make([][16]byte, 0, listed.Count)
-		}
-		err := m.redo(s.blobs.Stream(listed.Ref), listed.Span, func(r *segment.Record) {
-			if unindexed[i] != nil {
-				unindexed[i] = append(unindexed[i], r.Op.ID)
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	openIDs, err := s.reopenSegment(b)
-	if err != nil {
-		return err
-	}
-	if m.settings, err = DecodeSettings(b.Manifest.Settings); err != nil {
-		return err
-	}
-	m.applied, m.hash = b.Manifest.Base, digest(b.Manifest.Hash)
-	m.checkpointAge, m.entryBytes = b.CheckpointAge, b.EntryBytes
-
-	for i, listed := range b.Manifest.Segments {
-		s.flusher.unlisted = append(s.flusher.unlisted, m.list(listed))
-		if unindexed[i] != nil {
-			index.Add(uint64(listed.First), unindexed[i])
-			index.Seal()
-		}
-	}
-	index.Add(uint64(b.Manifest.End()), openIDs)
-	s.flusher.bookmark = b
-	s.drain(m.open)
-	s.releaseStaged()
-	s.options.Probe("store: skipped to a bookmark")
-	return nil
+// A ReplayedSegment is one segment on the way from a checkpoint to a bookmark.
+type ReplayedSegment struct {
+	segment.Span
+	// Contents is for [segment.Scan].
+	Contents io.Reader
+	// IDs, unless it is nil, must have the id of every record appended to it.
+	IDs [][16]byte
+	// Reopened says that this is the open segment, to which every record must be appended again.
+	Reopened bool
 }
 
-// reopenSegment brings a bookmark's open segment back into memory, and returns its ids.
-func (s *Store) reopenSegment(b *checkpoint.Bookmark) ([][16]byte, error) {
-	m, open := &s.machine, b.Open
-	span := segment.Span{First: b.Manifest.End(), Count: open.Count, Size: open.Stored + int64(len(open.Rest))}
+// A Replay is history that has been read up to a bookmark, but not yet adopted.
+type Replay struct {
+	bookmark   *checkpoint.Bookmark
+	sealedIDs  [][][16]byte // for each sealed segment; nil if the index covers the segment
+	openIDs    [][16]byte
+	draftBytes int64 // of the open segment, which its draft file already has
+}
+
+// ReplayTo passes replay each segment from the newest checkpoint to a bookmark, in order. The
+// store must have just been resumed. After an error the caller must discard the Appender, but the
+// store and its index are unchanged.
+func (a *Appender) ReplayTo(b *checkpoint.Bookmark, replay func(*ReplayedSegment) error) (*Replay, error) {
+	s := a.store
+	if _, err := s.OpenIndex(b.Manifest.Base.Roster.Log); err != nil {
+		return nil, err
+	}
+	r := &Replay{bookmark: b}
+	for _, each := range b.Manifest.Segments {
+		var sealed ReplayedSegment
+		if !s.covers(each.First, each.End()) {
+			sealed.IDs = make([][16]byte, 0, each.Count)
+		}
+		sealed.Span = each.Span
+		sealed.Contents = s.blobs.Stream(each.Ref)
+		if err := replay(&sealed); err != nil {
+			return nil, err
+		}
+		r.sealedIDs = append(r.sealedIDs, sealed.IDs)
+	}
+	return r, a.replayOpenSegment(r, replay)
+}
+
+// replayOpenSegment brings a bookmark's open segment back into memory. The start of the segment
+// is in a draft file or a finished blob, and the rest is in the bookmark itself.
+func (a *Appender) replayOpenSegment(r *Replay, replay func(*ReplayedSegment) error) error {
+	s, open := a.store, r.bookmark.Open
+	span := segment.Span{
+		First: r.bookmark.Manifest.End(), Count: open.Count, Size: open.Stored + int64(len(open.Rest)), LastAge: open.LastAge,
+	}
 	var stored io.Reader = bytes.NewReader(nil)
 	switch {
 	case open.Stored == 0:
@@ -179,35 +150,39 @@ func (s *Store) reopenSegment(b *checkpoint.Bookmark) ([][16]byte, error) {
 		s.options.Probe("store: a bookmark's open segment was a draft")
 		draft, err := s.blobs.StreamDraft(draftName(span.First), open.Stored)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer draft.Close()
-		stored, s.flusher.inherited = draft, open.Stored
+		stored = draft
+		r.draftBytes = open.Stored
 	}
-	m.open = segment.NewBuilder(span.First, s.slabs)
-	ids := make([][16]byte, 0, span.Count)
-	err := m.redo(io.MultiReader(io.LimitReader(stored, open.Stored), bytes.NewReader(open.Rest)), span, func(r *segment.Record) {
-		m.open.Append(&r.Op, r.Parties, r.Outcome, r.Time, open.LastAge)
-		ids = append(ids, r.Op.ID)
-	})
-	return ids, err
+	a.open = segment.NewBuilder(span.First, s.slabs)
+	reopened := ReplayedSegment{
+		Span:     span,
+		Contents: io.MultiReader(io.LimitReader(stored, open.Stored), bytes.NewReader(open.Rest)),
+		IDs:      make([][16]byte, 0, span.Count),
+		Reopened: true,
+	}
+	err := replay(&reopened)
+	r.openIDs = reopened.IDs
+	return err
 }
 
-func draftName(first ledger.Position) string { return fmt.Sprint("segment-", first) }
-
-// redo changes the accounts as a segment's records say, and shows each to the caller.
-func (m *machine) redo(r io.Reader, span segment.Span, also func(*segment.Record)) error {
-	return segment.Scan(r, span, func(block []segment.Record) error {
-		for i := range block {
-			m.accounts.Touch(&block[i].Op, block[i].Parties)
+// Adopt makes the replayed segments part of history and of the id index.
+func (a *Appender) Adopt(r *Replay, chunkBytes int) {
+	s, index := a.store, a.store.Index()
+	for i, each := range r.bookmark.Manifest.Segments {
+		s.flusher.sinceCheckpoint = append(s.flusher.sinceCheckpoint, a.addWritten(each))
+		if r.sealedIDs[i] != nil {
+			index.Add(uint64(each.First), r.sealedIDs[i])
+			index.Seal()
 		}
-		for i := range block {
-			record := &block[i]
-			if record.Outcome == ledger.Applied && !m.accounts.Redo(&record.Op, record.Parties) {
-				return segment.ErrDamaged
-			}
-			also(record)
-		}
-		return nil
-	})
+	}
+	index.Add(uint64(r.bookmark.Manifest.End()), r.openIDs)
+	s.flusher.bookmark = r.bookmark
+	s.flusher.inheritedBytes = r.draftBytes
+	a.StageWrites(chunkBytes)
+	a.Submit()
 }
+
+func draftName(first Position) string { return fmt.Sprint("segment-", first) }

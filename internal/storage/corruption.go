@@ -2,31 +2,22 @@ package storage
 
 import "sync/atomic"
 
-// A corruption records that a checksum has failed in one machine's memory. The machine's views
-// and snapshots share it, so that a late report can't be held against a machine that has since
-// been loaded in its place.
-type corruption struct{ cause atomic.Pointer[error] }
+// A Corruption records the first checksum that failed in memory. An [Appender] shares one with
+// all its snapshots. A rollback or an install starts a new Appender, so a late report about the
+// old memory is not held against the new. It is safe for concurrent use.
+type Corruption struct{ cause atomic.Pointer[error] }
 
-// report keeps the first error that it is given.
-func (c *corruption) report(err error) {
+// Report records err, unless err is nil or an earlier error is recorded.
+func (c *Corruption) Report(err error) {
 	if err != nil {
 		c.cause.CompareAndSwap(nil, &err)
 	}
 }
 
-func (c *corruption) err() error {
+// Err returns the recorded error, or nil.
+func (c *Corruption) Err() error {
 	if cause := c.cause.Load(); cause != nil {
 		return *cause
 	}
 	return nil
-}
-
-// VerifyAccounts checks the accounts in memory against their checksum, as the writing of every
-// checkpoint does. Execution goes on meanwhile. A failure appears in [State.Corruption].
-func (s *Store) VerifyAccounts() {
-	s.executing.Lock()
-	snapshot, corruption := s.machine.accounts.Snapshot(), s.machine.corruption
-	s.executing.Unlock()
-	defer snapshot.Release()
-	corruption.report(snapshot.Verify(snapshot.Len()))
 }

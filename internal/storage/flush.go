@@ -1,46 +1,46 @@
 package storage
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
-// A task is one of four things that Apply asks of Flush.
+// A task is one piece of work that the [Appender] gives to Flush. Exactly one of write, commit,
+// checkpoint and bookmark is set.
 type task struct {
-	write      []byte // the next bytes of the segment that is being written
-	first      ledger.Position
-	chunkBytes int
+	write      []byte   // the next bytes of the segment that is being written
+	first      Position // with write: the segment's first position
+	chunkBytes int      // with write: the chunk size of the segment's blob
 
-	commit *sealed // all of this segment's bytes have come
-
-	checkpoint *frozen
-	bookmark   *place
+	commit     *sealedSegment // a segment whose bytes have all been in earlier tasks
+	checkpoint *pendingCheckpoint
+	bookmark   *pendingBookmark
 }
 
-// A frozen checkpoint is one that is not yet durable.
-type frozen struct {
+// A pendingCheckpoint is a checkpoint that is not yet durable.
+type pendingCheckpoint struct {
 	checkpoint.Writer
-	sealed     []*sealed
-	corruption *corruption
+	sealed     []*sealedSegment // the segments that it retains
+	corruption *Corruption      // is told if the state fails its checksum
 }
 
-// A backlog is the tasks that are not finished. They are done in order, so a
-// checkpoint's segments are durable before it is.
+// A backlog is the queue of unfinished tasks. They are done in order, so a checkpoint's segments
+// are durable before the checkpoint is.
 type backlog struct {
 	tasks       []task
-	bytes       int64
-	checkpoints int
+	bytes       int64 // of segments, in all the tasks
+	checkpoints int   // how many of the tasks are checkpoints
 
-	// While a checkpoint is being written no bytes leave the backlog. If that is full,
-	// execution would stop for all that time, which on a slow disk is over a second.
-	// So each part lends it a little room, which the next segments' writes take back.
-	lent int64
+	// extraBytes raises the limit on bytes for a while. No bytes leave the backlog while a
+	// checkpoint is being written. If the backlog were full, execution would stall for all that
+	// time, which is over a second on a slow disk. So each part that is written adds a little
+	// room, and the next writes of segments take the room back.
+	extraBytes int64
 }
 
-// maxFrozen bounds the copies of the balances that are alive. Execution waits
-// only if one checkpoint is still unwritten when the next falls due.
-const maxFrozen = 2
+// maxPendingCheckpoints bounds the snapshots of the state that are alive. Execution stalls only if
+// one checkpoint is still unwritten when the next is staged.
+const maxPendingCheckpoints = 2
 
 func (b *backlog) push(t task) {
 	b.tasks = append(b.tasks, t)
@@ -49,8 +49,9 @@ func (b *backlog) push(t task) {
 
 func (b *backlog) pop() {
 	b.count(b.tasks[0], -1)
-	b.lent = max(b.lent-int64(len(b.tasks[0].write))/2, 0)
-	b.tasks[0], b.tasks = task{}, b.tasks[1:]
+	b.extraBytes = max(b.extraBytes-int64(len(b.tasks[0].write))/2, 0)
+	b.tasks[0] = task{}
+	b.tasks = b.tasks[1:]
 }
 
 func (b *backlog) count(t task, sign int) {
@@ -60,9 +61,10 @@ func (b *backlog) count(t task, sign int) {
 	}
 }
 
-func (s *Store) backlogFull() bool {
+// Stalled reports a write stall: Flush is so far behind that nothing more should be appended.
+func (s *Store) Stalled() bool {
 	s.mu.Lock()
-	full := s.backlog.bytes > s.options.MemoryBytes/2+s.backlog.lent || s.backlog.checkpoints >= maxFrozen
+	full := s.backlog.bytes > s.options.MemoryBytes/2+s.backlog.extraBytes || s.backlog.checkpoints >= maxPendingCheckpoints
 	s.mu.Unlock()
 	if full {
 		s.options.Probe("store: execution waits for the disk")
@@ -70,13 +72,13 @@ func (s *Store) backlogFull() bool {
 	return full
 }
 
-// A flusher is what Flush keeps from one step to the next.
+// A flusher is the state that Flush keeps from one step to the next. Store.writing guards it.
 type flusher struct {
-	segment   *blob.Writer
-	unlisted  []*sealed            // written since the newest checkpoint
-	cached    []*sealed            // on disk and still in memory, oldest first
-	bookmark  *checkpoint.Bookmark // the last since that checkpoint
-	inherited int64                // how much of the next segment an earlier process has written
+	segment         *blob.Writer         // the draft of the segment that is being written, or nil
+	sinceCheckpoint []*sealedSegment     // segments written since the last written checkpoint
+	cached          []*sealedSegment     // segments on disk that are still in memory, oldest first
+	bookmark        *checkpoint.Bookmark // the latest since the last written checkpoint, or nil
+	inheritedBytes  int64                // how much of the next draft an earlier process has written
 }
 
 func (f *flusher) abort() {
@@ -87,7 +89,7 @@ func (f *flusher) abort() {
 }
 
 // Flush does one bounded step toward making history and checkpoints durable, or
-// toward deleting what is no longer needed. Call it while [State.FlushDue].
+// toward deleting what is no longer needed. Call it while [Status.FlushDue].
 func (s *Store) Flush() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -96,14 +98,14 @@ func (s *Store) Flush() error {
 	if len(s.backlog.tasks) > 0 {
 		next = s.backlog.tasks[0]
 	}
-	untidy, confirmed := s.shelf.untidy, s.shelf.confirmed
+	needsGC, confirmed := s.checkpoints.needsGC, s.checkpoints.confirmed
 	s.mu.Unlock()
 
 	var err error
 	switch {
 	case confirmed != nil:
 		return s.commitCheckpoint(confirmed)
-	case untidy:
+	case needsGC:
 		return s.collect()
 	case next.write != nil:
 		err = s.writeSegment(next)
@@ -130,17 +132,17 @@ func (s *Store) Flush() error {
 func (s *Store) writeSegment(t task) (err error) {
 	f := &s.flusher
 	if f.segment == nil {
-		if f.segment, err = s.blobs.Draft(draftName(t.first), t.chunkBytes, f.inherited); err != nil {
+		if f.segment, err = s.blobs.Draft(draftName(t.first), t.chunkBytes, f.inheritedBytes); err != nil {
 			return err
 		}
-		f.inherited = 0
+		f.inheritedBytes = 0
 	}
 	s.slabs.Replace(t.write)
 	_, err = f.segment.Write(t.write)
 	return err
 }
 
-func (s *Store) commitSegment(ended *sealed) error {
+func (s *Store) commitSegment(ended *sealedSegment) error {
 	f := &s.flusher
 	if err := s.redirectBookmark(ended); err != nil {
 		return err
@@ -150,52 +152,54 @@ func (s *Store) commitSegment(ended *sealed) error {
 		return err
 	}
 	ended.ref.Store(&ref)
-	f.segment, f.unlisted, f.cached = nil, append(f.unlisted, ended), append(f.cached, ended)
+	f.segment = nil
+	f.sinceCheckpoint = append(f.sinceCheckpoint, ended)
+	f.cached = append(f.cached, ended)
 
-	// The oldest stays if half of it fits: segments end a little past their
-	// nominal size, and an allowance of two should hold two.
+	// Evict the oldest cached segments. The oldest stays if half of it fits, because segments end
+	// a little past their nominal size, and room for two should hold two.
 	size := int64(0)
 	for _, each := range f.cached {
 		size += each.Size
 	}
 	for len(f.cached) > 0 && size-f.cached[0].Size/2 > s.options.MemoryBytes/2 {
 		f.cached[0].image.Store(nil)
-		size, f.cached = size-f.cached[0].Size, f.cached[1:]
+		size -= f.cached[0].Size
+		f.cached = f.cached[1:]
 	}
 	return nil
 }
 
-func (s *Store) writePart(f *frozen) error {
+func (s *Store) writePart(f *pendingCheckpoint) error {
 	var earlier []checkpoint.Part
 	if newest := s.lastWritten(); newest != nil {
-		earlier = newest.manifest.Parts
+		earlier = newest.Contents.Parts
 	}
 	if err := f.WritePart(s.blobs, earlier); err != nil {
 		return err
 	}
-	most, part := s.options.MemoryBytes/16, f.Manifest.Parts[len(f.Manifest.Parts)-1]
-	f.corruption.report(f.Accounts.Verify(part.Accounts))
+	part := f.Manifest.Parts[len(f.Manifest.Parts)-1]
+	f.corruption.Report(f.State.Verify(part.Rows))
+	maxExtra := s.options.MemoryBytes / 16
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.backlog.lent = min(s.backlog.lent+most*int64(part.Accounts)/int64(f.Accounts.Len()), most)
+	s.backlog.extraBytes = min(s.backlog.extraBytes+maxExtra*int64(part.Rows)/int64(f.State.Len()), maxExtra)
 	return nil
 }
 
-func (s *Store) writeManifest(f *frozen) error {
-	for _, each := range f.sealed {
-		f.Manifest.Segments = append(f.Manifest.Segments, checkpoint.Segment{Span: each.Span, Ref: *each.ref.Load()})
-	}
+func (s *Store) writeManifest(f *pendingCheckpoint) error {
+	f.Manifest.Segments = listed(f.sealed)
 	ref, err := f.Finish(s.blobs)
 	if err != nil {
 		return err
 	}
-	k := keep(ref, new(f.Manifest))
-	s.flusher.unlisted, s.flusher.bookmark = nil, nil
+	open := s.newOpenCheckpoint(ref, new(f.Manifest))
+	s.flusher.sinceCheckpoint, s.flusher.bookmark = nil, nil
 	s.mu.Lock()
-	s.shelf.unconfirmed = append(s.shelf.unconfirmed, k)
+	s.checkpoints.unconfirmed = append(s.checkpoints.unconfirmed, open)
 	s.mu.Unlock()
 	if s.options.AwaitConfirmation {
 		return nil
 	}
-	return s.commitCheckpoint(k)
+	return s.commitCheckpoint(open)
 }

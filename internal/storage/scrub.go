@@ -5,44 +5,45 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 )
 
-// A damageList is the last answer of Damaged, with all that it depended on. To
-// work it out afresh means asking after every segment.
+// A damageList caches the answer of Damaged, which takes a look at every segment to compute.
 type damageList struct {
 	damageKey
 	refs []blob.Ref
 }
 
+// A damageKey is all that the answer of Damaged depends on.
 type damageKey struct {
-	changes     uint64
-	oldest      ledger.Position
-	newest, aim *kept
+	changes        uint64 // see [blob.Store.Changes]
+	oldest         Position
+	newest, target *OpenCheckpoint
 }
 
-// Damaged lists the retained segments, and the blobs of the newest checkpoint,
-// that are known to be rotten or missing. One leaves the list as soon as the blob
-// store holds it again.
+// Damaged lists the retained segments, and the blobs of the newest checkpoint, that are known to
+// be corrupt or missing. A blob leaves the list as soon as the blob store holds it again.
 func (s *Store) Damaged() []blob.Ref { return slices.Clone(s.damaged()) }
+
+// DamagedCount returns len(s.Damaged()), without a copy.
+func (s *Store) DamagedCount() int { return len(s.damaged()) }
 
 func (s *Store) damaged() []blob.Ref {
 	for {
-		key, v := s.damageKey()
+		key, h := s.damageKey()
 		if last := s.damage.Load(); last != nil && last.damageKey == key {
 			return last.refs
 		}
 		var refs []blob.Ref
 		if key.newest != nil {
-			refs = slices.DeleteFunc(slices.Clone(key.newest.state), s.blobs.Has)
+			refs = slices.DeleteFunc(slices.Clone(key.newest.StateBlobs), s.blobs.Has)
 		}
-		for _, each := range v.sealed {
-			if ref := each.ref.Load(); ref != nil && !key.aim.expired(each.End()) && !s.blobs.Has(*ref) {
+		for _, each := range h.sealed {
+			if ref := each.ref.Load(); ref != nil && !key.target.expired(each.End()) && !s.blobs.Has(*ref) {
 				refs = append(refs, *ref)
 			}
 		}
-		// A blob that was collected meanwhile would be a false alarm.
+		// If the key has changed, garbage collection may have deleted a blob, which is no damage.
 		if now, _ := s.damageKey(); len(refs) == 0 || now == key {
 			s.damage.Store(&damageList{damageKey: key, refs: refs})
 			return refs
@@ -50,26 +51,26 @@ func (s *Store) damaged() []blob.Ref {
 	}
 }
 
-func (s *Store) damageKey() (damageKey, *view) {
+func (s *Store) damageKey() (damageKey, *History) {
 	changes := s.blobs.Changes()
-	newest, aim := s.newestAndAim()
-	v := s.view.Load()
-	return damageKey{changes: changes, oldest: v.oldest(), newest: newest, aim: aim}, v
+	newest, target := s.newestAndTarget()
+	h := s.history.Load()
+	return damageKey{changes: changes, oldest: h.Oldest(), newest: newest, target: target}, h
 }
 
-// A scrubber is a place in a round over the newest checkpoint, then the segments,
-// then the index. What it walks changes under it, so it holds no lists.
+// A scrubber is a cursor in a pass over the newest checkpoint, then the segments, and then the
+// index. All three change during a pass, so the cursor holds no lists.
 type scrubber struct {
-	part  int             // the next of the checkpoint's blobs
-	next  ledger.Position // the next segment starts here or later
-	index bool            // both are done
+	part  int      // index of the checkpoint's next blob
+	next  Position // the next segment starts here or later
+	index bool     // the pass has reached the id index
 
-	blob  blob.Ref // the one being read
-	chunk int
+	blob  blob.Ref // the blob that is being read
+	chunk int      // index of its next chunk
 }
 
-// Scrub reads about budgetBytes from the disk and verifies them, and reports
-// whether that ended a round. What it finds appears in Damaged.
+// Scrub reads about budgetBytes from the disk and verifies them. It reports whether it has
+// finished a pass over everything. The corruption that it finds appears in Damaged.
 func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	c := &s.scrubber
 	for spent := int64(0); !c.index; {
@@ -83,14 +84,15 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 		_, length := c.blob.Chunk(c.chunk)
 		if _, err := s.blobs.ReadChunk(c.blob, c.chunk); errors.Is(err, blob.ErrDamaged) {
 			s.options.Probe("store: the scrubber found rot")
-		} else if err != nil && !isDamage(err) {
+		} else if err != nil && !IsDamage(err) {
 			return false, err
 		}
-		c.chunk, spent = c.chunk+1, spent+int64(length)
+		c.chunk++
+		spent += int64(length)
 	}
 	wrapped = true
-	if index := s.index.get(); index != nil {
-		wrapped, err = index.Scrub(budgetBytes) // Compact makes again what this drops
+	if index := s.Index(); index != nil {
+		wrapped, err = index.Scrub(budgetBytes) // Compact rebuilds any file that this drops
 	}
 	if wrapped {
 		*c = scrubber{}
@@ -98,17 +100,20 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	return wrapped, err
 }
 
+// nextToScrub moves the scrubber to the next blob, and reports false if there is none.
 func (s *Store) nextToScrub() bool {
 	c := &s.scrubber
-	if newest, _ := s.newestAndAim(); c.next == 0 && newest != nil && c.part < len(newest.state) {
-		c.blob, c.chunk, c.part = newest.state[c.part], 0, c.part+1
+	if newest := s.Newest(); c.next == 0 && newest != nil && c.part < len(newest.StateBlobs) {
+		c.blob, c.chunk = newest.StateBlobs[c.part], 0
+		c.part++
 		return true
 	}
-	sealed := s.view.Load().sealed
+	sealed := s.history.Load().sealed
 	i := sort.Search(len(sealed), func(i int) bool { return sealed[i].First >= c.next })
 	if i == len(sealed) || sealed[i].ref.Load() == nil {
 		return false
 	}
-	c.blob, c.chunk, c.next = *sealed[i].ref.Load(), 0, sealed[i].End()
+	c.blob, c.chunk = *sealed[i].ref.Load(), 0
+	c.next = sealed[i].End()
 	return true
 }

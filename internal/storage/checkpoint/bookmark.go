@@ -11,44 +11,44 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A Bookmark is the state after some entry between two checkpoints, but for the
-// accounts. Those follow from the checkpoint's and from the records since, so it
-// costs little however many there are.
+// A Bookmark records how far a replica had executed, at some entry between two checkpoints. It holds
+// no rows of the state, which follow from the checkpoint and the records since. So a bookmark is
+// cheap however large the state is.
 //
-// It is local, and only a hint: the log can make again all that it holds.
+// A bookmark is local, and only a hint: executing the log gives all that it holds.
 type Bookmark struct {
 	From blob.Ref // the checkpoint's manifest; zero before the first
 	// Manifest lists only the segments since that checkpoint, and no parts.
 	Manifest      Manifest
-	CheckpointAge time.Duration
-	EntryBytes    int64
+	CheckpointAge time.Duration // the log's age at that checkpoint
+	EntryBytes    int64         // of the entries since that checkpoint
 	Open          OpenSegment
 
 	Slot int // which of the two files it is in
 }
 
-// An OpenSegment is the beginning of the segment that follows a bookmark's last.
+// An OpenSegment describes the segment that was still open at a bookmark's entry.
 type OpenSegment struct {
 	Count   int           // of its records
 	LastAge time.Duration // the log's age at the last of them
 	Stored  int64         // how many of its bytes are in its draft, or in Ended
-	Ended   blob.Ref      // what the draft was about to become, if anything
+	Ended   blob.Ref      // the blob that the draft was about to be renamed to, or zero
 	Rest    []byte        // the other bytes, with a checksum for the last block
 }
 
-// Bookmarks are written to two files in turn. So a torn one leaves the one before,
-// and so does one that has run ahead of this disk's log.
+// Bookmarks are written to two files in turn. So the previous bookmark is still there if the newest
+// is torn, or is ahead of this disk's log.
 var bookmarkFiles = [...]string{Dir + "/bookmark-0", Dir + "/bookmark-1"}
 
 // End returns the position after the last one assigned.
-func (b *Bookmark) End() ledger.Position { return b.Manifest.End() + ledger.Position(b.Open.Count) }
+func (b *Bookmark) End() order.Position { return b.Manifest.End() + order.Position(b.Open.Count) }
 
 func (b *Bookmark) encode() []byte {
 	out := wire.AppendBytes(b.From.Append(make([]byte, 8, 512+len(b.Open.Rest))), b.Manifest.Encode())
@@ -76,7 +76,7 @@ func decodeBookmark(data []byte) (b *Bookmark, ok bool) {
 	return b, r.Finish() == nil
 }
 
-// WriteAfter durably stores b, and spares the file of the last one, which may be nil.
+// WriteAfter durably stores b in the file that does not hold last, which may be nil.
 func (b *Bookmark) WriteAfter(last *Bookmark, fs vfs.FS) error {
 	b.Slot = 0
 	if last != nil {
@@ -95,7 +95,7 @@ func (b *Bookmark) WriteAfter(last *Bookmark, fs vfs.FS) error {
 	return fs.SyncDir(Dir)
 }
 
-// Bookmarks returns those on a disk that are intact, newest first.
+// Bookmarks returns the intact bookmarks on a disk, newest first.
 func Bookmarks(fs vfs.FS, repairs *repair.Recorder) (found []*Bookmark, err error) {
 	for slot, name := range bookmarkFiles {
 		data, err := vfs.ReadFile(fs, name)
@@ -103,7 +103,8 @@ func Bookmarks(fs vfs.FS, repairs *repair.Recorder) (found []*Bookmark, err erro
 			return nil, err
 		}
 		if b, ok := decodeBookmark(data); ok {
-			b.Slot, found = slot, append(found, b)
+			b.Slot = slot
+			found = append(found, b)
 		} else if len(data) > 0 {
 			repairs.Record(name, "ignored a torn or damaged bookmark, which the log makes again")
 		}
@@ -114,7 +115,7 @@ func Bookmarks(fs vfs.FS, repairs *repair.Recorder) (found []*Bookmark, err erro
 	return found, nil
 }
 
-// DropBookmarks deletes them, once a checkpoint has passed them. A crash may undo that.
+// DropBookmarks deletes both bookmarks. It does not sync, so a crash may bring them back.
 func DropBookmarks(fs vfs.FS) error {
 	for _, name := range bookmarkFiles {
 		if err := fs.Remove(name); err != nil && !errors.Is(err, iofs.ErrNotExist) {

@@ -1,12 +1,13 @@
-// Package checkpoint is the format of a replica's whole state after one entry.
+// Package checkpoint is the file format of a replica's whole state after one entry.
 //
-// A checkpoint is a tree of blobs. Its [Manifest] lists the segments that are
-// retained and the parts into which the accounts are cut. Nothing in it is local
-// to a replica, so all that execute the entry make the same one, and its
-// manifest's hash vouches for every byte below it.
+// A checkpoint is a Merkle tree of blobs. Its [Manifest] lists the retained segments and the parts
+// of the state. The state is a table of rows that this package does not interpret: a [Writer] gets
+// its bytes from a [StateSnapshot], and a [Loader] gives them to a [StateBuilder]. Nothing in a
+// checkpoint is local to a replica. So all replicas that execute the entry make the same
+// checkpoint, and the manifest's hash covers every byte.
 //
-// The one local thing is a [Marker], which says that a checkpoint is complete on
-// this disk, or is being copied to it.
+// Two things here are local to one disk. A [Marker] says that a checkpoint is complete on this disk,
+// or is being copied to it. A [Bookmark] records progress since the last checkpoint.
 package checkpoint
 
 import (
@@ -15,64 +16,74 @@ import (
 	"math"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// version covers the formats of segments and parts too.
+// version is the format version of manifests, and also of segments and parts.
 const version = 1
 
 // A Manifest is the root of a checkpoint.
 type Manifest struct {
-	Base     vsr.Base
-	Hash     uint64 // the running state hash
-	Settings []byte
-	Oldest   ledger.Position // the first that is retained
-	Segments []Segment       // consecutive, from Oldest to the last position assigned
-	Parts    []Part          // in the order of the accounts' ordinals
+	Base     vsr.Base       // the last entry that was executed
+	Hash     uint64         // the running state hash
+	Settings []byte         // the replicated settings, which this package does not interpret
+	Oldest   order.Position // the first position that is retained
+	Segments []Segment      // consecutive, from Oldest to the last position assigned
+	Parts    []Part         // the state, in the order of its rows
 }
 
-// A Segment is a sealed segment and its name.
+// A Segment is a sealed segment and the name of its blob.
 type Segment struct {
 	segment.Span
 	Ref blob.Ref
 }
 
-// A Part is a run of accounts. Their terms never change, and are most of the
-// bytes, so they are a blob of their own that later checkpoints share.
+// A Part is a range of the state's rows, stored as two columns with a blob each. The immutable
+// column never changes once a row exists, so later checkpoints share its blob.
 type Part struct {
-	Accounts        int
-	Terms, Balances blob.Ref
+	Rows               int
+	Immutable, Mutable blob.Ref
 }
 
 // End returns the position after the last one assigned.
-func (m *Manifest) End() ledger.Position {
+func (m *Manifest) End() order.Position {
 	if len(m.Segments) == 0 {
 		return m.Oldest
 	}
 	return m.Segments[len(m.Segments)-1].End()
 }
 
-// Accounts returns the number of accounts.
-func (m *Manifest) Accounts() (count int) {
+// Rows returns the number of rows in the state.
+func (m *Manifest) Rows() (count int) {
 	for _, part := range m.Parts {
-		count += part.Accounts
+		count += part.Rows
 	}
 	return count
 }
 
-// State lists the blobs that hold the accounts.
+// State lists the blobs that hold the state, each once.
 func (m *Manifest) State() []blob.Ref {
 	refs := make([]blob.Ref, 0, 2*len(m.Parts))
-	seen := make(map[blob.Ref]bool, len(m.Parts)) // two parts may have equal balances
+	seen := make(map[blob.Ref]bool, len(m.Parts)) // two parts may have equal mutable columns
 	for _, part := range m.Parts {
-		refs = append(refs, part.Terms)
-		if !seen[part.Balances] {
-			refs, seen[part.Balances] = append(refs, part.Balances), true
+		refs = append(refs, part.Immutable)
+		if !seen[part.Mutable] {
+			refs = append(refs, part.Mutable)
+			seen[part.Mutable] = true
 		}
+	}
+	return refs
+}
+
+// Shared lists the blobs of the state that later checkpoints will also have: the immutable column
+// of every part but the last. The last part may still gain rows.
+func (m *Manifest) Shared() (refs []blob.Ref) {
+	for _, part := range m.Parts[:max(len(m.Parts)-1, 0)] {
+		refs = append(refs, part.Immutable)
 	}
 	return refs
 }
@@ -98,7 +109,7 @@ func (m *Manifest) Encode() []byte {
 	}
 	b = binary.AppendUvarint(b, uint64(len(m.Parts)))
 	for _, part := range m.Parts {
-		b = binary.AppendUvarint(part.Balances.Append(part.Terms.Append(b)), uint64(part.Accounts))
+		b = binary.AppendUvarint(part.Mutable.Append(part.Immutable.Append(b)), uint64(part.Rows))
 	}
 	return b
 }
@@ -109,7 +120,7 @@ func Decode(b []byte) (*Manifest, error) {
 	if found := r.Byte(); r.Err() == nil && found != version {
 		return nil, fmt.Errorf("a checkpoint has format version %d, not %d: %w", found, version, wire.ErrUnknownFormat)
 	}
-	m := &Manifest{Base: vsr.ReadBase(r), Hash: r.Uint64(), Settings: r.Bytes(), Oldest: ledger.Position(r.Uvarint())}
+	m := &Manifest{Base: vsr.ReadBase(r), Hash: r.Uint64(), Settings: r.Bytes(), Oldest: order.Position(r.Uvarint())}
 	r.Require(m.Oldest > 0 && m.Oldest < math.MaxInt64)
 	for range r.Count(len(blob.Hash{})) {
 		ref := blob.ReadRef(r)
@@ -118,8 +129,8 @@ func Decode(b []byte) (*Manifest, error) {
 		m.Segments = append(m.Segments, Segment{Span: span, Ref: ref})
 	}
 	for range r.Count(2 * len(blob.Hash{})) {
-		part := Part{Terms: blob.ReadRef(r), Balances: blob.ReadRef(r), Accounts: int(r.Uvarint())}
-		r.Require(part.Accounts > 0 && int64(part.Accounts) <= part.Balances.Size)
+		part := Part{Immutable: blob.ReadRef(r), Mutable: blob.ReadRef(r), Rows: int(r.Uvarint())}
+		r.Require(part.Rows > 0 && int64(part.Rows) <= part.Mutable.Size)
 		m.Parts = append(m.Parts, part)
 	}
 	if err := r.Finish(); err != nil {

@@ -18,8 +18,8 @@ import (
 // Dir is the directory of markers.
 const Dir = "checkpoints"
 
-// A Marker is an empty file whose name points at a manifest. Having no contents,
-// it appears atomically, and has nothing that can tear or rot.
+// A Marker is an empty file whose name points at a manifest. It has no contents,
+// so it appears atomically, and can't be torn or corrupted.
 type Marker struct {
 	Index    vsr.Index
 	Manifest blob.Ref
@@ -79,7 +79,7 @@ func Mark(fs vfs.FS, m Marker) error {
 	return fs.SyncDir(Dir)
 }
 
-// Sweep durably removes all markers but these.
+// Sweep durably removes all markers but those in keep.
 func Sweep(fs vfs.FS, keep []Marker) error {
 	found, err := Markers(fs)
 	found = slices.DeleteFunc(found, func(m Marker) bool { return slices.Contains(keep, m) })

@@ -7,25 +7,25 @@ import (
 	"sort"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
-// Slabs double between these sizes. The first keeps a tiny segment cheap, and the
-// second keeps each write to the disk short.
+// Slabs double in size from the minimum to the maximum. The minimum keeps a tiny segment cheap,
+// and the maximum keeps each write to the disk short.
 const (
 	minSlabBytes = 2 << 10
 	maxSlabBytes = 512 << 10
 )
 
-// A Supply holds slabs whose memory has been touched. In a virtual machine the
-// first touch of a slab can take 2 ms, which execution should not wait for.
-// It is safe for concurrent use.
+// A Supply is a pool of pre-faulted slabs. In a virtual machine the page faults of a new slab can
+// take 2 ms, which execution should not wait for. It is safe for concurrent use.
 type Supply chan []byte
 
 // NewSupply returns an empty supply.
 func NewSupply() Supply { return make(Supply, 8) }
 
-// Replace makes up for bytes that a builder has drained, and at first adds more.
+// Replace refills the pool after a builder has drained a large slab. It adds up to two slabs, so
+// that an empty pool fills up.
 func (s Supply) Replace(drained []byte) {
 	for i := 0; i < 2 && len(drained) > maxSlabBytes/8 && len(s) < cap(s); i++ {
 		fresh := make([]byte, maxSlabBytes)
@@ -50,17 +50,17 @@ func (s Supply) take(size int) []byte {
 	return make([]byte, 0, size)
 }
 
-// An Image is a segment, or its beginning, in memory. It is a value that further
-// appends don't disturb, so any goroutine may read it without a lock.
+// An Image is a snapshot of a segment in memory, open or sealed. Later appends don't disturb it,
+// so any goroutine may read it without a lock.
 type Image struct {
 	Span
-	slabs   []slab   // that are full
-	tail    slab     // the one that is being filled
+	slabs   []slab   // the slabs that are full
+	tail    slab     // the slab that is being filled
 	offsets []uint32 // of the blocks that have been begun
-	tailSum uint32   // the checksum of the last block so far, if that is unfinished
+	tailSum uint32   // the checksum of the last block so far, if the block is unfinished
 }
 
-// A slab is a stretch of a segment. No block lies in two.
+// A slab is a buffer that holds consecutive bytes of a segment. No block is split between slabs.
 type slab struct {
 	offset uint32
 	bytes  []byte
@@ -69,8 +69,8 @@ type slab struct {
 func (s slab) end() uint32 { return s.offset + uint32(len(s.bytes)) }
 
 // Read implements [Reader].
-func (m *Image) Read(records []Record, from ledger.Position, limit, maxBytes int) ([]Record, error) {
-	to := min(m.End(), from+ledger.Position(limit))
+func (m *Image) Read(from order.Position, limit, maxBytes int, decode Decoder) error {
+	to := min(m.End(), from+order.Position(limit))
 	first := m.blockOf(from)
 	for block := first; m.firstIn(block) < to && int(m.offsets[block]-m.offsets[first]) <= maxBytes; block++ {
 		at, within := m.offsets[block], m.tail
@@ -78,14 +78,13 @@ func (m *Image) Read(records []Record, from ledger.Position, limit, maxBytes int
 			within = m.slabs[sort.Search(len(m.slabs), func(i int) bool { return m.slabs[i].end() > at })]
 		}
 		if !m.intact(block, within) {
-			return nil, ErrDamaged
+			return ErrDamaged
 		}
-		var err error
-		if records, err = m.decodeBlock(records, block, within.bytes[at-within.offset:], from, to); err != nil {
-			return nil, err
+		if _, ok := decode(m.wanted(block, within.bytes[at-within.offset:], from, to)); !ok {
+			return ErrDamaged
 		}
 	}
-	return records, nil
+	return nil
 }
 
 // intact reports whether a block, which lies in the given slab, still matches its checksum.
@@ -95,7 +94,7 @@ func (m *Image) intact(block int, within slab) bool {
 		end = m.offsets[block+1]
 	}
 	bytes := within.bytes[m.offsets[block]-within.offset : end-within.offset]
-	if unfinished := last && m.Count%blockRecords != 0 && len(m.tail.bytes) > 0; unfinished {
+	if unfinished := last && m.Count%BlockRecords != 0 && len(m.tail.bytes) > 0; unfinished {
 		return checksum(m.firstIn(block), bytes) == m.tailSum
 	}
 	records := bytes[:len(bytes)-checksumBytes]
@@ -110,24 +109,23 @@ func (m *Image) Rest(from int64) (rest []byte) {
 			rest = append(rest, s.bytes[skip:]...)
 		}
 	}
-	if m.Count%blockRecords != 0 {
+	if m.Count%BlockRecords != 0 {
 		rest = binary.LittleEndian.AppendUint32(rest, m.tailSum)
 	}
 	return rest
 }
 
-// A Builder makes one segment. It only ever appends to its memory, which lets
-// readers and the disk have the beginning while the rest is being made.
+// A Builder makes one segment. It only appends to its memory, so readers and the disk can have
+// the beginning of the segment while the rest is being made.
 type Builder struct {
 	image   Image
-	coder   coder
-	drained int    // slabs
+	drained int    // how many slabs Drain has returned
 	summed  uint32 // the offset up to which the checksums cover the records
 	supply  Supply
 }
 
 // NewBuilder starts a segment at a position. The supply may be nil.
-func NewBuilder(first ledger.Position, supply Supply) *Builder {
+func NewBuilder(first order.Position, supply Supply) *Builder {
 	return &Builder{image: Image{Span: Span{First: first}}, supply: supply}
 }
 
@@ -154,24 +152,32 @@ func (b *Builder) extendChecksum() {
 	}
 }
 
-// Append adds the record at the next position. The parties are those that
-// executing the operation left.
-func (b *Builder) Append(op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, stamp int64, age time.Duration) {
+// BeginRecord returns a buffer with room for MaxRecordBytes more. The caller appends the next
+// record to the buffer, and passes the result to EndRecord. If startsBlock is true, the record's
+// encoding must not depend on earlier records.
+func (b *Builder) BeginRecord() (buffer []byte, startsBlock bool) {
 	m := &b.image
-	if m.Count%blockRecords == 0 {
-		m.offsets, b.coder = append(m.offsets, m.tail.end()), coder{}
+	startsBlock = m.Count%BlockRecords == 0
+	if startsBlock {
+		m.offsets = append(m.offsets, m.tail.end())
 		m.tailSum = checksum(m.End(), nil)
 	}
-	if cap(m.tail.bytes)-len(m.tail.bytes) < maxRecordBytes+checksumBytes {
+	if cap(m.tail.bytes)-len(m.tail.bytes) < MaxRecordBytes+checksumBytes {
 		b.nextSlab()
 	}
-	// The record fits, so only the length changes.
-	m.tail.bytes = m.tail.bytes[:len(b.coder.append(m.tail.bytes, op, parties, outcome, stamp))]
+	return m.tail.bytes, startsBlock
+}
+
+// EndRecord gives the next position to the record that was appended to BeginRecord's buffer.
+func (b *Builder) EndRecord(buffer []byte, logAge time.Duration) {
+	m := &b.image
+	m.tail.bytes = m.tail.bytes[:len(buffer)] // the record was written in place
 	m.Count++
-	if m.Count%blockRecords == 0 {
+	if m.Count%BlockRecords == 0 {
 		b.endBlock()
 	}
-	m.Size, m.LastAge = int64(m.tail.end()), age
+	m.Size = int64(m.tail.end())
+	m.LastAge = logAge
 }
 
 // nextSlab moves the unfinished block to a new slab.
@@ -198,7 +204,7 @@ func (m *Image) SealedSize() int64 {
 	switch {
 	case m.Count == 0:
 		return 0
-	case m.Count%blockRecords != 0:
+	case m.Count%BlockRecords != 0:
 		return m.Size + checksumBytes + m.tableBytes()
 	}
 	return m.Size + m.tableBytes()
@@ -207,7 +213,7 @@ func (m *Image) SealedSize() int64 {
 // Seal ends a segment that is not empty. Drain then gives the rest of its bytes.
 func (b *Builder) Seal() {
 	m := &b.image
-	if m.Count%blockRecords != 0 {
+	if m.Count%BlockRecords != 0 {
 		b.endBlock()
 	}
 	table := make([]byte, 0, m.tableBytes())
@@ -215,8 +221,10 @@ func (b *Builder) Seal() {
 		table = binary.LittleEndian.AppendUint32(table, offset)
 	}
 	last := slab{m.tail.end(), binary.LittleEndian.AppendUint32(table, m.tail.end())}
-	m.slabs, m.tail = append(m.slabs, m.tail, last), slab{offset: last.end()}
-	m.Size, b.summed = int64(last.end()), last.end()
+	m.slabs = append(m.slabs, m.tail, last)
+	m.tail = slab{offset: last.end()}
+	m.Size = int64(last.end())
+	b.summed = last.end()
 }
 
 // Drain returns the segment's next bytes that are final, or nil if there are

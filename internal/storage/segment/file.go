@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A File is a sealed segment whose bytes are not to be trusted.
+// A File is a sealed segment on disk. Every read verifies the bytes that it uses.
 type File struct {
 	Span
 	// Fetch returns a range of the segment, which is within its size.
@@ -27,33 +27,34 @@ func FileOf(span Span, data []byte) File {
 
 // Read implements [Reader]. It fetches twice: a few words of the table, and then
 // the blocks.
-func (f File) Read(records []Record, from ledger.Position, limit, maxBytes int) ([]Record, error) {
-	to := min(f.End(), from+ledger.Position(limit))
+func (f File) Read(from order.Position, limit, maxBytes int, decode Decoder) error {
+	to := min(f.End(), from+order.Position(limit))
 	first := f.blockOf(from)
-	count := min(f.blockOf(to-1)-first, maxBytes/(blockRecords*minRecordBytes)) + 1
+	count := min(f.blockOf(to-1)-first, maxBytes/(BlockRecords*MinRecordBytes)) + 1
 	offsets, err := f.offsets(first, count, maxBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	data, err := f.Fetch(offsets[0], int(offsets[len(offsets)-1]-offsets[0]))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i := range len(offsets) - 1 {
 		size := offsets[i+1] - offsets[i] - checksumBytes
 		if checksum(f.firstIn(first+i), data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
-			return nil, ErrDamaged
+			return ErrDamaged
 		}
-		if records, err = f.decodeBlock(records, first+i, data[:size], from, to); err != nil {
+		if _, ok := decode(f.wanted(first+i, data[:size], from, to)); !ok {
 			// The block has passed its checksum, so a copy from a peer would be no different.
-			return nil, fmt.Errorf("the records from position %d on: %w", f.firstIn(first+i), wire.ErrUnknownFormat)
+			return fmt.Errorf("the records from position %d on: %w", f.firstIn(first+i), wire.ErrUnknownFormat)
 		}
 		data = data[size+checksumBytes:]
 	}
-	return records, nil
+	return nil
 }
 
-// offsets returns the bounds of up to count blocks, and of at least one.
+// offsets reads from the table where up to count blocks begin and end. It stops early after about
+// maxBytes of blocks, but always includes the first block.
 func (f File) offsets(first, count, maxBytes int) ([]int64, error) {
 	tableAt := f.Size - f.tableBytes()
 	words, err := f.Fetch(tableAt+int64(first)*offsetBytes, (count+1)*offsetBytes)
@@ -63,7 +64,7 @@ func (f File) offsets(first, count, maxBytes int) ([]int64, error) {
 	offsets := append(make([]int64, 0, count+1), int64(binary.LittleEndian.Uint32(words)))
 	for i := 0; i < count && offsets[i]-offsets[0] <= int64(maxBytes); i++ {
 		end := int64(binary.LittleEndian.Uint32(words[(i+1)*offsetBytes:]))
-		if size := end - offsets[i]; size < minRecordBytes+checksumBytes || size > int64(maxBlockBytes) || end > tableAt {
+		if size := end - offsets[i]; size < MinRecordBytes+checksumBytes || size > int64(maxBlockBytes) || end > tableAt {
 			return nil, ErrDamaged
 		}
 		offsets = append(offsets, end)

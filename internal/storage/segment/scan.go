@@ -6,34 +6,31 @@ import (
 	"errors"
 	"io"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
-// Scan visits the blocks of a segment that is read once, from its start. It checks
-// each first, and needs neither the table nor memory for the whole. The records
-// have no positions, and last only as long as the visit.
+// Scan reads a segment as a stream, from its start. It needs neither the table nor memory for the
+// whole segment. For each block it calls decode, verifies the checksum, and then calls verified.
+// The decoded records must not be used before verified is called, and the block's data is valid
+// only until verified returns.
 //
-// Scan finds a block's checksum by decoding the block. So it reports a record in an
-// unknown format as [ErrDamaged] too. A [File] can tell the two apart.
-func Scan(r io.Reader, span Span, visit func(block []Record) error) error {
+// Scan finds a block's checksum by decoding the block. So it reports a record in an unknown
+// format as [ErrDamaged] too. A [File] can tell the two apart.
+func Scan(r io.Reader, span Span, decode Decoder, verified func() error) error {
 	window := int(min(span.Size, int64(maxBlockBytes)))
-	in, records := bufio.NewReaderSize(r, 8*window), make([]Record, min(blockRecords, span.Count))
-	for done := 0; done < span.Count; done += len(records) {
+	in := bufio.NewReaderSize(r, 8*window)
+	for done := 0; done < span.Count; done += BlockRecords {
 		block, err := in.Peek(window)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		records = records[:min(blockRecords, span.Count-done)]
-		rest, ok := block, true
-		var c coder
-		for i := 0; i < len(records) && ok; i++ {
-			rest, ok = c.decode(rest, &records[i])
-		}
-		first, size := span.First+ledger.Position(done), len(block)-len(rest)
+		first := span.First + order.Position(done)
+		rest, ok := decode(Block{Data: block, First: first, Count: min(BlockRecords, span.Count-done)})
+		size := len(block) - len(rest)
 		if len(rest) < checksumBytes || !ok || checksum(first, block[:size]) != binary.LittleEndian.Uint32(rest) {
 			return ErrDamaged
 		}
-		if err := visit(records); err != nil {
+		if err := verified(); err != nil {
 			return err
 		}
 		if _, err := in.Discard(size + checksumBytes); err != nil {
@@ -43,14 +40,15 @@ func Scan(r io.Reader, span Span, visit func(block []Record) error) error {
 	return nil
 }
 
-// ScanIDs is [Scan] for the ids alone.
-func ScanIDs(r io.Reader, span Span, visit func(ids [][16]byte)) error {
-	var ids [blockRecords][16]byte
-	return Scan(r, span, func(block []Record) error {
-		for i := range block {
-			ids[i] = block[i].Op.ID
-		}
-		visit(ids[:len(block)])
+// ScanIDs is [Scan] for the ids alone. It passes visit the ids of each verified block.
+func ScanIDs(r io.Reader, span Span, decodeIDs IDDecoder, visit func(ids [][16]byte)) error {
+	ids := make([][16]byte, BlockRecords)
+	decode := func(b Block) ([]byte, bool) {
+		ids = ids[:b.Count]
+		return decodeIDs(ids, b.Data)
+	}
+	return Scan(r, span, decode, func() error {
+		visit(ids)
 		return nil
 	})
 }

@@ -1,109 +1,124 @@
-// Package segment is the format of committed history.
+// Package segment is the file format of history.
 //
-// A segment holds consecutive first-time operations, each with its outcome and
-// time. Its bytes depend on those alone, so they are the same on every replica,
-// and any replica can serve or repair any part of another's.
+// A segment holds consecutive records. Its bytes depend on those records alone, so they are the
+// same on every replica, and any replica can serve or repair any part of another's segment.
 //
 //	segment: block... table
-//	block:   32 records (fewer in the last), then a CRC-32C
+//	block:   32 records (fewer in the last block), then a CRC-32C
 //	table:   the offset of each block, and of the table itself, as 32-bit words
-//	record:  tag, [time delta], id, body
 //
-// A position gives its block by division and the table gives the block's place,
-// so nothing about a segment need be kept in memory but its [Span]. The table has
-// no checksum of its own: a block's CRC starts from its first position, so a
-// wrong offset yields a block that fails.
+// This package does not interpret records, and stores neither their lengths nor their positions.
+// The caller encodes each record for a [Builder], and gives a [Decoder] to read a block. A record's
+// encoding may depend on earlier records of its block, but never on another block.
 //
-// Bytes an operation set both what a disk retains and how long a rebuild takes.
-// So a record has no position, a time only where it changes, and its accounts'
-// ordinals in place of their ids: 3 or 4 bytes for 16.
+// Dividing a position by 32 gives its block, and the table gives the block's offset. So a reader
+// needs nothing in memory but the segment's [Span]. The table has no checksum of its own: a block's
+// CRC is seeded with the block's first position, so a wrong offset yields a block that fails.
 package segment
 
 import (
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
 const (
-	blockRecords  = 32
+	// BlockRecords is the number of records in every block but a segment's last.
+	BlockRecords = 32
+	// MinRecordBytes and MaxRecordBytes bound the size of an encoded record.
+	MinRecordBytes = 20
+	MaxRecordBytes = 1095
+
 	checksumBytes = 4
 	offsetBytes   = 4
-
-	maxRecordBytes = 1 + binary.MaxVarintLen64 + ledger.MaxOpBytes
-	maxBlockBytes  = blockRecords*maxRecordBytes + checksumBytes
+	maxBlockBytes = BlockRecords*MaxRecordBytes + checksumBytes
 )
 
-// ErrDamaged reports bytes that are not the segment that they should be.
+// ErrDamaged reports bytes that fail a checksum, or do not have the layout of a segment.
 var ErrDamaged = errors.New("segment is damaged")
 
-// A Span says what a segment holds.
+// A Span describes a segment: which positions it holds, and how large it is.
 type Span struct {
-	First   ledger.Position
-	Count   int
-	Size    int64         // in bytes
-	LastAge time.Duration // the log's age at its last record, which is not among its bytes
+	First   order.Position // of the first record
+	Count   int            // of records
+	Size    int64          // in bytes
+	LastAge time.Duration  // the log's age at its last record, which the segment itself does not store
 }
 
 // End returns the position after the segment's last.
-func (s Span) End() ledger.Position { return s.First + ledger.Position(s.Count) }
+func (s Span) End() order.Position { return s.First + order.Position(s.Count) }
 
 // Plausible reports whether a segment of this size could hold this many records.
 func (s Span) Plausible() bool {
-	return s.Count > 0 && s.Size < 1<<32 && int64(s.Count) <= s.Size/minRecordBytes
+	return s.Count > 0 && s.Size < 1<<32 && int64(s.Count) <= s.Size/MinRecordBytes
 }
 
-func (s Span) blocks() int { return (s.Count + blockRecords - 1) / blockRecords }
+func (s Span) blocks() int { return (s.Count + BlockRecords - 1) / BlockRecords }
 
 func (s Span) tableBytes() int64 { return int64(s.blocks()+1) * offsetBytes }
 
-func (s Span) blockOf(p ledger.Position) int { return int((p - s.First) / blockRecords) }
+func (s Span) blockOf(p order.Position) int { return int((p - s.First) / BlockRecords) }
 
-func (s Span) firstIn(block int) ledger.Position {
-	return s.First + ledger.Position(block)*blockRecords
+func (s Span) firstIn(block int) order.Position {
+	return s.First + order.Position(block)*BlockRecords
 }
+
+// A Block is a request to decode some consecutive records of one block.
+type Block struct {
+	Data  []byte         // starts with the block's first record, and may go on past the block's end
+	First order.Position // of the block's first record
+	Skip  int            // how many records precede the wanted ones
+	Count int            // how many records are wanted
+}
+
+// wanted returns the request for the records of a block that lie in [from, to).
+func (s Span) wanted(block int, data []byte, from, to order.Position) Block {
+	first := s.firstIn(block)
+	from, to = max(from, first), min(to, first+BlockRecords)
+	return Block{Data: data, First: first, Skip: int(from - first), Count: int(to - from)}
+}
+
+// A Decoder decodes the wanted records of a block, and keeps them for its caller. It returns the
+// bytes after the last wanted record, or false if a record is malformed.
+type Decoder func(Block) (rest []byte, ok bool)
+
+// An IDDecoder fills ids with the ids of the first len(ids) records in a block's data. Its
+// results are those of a [Decoder].
+type IDDecoder func(ids [][16]byte, data []byte) (rest []byte, ok bool)
 
 // A Reader reads one segment, in memory or on disk.
 type Reader interface {
-	// Read appends the records from a position that the segment holds. It stops
-	// after limit records, at the end of the segment, or at the end of a block
-	// once it has read about maxBytes. Memos must not be changed.
-	Read(records []Record, from ledger.Position, limit, maxBytes int) ([]Record, error)
+	// Read verifies the blocks from a position that the segment holds, and passes each to
+	// decode. It stops after limit records, at the end of the segment, or at the end of a block
+	// once it has read about maxBytes. A block's data may be kept, but must not be changed.
+	Read(from order.Position, limit, maxBytes int, decode Decoder) error
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func checksum(first ledger.Position, records []byte) uint32 {
+func checksum(first order.Position, records []byte) uint32 {
 	return crc32.Update(uint32(first)^uint32(first>>32), castagnoli, records)
 }
 
-// IDs returns the id of every record in a segment, in order.
-func IDs(r Reader, span Span) ([][16]byte, error) {
-	ids := make([][16]byte, 0, span.Count)
-	err := Each(r, span, func(record *Record) error {
-		ids = append(ids, record.Op.ID)
-		return nil
-	})
-	return ids, err
-}
+// BatchRecords is how many records to read at once when reading a whole segment. That many stay
+// in the processor's cache.
+const BatchRecords = 8 * BlockRecords
 
-// Each visits every record in a segment, in order.
-func Each(r Reader, span Span, visit func(*Record) error) error {
-	const batch = 8 * blockRecords // stays in the cache
-	var records []Record
-	for from := span.First; from < span.End(); from += ledger.Position(len(records)) {
-		var err error
-		if records, err = r.Read(records[:0], from, batch, batch*maxRecordBytes); err != nil {
-			return err
-		}
-		for i := range records {
-			if err := visit(&records[i]); err != nil {
-				return err
-			}
+// IDs returns the id of every record in a segment, in order.
+func IDs(r Reader, span Span, decodeIDs IDDecoder) ([][16]byte, error) {
+	ids, done := make([][16]byte, span.Count), 0
+	decode := func(b Block) ([]byte, bool) {
+		at := int(b.First - span.First)
+		done = at + b.Count
+		return decodeIDs(ids[at:done], b.Data)
+	}
+	for done < span.Count {
+		start := done
+		if err := r.Read(span.First+order.Position(start), BatchRecords, BatchRecords*MaxRecordBytes, decode); err != nil {
+			return ids[:start], err
 		}
 	}
-	return nil
+	return ids, nil
 }

@@ -43,7 +43,7 @@ func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) erro
 	executing := pointer[sync.RWMutex](field(root, "executing"))
 	executing.Lock()
 	defer executing.Unlock()
-	machine := field(root, "machine")
+	machine := field(root, "state")
 	switch target {
 	case Hash:
 		*pointer[uint64](field(machine, "hash")) ^= 1 << random.IntN(64)
@@ -53,7 +53,7 @@ func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) erro
 		*pointer[uint64](words[random.IntN(len(words))]) ^= 1 << random.IntN(64)
 		return nil
 	case Record:
-		return flipOne(field(machine, "open", "image", "tail", "bytes").Bytes(), random)
+		return flipOne(field(machine, "history", "open", "image", "tail", "bytes").Bytes(), random)
 	}
 
 	accounts := field(machine, "accounts")

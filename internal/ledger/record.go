@@ -1,0 +1,189 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// History stores each operation with its time and outcome, in blocks of a few records:
+//
+//	record:     tag, [varint(time delta)], operation as [Op.Append] encodes it
+//	short form: tag, [varint(time delta)], id, uvarint(debit), uvarint(credit), uvarint(amount), [uvarint(len(memo))], memo
+//
+// The size of a record decides how much history a disk retains, and how long a rebuild takes. So a
+// record has no position, and has a time only where the time changes. A transfer between accounts
+// that exist has the short form, in which an ordinal of 3 or 4 bytes replaces each id of 16.
+
+// MinRecordBytes and MaxRecordBytes bound the size of an encoded record.
+const (
+	MinRecordBytes = 1 + idBytes + 3
+	MaxRecordBytes = 1 + binary.MaxVarintLen64 + MaxOpBytes
+)
+
+// A record's tag has the outcome minus one in its low bits, and flags in the others.
+const (
+	outcomeMask = 1<<3 - 1
+	// hasTime says that the time differs from that of the block's previous record.
+	hasTime = 1 << 3
+	// shortForm says that the record names its accounts by their ordinals.
+	shortForm = 1 << 4
+	// hasMemoLength says that the memo's length differs from that of the block's previous
+	// record in short form.
+	hasMemoLength = 1 << 5
+	// tooManyAccounts stands for the one outcome for which the low bits have no room.
+	tooManyAccounts = 1 << 6
+)
+
+// A StoredRecord is a record as it was decoded. If its Parties are known, the operation's Debit
+// and Credit are zero until [StoredRecord.Expand].
+type StoredRecord struct {
+	Record
+	Parties Parties
+}
+
+// Expand fills in the ids of the record's accounts. It reports false if the directory lacks one.
+func (r *StoredRecord) Expand(accounts Directory) bool {
+	if !r.Parties.Known() {
+		return true
+	}
+	if !accounts.Holds(r.Parties) {
+		return false
+	}
+	r.Op.Debit, r.Op.Credit = accounts.ID(r.Parties.Debit), accounts.ID(r.Parties.Credit)
+	return true
+}
+
+// A RecordEncoder delta-encodes the records of one block. Each block starts with the zero value.
+type RecordEncoder struct {
+	time       int64 // of the previous record, in Unix nanoseconds
+	memoLength int   // of the previous record in short form, in bytes
+}
+
+// A recordDecoder has the same state as the encoder had at the same record.
+type recordDecoder RecordEncoder
+
+// Append encodes the block's next record. The parties are those that [Accounts.Execute] found.
+func (c *RecordEncoder) Append(b []byte, op *Op, parties Parties, outcome Outcome, time int64) []byte {
+	tagAt := len(b)
+	b = append(b, byte(outcome-1))
+	if outcome == TooManyAccounts {
+		b[tagAt] = tooManyAccounts
+	}
+	if time != c.time {
+		b[tagAt] |= hasTime
+		b = binary.AppendVarint(b, time-c.time)
+		c.time = time
+	}
+	if !parties.Known() {
+		return op.Append(b)
+	}
+	b[tagAt] |= shortForm
+	b = append(b, op.ID[:]...)
+	b = binary.AppendUvarint(b, uint64(parties.Debit))
+	b = binary.AppendUvarint(b, uint64(parties.Credit))
+	b = binary.AppendUvarint(b, uint64(op.Amount))
+	if len(op.Memo) != c.memoLength {
+		b[tagAt] |= hasMemoLength
+		b = binary.AppendUvarint(b, uint64(len(op.Memo)))
+		c.memoLength = len(op.Memo)
+	}
+	return append(b, op.Memo...)
+}
+
+// decode reads the record at the front of b, all but its position.
+func (c *recordDecoder) decode(b []byte, r *StoredRecord) (rest []byte, ok bool) {
+	if len(b) < MinRecordBytes || b[0]&^hasTime > tooManyAccounts {
+		return nil, false
+	}
+	tag, b := b[0], b[1:]
+	if tag&hasTime != 0 {
+		delta, n := binary.Varint(b)
+		if n <= 0 {
+			return nil, false
+		}
+		b = b[n:]
+		c.time += delta
+	}
+	r.Time = c.time
+	r.Outcome = Outcome(tag&outcomeMask + 1)
+	if tag&tooManyAccounts != 0 {
+		r.Outcome = TooManyAccounts
+	}
+	if tag&shortForm != 0 {
+		return c.decodeShortForm(b, tag, r)
+	}
+	r.Parties = Parties{}
+	rest, err := DecodeOp(b, &r.Op)
+	return rest, err == nil
+}
+
+func (c *recordDecoder) decodeShortForm(b []byte, tag byte, r *StoredRecord) (rest []byte, ok bool) {
+	if len(b) < idBytes {
+		return nil, false
+	}
+	r.Op = Op{Kind: Transfer, ID: ID(b)}
+	debit, b := lenientUvarint(b[idBytes:])
+	credit, b := lenientUvarint(b)
+	amount, b := lenientUvarint(b)
+	length := uint64(c.memoLength)
+	if tag&hasMemoLength != 0 {
+		length, b = lenientUvarint(b)
+	}
+	r.Parties = Parties{Debit: Ordinal(debit), Credit: Ordinal(credit)}
+	r.Op.Amount = int64(amount)
+	validParties := max(debit, credit) <= math.MaxUint32 && r.Parties.Known()
+	if !validParties || r.Op.Amount <= 0 || length > uint64(min(len(b), MaxMemoBytes)) {
+		return nil, false
+	}
+	c.memoLength = int(length)
+	if length > 0 {
+		r.Op.Memo = b[:length:length]
+	}
+	return b[length:], true
+}
+
+// lenientUvarint reads a varint of any length. If b does not start with one, it returns a value
+// that no field allows, so that the caller can check all its fields at the end.
+func lenientUvarint(b []byte) (value uint64, rest []byte) {
+	value, n := binary.Uvarint(b)
+	if n <= 0 {
+		return math.MaxUint64, nil
+	}
+	return value, b[n:]
+}
+
+// DecodeRecords decodes a block whose first record has the given position. It passes over skip
+// records, and appends the next count to records. It also returns the bytes that follow, or false
+// if a record is malformed. The memos alias the block.
+func DecodeRecords(records []StoredRecord, block []byte, first Position, skip, count int) (_ []StoredRecord, rest []byte, ok bool) {
+	var decoder recordDecoder
+	for i := range skip + count {
+		records = slices.Grow(records, 1)
+		r := &records[:len(records)+1][len(records)]
+		block, ok = decoder.decode(block, r)
+		if !ok {
+			return nil, nil, false
+		}
+		r.Position = first + Position(i)
+		if i >= skip {
+			records = records[:len(records)+1]
+		}
+	}
+	return records, block, true
+}
+
+// DecodeRecordIDs fills ids with the ids of a block's first records. It returns the bytes that
+// follow those records, or false if a record is malformed.
+func DecodeRecordIDs(ids [][16]byte, block []byte) (rest []byte, ok bool) {
+	var decoder recordDecoder
+	var r StoredRecord
+	for i := range ids {
+		block, ok = decoder.decode(block, &r)
+		if !ok {
+			return nil, false
+		}
+		ids[i] = r.Op.ID
+	}
+	return block, true
+}

@@ -1,0 +1,87 @@
+package statemachine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+)
+
+func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
+	fs, accounts := memfs.New(), ledger.NewAccounts()
+	blobs := must(blob.Open(fs))
+	for n := range 200 {
+		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
+		accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
+	}
+	write := func(earlier []checkpoint.Part) *checkpoint.Manifest {
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: accountsSnapshot{accounts.Snapshot()}, PartRows: defaults.PartRows, ChunkBytes: 64}
+		for w.More() {
+			if err := w.WritePart(blobs, earlier); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return must(checkpoint.Read(blobs, must(w.Finish(blobs))))
+	}
+	before := write(nil)
+	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Resolved), ledger.NoAccountLimit)
+	after := write(before.Parts)
+	fresh := slices.DeleteFunc(after.State(), func(ref blob.Ref) bool { return slices.Contains(before.State(), ref) })
+	if len(after.Parts) != 4 || !slices.Equal(fresh, []blob.Ref{after.Parts[1].Mutable}) {
+		t.Errorf("%d parts, of which %v are new", len(after.Parts), fresh)
+	}
+
+	calls := fs.Calls()
+	write(after.Parts)
+	if used := fs.Calls() - calls; used > 2 {
+		t.Errorf("an unchanged checkpoint took %d calls, which is more than reading its manifest", used)
+	}
+
+	blobs.MarkDamaged(after.Parts[0].Immutable)
+	if restored := must(readAccounts(blobs, write(after.Parts))); !blobs.Has(after.Parts[0].Immutable) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
+		t.Error("a damaged part was not written again")
+	}
+}
+
+func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
+	blobs, accounts := must(blob.Open(memfs.New())), ledger.NewAccounts()
+	write := func(more, chunkBytes int) *checkpoint.Manifest {
+		for range more {
+			n := accounts.Directory().Len()
+			op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n), byte(n >> 8)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
+			accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
+		}
+		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.NoAccountLimit)
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: accountsSnapshot{accounts.Snapshot()}, PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
+		for w.More() {
+			if err := w.WritePart(blobs, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return must(checkpoint.Read(blobs, must(w.Finish(blobs))))
+	}
+	for _, laterChunkBytes := range []int{64, 100} {
+		loader, loaded := checkpoint.NewLoader(blobs, format.NewState, defaults.ReadAheadRows), 0
+		early := write(200, 64)
+		for must(loader.Advance(early)) {
+			loaded++
+		}
+		late := write(150, laterChunkBytes)
+		if laterChunkBytes == 64 {
+			err := blobs.Collect(func(hash blob.Hash) bool { return hash != early.Parts[0].Immutable.Hash })
+			if err != nil || loaded != len(early.Shared()) {
+				t.Fatalf("%d parts were loaded early (%v)", loaded, err)
+			}
+		}
+		restored := must(loadAccounts(loader, late))
+		for o := range accounts.Directory().Len() {
+			id := accounts.Directory().ID(ledger.Ordinal(o + 1))
+			if got := restored.Get(id); got == nil || *got != *accounts.Get(id) {
+				t.Fatalf("with parts of %d, account %d is %+v", laterChunkBytes, o+1, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package statemachine
+
+import "github.com/ledgerlog/ledgerlog/internal/ledger"
+
+// manifestItemBytes bounds what a manifest takes for each segment that it lists.
+const manifestItemBytes = 128
+
+// A Footprint is the disk space that a machine may still need for the entries that it has
+// executed, even if it is given no more operations.
+type Footprint struct {
+	// UnwrittenBytes are history and ids that are only in memory so far.
+	UnwrittenBytes int64
+	// CheckpointBytes is what one more checkpoint adds. Nothing expires without one.
+	CheckpointBytes int64
+	// SegmentBytes is what a restart writes again before it finds that it has that segment.
+	SegmentBytes int64
+	// MergeBytes is what merges of the id index may need for a while.
+	MergeBytes int64
+}
+
+// Footprint returns the space that the machine may still need. It never waits for the disk.
+func (m *Machine) Footprint() Footprint {
+	unwritten := m.store.Status().UnwrittenBytes + m.store.InstallBytes()
+	newest := m.store.Newest()
+	snap := m.snapshot.Load()
+	accounts := int64(snap.accounts.Len())
+	sharedAccounts := int64(0) // whose attributes the next checkpoint shares with the newest
+	if newest != nil {
+		manifest := newest.Contents
+		accounts = max(accounts, int64(manifest.Rows()))
+		for _, part := range manifest.Parts[:len(manifest.Shared())] {
+			sharedAccounts += int64(part.Rows)
+		}
+	}
+	stateBytes := accounts*ledger.MaxBalanceBytes + (accounts-sharedAccounts)*ledger.MaxAttributesBytes
+	f := Footprint{
+		UnwrittenBytes:  unwritten,
+		CheckpointBytes: stateBytes + int64(snap.history.SealedCount())*manifestItemBytes,
+		SegmentBytes:    min(snap.settings.SegmentBytes, snap.history.Bytes()),
+	}
+	if index := m.store.Index(); index != nil {
+		ids := index.Footprint()
+		f.UnwrittenBytes += ids.UnwrittenBytes
+		f.MergeBytes = ids.MergeBytes
+	}
+	return f
+}
+
+// LimitMerges says how many more bytes merges of the id index may write. A negative limit
+// abandons the merges under way, which frees what they have written.
+func (m *Machine) LimitMerges(bytes int64) {
+	if index := m.store.Index(); index != nil {
+		index.LimitMerges(bytes)
+	}
+}

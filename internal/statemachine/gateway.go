@@ -1,0 +1,95 @@
+package statemachine
+
+import (
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// This file has what a gateway asks of the machine before it forwards a client's write.
+
+// A PossibleDuplicate is an operation whose id may be in the part of history that is only on disk.
+type PossibleDuplicate struct {
+	Op    ledger.Op
+	Place int // its index among its request's operations
+}
+
+var idBuffers = sync.Pool{New: func() any { return new([][16]byte) }}
+
+// PossibleDuplicates returns, in order, the operations of a valid batch whose deduplication would wait
+// for the disk. It looks only at memory, and its answer is only a hint.
+func (m *Machine) PossibleDuplicates(ops []byte) (possible []PossibleDuplicate) {
+	index := m.store.Index()
+	if index == nil {
+		return nil
+	}
+	buffer := idBuffers.Get().(*[][16]byte)
+	defer idBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for _, op := range ledger.Split(ops) {
+		*buffer = append(*buffer, ledger.IDOf(op))
+	}
+	indexes := index.PossiblyOnDisk(*buffer)
+	if len(indexes) == 0 {
+		return nil
+	}
+	possible = make([]PossibleDuplicate, 0, len(indexes))
+	for place, op := range ledger.Split(ops) {
+		if n := len(possible); n < len(indexes) && indexes[n] == place {
+			possible = append(possible, PossibleDuplicate{Place: place})
+			_, _ = ledger.DecodeOp(op, &possible[n].Op) // Split has just done the same
+		}
+	}
+	return possible
+}
+
+// ConfirmAccounts says that another replica has opened the same first count accounts. Shorten uses
+// only the ordinals of those accounts, because every replica would execute a wrong ordinal.
+func (m *Machine) ConfirmAccounts(count int64) { m.confirmedAccounts.Store(count) }
+
+// Shorten encodes a batch of valid operations for the log, in short form where it can.
+func (m *Machine) Shorten(ops []byte) []byte {
+	accounts := m.snapshot.Load().accounts
+	if m.options.AwaitConfirmation {
+		accounts = accounts.Prefix(int(m.confirmedAccounts.Load()))
+	}
+	return accounts.Shorten(ops)
+}
+
+// LookupReceipts returns the receipt that each operation gets as a duplicate, or the zero receipt if
+// history lacks its id. The errors are those of [Machine.Lookup].
+func (m *Machine) LookupReceipts(ops []*ledger.Op) ([]ledger.Receipt, error) {
+	ids := make([]ledger.ID, len(ops))
+	for i, op := range ops {
+		ids[i] = op.ID
+	}
+	records, _, err := m.Lookup(ids)
+	receipts := make([]ledger.Receipt, len(ops))
+	for i, first := range records {
+		if first != nil {
+			receipts[i] = RetryReceipt(ops[i], first)
+		}
+	}
+	return receipts, err
+}
+
+// Expand decodes operations that [Machine.Shorten] returned.
+func (m *Machine) Expand(short []byte) ([]ledger.Op, error) {
+	accounts := m.snapshot.Load().accounts
+	var ops []ledger.Op
+	for len(short) > 0 {
+		var op ledger.Op
+		named, rest, err := ledger.DecodeLogged(short, &op)
+		if err != nil {
+			return nil, err
+		}
+		accounts.Expand(&op, named)
+		ops, short = append(ops, op), rest
+	}
+	return ops, nil
+}
+
+// RetryReceipt returns the receipt for an operation that has the same id as an earlier record.
+func RetryReceipt(op *ledger.Op, first *ledger.Record) ledger.Receipt {
+	return duplicateReceipt(op, &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
+}

@@ -1,0 +1,144 @@
+// Package statemachine is the replicated state machine: it executes the committed log. It is the
+// only package that knows both the rules of money, in package ledger, and how history is stored,
+// in package storage.
+//
+// Executing an entry first deduplicates its operations, by searching history for their ids. Each
+// new operation then changes the accounts, in memory, and is appended to history with its outcome.
+// From time to time a checkpoint stores the accounts.
+//
+// The result is a function of the log alone. It does not depend on how entries were grouped into
+// calls, when the disk caught up, or where restarts fell. So every replica holds the same bytes.
+//
+// Start with apply.go and state.go. Then search.go finds duplicates, prefetch.go does that search
+// before an entry commits, and restore.go and bookmark.go bring a stored state back into memory.
+//
+// A [Machine] starts no lasting goroutine and reads no clock. Its owner calls each kind of work
+// from a separate lane:
+//
+//	Apply, Install, RollBack   execute entries, or jump to a checkpoint
+//	Prefetch                   search for the ids of entries that have yet to commit
+//	Flush                      write segments, checkpoints and bookmarks, and delete what has expired
+//	Compact                    write and repair the id index
+//	Scrub                      look for corruption
+//	BeginInstall, IndexCopied  prepare for an Install
+//
+// Any goroutine may read. After an error for which [storage.IsFatal] holds, other than a
+// [storage.ExpiredError], the Machine can only be closed.
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Options configure one replica's machine, which shares them with its store.
+type Options = storage.Options
+
+// A Machine is one replica's state machine. It executes each operation exactly once, for as long
+// as the operation's record is retained.
+type Machine struct {
+	options Options
+	store   *storage.Store
+
+	// executing is held while the state changes, which takes no I/O. A reader of balances holds it
+	// for reading. Every other reader uses the snapshot instead.
+	executing sync.RWMutex
+	state     replicatedState
+	snapshot  atomic.Pointer[snapshot]
+
+	group    group // Apply's working memory
+	prefetch prefetchQueue
+
+	bookmarkWanted    atomic.Bool
+	confirmedAccounts atomic.Int64 // see [Machine.ConfirmAccounts]
+	// futureSettings may be newer than the state's. They come from the target of an install, or
+	// from before a rollback. See [Machine.Revocations].
+	futureSettings atomic.Pointer[Settings]
+}
+
+// Open resumes from the newest checkpoint that is intact. If none is, it takes the newest whose
+// manifest is intact, and executes nothing until the accounts have been repaired. If no manifest
+// is intact, it starts from the empty log. It reads no history.
+func Open(fs vfs.FS, options Options) (*Machine, error) {
+	store, err := storage.Open(fs, format, options)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{options: options.WithDefaults(), store: store}
+	if err := m.resume(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), store.Close())
+	}
+	m.publish()
+	return m, nil
+}
+
+// State describes a machine at one moment.
+type State struct {
+	Applied  vsr.Base        // the last entry executed
+	Position ledger.Position // the last position assigned; 0 if none
+	Oldest   ledger.Position // the first position retained; Position+1 if none
+	// Hash covers every operation and outcome up to Applied. If two replicas have different
+	// hashes at the same entry, they have diverged.
+	Hash            uint64
+	Settings        Settings
+	Accounts        int64              // how many are open
+	RetainedBytes   int64              // of history
+	Checkpoint      storage.Checkpoint // the newest that is confirmed and durable
+	Written         storage.Checkpoint // the newest that is durable, confirmed or not
+	Checkpointing   bool               // a later checkpoint is being written
+	CheckpointBegun vsr.Index          // the entry of the latest checkpoint, even if none of it is written yet
+	SinceCheckpoint int64              // bytes of entries executed since CheckpointBegun
+	FlushDue        bool               // Flush has work
+	CollectDue      bool               // Flush has files to delete
+	CompactDue      bool               // Compact has work
+	Damaged         int                // how many blobs await repair
+	Corruption      error              // set once memory has failed a checksum, until [Machine.RollBack]
+}
+
+// State returns the machine's state. It never waits for the disk.
+func (m *Machine) State() State {
+	// The store's status is read first, so that its checkpoint is never ahead of the snapshot.
+	disk := m.store.Status()
+	snap := m.snapshot.Load()
+	state := State{
+		Applied:         snap.applied,
+		Position:        snap.history.Last(),
+		Oldest:          snap.history.Oldest(),
+		Hash:            snap.hash,
+		Settings:        snap.settings,
+		Accounts:        int64(snap.accounts.Len()),
+		RetainedBytes:   snap.history.Bytes(),
+		Checkpoint:      disk.Checkpoint,
+		Written:         disk.Written,
+		Checkpointing:   disk.Checkpointing,
+		CheckpointBegun: snap.lastCheckpoint,
+		SinceCheckpoint: snap.entryBytes,
+		FlushDue:        disk.FlushDue,
+		CollectDue:      disk.CollectDue,
+		CompactDue:      m.store.CompactDue(&snap.history),
+		Damaged:         m.store.DamagedCount(),
+		Corruption:      snap.history.Corruption().Err(),
+	}
+	if snap.unloaded != nil {
+		state.Accounts = int64(snap.unloaded.Rows())
+	}
+	return state
+}
+
+// VerifyAccounts checks the accounts in memory against their checksum, as the writing of every
+// checkpoint does. Execution goes on meanwhile. A failure appears in [State.Corruption].
+func (m *Machine) VerifyAccounts() {
+	m.executing.Lock()
+	accounts := m.state.accounts.Snapshot()
+	corruption := m.state.history.Corruption()
+	m.executing.Unlock()
+	defer accounts.Release()
+	corruption.Report(accounts.Verify(accounts.Len()))
+}

@@ -1,0 +1,103 @@
+package statemachine
+
+import (
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// Accounts returns some accounts, all as they were at one position. An account that was never
+// opened is nil.
+func (m *Machine) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position, error) {
+	accounts := make([]*ledger.Account, len(ids))
+	m.executing.RLock()
+	defer m.executing.RUnlock()
+	if m.state.unloaded != nil {
+		return nil, 0, storage.ErrDamaged
+	}
+	for i, id := range ids {
+		accounts[i] = m.state.accounts.Get(id)
+	}
+	return accounts, m.Last(), nil
+}
+
+// Last returns the last position that was assigned.
+func (m *Machine) Last() ledger.Position { return m.snapshot.Load().history.Last() }
+
+// Lookup returns the retained operation with each id, or nil where there is none,
+// all as of one position. If it can't be sure, it returns [storage.ErrDamaged] or [storage.ErrBusy].
+func (m *Machine) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, error) {
+	keys := make([][16]byte, len(ids))
+	for i, id := range ids {
+		keys[i] = id
+	}
+	memory := searches.Get().(*search)
+	defer searches.Put(memory)
+	for {
+		snap, found := m.snapshot.Load(), make([]*ledger.Record, len(ids))
+		err := m.search(memory, snap, snap.history.Oldest(), keys, func(i int, record *ledger.StoredRecord) {
+			found[i] = new(record.Record)
+		})
+		if err == nil {
+			return found, snap.history.Last(), nil
+		}
+		if !m.expiredSince(snap, err) {
+			return nil, 0, err
+		}
+	}
+}
+
+var (
+	searches      = sync.Pool{New: func() any { return new(search) }}
+	recordBuffers = sync.Pool{New: func() any { return new(recordList) }}
+)
+
+// expiredSince reports whether a read may have failed only because what it needed
+// has expired since its snapshot was taken.
+func (m *Machine) expiredSince(snap *snapshot, err error) bool {
+	return !storage.IsFatal(err) && m.snapshot.Load().history.Oldest() > snap.history.Oldest()
+}
+
+// recordBytes is how much of maxBytes a record uses, besides its memo.
+const recordBytes = 64
+
+// Records returns consecutive records that start at a position: at least one,
+// unless it is past the last, and more up to about maxBytes. Their memos must not
+// be changed. For a position that is no longer retained it returns [*storage.ExpiredError].
+func (m *Machine) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	from, maxBytes = max(from, 1), min(max(maxBytes, 0), 16<<20)
+	stored := recordBuffers.Get().(*recordList)
+	defer recordBuffers.Put(stored)
+	for {
+		snap := m.snapshot.Load()
+		if from < snap.history.Oldest() {
+			return nil, &storage.ExpiredError{Oldest: snap.history.Oldest()}
+		} else if from > snap.history.Last() {
+			return nil, nil
+		}
+		var err error
+		if *stored, err = m.read(snap, (*stored)[:0], from, maxBytes/recordBytes+1, maxBytes); err == nil {
+			return expandRecords(*stored, snap.accounts, maxBytes)
+		}
+		if !m.expiredSince(snap, err) {
+			return nil, err
+		}
+	}
+}
+
+// expandRecords returns about maxBytes of records, and at least one, with their accounts' ids.
+func expandRecords(stored []ledger.StoredRecord, accounts ledger.Directory, maxBytes int) ([]ledger.Record, error) {
+	records := make([]ledger.Record, 0, len(stored))
+	for i := range stored {
+		maxBytes -= recordBytes + len(stored[i].Op.Memo)
+		if maxBytes < 0 && i > 0 {
+			break
+		}
+		if !stored[i].Expand(accounts) {
+			return nil, errUnknownOrdinal
+		}
+		records = append(records, stored[i].Record)
+	}
+	return records, nil
+}

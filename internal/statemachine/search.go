@@ -1,0 +1,169 @@
+package statemachine
+
+import (
+	"bytes"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const (
+	// maxReaders is the queue depth that one search puts to the disk.
+	maxReaders = 32
+	// sampleStride is the distance between the ids that are searched for first; see [Machine.search].
+	sampleStride = 64
+	// maxSearchWorkers bounds the goroutines that share one group's search. It leaves processors
+	// for execution and for the replica's loop.
+	maxSearchWorkers = 4
+)
+
+// A search is the working memory for finding operations by id.
+type search struct {
+	candidates []candidate
+	slow       []*candidate // the candidates that are read from the disk in parallel
+	sample     [][16]byte   // every sampleStride-th id
+	sampleHits []sampleHit
+}
+
+// A sampleHit is an id of the sample that was found in history.
+type sampleHit struct {
+	id       int // index among all the ids
+	position ledger.Position
+}
+
+// A candidate is a position at which the index says that an id may be.
+type candidate struct {
+	id       int // index among the ids
+	position ledger.Position
+
+	record [1]ledger.StoredRecord // the result of reading the position
+	err    error
+}
+
+// search is the deduplication look-up. For each id that history has at or after a retained position,
+// it passes found the id's record. A nil error proves that the other ids are not there, and
+// exactly-once execution rests on that proof.
+//
+// A batch that is sent again has its ids in the same order as history, and each id would cost two
+// reads. So a sample of the ids is searched for first. After each hit, the next records of history are
+// compared with the next ids. The ids for which that guess is wrong are left to the index.
+func (m *Machine) search(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(i int, record *ledger.StoredRecord)) error {
+	if from >= snap.history.OpenStart() || len(ids) < 2*sampleStride {
+		return m.searchIndex(memory, snap, from, ids, found)
+	}
+	guessed, err := m.guess(memory, snap, from, ids, found)
+	if err != nil {
+		return err
+	} else if guessed == nil {
+		return m.searchIndex(memory, snap, from, ids, found)
+	}
+	rest, indexes := without(ids, func(i int) bool { return guessed[i] })
+	return m.searchIndex(memory, snap, from, rest, func(i int, record *ledger.StoredRecord) { found(indexes[i], record) })
+}
+
+// without returns the ids that are not to be omitted, and the index that each had in ids.
+func without(ids [][16]byte, omitted func(i int) bool) (rest [][16]byte, indexes []int) {
+	for i := range ids {
+		if !omitted(i) {
+			rest, indexes = append(rest, ids[i]), append(indexes, i)
+		}
+	}
+	return rest, indexes
+}
+
+// guess searches for the sample, and for the ids that follow its hits. It returns which ids it has
+// passed to found, or nil if there are none.
+func (m *Machine) guess(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(i int, record *ledger.StoredRecord)) (guessed []bool, err error) {
+	memory.sample, memory.sampleHits = memory.sample[:0], memory.sampleHits[:0]
+	for i := 0; i < len(ids); i += sampleStride {
+		memory.sample = append(memory.sample, ids[i])
+	}
+	err = m.searchIndex(memory, snap, from, memory.sample, func(i int, record *ledger.StoredRecord) {
+		memory.sampleHits = append(memory.sampleHits, sampleHit{i * sampleStride, record.Position})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, hit := range memory.sampleHits {
+		// Damage is ignored here. It matters only if the index leads to the same place.
+		records, err := m.read(snap, nil, hit.position, min(sampleStride, len(ids)-hit.id), sampleStride*ledger.MaxOpBytes)
+		if storage.IsFatal(err) {
+			return nil, err
+		}
+		if len(records) < 2 || records[1].Op.ID != ids[hit.id+1] {
+			continue // a single duplicate, and not a repeated batch
+		}
+		for k := range records {
+			if i, record := hit.id+k, &records[k]; record.Op.ID == ids[i] && record.Expand(snap.accounts) {
+				if guessed == nil {
+					guessed = make([]bool, len(ids))
+				}
+				guessed[i] = true
+				found(i, record)
+			}
+		}
+	}
+	return guessed, nil
+}
+
+// searchIndex is search without guesses.
+func (m *Machine) searchIndex(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(i int, record *ledger.StoredRecord)) error {
+	if from > snap.history.Last() {
+		return nil
+	}
+	defer memory.release()
+	if err := m.findCandidates(memory, snap, from, ids); err != nil {
+		return err
+	}
+	m.readCandidates(memory, snap)
+	for i := range memory.candidates {
+		c := &memory.candidates[i]
+		if c.err != nil {
+			return c.err
+		}
+		if record := &c.record[0]; record.Op.ID == ids[c.id] {
+			if !record.Expand(snap.accounts) {
+				return errUnknownOrdinal
+			}
+			found(c.id, record)
+		}
+	}
+	return nil
+}
+
+func (m *search) release() {
+	clear(m.candidates)
+	m.candidates, m.slow = m.candidates[:0], m.slow[:0]
+}
+
+// findCandidates asks the index, which answers only if it covers all the positions in question.
+func (m *Machine) findCandidates(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte) error {
+	found := func(i int, position uint64) {
+		memory.candidates = append(memory.candidates, candidate{id: i, position: ledger.Position(position)})
+	}
+	return m.store.FindCandidates(&snap.history, from, ids, found, memory.release)
+}
+
+// readCandidates reads every candidate's record, and overlaps the reads that need the disk.
+func (m *Machine) readCandidates(memory *search, snap *snapshot) {
+	for i := range memory.candidates {
+		c := &memory.candidates[i]
+		if snap.history.OnlyOnDisk(c.position, m.options.Thresholds.ParallelReadBytes) {
+			memory.slow = append(memory.slow, c)
+			continue
+		}
+		m.readCandidate(snap, c)
+	}
+	if len(memory.slow) > 0 {
+		work.Parallel(maxReaders, len(memory.slow), func(_, i int) { m.readCandidate(snap, memory.slow[i]) })
+	}
+}
+
+func (m *Machine) readCandidate(snap *snapshot, c *candidate) {
+	records, err := m.read(snap, c.record[:0], c.position, 1, 0)
+	copy(c.record[:], records)
+	// The memo would keep its whole block in memory until the search ended.
+	c.record[0].Op.Memo = bytes.Clone(c.record[0].Op.Memo)
+	c.err = err
+}

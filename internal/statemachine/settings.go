@@ -1,0 +1,117 @@
+package statemachine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// Settings decide where segments and checkpoints fall, what is retained and which
+// certificates are refused. All replicas must agree on them, so they travel through
+// the log, as the body of the founding entry and of settings entries, and every
+// checkpoint holds them.
+//
+// A change is a compare-and-set on Version. See [Settings.Successor].
+type Settings struct {
+	// SegmentBytes is the size of a segment. A segment ends with the entry that brings it to this size.
+	SegmentBytes int64
+	// CheckpointBytes is how many bytes of entries lie between checkpoints. It bounds what a restart
+	// must execute again. A checkpoint also ends the open segment.
+	CheckpointBytes int64
+	// ChunkBytes is the unit in which stored data is verified and copied.
+	ChunkBytes int64
+	// RetainBytes is the size of the duplicate window: that much of the newest history is retained.
+	// Older history expires a little later, by whole segments, at a checkpoint. Zero sets no limit.
+	RetainBytes int64
+	// RetainAge limits the window by the log's age, which outages and the time of day do not affect.
+	// History expires when it is past either limit. Zero sets no limit.
+	RetainAge time.Duration
+	// MaxAccounts limits the number of accounts, all of which are in memory. Zero means
+	// [ledger.DefaultMaxAccounts].
+	MaxAccounts int64
+	// Revoked lists the certificates that replicas refuse.
+	Revoked Revocations
+
+	// Version is 1 when the cluster is founded, and each change adds 1.
+	Version uint64
+	// changes names the changes that made the latest versions, newest first.
+	changes [rememberedChanges]ChangeID
+}
+
+// settingsFormat is the first byte of encoded settings.
+const settingsFormat = 3
+
+// AccountLimit returns how many accounts may be opened.
+func (s Settings) AccountLimit() int64 { return accountLimit(s.MaxAccounts) }
+
+func accountLimit(setting int64) int64 { return cmp.Or(setting, ledger.DefaultMaxAccounts) }
+
+// DefaultSettings keep everything for ever.
+func DefaultSettings() Settings {
+	return Settings{SegmentBytes: 64 << 20, CheckpointBytes: 256 << 20, ChunkBytes: 256 << 10}
+}
+
+// Validate reports the first setting that is out of range.
+func (s Settings) Validate() error {
+	if s.MaxAccounts < 0 || s.MaxAccounts > math.MaxUint32 {
+		return fmt.Errorf("the limit of %d accounts is out of range: choose one from 1 to %d", s.MaxAccounts, uint32(math.MaxUint32))
+	}
+	for _, limit := range [...]struct {
+		name               string
+		value, least, most int64
+	}{
+		{"segment size", s.SegmentBytes, 64, 1 << 30},
+		{"checkpoint interval", s.CheckpointBytes, 64, 1 << 40},
+		// A segment can pass its size by one entry, and must still fit in a blob.
+		{"chunk size", s.ChunkBytes, max(64, 2*s.SegmentBytes/blob.MaxChunks), blob.MaxChunkBytes},
+		{"retained size", s.RetainBytes, 0, 1 << 60},
+	} {
+		if limit.value < limit.least || limit.value > limit.most {
+			return fmt.Errorf("the %s is %d bytes: choose one from %d to %d", limit.name, limit.value, limit.least, limit.most)
+		}
+	}
+	if s.RetainAge < 0 {
+		return fmt.Errorf("the retained age %v is negative: use 0 to keep history for ever", s.RetainAge)
+	}
+	return nil
+}
+
+// Encode returns the body of an entry that sets s.
+func (s Settings) Encode() []byte {
+	b := []byte{settingsFormat}
+	for _, field := range [...]int64{s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes, s.RetainBytes, int64(s.RetainAge), s.MaxAccounts} {
+		b = binary.AppendVarint(b, field)
+	}
+	b = wire.AppendBytes(b, []byte(s.Revoked.encoded))
+	b = binary.AppendUvarint(b, s.Version)
+	for _, id := range s.changes[:s.changeCount()] {
+		b = binary.AppendUvarint(b, uint64(id))
+	}
+	return b
+}
+
+// DecodeSettings decodes and validates what [Settings.Encode] wrote.
+func DecodeSettings(b []byte) (Settings, error) {
+	r := wire.NewReader(b)
+	if format := r.Byte(); r.Err() == nil && format != settingsFormat {
+		return Settings{}, fmt.Errorf("settings have format version %d, not %d: %w", format, settingsFormat, wire.ErrUnknownFormat)
+	}
+	s := Settings{
+		SegmentBytes: r.Varint(), CheckpointBytes: r.Varint(), ChunkBytes: r.Varint(),
+		RetainBytes: r.Varint(), RetainAge: time.Duration(r.Varint()), MaxAccounts: r.Varint(),
+		Revoked: readRevocations(r), Version: r.Uvarint(),
+	}
+	for i := range s.changeCount() {
+		s.changes[i] = ChangeID(r.Uvarint())
+	}
+	if err := r.Finish(); err != nil {
+		return Settings{}, fmt.Errorf("settings: %w", err)
+	}
+	return s, s.Validate()
+}

@@ -1,0 +1,134 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A replicatedState is the state that the log determines. Nothing in it depends on the disk's
+// progress, so it is the same on every replica that has executed the same entries.
+type replicatedState struct {
+	applied  vsr.Base // the last entry executed
+	hash     runningHash
+	settings Settings
+	accounts *ledger.Accounts
+	// unloaded is normally nil. Otherwise accounts is empty, and the real accounts have yet to be
+	// loaded from this checkpoint, perhaps after a repair.
+	unloaded *checkpoint.Manifest
+
+	history *storage.Appender
+	records recordWriter
+
+	// A checkpoint resets these, so it need not store them.
+	lastCheckpoint vsr.Index     // the entry of the latest checkpoint
+	checkpointAge  time.Duration // the log's age at that entry
+	entryBytes     int64         // of the entries since, as advance counts them
+}
+
+// A snapshot is the state after one entry, without the balances. It never changes, so a reader can
+// hold it across a read of the disk without holding up execution. Its fields are described at
+// [replicatedState].
+type snapshot struct {
+	applied        vsr.Base
+	hash           uint64
+	settings       Settings
+	accounts       ledger.Directory
+	unloaded       *checkpoint.Manifest
+	history        storage.History
+	lastCheckpoint vsr.Index
+	entryBytes     int64
+}
+
+// publish shows the current state to readers, and to the store's background work.
+func (m *Machine) publish() {
+	s := &m.state
+	snap := &snapshot{
+		applied: s.applied, hash: uint64(s.hash), settings: s.settings, accounts: s.accounts.Directory(), unloaded: s.unloaded,
+		history: s.history.Snapshot(), lastCheckpoint: s.lastCheckpoint, entryBytes: s.entryBytes,
+	}
+	m.store.Publish(&snap.history)
+	m.snapshot.Store(snap)
+}
+
+// execute carries out a new operation of an entry, and records the operation in history.
+func (s *replicatedState) execute(op *ledger.Op, resolved ledger.Resolved, e *vsr.Entry) ledger.Receipt {
+	open := s.history.Open()
+	position := open.Span().End()
+	outcome := s.accounts.Execute(op, &resolved, accountLimit(s.settings.MaxAccounts))
+	s.records.append(open, op, resolved.Parties, outcome, e.Time, e.Age)
+	if resolved.Known() {
+		s.hash.add(s.accounts.BalanceDigest(resolved.Parties))
+	}
+	return ledger.Receipt{Position: position, Time: e.Time, Outcome: outcome}
+}
+
+// advance ends the execution of an entry, in which shortOps operations had the short form.
+func (s *replicatedState) advance(e *vsr.Entry, shortOps int) {
+	s.applied.Advance(e)
+	s.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
+	// A transfer in short form counts at its full size, because it costs a restart just as much.
+	// A small entry counts as a whole block, because it takes a whole block of the log's file.
+	fullBytes := int64(len(e.Encoded()) + shortOps*ledger.ShortFormSavingBytes)
+	s.entryBytes += max(fullBytes, min(vfs.BlockSize, s.settings.CheckpointBytes/vfs.BlockSize))
+	s.hashSchedule()
+}
+
+// hashSchedule adds to the running hash the numbers that decide when segments end, checkpoints
+// fall and history expires. The comparison of checkpoints can't guard these numbers: a replica
+// whose checkpoints fall on other entries, or on none, has nothing to compare.
+func (s *replicatedState) hashSchedule() {
+	settings := &s.settings
+	if settings.Version == 0 {
+		return // these are the release's defaults, and did not come from the log
+	}
+	for _, word := range [...]int64{
+		s.entryBytes, int64(s.checkpointAge), s.history.SealedBytes(),
+		settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes,
+		settings.RetainBytes, int64(settings.RetainAge), settings.MaxAccounts, int64(settings.Version),
+	} {
+		s.hash.add(uint64(word))
+	}
+}
+
+// checkpointDue reports whether a checkpoint falls on the entry just executed.
+func (s *replicatedState) checkpointDue(kind vsr.Kind) bool {
+	requested := kind == vsr.KindCheckpoint || kind == vsr.KindSettings
+	// History expires only at checkpoints, so a log with little traffic needs them too.
+	aged := s.settings.RetainAge > 0 && s.applied.Age-s.checkpointAge >= s.settings.RetainAge
+	return requested || aged || s.entryBytes >= s.settings.CheckpointBytes
+}
+
+// beginCheckpoint applies retention and stages a checkpoint. The open segment must be empty.
+func (s *replicatedState) beginCheckpoint() {
+	s.history.Expire(s.settings.kept(), s.applied.Age)
+	s.lastCheckpoint = s.applied.Index
+	s.checkpointAge = s.applied.Age
+	s.entryBytes = 0
+	s.history.StageCheckpoint(s.manifest(), accountsSnapshot{s.accounts.Snapshot()}, s.chunkBytes())
+}
+
+// manifest returns the fields of a manifest that the store can't fill in.
+func (s *replicatedState) manifest() checkpoint.Manifest {
+	return checkpoint.Manifest{Base: s.applied, Hash: uint64(s.hash), Settings: s.settings.Encode()}
+}
+
+func (s *replicatedState) chunkBytes() int { return int(s.settings.ChunkBytes) }
+
+// A runningHash is the checksum by which replicas detect divergence. It covers every entry's hash,
+// every receipt, the balances that every transfer leaves, and the schedule of checkpoints. Each
+// step is one-to-one in both the hash and the word, so a single wrong word changes all later
+// values. It guards against bugs and failing memory, but not against an attacker.
+type runningHash uint64
+
+func (h *runningHash) add(word uint64) {
+	*h = runningHash(bits.RotateLeft64((uint64(*h)^word)*0x9e3779b97f4a7c15, 29))
+}
+
+func (h *runningHash) addReceipt(r *ledger.Receipt) { h.add(uint64(r.Position)<<8 | uint64(r.Outcome)) }

@@ -1,0 +1,50 @@
+package statemachine
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// These methods need no knowledge of money, and only pass the call on to the store.
+
+// Flush does one bounded step of writing or deleting files. Call it while [State.FlushDue].
+func (m *Machine) Flush() error { return m.store.Flush() }
+
+// Compact does one bounded step of work on the id index. Call it while [State.CompactDue].
+func (m *Machine) Compact() error { return m.store.Compact() }
+
+// Scrub verifies about budgetBytes of the disk, and reports whether it has finished a pass.
+func (m *Machine) Scrub(budgetBytes int64) (wrapped bool, err error) {
+	return m.store.Scrub(budgetBytes)
+}
+
+// Damaged lists the blobs that await repair. See [storage.Store.Damaged].
+func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }
+
+// Blobs returns the files that a rebuild serves and fills.
+func (m *Machine) Blobs() *blob.Store { return m.store.Blobs() }
+
+// Confirm says that a peer has computed the same checkpoint at an entry. See [storage.Store.Confirm].
+func (m *Machine) Confirm(index vsr.Index) { m.store.Confirm(index) }
+
+// Pin keeps a checkpoint's accounts on disk until Unpin. See [storage.Store.Pin].
+func (m *Machine) Pin(c storage.Checkpoint) bool { return m.store.Pin(c) }
+
+// Unpin undoes one Pin.
+func (m *Machine) Unpin(c storage.Checkpoint) { m.store.Unpin(c) }
+
+// IndexCopied processes blobs that have arrived for an install. See [storage.Store.IndexCopied].
+func (m *Machine) IndexCopied(fresh storage.InMemorySegments) (waiting int, err error) {
+	return m.store.IndexCopied(fresh)
+}
+
+// ReleaseBefore makes room for an install. See [storage.Store.ReleaseBefore].
+func (m *Machine) ReleaseBefore(before ledger.Position) { m.store.ReleaseBefore(before) }
+
+// AbortInstall gives up the install that is under way, if there is one.
+func (m *Machine) AbortInstall() { m.store.AbortInstall() }
+
+// Close releases the machine's files, and writes nothing. All other calls must have returned.
+func (m *Machine) Close() error { return m.store.Close() }

@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+)
+
+// An Appender is the write end of history. It changes only memory, and stages the work for the
+// disk until [Appender.Submit]. Nothing in it depends on how far the disk has come, so equal
+// calls give equal segments on every replica.
+//
+// Only one goroutine may use an Appender at a time.
+type Appender struct {
+	store       *Store
+	sealed      []*sealedSegment // retained, oldest first; snapshots share it, so elements never change
+	sealedBytes int64            // the sum of their sizes
+	open        *segment.Builder
+	corruption  *Corruption
+	staged      []task // not yet submitted to Flush
+}
+
+// NewAppender continues history from a checkpoint's manifest, or starts it if the manifest is nil.
+func (s *Store) NewAppender(from *checkpoint.Manifest) *Appender {
+	if from == nil {
+		from = &checkpoint.Manifest{Oldest: 1}
+	}
+	a := &Appender{store: s, open: segment.NewBuilder(from.End(), s.slabs), corruption: new(Corruption)}
+	for _, each := range from.Segments {
+		a.addWritten(each)
+	}
+	return a
+}
+
+// addWritten adds a segment that is already on disk.
+func (a *Appender) addWritten(written checkpoint.Segment) *sealedSegment {
+	added := &sealedSegment{Span: written.Span}
+	added.ref.Store(&written.Ref)
+	a.add(added)
+	return added
+}
+
+func (a *Appender) add(sealed *sealedSegment) {
+	a.sealed = append(a.sealed, sealed)
+	a.sealedBytes += sealed.Size
+}
+
+// Open returns the open segment, to which the caller appends records.
+func (a *Appender) Open() *segment.Builder { return a.open }
+
+// SealedBytes returns the size of the sealed segments that are retained.
+func (a *Appender) SealedBytes() int64 { return a.sealedBytes }
+
+// Corruption returns the record of failed checksums that all the Appender's snapshots share.
+func (a *Appender) Corruption() *Corruption { return a.corruption }
+
+// Snapshot returns history as it is now.
+func (a *Appender) Snapshot() History {
+	return History{sealed: a.sealed, sealedBytes: a.sealedBytes, open: a.open.Image(), corruption: a.corruption}
+}
+
+// IndexNewest adds the ids of the last len(ids) records to the id index, which must be open.
+// Every record's id must be added before its segment is sealed or its snapshot is published.
+func (a *Appender) IndexNewest(ids [][16]byte) {
+	if len(ids) > 0 {
+		a.store.Index().Add(uint64(a.open.Span().End())-uint64(len(ids)), ids)
+	}
+}
+
+// StageWrites stages the bytes of the open segment that are final. The segment's blob will have
+// chunks of chunkBytes.
+func (a *Appender) StageWrites(chunkBytes int) {
+	for data := a.open.Drain(); data != nil; data = a.open.Drain() {
+		a.staged = append(a.staged, task{write: data, first: a.open.Span().First, chunkBytes: chunkBytes})
+	}
+}
+
+// Seal ends the open segment, which must not be empty, and opens the next.
+func (a *Appender) Seal(chunkBytes int) {
+	a.store.Index().Seal()
+	a.open.Seal()
+	ended := &sealedSegment{Span: a.open.Span()}
+	ended.image.Store(new(a.open.Image()))
+	a.add(ended)
+	a.StageWrites(chunkBytes)
+	a.staged = append(a.staged, task{commit: ended})
+	a.open = a.open.Next()
+}
+
+// Expire drops the oldest segments that r does not keep when the log has reached logAge. Their
+// files are deleted only after a later checkpoint has been committed.
+func (a *Appender) Expire(r Retention, logAge time.Duration) {
+	count := 0
+	for _, oldest := range a.sealed {
+		if r.keeps(a.sealedBytes-oldest.Size, logAge-oldest.LastAge) {
+			break
+		}
+		a.sealedBytes -= oldest.Size
+		count++
+	}
+	if count > 0 {
+		a.sealed = slices.Clone(a.sealed[count:])
+		a.store.options.Probe("store: segments expired")
+	}
+}
+
+// StageCheckpoint stages a checkpoint of this history and the given state. The open segment must
+// be empty. The caller sets the manifest's Base, Hash and Settings.
+func (a *Appender) StageCheckpoint(manifest checkpoint.Manifest, state checkpoint.StateSnapshot, chunkBytes int) {
+	history := a.Snapshot()
+	manifest.Oldest = history.Oldest()
+	a.staged = append(a.staged, task{checkpoint: &pendingCheckpoint{
+		Writer:     checkpoint.Writer{Manifest: manifest, State: state, ChunkBytes: chunkBytes, PartRows: a.store.options.Thresholds.PartRows},
+		sealed:     a.sealed,
+		corruption: a.corruption,
+	}})
+}
+
+// Submit hands the staged work to Flush. The caller first publishes a snapshot that includes the
+// work, so that the disk is never ahead of what readers see.
+func (a *Appender) Submit() {
+	if len(a.staged) == 0 {
+		return
+	}
+	s := a.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range a.staged {
+		s.backlog.push(t)
+	}
+	a.staged = slices.Delete(a.staged, 0, len(a.staged))
+}

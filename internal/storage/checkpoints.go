@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A Checkpoint names the whole state after one entry. Every replica that executes that entry
+// makes the same Checkpoint. The zero Checkpoint stands for the empty log.
+type Checkpoint struct {
+	Base     vsr.Base // the entry
+	Manifest blob.Ref // lists all the other blobs
+	Bytes    int64    // of the state and the segments together
+}
+
+// Append encodes c.
+func (c Checkpoint) Append(b []byte) []byte {
+	b = wire.AppendBool(b, c != Checkpoint{})
+	if c == (Checkpoint{}) {
+		return b
+	}
+	return binary.AppendVarint(c.Manifest.Append(c.Base.Append(b)), c.Bytes)
+}
+
+// ReadCheckpoint decodes what [Checkpoint.Append] wrote.
+func ReadCheckpoint(r *wire.Reader) Checkpoint {
+	if !r.Bool() {
+		return Checkpoint{}
+	}
+	c := Checkpoint{Base: vsr.ReadBase(r), Manifest: blob.ReadRef(r), Bytes: r.Varint()}
+	r.Require(c.Bytes >= 0)
+	return c
+}
+
+// CheckpointOf names the checkpoint whose manifest m is stored as ref.
+func CheckpointOf(ref blob.Ref, m *checkpoint.Manifest) Checkpoint {
+	return Checkpoint{Base: m.Base, Manifest: ref, Bytes: m.Bytes()}
+}
+
+// An OpenCheckpoint is a checkpoint whose manifest is in memory. Only its Loader ever changes.
+type OpenCheckpoint struct {
+	Checkpoint
+	Contents   *checkpoint.Manifest
+	StateBlobs []blob.Ref // the manifest and the parts of the state
+	// Loader reads the state. During an install it may already hold most of the state, and
+	// passes from each target to the next.
+	Loader *checkpoint.Loader
+}
+
+func (s *Store) newOpenCheckpoint(ref blob.Ref, m *checkpoint.Manifest) *OpenCheckpoint {
+	return &OpenCheckpoint{
+		Checkpoint: CheckpointOf(ref, m),
+		Contents:   m,
+		StateBlobs: append([]blob.Ref{ref}, m.State()...),
+		Loader:     checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows),
+	}
+}
+
+func (s *Store) openCheckpoint(manifest blob.Ref) (*OpenCheckpoint, error) {
+	m, err := checkpoint.Read(s.blobs, manifest)
+	if err != nil {
+		return nil, err
+	}
+	return s.newOpenCheckpoint(manifest, m), nil
+}
+
+func (c *OpenCheckpoint) marker(copying bool) checkpoint.Marker {
+	return checkpoint.Marker{Index: c.Base.Index, Manifest: c.Manifest, Copying: copying}
+}
+
+// expired reports whether all positions before end have expired in c, which may be nil.
+func (c *OpenCheckpoint) expired(end Position) bool { return c != nil && end <= c.Contents.Oldest }
+
+// A checkpointSet holds the roots for garbage collection: the checkpoints that decide which
+// blobs stay on the disk. Any of its pointers may be nil.
+type checkpointSet struct {
+	newest   *OpenCheckpoint   // the newest that is committed
+	previous *OpenCheckpoint   // a restart falls back on this one if the newest is corrupt
+	target   *OpenCheckpoint   // is being copied from peers, to be installed
+	pinned   []*OpenCheckpoint // are being copied by peers; listed once for each Pin
+
+	unconfirmed []*OpenCheckpoint // written since the newest, oldest first; see [Store.Confirm]
+	confirmed   *OpenCheckpoint   // the element of unconfirmed that Flush is to commit
+
+	releasedBefore Position // see [Store.ReleaseBefore]
+	needsGC        bool     // something has left the set since the last collection
+}
+
+// add makes c the newest checkpoint. That ends an install which c has made needless.
+func (set *checkpointSet) add(c *OpenCheckpoint) {
+	set.previous, set.newest = set.newest, c
+	if set.target != nil && set.target.Base.Index <= c.Base.Index {
+		set.target = nil
+	}
+}
+
+// complete lists the committed checkpoints whose state is kept on this disk.
+func (set *checkpointSet) complete() []*OpenCheckpoint {
+	all := append([]*OpenCheckpoint{set.newest, set.previous}, set.pinned...)
+	return slices.DeleteFunc(all, func(c *OpenCheckpoint) bool { return c == nil })
+}
+
+// Checkpoints lists the committed checkpoints whose state is kept on this disk: the newest, the
+// one before it, and any that are pinned.
+func (s *Store) Checkpoints() []*OpenCheckpoint {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.checkpoints.complete()
+}
+
+// Newest returns the newest committed checkpoint, or nil if there is none.
+func (s *Store) Newest() *OpenCheckpoint {
+	newest, _ := s.newestAndTarget()
+	return newest
+}
+
+func (s *Store) newestAndTarget() (newest, target *OpenCheckpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.checkpoints.newest, s.checkpoints.target
+}
+
+// Pin keeps a checkpoint's manifest and state, but not its segments, until a matching Unpin or
+// the end of the process. It reports false if the store no longer keeps the checkpoint.
+func (s *Store) Pin(c Checkpoint) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, each := range s.checkpoints.complete() {
+		if each.Checkpoint == c {
+			s.checkpoints.pinned = append(s.checkpoints.pinned, each)
+			return true
+		}
+	}
+	return false
+}
+
+// Unpin undoes one Pin.
+func (s *Store) Unpin(c Checkpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	set := &s.checkpoints
+	if i := slices.IndexFunc(set.pinned, func(each *OpenCheckpoint) bool { return each.Checkpoint == c }); i >= 0 {
+		unpinned := set.pinned[i]
+		set.pinned = slices.Delete(set.pinned, i, i+1)
+		set.needsGC = set.needsGC || !slices.Contains(set.complete(), unpinned)
+	}
+}
+
+// Collect deletes every marker and blob that nothing needs. Flush does the same when it is due.
+func (s *Store) Collect() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.collect()
+}
+
+// collect is a mark-and-sweep garbage collection. The caller holds s.writing. Markers are deleted
+// first, so that no marker outlives its blobs.
+func (s *Store) collect() error {
+	s.mu.Lock()
+	s.checkpoints.needsGC = false
+	set := s.checkpoints
+	roots := set.complete()
+	tasks := slices.Clone(s.backlog.tasks)
+	s.mu.Unlock()
+
+	var markers []checkpoint.Marker
+	for _, c := range [...]*OpenCheckpoint{set.newest, set.previous, set.target} {
+		if c != nil {
+			markers = append(markers, c.marker(c == set.target))
+		}
+	}
+	if err := checkpoint.Sweep(s.fs, markers); err != nil {
+		return err
+	}
+	needed := s.neededSegments(&set)
+	if set.target != nil {
+		roots = append(roots, set.target)
+	}
+	for _, c := range slices.Concat(roots, set.unconfirmed) {
+		for _, ref := range c.StateBlobs {
+			needed[ref.Hash] = true
+		}
+	}
+	for _, t := range tasks {
+		if t.checkpoint != nil {
+			for _, part := range t.checkpoint.Manifest.Parts {
+				needed[part.Immutable.Hash], needed[part.Mutable.Hash] = true, true
+			}
+		}
+	}
+	return s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] })
+}
+
+// neededSegments returns the segments of the newest checkpoint, all segments written since, and
+// the segments of the install's target. It leaves out a segment that ReleaseBefore has released,
+// if the target has expired it too. So a segment is deleted only when a manifest on this disk
+// records its expiry.
+func (s *Store) neededSegments(set *checkpointSet) map[blob.Hash]bool {
+	needed := map[blob.Hash]bool{}
+	released := func(end Position) bool { return end <= set.releasedBefore && set.target.expired(end) }
+	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
+		if c == nil {
+			continue
+		}
+		for _, each := range c.Contents.Segments {
+			if !released(each.End()) {
+				needed[each.Ref.Hash] = true
+			}
+		}
+	}
+	for _, each := range s.flusher.sinceCheckpoint {
+		if !released(each.End()) {
+			needed[each.ref.Load().Hash] = true
+		}
+	}
+	return needed
+}

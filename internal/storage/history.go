@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+)
+
+// A Position is a record's sequence number.
+type Position = order.Position
+
+// A History is an immutable snapshot of the retained records. A reader can hold it across a
+// read of the disk without holding up the [Appender].
+type History struct {
+	sealed      []*sealedSegment // oldest first
+	sealedBytes int64            // the sum of their sizes
+	open        segment.Image
+	corruption  *Corruption
+}
+
+// A sealedSegment starts in memory, is then on disk as well, and ends on disk alone. Its ref is
+// set before its image is dropped, so a reader that finds no image always finds a ref.
+type sealedSegment struct {
+	segment.Span
+	image atomic.Pointer[segment.Image]
+	ref   atomic.Pointer[blob.Ref]
+}
+
+// listed returns segments as a manifest lists them. All must be on disk.
+func listed(sealed []*sealedSegment) (list []checkpoint.Segment) {
+	for _, each := range sealed {
+		list = append(list, checkpoint.Segment{Span: each.Span, Ref: *each.ref.Load()})
+	}
+	return list
+}
+
+// Publish makes h the history that Compact, Scrub and Damaged work on.
+func (s *Store) Publish(h *History) { s.history.Store(h) }
+
+// Oldest returns the first retained position, or End if none is retained.
+func (h *History) Oldest() Position {
+	if len(h.sealed) == 0 {
+		return h.open.First
+	}
+	return h.sealed[0].First
+}
+
+// Last returns the last position that was assigned, or 0 if there is none.
+func (h *History) Last() Position { return h.open.End() - 1 }
+
+// End returns the position after Last.
+func (h *History) End() Position { return h.open.End() }
+
+// OpenStart returns the first position of the open segment.
+func (h *History) OpenStart() Position { return h.open.First }
+
+// Bytes returns the size of all retained segments, including the open one.
+func (h *History) Bytes() int64 { return h.sealedBytes + h.open.Size }
+
+// BytesBefore returns the size of the segments that begin before a position.
+func (h *History) BytesBefore(p Position) (total int64) {
+	for _, each := range h.sealed {
+		if each.First < p {
+			total += each.Size
+		}
+	}
+	if h.open.First < p {
+		total += h.open.Size
+	}
+	return total
+}
+
+// SealedCount returns the number of sealed segments.
+func (h *History) SealedCount() int { return len(h.sealed) }
+
+// Written lists the sealed segments that Flush has written so far, oldest first.
+func (h *History) Written() []checkpoint.Segment {
+	count := sort.Search(len(h.sealed), func(i int) bool { return h.sealed[i].ref.Load() == nil })
+	return listed(h.sealed[:count])
+}
+
+// Corruption returns the record of failed checksums in this history's memory.
+func (h *History) Corruption() *Corruption { return h.corruption }
+
+// OnlyOnDisk reports whether a retained position lies in a segment that is not in memory and
+// has at least minBytes.
+func (h *History) OnlyOnDisk(p Position, minBytes int64) bool {
+	if p >= h.open.First {
+		return false
+	}
+	holder := h.segmentAt(p)
+	return holder.Size >= minBytes && holder.image.Load() == nil
+}
+
+// segmentAt returns the sealed segment that holds a position.
+func (h *History) segmentAt(p Position) *sealedSegment {
+	return h.sealed[sort.Search(len(h.sealed), func(i int) bool { return h.sealed[i].End() > p })]
+}
+
+// Read passes decode the verified blocks from a retained position on, as [segment.Reader]
+// describes. If a segment on disk fails its checksum, Read marks the segment for repair.
+func (s *Store) Read(h *History, from Position, limit, maxBytes int, decode segment.Decoder) error {
+	if from >= h.open.First {
+		return h.readImage(&h.open, from, limit, maxBytes, decode)
+	}
+	holder := h.segmentAt(from)
+	if image := holder.image.Load(); image != nil {
+		return h.readImage(image, from, limit, maxBytes, decode)
+	}
+	ref := *holder.ref.Load()
+	file := segment.File{Span: holder.Span, Fetch: func(offset int64, length int) ([]byte, error) {
+		b := make([]byte, length)
+		return b, s.blobs.ReadAt(ref, b, offset)
+	}}
+	err := file.Read(from, limit, maxBytes, decode)
+	if errors.Is(err, segment.ErrDamaged) {
+		s.options.Probe("store: a read found rot")
+		s.blobs.MarkDamaged(ref)
+	}
+	return AsDamage(err)
+}
+
+// readImage reads a segment that is in memory, and reports a failed checksum as corruption.
+func (h *History) readImage(image *segment.Image, from Position, limit, maxBytes int, decode segment.Decoder) error {
+	err := image.Read(from, limit, maxBytes, decode)
+	if err != nil {
+		h.corruption.Report(fmt.Errorf("history in memory at position %d: %w", from, err))
+	}
+	return AsDamage(err)
+}
+
+// A Retention says how much history to keep. A segment expires when it is past either limit.
+type Retention struct {
+	Bytes int64
+	Age   time.Duration
+}
+
+// keeps reports whether a segment is retained, given the size of all newer segments and the age
+// of the segment's last record.
+func (r Retention) keeps(newerBytes int64, age time.Duration) bool {
+	return newerBytes < r.Bytes && age < r.Age
+}
+
+// FirstRetained returns the first position that r would keep, once moreBytes of records have
+// been appended and the log has reached logAge.
+func (h *History) FirstRetained(r Retention, moreBytes int64, logAge time.Duration) Position {
+	newerBytes := h.sealedBytes + h.open.SealedSize() + moreBytes
+	for _, each := range h.sealed {
+		newerBytes -= each.Size
+		if r.keeps(newerBytes, logAge-each.LastAge) {
+			return each.First
+		}
+	}
+	if r.keeps(0, logAge-h.open.LastAge) {
+		return h.open.First
+	}
+	return h.open.End()
+}

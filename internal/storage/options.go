@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"cmp"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Options configure one replica's store.
+type Options struct {
+	// MemoryBytes bounds the history that is held in memory, give or take a segment. Half is
+	// for history that waits for the disk. The other half caches the newest segments, which
+	// most retries and tails ask for. Zero means 256 MiB.
+	MemoryBytes int64
+	// Index configures the id index.
+	Index idindex.Options
+	// OnCheckpointChosen, if set, is told which checkpoint [Store.Resume] will try first, and
+	// may run while that checkpoint is loading. Resume may still fall back on an earlier one.
+	// If the function returns an error, Resume fails without having changed any file.
+	OnCheckpointChosen func(vsr.Base) error
+	// Repairs, if set, is told of the damage that the store and its index repair by themselves.
+	Repairs *repair.Recorder
+	// AwaitConfirmation keeps each checkpoint from being committed until [Store.Confirm].
+	// A replica sets it. A store that has no peers commits its checkpoints by itself.
+	AwaitConfirmation bool
+	// Probe, if set, is told when a rare path is taken.
+	Probe func(name string)
+	// Thresholds are for tests. A server leaves them zero.
+	Thresholds Thresholds
+}
+
+// Thresholds are the sizes from which the code for large data is used. A test lowers them to
+// reach that code with little data. Zero means the default.
+//
+// All but PartRows start goroutines, so the order of disk reads then varies from run to run.
+type Thresholds struct {
+	// PartRows is the most rows in one part of a checkpoint. It changes the stored bytes, so it
+	// must be the same on every replica, always. The default is 262,144. Each part costs syncs,
+	// but a large part keeps segments from the disk for long. Ten million rows make 39 parts.
+	PartRows int
+	// ReadAheadRows is the size from which a checkpoint's part is read in the background, while
+	// earlier parts are decoded. The default is 65,536.
+	ReadAheadRows int
+	// WarmIndexPositions is the length of history above which the id index is opened while the
+	// checkpoint loads, and is given its memory in advance. The default is 1,048,576.
+	WarmIndexPositions Position
+	// ParallelIndexBytes is the size from which copied segments are indexed several at a time.
+	// The default is 256 KiB.
+	ParallelIndexBytes int64
+	// ParallelReadBytes is the size from which the records that a search needs from a segment
+	// on disk are read in parallel. The default is 1 MiB.
+	ParallelReadBytes int64
+	// A search for duplicates is split among goroutines if it covers ParallelSearchPositions of
+	// history, with one more goroutine for every ParallelSearchIDs ids. The defaults are
+	// 1,048,576 and 1,024.
+	ParallelSearchPositions Position
+	ParallelSearchIDs       int
+}
+
+// WithDefaults returns the options with a default in place of each value that is not set.
+func (o Options) WithDefaults() Options {
+	if o.MemoryBytes <= 0 {
+		o.MemoryBytes = 256 << 20
+	}
+	if o.Probe == nil {
+		o.Probe = func(string) {}
+	}
+	if o.OnCheckpointChosen == nil {
+		o.OnCheckpointChosen = func(vsr.Base) error { return nil }
+	}
+	t := &o.Thresholds
+	t.PartRows = cmp.Or(t.PartRows, 1<<18)
+	t.ReadAheadRows = cmp.Or(t.ReadAheadRows, 1<<16)
+	t.WarmIndexPositions = cmp.Or(t.WarmIndexPositions, 1<<20)
+	t.ParallelIndexBytes = cmp.Or(t.ParallelIndexBytes, 1<<18)
+	t.ParallelReadBytes = cmp.Or(t.ParallelReadBytes, 1<<20)
+	t.ParallelSearchPositions = cmp.Or(t.ParallelSearchPositions, 1<<20)
+	t.ParallelSearchIDs = cmp.Or(t.ParallelSearchIDs, 1024)
+	return o
+}
