@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|ledger|storage)/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -59,7 +59,22 @@ linters:
         ledger:
           files: ["**/internal/ledger/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/wire, github.com/ledgerlog/ledgerlog/internal/work]
+          allow:
+            - $gostd
+            - github.com/ledgerlog/ledgerlog/internal/order
+            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/work
+        statemachine: # the only package that knows both money and storage
+          files: ["**/internal/statemachine/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/zeebo/xxh3
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/storage
+            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/work
         flow: # pure controllers: samples and a time in, a limit out
           files: ["**/internal/flow/*.go"]
           list-mode: strict
@@ -117,11 +132,16 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal, desc: the black-box checker shares no code with the server or the lab }
+        storage-without-money: # its tests too
+          files: ["**/internal/storage/**"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/ledger, desc: storage does not interpret records or state }
         storage:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
@@ -140,7 +160,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         foundations: # anything may import them, so they import only the standard library
-          files: ["**/internal/{wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{order,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd]
         clock:
@@ -157,7 +177,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,ledger,storage}/**"
+            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,ledger,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

@@ -60,7 +60,7 @@ func (m *Machine) prepare(entries []*vsr.Entry) error {
 	g.accounts = m.state.accounts.Directory()
 	g.prefetched = m.prefetch.ready(g.prefetched, entries)
 	if len(g.prefetched) > 0 {
-		m.options.Probe("store: execution used a preview")
+		m.options.Probe("store: execution used a prefetch")
 		entries = entries[:len(g.prefetched)]
 	}
 	if err := g.decode(entries, m.state.applied.Point); err != nil || len(g.ops) == 0 {

@@ -96,7 +96,7 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
-// run previews each entry while the two before it are still to be executed.
+// run prefetches each entry while the two before it are still to be executed.
 func (n *bench) run(b *testing.B, entries []*vsr.Entry, spent *[3]time.Duration) {
 	last := time.Now()
 	lap := func(lane int) {

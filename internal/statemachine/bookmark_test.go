@@ -12,13 +12,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// roomy segments outgrow a writer's buffer, so that bookmarks rely on drafts.
-var roomy = Settings{SegmentBytes: 14 << 10, CheckpointBytes: 48 << 10, ChunkBytes: 128}
+// large segments outgrow a writer's buffer, so that bookmarks rely on drafts.
+var large = Settings{SegmentBytes: 14 << 10, CheckpointBytes: 48 << 10, ChunkBytes: 128}
 
 // mixedLog has every outcome.
 func mixedLog(count int) []*vsr.Entry {
 	log, load := &chain{}, &workload{rng: rand.New(rand.NewPCG(3, 3)), accounts: 40}
-	entries := []*vsr.Entry{log.next(vsr.KindFounding, roomy.Encode())}
+	entries := []*vsr.Entry{log.next(vsr.KindFounding, large.Encode())}
 	for range count {
 		ops := make([]ledger.Op, 20)
 		for i := range ops {
@@ -118,8 +118,8 @@ func TestNoPowerCutCostsABookmark(t *testing.T) {
 		}
 		fs := memfs.New()
 		s := restart(t, fs, reached)
-		for _, fuse := range []int{calls, rng.IntN(12)} {
-			fs.FailAfter(fuse, errPowerCut)
+		for _, cutAfter := range []int{calls, rng.IntN(12)} {
+			fs.FailAfter(cutAfter, errPowerCut)
 			safe := runUntilCut(t, s, entries)
 			fs = fs.Crash(rng)
 			s = restart(t, fs, reached)
@@ -140,7 +140,7 @@ func TestNoPowerCutCostsABookmark(t *testing.T) {
 	}
 }
 
-func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
+func TestCorruptionUnderABookmarkCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	entries, rng, reached := mixedLog(130), rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	undisturbed := restart(t, memfs.New(), reached)
@@ -169,7 +169,7 @@ func TestRotUnderABookmarkCostsOnlyTime(t *testing.T) {
 		}
 	}
 	if reached["store: damage on the way to a bookmark"] == 0 {
-		t.Error("no rot was met")
+		t.Error("no corruption was met")
 	}
 }
 
@@ -184,7 +184,7 @@ func TestABookmarkAheadOfTheLogYieldsToTheOneBefore(t *testing.T) {
 	}
 }
 
-// Drafts meet kills, power cuts and rot in any order, and bookmarks that were passed
+// Drafts meet kills, power cuts and corruption in any order, and bookmarks that were passed
 // over come to count later.
 func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 	t.Parallel()

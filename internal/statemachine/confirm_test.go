@@ -84,16 +84,16 @@ func TestRollBackLeavesNoTrace(t *testing.T) {
 	}
 }
 
-func TestOnlyConfirmedAccountsAreAbridged(t *testing.T) {
+func TestOnlyConfirmedAccountsAreShortened(t *testing.T) {
 	var log chain
 	s := open(t, memfs.New(), confirming())
 	applyAll(t, s, log.next(vsr.KindFounding, smallSegments()), log.operations(opening(0), opening(1), opening(2)))
 	s.ConfirmAccounts(2)
 	confirmed, unconfirmed := transfer(3, 0, 1), transfer(4, 0, 2)
 	if whole := confirmed.Append(nil); bytes.Equal(s.Shorten(whole), whole) {
-		t.Error("a transfer between confirmed accounts was not abridged")
+		t.Error("a transfer between confirmed accounts was not shortened")
 	}
 	if whole := unconfirmed.Append(nil); !bytes.Equal(s.Shorten(whole), whole) {
-		t.Error("a transfer was abridged with an ordinal that no peer has confirmed")
+		t.Error("a transfer was shortened with an ordinal that no peer has confirmed")
 	}
 }

@@ -22,7 +22,7 @@ func TestTheHorizonCoversTheWindowAndOutlastsADelay(t *testing.T) {
 			t.Fatalf("after entry %d the horizon is %d, though the window begins at %d", e.Index, horizons[i], oldest)
 		}
 		if named := horizons[max(i-delay, 0)]; s.WillExpire(named) {
-			t.Fatalf("after entry %d the horizon %d of %d entries ago is doomed", e.Index, named, delay)
+			t.Fatalf("after entry %d the horizon %d of %d entries ago will expire", e.Index, named, delay)
 		}
 	}
 	if s.State().Oldest == 1 {

@@ -124,13 +124,13 @@ func TestPowerCutAtEveryCall(t *testing.T) {
 	}
 }
 
-func TestRotInTheNewestCheckpoint(t *testing.T) {
+func TestCorruptionInTheNewestCheckpoint(t *testing.T) {
 	fs, entries := memfs.New(), payments(&chain{}, small, 30)
 	s := open(t, fs, tiny)
 	applyAll(t, s, entries...)
 	want, previous, part := s.State(), s.store.Checkpoints()[1].Checkpoint, s.store.Newest().Contents.Parts[0].Mutable
 	sound := must(s.Blobs().ReadAll(part))
-	spoil(t, fs, part)
+	corruptBlob(t, fs, part)
 
 	fallen := open(t, fs.Clone(), tiny)
 	if got := fallen.State().Checkpoint; got != previous {
@@ -152,13 +152,13 @@ func TestRotInTheNewestCheckpoint(t *testing.T) {
 	}
 }
 
-func TestRotThatAllCheckpointsShareForgetsNothing(t *testing.T) {
+func TestCorruptionThatAllCheckpointsShareForgetsNothing(t *testing.T) {
 	fs, log := memfs.New(), &chain{}
 	s, entries := open(t, fs, tiny), payments(log, small, 30)
 	applyAll(t, s, entries...)
-	want, terms := s.State(), s.store.Newest().Contents.Parts[0].Immutable
-	sound := must(s.Blobs().ReadAll(terms))
-	spoil(t, fs, terms)
+	want, attributes := s.State(), s.store.Newest().Contents.Parts[0].Immutable
+	sound := must(s.Blobs().ReadAll(attributes))
+	corruptBlob(t, fs, attributes)
 
 	s = open(t, fs.Clone(), tiny)
 	if state := s.State(); state.Checkpoint != want.Checkpoint || state.Applied != want.Checkpoint.Base || state.Damaged != 1 {
@@ -170,25 +170,25 @@ func TestRotThatAllCheckpointsShareForgetsNothing(t *testing.T) {
 	if !errors.Is(applying, storage.ErrDamaged) || !errors.Is(reading, storage.ErrDamaged) {
 		t.Fatalf("without accounts, Apply gave %v and Accounts %v", applying, reading)
 	}
-	must(s.Blobs().Put(sound, int(terms.ChunkBytes)))
+	must(s.Blobs().Put(sound, int(attributes.ChunkBytes)))
 	if got := applyAll(t, s, entries...); got[0].Outcome != ledger.Applied || got[0].Position != want.Position+1 {
 		t.Errorf("after the repair, got %+v", got)
 	}
 }
 
-func spoil(t *testing.T, fs vfs.FS, ref blob.Ref) {
+func corruptBlob(t *testing.T, fs vfs.FS, ref blob.Ref) {
 	file := must(fs.Open(ref.Path(), vfs.Cached))
 	must(file.WriteAt([]byte("rot"), 0))
 	check(t, file.Close())
 }
 
-func TestARetryThatNeedsARottenSegmentWaitsForRepair(t *testing.T) {
+func TestARetryThatNeedsACorruptSegmentWaitsForRepair(t *testing.T) {
 	fs, log := memfs.New(), &chain{}
 	s := open(t, fs, tiny)
 	applyAll(t, s, payments(log, small, 30)...)
 	ref := written(s)[1].Ref // the first holds only the openings
 	sound := must(s.Blobs().ReadAll(ref))
-	spoil(t, fs, ref)
+	corruptBlob(t, fs, ref)
 
 	entries := []*vsr.Entry{log.operations(transfer(900, 0, 1)), log.operations(transfer(901, 0, 1), transfer(2, 0, 1))}
 	if done, _, err := s.Apply(entries, false); done != 1 || !errors.Is(err, storage.ErrDamaged) || s.State().Position != 303 || s.State().Damaged != 1 {
@@ -247,7 +247,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 	}
 }
 
-func TestOwnSegmentsStayUntilForgone(t *testing.T) {
+func TestOwnSegmentsStayUntilReleased(t *testing.T) {
 	forgetful := small
 	forgetful.RetainBytes = 1
 	entries := payments(&chain{}, forgetful, 60)
@@ -259,7 +259,7 @@ func TestOwnSegmentsStayUntilForgone(t *testing.T) {
 	plan := must(s.BeginInstall(c))
 	settle(t, s)
 	if !s.Blobs().Has(own) {
-		t.Fatal("aiming was enough to delete a segment")
+		t.Fatal("beginning an install was enough to delete a segment")
 	}
 	s.ReleaseBefore(plan.Oldest)
 	settle(t, s)
@@ -273,10 +273,10 @@ func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	s := open(t, memfs.New(), tiny)
 	applyAll(t, s, payments(log, small, 1)...)
 	before := s.State()
-	stranger := chain{head: log.head}
-	stranger.head.Hash[0]++
+	foreign := chain{head: log.head}
+	foreign.head.Hash[0]++
 	for want, e := range map[string]*vsr.Entry{
-		"does not follow": stranger.next(vsr.KindNoop, nil),
+		"does not follow": foreign.next(vsr.KindNoop, nil),
 		"malformed":       (&chain{head: log.head}).next(vsr.KindOperations, append(new(opening(5)).Append(nil), 9)),
 		"upgrade":         (&chain{head: log.head}).next(vsr.KindSettings, []byte{settingsFormat + 1}),
 	} {
@@ -286,7 +286,7 @@ func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	}
 }
 
-func TestVerifyFindsRotAndForgery(t *testing.T) {
+func TestVerifyFindsCorruptionAndForgery(t *testing.T) {
 	fs, log := memfs.New(), &chain{}
 	s := open(t, fs, tiny)
 	applyAll(t, s, append(payments(log, small, 30), log.next(vsr.KindCheckpoint, nil))...)
@@ -301,11 +301,11 @@ func TestVerifyFindsRotAndForgery(t *testing.T) {
 	expect(memfs.New(), "none")
 	expect(fs, "302 records, all executed again")
 
-	rotten, ref := fs.Clone(), written(s)[1].Ref
-	spoil(t, rotten, ref)
-	expect(rotten, "damaged")
-	check(t, rotten.Remove(ref.Path()))
-	expect(rotten, "missing")
+	corrupt, ref := fs.Clone(), written(s)[1].Ref
+	corruptBlob(t, corrupt, ref)
+	expect(corrupt, "damaged")
+	check(t, corrupt.Remove(ref.Path()))
+	expect(corrupt, "missing")
 
 	// Money moves, and every checksum is right, but history does not say why.
 	s.state.accounts.Execute(new(transfer(999, 0, 1)), new(ledger.Resolved), ledger.NoAccountLimit)

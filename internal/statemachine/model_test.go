@@ -23,7 +23,7 @@ var seeds = flag.Int("seeds", 100, "how many histories TestAgainstModel tries")
 
 // TestAgainstModel executes one random log twice. The first store is undisturbed,
 // and is compared with a model. The second gets the entries in random groups,
-// falls behind with its disk, crashes, rots and jumps to copied checkpoints, and
+// falls behind with its disk, crashes, is corrupted and jumps to copied checkpoints, and
 // must still give the same answers and write the same bytes.
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
@@ -31,7 +31,7 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(seed), 0))
-			r := &trial{t: t, rng: rng, truth: makeTruth(t, rng, reached), fs: memfs.New(), options: tiny, rots: seed%2 == 0}
+			r := &trial{t: t, rng: rng, truth: makeTruth(t, rng, reached), fs: memfs.New(), options: tiny, corrupts: seed%2 == 0}
 			r.options.Probe = func(name string) { reached[name]++ }
 			r.run()
 		})
@@ -41,8 +41,8 @@ func TestAgainstModel(t *testing.T) {
 	}
 	wanted := []string{
 		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
-		"store: segment indexed again", "store: a read found rot", "store: the scrubber found rot",
-		"store: damaged checkpoint passed over", "store: execution used a preview", "store: opened without its accounts",
+		"store: segment indexed again", "store: a read found corruption", "store: the scrubber found corruption",
+		"store: damaged checkpoint passed over", "store: execution used a prefetch", "store: opened without its accounts",
 		"store: skipped to a bookmark", "store: bookmark passed over", "store: damage on the way to a bookmark",
 		"installed", "repaired", "execution met damage",
 	}
@@ -145,16 +145,16 @@ func (truth *truth) archive(s *Machine) {
 
 // A trial is the disturbed store.
 type trial struct {
-	t       *testing.T
-	rng     *rand.Rand
-	truth   *truth
-	fs      *memfs.FS
-	options Options
-	store   *Machine
-	rots    bool
-	durable vsr.Index          // the newest checkpoint that the store has reported
-	aim     storage.Checkpoint // may be stale after a restart
-	given   ledger.Position    // segments before this may have been given up for an aim
+	t        *testing.T
+	rng      *rand.Rand
+	truth    *truth
+	fs       *memfs.FS
+	options  Options
+	store    *Machine
+	corrupts bool
+	durable  vsr.Index          // the newest checkpoint that the store has reported
+	target   storage.Checkpoint // may be stale after a restart
+	released ledger.Position    // segments before this may have been given up for an install
 }
 
 var errPowerCut = errors.New("power cut")
@@ -177,14 +177,14 @@ func (r *trial) excused(err error) bool {
 	return errors.Is(err, storage.ErrBusy) || r.mayBeDamaged() && errors.Is(err, storage.ErrDamaged)
 }
 
-func (r *trial) mayBeDamaged() bool { return r.rots || r.store.State().Oldest < r.given }
+func (r *trial) mayBeDamaged() bool { return r.corrupts || r.store.State().Oldest < r.released }
 
 func (r *trial) step() error {
 	switch draw := r.rng.IntN(200); {
 	case draw < 30:
 		return r.apply()
 	case draw < 45:
-		r.expect()
+		r.queuePrefetch()
 	case draw < 55:
 		return r.store.Prefetch()
 	case draw < 110:
@@ -200,14 +200,14 @@ func (r *trial) step() error {
 		return r.repair()
 	case draw < 188:
 		r.fs.FailAfter(r.rng.IntN(30), errPowerCut)
-	case draw < 192 && r.rots:
+	case draw < 192 && r.corrupts:
 		r.fs.Corrupt(r.rng, nil)
 	case draw == 192 && r.rng.IntN(4) == 0:
-		return r.aimAt(r.truth.states[min(int(r.state().Applied.Index)+r.rng.IntN(30), len(r.truth.entries))].Checkpoint)
+		return r.beginInstall(r.truth.states[min(int(r.state().Applied.Index)+r.rng.IntN(30), len(r.truth.entries))].Checkpoint)
 	case draw == 193 && r.rng.IntN(4) == 0:
 		r.store.AbortInstall()
-		r.aim = storage.Checkpoint{}
-	case draw > 193 && r.aim != (storage.Checkpoint{}):
+		r.target = storage.Checkpoint{}
+	case draw > 193 && r.target != (storage.Checkpoint{}):
 		return r.copy(r.rng.IntN(20))
 	}
 	return nil
@@ -238,15 +238,15 @@ func (r *trial) restart() {
 		r.fs = r.fs.Clone()
 	}
 	r.store = open(r.t, r.fs, r.options)
-	if index := r.store.State().Applied.Index; index < r.durable && !r.rots {
+	if index := r.store.State().Applied.Index; index < r.durable && !r.corrupts {
 		r.t.Fatalf("the checkpoint at %d was durable, but the store resumed at %d", r.durable, index)
 	}
 	logged := vsr.Index(1 + r.rng.IntN(2*len(r.truth.entries)))
 	check(r.t, r.store.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= logged }))
 }
 
-// expect announces entries that are to come, or one that a view change will undo.
-func (r *trial) expect() {
+// queuePrefetch announces entries that are to come, or one that a view change will undo.
+func (r *trial) queuePrefetch() {
 	applied := r.state().Applied
 	if r.rng.IntN(8) == 0 {
 		r.store.QueuePrefetch([]*vsr.Entry{(&chain{head: applied}).operations(r.truth.sent[r.rng.IntN(len(r.truth.sent))])})
@@ -345,21 +345,21 @@ func (r *trial) repair() error {
 	return nil
 }
 
-func (r *trial) aimAt(c storage.Checkpoint) error {
-	r.aim = c
+func (r *trial) beginInstall(c storage.Checkpoint) error {
+	r.target = c
 	if c == (storage.Checkpoint{}) {
 		return nil
 	}
-	r.given = max(r.given, r.truth.states[c.Base.Index].Oldest)
+	r.released = max(r.released, r.truth.states[c.Base.Index].Oldest)
 	return r.copy(0)
 }
 
-// copy fetches some blobs of the aim, and installs it if none is left.
+// copy fetches some blobs of the target, and installs it if none is left.
 func (r *trial) copy(count int) error {
-	if err := r.fetch(r.aim.Manifest); err != nil {
+	if err := r.fetch(r.target.Manifest); err != nil {
 		return err
 	}
-	plan, err := r.store.BeginInstall(r.aim)
+	plan, err := r.store.BeginInstall(r.target)
 	if err != nil {
 		return err
 	}
@@ -378,14 +378,14 @@ func (r *trial) copy(count int) error {
 			}
 		}
 	}
-	if err := r.store.Install(r.aim); err != nil {
+	if err := r.store.Install(r.target); err != nil {
 		return err
 	}
-	if r.store.State().Applied.Index < r.aim.Base.Index {
+	if r.store.State().Applied.Index < r.target.Base.Index {
 		r.t.Fatal("the install did not take")
 	}
 	r.options.Probe("installed")
-	r.aim = storage.Checkpoint{}
+	r.target = storage.Checkpoint{}
 	return nil
 }
 

@@ -41,7 +41,7 @@ func TestWrongGuessesChangeNoAnswer(t *testing.T) {
 	s, _ := onDisk(t, held)
 	rng := rand.New(rand.NewPCG(2, 2))
 	for range 200 {
-		// Stretches of history, some of them past its end, with jumps and strangers in them.
+		// Stretches of history, some of them past its end, with jumps and random ids in them.
 		numbers, n := make([]uint64, 1+rng.IntN(600)), rng.Uint64N(held+300)
 		ids := make([]ledger.ID, len(numbers))
 		for i := range numbers {
@@ -66,7 +66,7 @@ func TestWrongGuessesChangeNoAnswer(t *testing.T) {
 	}
 }
 
-func TestAReplayIsNotPreviewedAgainstARunThatIsAheadOfIt(t *testing.T) {
+func TestAReplayIsNotPrefetchedAgainstARunThatIsAheadOfIt(t *testing.T) {
 	s, log := onDisk(t, 1000)
 	var ops []ledger.Op
 	ids, first := [][16]byte{numbered(1001)}, uint64(s.Last())
@@ -78,7 +78,7 @@ func TestAReplayIsNotPreviewedAgainstARunThatIsAheadOfIt(t *testing.T) {
 	s.QueuePrefetch([]*vsr.Entry{entry})
 	check(t, s.Prefetch())
 	if reads := s.store.Index().Stats().Reads - before; reads > 0 {
-		t.Errorf("the preview took %d reads", reads)
+		t.Errorf("the prefetch took %d reads", reads)
 	}
 	for i, receipt := range applyAll(t, s, entry) {
 		if receipt.Duplicate || receipt.Position != ledger.Position(first)+ledger.Position(i+1) {

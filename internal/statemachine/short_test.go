@@ -10,17 +10,17 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The replica that abridges is up to date. Another meets the same entries many at a
-// time, and previews them before it has opened their accounts.
-func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
+// The replica that shortens is up to date. Another meets the same entries many at a
+// time, and prefetches them before it has opened their accounts.
+func TestShortTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 	for seed := range uint64(50) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		load := workload{rng: rng, accounts: 40}
 		want := model{latest: map[ledger.ID]ledger.Position{}, accounts: map[ledger.ID]ledger.Account{}}
-		front, lagging := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
+		gateway, lagging := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
 		var log chain
 		founding := log.next(vsr.KindFounding, DefaultSettings().Encode())
-		applyAll(t, front, founding)
+		applyAll(t, gateway, founding)
 		applyAll(t, lagging, founding)
 		for range 20 {
 			var entries []*vsr.Entry
@@ -31,8 +31,8 @@ func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 					ops[i] = load.next()
 					body = ops[i].Append(body)
 				}
-				e := log.next(vsr.KindOperations, front.Shorten(body))
-				got := applyAll(t, front, e)
+				e := log.next(vsr.KindOperations, gateway.Shorten(body))
+				got := applyAll(t, gateway, e)
 				for i, op := range ops {
 					if receipt := want.submit(op, e.Time, 1); got[i] != receipt {
 						t.Fatalf("seed %d: %+v got %+v, want %+v", seed, op, got[i], receipt)
@@ -52,15 +52,15 @@ func TestAbridgedTransfersMeanTheSameToAReplicaThatLags(t *testing.T) {
 	}
 }
 
-// The first attempt named an account that did not exist, and the retry can be abridged.
-func TestAPreviewDoesNotJudgeARetryWhoseAccountItLacks(t *testing.T) {
+// The first attempt named an account that did not exist, and the retry can be shortened.
+func TestAPrefetchDoesNotJudgeARetryWhoseAccountItLacks(t *testing.T) {
 	var log chain
-	front, lagging := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
+	gateway, lagging := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
 	early := transfer(9, 0, 1)
 	entries := []*vsr.Entry{log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), early), log.operations(opening(1))}
-	applyAll(t, front, entries...)
+	applyAll(t, gateway, entries...)
 	applyAll(t, lagging, entries[:2]...)
-	entries = append(entries[2:], log.next(vsr.KindOperations, front.Shorten(early.Append(nil))))
+	entries = append(entries[2:], log.next(vsr.KindOperations, gateway.Shorten(early.Append(nil))))
 	lagging.QueuePrefetch(entries)
 	check(t, lagging.Prefetch())
 	if got := applyAll(t, lagging, entries...)[0]; !got.Duplicate || got.Outcome != ledger.UnknownCreditAccount {

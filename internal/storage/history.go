@@ -121,7 +121,7 @@ func (s *Store) Read(h *History, from Position, limit, maxBytes int, decode segm
 	}}
 	err := file.Read(from, limit, maxBytes, decode)
 	if errors.Is(err, segment.ErrDamaged) {
-		s.options.Probe("store: a read found rot")
+		s.options.Probe("store: a read found corruption")
 		s.blobs.MarkDamaged(ref)
 	}
 	return AsDamage(err)

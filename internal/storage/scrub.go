@@ -83,7 +83,7 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 		}
 		_, length := c.blob.Chunk(c.chunk)
 		if _, err := s.blobs.ReadChunk(c.blob, c.chunk); errors.Is(err, blob.ErrDamaged) {
-			s.options.Probe("store: the scrubber found rot")
+			s.options.Probe("store: the scrubber found corruption")
 		} else if err != nil && !IsDamage(err) {
 			return false, err
 		}

@@ -24,7 +24,7 @@ type Target string
 // The targets. Every target but Money has one bit flipped.
 const (
 	Balance Target = "balance"
-	Terms   Target = "terms"  // an account's id, currency or overdraft
+	Terms   Target = "terms"  // an account's attributes: id, currency or overdraft
 	Table   Target = "table"  // the entry that maps an account's id to its ordinal
 	Record  Target = "record" // in the open segment
 	Hash    Target = "hash"   // the running state hash, which stands for any wrong outcome

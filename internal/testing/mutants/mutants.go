@@ -29,10 +29,10 @@ var mutants = []mutant{
 	{name: "reseats-an-unaware-voter", patches: []patch{{"vsr/seats.go", ` && r.knowsRoster(f):`, `:`}}},
 
 	// Settings and revocations.
-	{name: "late-settings-undo-later-ones", patches: []patch{{"storage/settings_change.go", `if proposed.Version != s.Version+1 {`, `if false {`}}},
-	{name: "rival-settings-both-apply", patches: []patch{{"storage/settings_change.go", `proposed.Version != s.Version+1`, `proposed.Version < s.Version`}}},
-	{name: "lost-settings-are-called-made", patches: []patch{{"storage/settings_change.go", `case s.changes[changesSince] != id:`, `case false:`}}},
-	{name: "resent-settings-are-called-lost", patches: []patch{{"storage/settings_change.go", `s.changes[changesSince] != id`, `s.changes[0] != id`}}},
+	{name: "late-settings-undo-later-ones", patches: []patch{{"statemachine/settings_change.go", `if proposed.Version != s.Version+1 {`, `if false {`}}},
+	{name: "rival-settings-both-apply", patches: []patch{{"statemachine/settings_change.go", `proposed.Version != s.Version+1`, `proposed.Version < s.Version`}}},
+	{name: "lost-settings-are-called-made", patches: []patch{{"statemachine/settings_change.go", `case s.changes[changesSince] != id:`, `case false:`}}},
+	{name: "resent-settings-are-called-lost", patches: []patch{{"statemachine/settings_change.go", `s.changes[changesSince] != id`, `s.changes[0] != id`}}},
 	{name: "serves-before-knowing-revocations", patches: []patch{{"replica/revocations.go", `r.applied() >= r.seatedAt && `, ``}}},
 	// Disk space.
 	{name: "primary-ignores-space", tests: []string{"./internal/testing/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
@@ -65,7 +65,7 @@ var mutants = []mutant{
 	{name: "checkpoint-needs-no-peer", patches: []patch{{"storage/flush.go", `if s.options.AwaitConfirmation {`, `if false {`}}},
 	{name: "any-hash-confirms", patches: []patch{{"health/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
 	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
-	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.report(f.Accounts.Verify(part.Accounts))`, ``}}},
+	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.Report(f.State.Verify(part.Rows))`, ``}}},
 	{name: "diverged-replica-answers", patches: []patch{
 		{"replica/replica.go", `if r.divergence.repairing() {`, `if false {`},
 		{"replica/read.go", `if q.err == nil && !s.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
@@ -74,13 +74,13 @@ var mutants = []mutant{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
 	}},
 	{name: "schedule-is-not-hashed", tests: []string{"./internal/testing/sim", "-run", "CorruptSchedule"}, patches: []patch{
-		{"storage/machine.go", "\tm.hashSchedule()\n", ""},
+		{"statemachine/state.go", "\ts.hashSchedule()\n", ""},
 	}},
-	{name: "rollback-keeps-the-index", tests: []string{"./internal/storage", "-run", "RollBack"}, patches: []patch{
-		{"storage/confirm.go", `index := s.index.get(); index != nil {`, `index := s.index.get(); false {`},
+	{name: "rollback-keeps-the-index", tests: []string{"./internal/statemachine", "-run", "RollBack"}, patches: []patch{
+		{"storage/confirm.go", `index := s.Index(); index != nil {`, `index := s.Index(); false {`},
 	}},
-	{name: "unconfirmed-ordinals-are-used", tests: []string{"./internal/storage", "-run", "OnlyConfirmed"}, patches: []patch{
-		{"storage/screen.go", `if s.options.AwaitConfirmation {`, `if false {`},
+	{name: "unconfirmed-ordinals-are-used", tests: []string{"./internal/statemachine", "-run", "OnlyConfirmed"}, patches: []patch{
+		{"statemachine/gateway.go", `if m.options.AwaitConfirmation {`, `if false {`},
 	}},
 	{name: "quiet-accounts-are-not-verified", stalls: true, patches: []patch{
 		{"replica/divergence.go", `if d.now-d.verifiedAt > d.config.VerifyInterval {`, `if false {`},
@@ -143,8 +143,8 @@ var mutants = []mutant{
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
-	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"storage/horizon.go", `bytes >= kept.bytes || `, ``}}},
-	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"storage/horizon.go", ` || p > v.last() && by-v.applied.Age >= kept.age`, ``}}},
+	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"statemachine/horizon.go", `recordBytes >= kept.Bytes || `, ``}}},
+	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && by-snap.applied.Age >= kept.Age`, ``}}},
 
 	// Mechanisms that only affect speed.
 	{name: "entries-are-not-spaced", tests: []string{"./internal/replica", "-run=SpacesEntries"}, patches: []patch{
@@ -177,16 +177,16 @@ var mutants = []mutant{
 	// Storage and rebuilds.
 	{name: "unknown-kind-is-taken-for-damage", patches: []patch{{"storage/wal/frame.go", `if errors.Is(err, vsr.ErrBadEntry) {`, `if errors.Is(err, vsr.ErrBadEntry) || err != nil {`}}},
 	{name: "index-opens-before-the-log-is-read", patches: []patch{{"replica/open.go", `return scan.Err()`, `return nil`}}},
-	{name: "gap-in-index-means-new-id", patches: []patch{{"storage/search.go", `return s.whyUnindexed(v)`, `return nil`}}},
+	{name: "gap-in-index-means-new-id", patches: []patch{{"storage/index.go", `return s.whyUnindexed(h)`, `return nil`}}},
 	{name: "rot-is-served", patches: []patch{
 		{"storage/segment/file.go", `!= binary.LittleEndian.Uint32(data[size:]) {`, `!= binary.LittleEndian.Uint32(data[size:]) && false {`},
 	}},
-	{name: "bookmark-redoes-refusals", patches: []patch{{"storage/bookmark.go", `record.Outcome == ledger.Applied && `, `record.Parties.Known() && `}}},
-	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `append(ids, r.Op.ID)`, `append(ids, ledger.ID{})`}}},
-	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"storage/bookmark.go", `= b.CheckpointAge, b.EntryBytes`, `= b.CheckpointAge, 0`}}},
-	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.State().Checkpoint.Manifest || `, ``}}},
-	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"storage/machine.go", "\tm := machine{\n", "\tsettings.MaxAccounts = 0\n\tm := machine{\n"}}},
-	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `= draft, open.Stored`, `= draft, 2*open.Stored`}}},
+	{name: "bookmark-redoes-refusals", patches: []patch{{"ledger/execute.go", `r.Outcome != Applied`, `!r.Parties.Known()`}}},
+	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `r.openIDs = reopened.IDs`, `r.openIDs = make([][16]byte, len(reopened.IDs))`}}},
+	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"statemachine/bookmark.go", `s.entryBytes = b.EntryBytes`, `s.entryBytes = 0`}}},
+	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.Status().Checkpoint.Manifest`, `false`}}},
+	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"statemachine/restore.go", "\treturn replicatedState{\n", "\tsettings.MaxAccounts = 0\n\treturn replicatedState{\n"}}},
+	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `r.draftBytes = open.Stored`, `r.draftBytes = 2 * open.Stored`}}},
 	{name: "draft-is-begun-again-with-a-hole", patches: []patch{{"storage/blob/write.go", `chunkBytes, s.fs.Open)`, `chunkBytes, s.fs.Create)`}}},
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.Stored, d.log.Last())`, `d.log.Last()`}}},

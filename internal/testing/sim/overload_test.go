@@ -343,7 +343,7 @@ func TestLookupsAreBatchedWhileThrottled(t *testing.T) {
 
 // Without prefetching, the replica would wait for the disk at every step, and never catch up.
 func TestAReplicaFarBehindStillPrefetches(t *testing.T) {
-	const backlogBytes, groupBytes, probe = 52 << 20, 128 << 10, "store: execution used a preview"
+	const backlogBytes, groupBytes, probe = 52 << 20, 128 << 10, "store: execution used a prefetch"
 	c := newOverloadCluster(func(*plan) {})
 	for from := range c.net.links {
 		clear(c.net.links[from][:])
