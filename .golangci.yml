@@ -107,7 +107,6 @@ linters:
           files: ["**/internal/rebuild/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/rebuild/rate
             - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/storage

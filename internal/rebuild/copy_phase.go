@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -96,7 +95,7 @@ type checkpointCopy struct {
 
 	// The replica's old segments before releaseBefore can be deleted, once a quorum of peers
 	// has a checkpoint at or after releaseAt. See releaseExpiredSegments.
-	releaseBefore ledger.Position
+	releaseBefore storage.Position
 	releaseAt     vsr.Index // zero if no release is waiting
 
 	indexer indexer

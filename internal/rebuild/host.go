@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
@@ -59,7 +58,7 @@ type ReceiverStore interface {
 	// checkpoint's manifest must be on the disk.
 	BeginInstall(storage.Checkpoint) (storage.Plan, error)
 	// ReleaseBefore allows the replica's old segments before a position to be deleted.
-	ReleaseBefore(before ledger.Position)
+	ReleaseBefore(before storage.Position)
 	// IndexCopied indexes the ids of some copied segments, and returns how many segments were waiting.
 	IndexCopied(storage.InMemorySegments) (waiting int, err error)
 	// AbortInstall forgets the target of the copy.
@@ -106,10 +105,10 @@ type Local struct {
 
 // StoreState is the condition of the replica's [Store].
 type StoreState struct {
-	Applied    vsr.Index       // the last entry executed
-	Oldest     ledger.Position // the first position that is retained
-	HasHistory bool            // at least one operation has been executed
-	Damaged    int             // the number of blobs that need repair
+	Applied    vsr.Index        // the last entry executed
+	Oldest     storage.Position // the first position that is retained
+	HasHistory bool             // at least one operation has been executed
+	Damaged    int              // the number of blobs that need repair
 
 	Checkpoint      storage.Checkpoint // the newest checkpoint that peers may copy
 	Checkpointing   bool               // a checkpoint is being written

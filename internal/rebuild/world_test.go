@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -380,12 +379,12 @@ func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 	return n.plans[c.Manifest], nil
 }
 
-func (n *node) Blobs() *blob.Store            { return n.blobs }
-func (n *node) Unpin(storage.Checkpoint)      { n.pinned = noCheckpoint }
-func (n *node) ReleaseBefore(ledger.Position) {}
-func (n *node) AbortInstall()                 { n.target = noCheckpoint }
-func (n *node) First() vsr.Index              { return n.first }
-func (n *node) Last() vsr.Index               { return n.commit }
+func (n *node) Blobs() *blob.Store             { return n.blobs }
+func (n *node) Unpin(storage.Checkpoint)       { n.pinned = noCheckpoint }
+func (n *node) ReleaseBefore(storage.Position) {}
+func (n *node) AbortInstall()                  { n.target = noCheckpoint }
+func (n *node) First() vsr.Index               { return n.first }
+func (n *node) Last() vsr.Index                { return n.commit }
 
 func (n *node) IndexCopied(fresh storage.InMemorySegments) (int, error) {
 	for ref, contents := range fresh {
