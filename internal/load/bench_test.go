@@ -104,7 +104,7 @@ func runChecked(ctx context.Context, t *testing.T, b Bench) (*Result, *checker.R
 	return result, report
 }
 
-func TestBenchRecordsHistoriesThatPass(t *testing.T) {
+func TestBenchMakesRecordingsThatPass(t *testing.T) {
 	b := found(t)
 	alone, first := runChecked(t.Context(), t, b)
 	if alone.Seconds != 1 || len(alone.Sites) != 2 || !near(alone.Offered, 500, 0.2) {
@@ -165,7 +165,7 @@ func (stop stopper) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func TestAnInterruptedBenchLeavesAWholeHistory(t *testing.T) {
+func TestAnInterruptedBenchLeavesAWholeRecording(t *testing.T) {
 	b := found(t)
 	ctx, stop := context.WithCancel(t.Context())
 	b.Plan.Workload.Duration.Duration, b.Plan.Workload.Processes, b.Progress = 0, 2, stopper(stop)

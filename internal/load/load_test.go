@@ -63,7 +63,7 @@ func TestScheduleFollowsTheSteps(t *testing.T) {
 	}
 }
 
-func TestTheDealerGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
+func TestTheDispatcherGivesEachPacerItsOwnCallsInOrder(t *testing.T) {
 	w, _ := parse(t, "connections = 4")
 	d := dispatcher{schedule: newSchedule(w, w.Script(), 0), pacerOf: []int{0, -1, 1, 0}, queues: make([][]scheduledCall, 2)}
 	var dealt [2][]scheduledCall
@@ -140,7 +140,7 @@ func TestConnectionsSpreadOverSitesAndReplicas(t *testing.T) {
 	}
 }
 
-func TestBucketsNeverFlatter(t *testing.T) {
+func TestBucketsNeverUnderstateALatency(t *testing.T) {
 	for d := time.Microsecond; d < time.Hour; d += d/37 + 1 {
 		if ceiling := ceilingOf(bucketOf(d)); ceiling <= d || ceiling > d+d/128+time.Microsecond {
 			t.Fatalf("%v is reported as %v", d, ceiling)

@@ -29,6 +29,8 @@ type absence struct {
 	copied   []int64   // bytes, by donor
 }
 
+func (a *absence) ongoing() bool { return !a.from.IsZero() && a.to.IsZero() }
+
 func (w *watcher) start(ctx context.Context, b *Bench) error {
 	ctx, w.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for _, address := range b.Addresses {
@@ -70,7 +72,7 @@ func (w *watcher) note(s *status.Replica) {
 	switch a := &w.first; {
 	case a.from.IsZero() && !s.Role.Votes():
 		a.slot, a.from = s.Slot, time.Now()
-	case !a.from.IsZero() && a.to.IsZero() && a.slot == s.Slot && s.Role.Votes():
+	case a.ongoing() && a.slot == s.Slot && s.Role.Votes():
 		a.to, a.copied = time.Now(), s.Rebuild.BytesByDonor
 	}
 }

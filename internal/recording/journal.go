@@ -76,7 +76,7 @@ type Sample struct {
 }
 
 type journalLine struct {
-	Machine string  `json:"machine,omitempty"` // whose clock stamped the events and samples
+	Machine string  `json:"machine,omitempty"`
 	Event   *Event  `json:"event,omitempty"`
 	Sample  *Sample `json:"sample,omitempty"`
 }
@@ -142,7 +142,7 @@ func (j *Journal) Close() error {
 
 // JournalContents is a journal that has been read back. Events and Samples are sorted by time.
 type JournalContents struct {
-	Machine string
+	Machine string // whose clock stamped the events and samples
 	Events  []Event
 	Samples []Sample
 }
@@ -151,13 +151,14 @@ func readJournal(in io.Reader, replicas int) (JournalContents, error) {
 	var c JournalContents
 	slot := func(n int) bool { return n >= 0 && n < replicas }
 	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Restored, Limited, Enlarged, Cut, Joined, ClockSet}
+	validEvent := func(e *Event) bool { return slot(e.Slot) && slot(e.Peer) && slices.Contains(kinds, e.Kind) }
 	for decoder := json.NewDecoder(in); decoder.More(); {
 		var line journalLine
 		if err := decoder.Decode(&line); err != nil {
 			return c, fmt.Errorf("%s: %w", journalFile, err)
 		}
 		switch e, s := line.Event, line.Sample; {
-		case e != nil && slot(e.Slot) && slot(e.Peer) && slices.Contains(kinds, e.Kind):
+		case e != nil && validEvent(e):
 			c.Events = append(c.Events, *e)
 		case s != nil && slot(s.Slot):
 			c.Samples = append(c.Samples, *s)

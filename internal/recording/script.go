@@ -48,12 +48,13 @@ const (
 // Validate reports the first setting that is out of range.
 func (s Shape) Validate() error {
 	share := func(v float64) bool { return v >= 0 && v <= 1 }
+	hotAccountsValid := s.HotAccounts <= s.Accounts && (s.HotAccounts > 0 || s.HotShare == 0)
 	switch {
 	case s.Accounts < 2 || s.Accounts > maxAccounts:
 		return errors.New("accounts must be between 2 and a billion")
 	case !(s.Zipf >= 0 && s.Zipf <= 10):
 		return errors.New("zipf must be between 0 and 10")
-	case !share(s.HotShare) || s.HotAccounts > s.Accounts || s.HotShare > 0 && s.HotAccounts == 0:
+	case !share(s.HotShare) || !hotAccountsValid:
 		return errors.New("hot_share must be between 0 and 1, and needs hot_accounts between 1 and accounts")
 	case !share(s.RandomIDs) || !share(s.CounterIDs) || !share(s.RandomIDs+s.CounterIDs):
 		return errors.New("random_ids and counter_ids are shares, and together at most 1")

@@ -55,17 +55,18 @@ func (c *checker) checkConflict(w *worker, call *recording.Call) {
 	first.Body = recording.Original + recording.Changed - call.Body
 	held := cell(c.cells.load(call.Position))
 	first.Outcome = max(held.outcome(), recording.Applied)
-	if held == 0 && c.possible(first) && call.Position <= c.meta.Preloaded {
+	unseen := held == 0 && c.possible(first)
+	if unseen && call.Position <= c.meta.Preloaded {
 		return
 	}
 	// If the position expired before any witness saw it, the recording is incomplete. The check still
 	// fails, but under the rule that blames the recording.
-	if held == 0 && c.possible(first) && call.Position > c.meta.Before && call.Position < c.oldest.Load() {
+	if unseen && call.Position > c.meta.Before && call.Position < c.oldest.Load() {
 		c.fail(recordIsComplete, "a conflict at %s names position %d, which expired before any witness saw it", c.formatTime(call.Done), call.Position)
 		return
 	}
 	// The recording is also incomplete if the readers lagged and there is no final log.
-	if held == 0 && c.possible(first) && len(c.finals) == 0 {
+	if unseen && len(c.finals) == 0 {
 		c.fail(recordIsComplete, "a conflict at %s names position %d, which no witness saw", c.formatTime(call.Done), call.Position)
 		return
 	}

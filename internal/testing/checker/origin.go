@@ -67,6 +67,10 @@ func (c *checker) raiseOrigin(position uint64, by origin) origin {
 
 func (c *checker) contest(position uint64) { c.contested.at(position / 64).Or(1 << (position % 64)) }
 
+func (c *checker) isContested(position uint64) bool {
+	return c.contested.load(position/64)>>(position%64)&1 == 1
+}
+
 // filledBy returns the position that this very call certainly filled, or zero.
 func (c *checker) filledBy(call *recording.Call, seen uint64) uint64 {
 	position := call.Position
@@ -79,7 +83,7 @@ func (c *checker) filledBy(call *recording.Call, seen uint64) uint64 {
 		position = c.somePosition(call.Subject)
 	}
 	held := cell(c.cells.load(position))
-	if position <= seen || held == 0 || held.body() != call.Body || c.contested.load(position/64)>>(position%64)&1 == 1 {
+	if position <= seen || !held.hasBody(call.Body) || c.isContested(position) {
 		return 0
 	}
 	return position
@@ -96,7 +100,7 @@ func (c *checker) attributeReruns() {
 	slices.SortFunc(doubts, func(a, b inDoubtCall) int { return cmp.Compare(a.seen, b.seen) })
 	for _, d := range doubts {
 		for _, position := range c.reruns[d.operation] {
-			if held := cell(c.cells.load(position)); position > d.seen && held != 0 && held.body() == d.body && held.origin() < accounted {
+			if held := cell(c.cells.load(position)); position > d.seen && held.hasBody(d.body) && held.origin() < accounted {
 				c.raiseOrigin(position, accounted)
 				break
 			}

@@ -95,7 +95,8 @@ func (c *checker) crossCheck() error {
 	for _, b := range blocks {
 		bytes += b.Length
 	}
-	if bytes > crossCheckBytes || c.meta.Preloaded+c.meta.Before > 0 || c.meta.Shared || c.oldest.Load() > 1 || len(c.frontiers) > 1 {
+	partial := c.meta.Preloaded+c.meta.Before > 0 || c.meta.Shared || c.oldest.Load() > 1
+	if bytes > crossCheckBytes || partial || len(c.frontiers) > 1 {
 		return nil
 	}
 	w := c.workers[0]

@@ -63,7 +63,9 @@ func (c *checker) replay() error {
 			if i%stepsPerPrefetch == 0 {
 				model.prefetch(steps[i:min(i+stepsPerPrefetch, len(steps))])
 			}
-			if len(reads) > 0 && reads[0].at <= position || len(stops) > 0 && stops[0].at <= position {
+			readDue := len(reads) > 0 && reads[0].at <= position
+			statementDue := len(stops) > 0 && stops[0].at <= position
+			if readDue || statementDue {
 				if err := compare(position); err != nil {
 					return err
 				}

@@ -79,6 +79,9 @@ func (c cell) body() recording.Body       { return recording.Body(c >> bodyShift
 func (c cell) origin() origin             { return origin(c >> originShift) }
 func (c cell) outcome() recording.Outcome { return recording.Outcome(c >> outcomeShift & 15) }
 
+// hasBody reports whether the cell is filled, by an operation with the given body.
+func (c cell) hasBody(body recording.Body) bool { return c != 0 && c.body() == body }
+
 // A frontier gives, for any time, the highest position that some witness on one machine had seen by
 // then. It lets the checker verify real-time order without comparing all pairs of calls.
 //

@@ -357,7 +357,8 @@ func (l *lab) cleanUp(report *Report) (err error) {
 			err = errors.Join(err, moveDir(m.dir, filepath.Join(l.options.OutDir, slotWord(m.slot))))
 		}
 	}
-	if l.plan.RecordingDir != "" && report != nil && (l.options.Keep || len(report.Violations) > 0) {
+	keepRecording := report != nil && (l.options.Keep || len(report.Violations) > 0)
+	if keepRecording && l.plan.RecordingDir != "" {
 		err = errors.Join(err, moveDir(l.plan.RecordingDir, filepath.Join(l.options.OutDir, "history")))
 	}
 	if l.memory != nil {

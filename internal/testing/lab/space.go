@@ -50,7 +50,9 @@ func (d *stepRun) setRetention() error {
 func (s *Scenario) tightestRetention() recording.Retention {
 	keep := recording.Retention{Bytes: s.settings().RetainBytes, Age: s.settings().RetainAge}
 	for _, step := range s.Steps {
-		if size := int64(step.Size); step.Do == "retention" && size != 0 && (keep.Bytes == 0 || size < keep.Bytes) {
+		size := int64(step.Size)
+		tighter := size != 0 && (keep.Bytes == 0 || size < keep.Bytes)
+		if step.Do == "retention" && tighter {
 			keep.Bytes = size
 		}
 	}

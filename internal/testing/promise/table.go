@@ -71,7 +71,8 @@ func (p *plan) judge(r *run, left *report, failure error) outcome {
 		}
 	}
 	explained := len(o.doubts) > 0 || len(o.broken) > 0
-	if !explained && (!left.Passed || failure != nil || left.Acknowledged == 0) {
+	unsuccessful := !left.Passed || failure != nil || left.Acknowledged == 0
+	if unsuccessful && !explained {
 		o.doubts = []string{fmt.Sprintf("it failed or acknowledged nothing, and gave no reason; see output.txt (%v)", failure)}
 	}
 	return o

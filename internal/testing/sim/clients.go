@@ -271,7 +271,9 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 	if !r.at.voted {
 		violate(noEarlyVote, "%v answered a read before it had a vote", r.at)
 	}
-	if len(query.Accounts) > 0 && a.AccountsAt < floor || len(query.Operations) > 0 && a.OperationsAt < floor {
+	staleAccounts := len(query.Accounts) > 0 && a.AccountsAt < floor
+	staleOperations := len(query.Operations) > 0 && a.OperationsAt < floor
+	if staleAccounts || staleOperations {
 		violate(order, "%v answered a read at position %d, and %d was committed before it began", r.at, max(a.AccountsAt, a.OperationsAt), floor)
 	}
 	for i, id := range query.Accounts {

@@ -179,7 +179,8 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	// In a bare quorum, one clock that is behind looks the same as f clocks that are ahead, unless
 	// the monotonic clocks have been running since more replicas were present.
 	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
-	if o.wrong().size() <= f && !ambiguous && !born.justResumed && -lead > 2*timeSlack {
+	mustBeCurrent := o.wrong().size() <= f && !ambiguous && !born.justResumed
+	if mustBeCurrent && -lead > 2*timeSlack {
 		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
 	}
 	if o.wrong() != 0 && o.wrong().size() <= f {

@@ -98,7 +98,8 @@ func (w *world) unseatUnnoticed(t *task, m *machine) {
 	})
 	reconnect()
 	t.sleep(election)
-	if primary := w.primary(); primary != nil && unseated() && !voter.dead && voter.state.Voter {
+	unaware := unseated() && !voter.dead && voter.state.Voter
+	if primary := w.primary(); primary != nil && unaware {
 		w.probes["sim: unseated voter returns unaware"]++
 		w.forceElection(t, only(primary.slot)|only(m.slot))
 	}

@@ -112,7 +112,11 @@ func (w *world) heal() {
 func (w *world) requireQuorumProgress() {
 	var voters slotSet
 	for slot, m := range w.machines {
-		if p := m.process; w.seated(m.slot) && w.twins[slot] == nil && p.crashAtCall == 0 && !p.stopping && !m.disk.everDamaged {
+		if !w.seated(m.slot) {
+			continue
+		}
+		willStop := m.process.crashAtCall != 0 || m.process.stopping
+		if !willStop && w.twins[slot] == nil && !m.disk.everDamaged {
 			voters |= only(m.slot)
 		}
 	}
@@ -206,12 +210,15 @@ func (w *world) every(holds func(*process) bool) func() bool {
 func (w *world) retryUntilAnswered(slot vsr.Slot, send func(*process) *request) (answered func() bool) {
 	var r *request
 	return func() bool {
-		if p := w.machines[slot].process; p != nil && (r == nil || r.ended && r.err != nil) {
+		if p := w.machines[slot].process; p != nil && needsSending(r) {
 			r = send(p)
 		}
 		return r != nil && r.ended && r.err == nil
 	}
 }
+
+// needsSending reports whether a request has not been sent yet, or its last attempt failed.
+func needsSending(r *request) bool { return r == nil || r.ended && r.err != nil }
 
 func (w *world) writing(op *operation) func(*process) *request {
 	return func(p *process) *request { return w.write(p, op) }

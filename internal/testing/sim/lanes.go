@@ -126,7 +126,9 @@ func (p *process) diskCall(name string) {
 	d, w := &p.coroutines, p.w
 	yield, which := d.yield, d.lane
 	// The index waits for a run's readers before it deletes the run.
-	if yield == nil || p.dead || which != work.Compact && strings.HasPrefix(name, "index") || !w.chance(0.4) {
+	readsIndex := which != work.Compact && strings.HasPrefix(name, "index")
+	mayYield := yield != nil && !p.dead && !readsIndex
+	if !mayYield || !w.chance(0.4) {
 		return
 	}
 	w.probes["sim: job yields at a disk call"]++

@@ -102,7 +102,8 @@ func (p *process) followCorruption(probe string) {
 // checkDetection is called when a process has committed a checkpoint, which is known to be right.
 func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 	c := &p.corruption
-	if c.undetected && c.after != 0 && checkpoint > c.after && p.replica.Store().State().Corruption == nil {
+	overdue := c.undetected && c.after != 0 && checkpoint > c.after
+	if overdue && p.replica.Store().State().Corruption == nil {
 		violate(order, "%v committed checkpoint %d, and has not noticed that its memory was corrupted at %d", p, checkpoint, c.after)
 	}
 }

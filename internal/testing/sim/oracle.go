@@ -76,7 +76,9 @@ func (w *world) checkFrame(packet *packet) {
 			}
 		}
 	case vsr.PrepareOK:
-		if e := o.entries[m.Durable.Hash]; !from.Voter && (e == nil || !seatsNonVoters(e) || !e.Roster.Has(p.slot, from.Incarnation)) {
+		e := o.entries[m.Durable.Hash]
+		seatsSender := e != nil && seatsNonVoters(e) && e.Roster.Has(p.slot, from.Incarnation)
+		if !from.Voter && !seatsSender {
 			violate(noEarlyVote, "%v has no vote, and acknowledged %v", p, m.Durable)
 		}
 		key := ballot{from.Incarnation, m.View}
@@ -131,7 +133,8 @@ func (w *world) checkDurable(p *process, what string, view vsr.View, through vsr
 	found := &report.Disk
 	holds := through.Index <= found.Base.Index ||
 		through.Index <= found.Head().Index && found.Tail[through.Index-found.Base.Index-1].Point == through
-	if !holds || found.View < view || history && !found.History {
+	lostHardState := found.View < view || history && !found.History
+	if !holds || lostHardState {
 		violate(durability, "%v sent %s for %v in view %d, and a power cut would leave %v in view %d, history %t",
 			p, what, through, view, found.Head(), found.View, found.History)
 	}

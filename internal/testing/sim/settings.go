@@ -56,7 +56,9 @@ func (w *world) checkSettingsAnswer(c *settingsChange, err error) {
 		w.probes["sim: change of settings is told of a conflict"]++
 		c.rejected = true
 	}
-	if err == nil && !c.applied || c.rejected && c.applied {
+	falseSuccess := err == nil && !c.applied
+	falseConflict := c.rejected && c.applied
+	if falseSuccess || falseConflict {
 		violate(order, "a change to version %d of the settings was answered %v, and whether it took effect is %t", c.base.Version, err, c.applied)
 	}
 	if err == nil && w.committedSettings() != c.next {

@@ -102,7 +102,7 @@ func (w *world) requireServiceWithFullDisks() {
 		var r *request
 		return func() bool {
 			slot = (slot + 1) % w.plan.slots
-			if p := w.machines[slot].process; p != nil && (r == nil || r.ended && r.err != nil) {
+			if p := w.machines[slot].process; p != nil && needsSending(r) {
 				r = send(p)
 			}
 			return r != nil && r.ended && r.err == nil

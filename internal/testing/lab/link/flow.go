@@ -115,7 +115,8 @@ func (f *flow) move(at instant, random *rand.Rand) {
 		p.due = f.cross(p.due, random)
 		f.arriving.push(p)
 	}
-	if !f.stalled && f.drained && f.sending.empty() && f.endsAt == 0 {
+	closePending := f.drained && f.sending.empty() && f.endsAt == 0
+	if closePending && !f.stalled {
 		f.endsAt = f.cross(at, random)
 	}
 	for f.arriving.next() <= at {
