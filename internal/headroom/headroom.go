@@ -70,7 +70,7 @@ func (n Needs) ballastBytes() int64 { return n.coreBytes() + n.LogBytes }
 
 // headroomBytes is the free space below which a replica asks for no more writes.
 func (n Needs) headroomBytes() int64 {
-	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.MergeBytes
+	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
 }
 
 // Ballast returns the size that the ballast should have. The ballast shrinks as far as necessary to
@@ -95,9 +95,9 @@ func (n Needs) Ballast(space vfs.Space, falling bool) int64 {
 	return 0
 }
 
-// MergeLimit returns how many more bytes compactions of the id index may write. They may not use
-// the floor or the ballast, because a compaction can wait and a change of retention cannot.
-func (n Needs) MergeLimit(space vfs.Space) int64 {
+// CompactionLimit returns how many more bytes compactions of the id index may write. They may not
+// use the floor or the ballast, because a compaction can wait and a change of retention cannot.
+func (n Needs) CompactionLimit(space vfs.Space) int64 {
 	return space.UsableBytes() - n.floorBytes() - n.ballastBytes()
 }
 

@@ -12,7 +12,7 @@ import (
 var someNeeds = []Needs{
 	{MarginBytes: 8},
 	{MarginBytes: 8, LogFileBytes: 32, LogBytes: 256, Footprint: statemachine.Footprint{UnwrittenBytes: 20, CheckpointBytes: 100, SegmentBytes: 64}},
-	{MarginBytes: 64, Footprint: statemachine.Footprint{MergeBytes: 1000}},
+	{MarginBytes: 64, Footprint: statemachine.Footprint{CompactionBytes: 1000}},
 }
 
 // settle returns a disk with so many usable bytes, once its ballast has been adjusted.

@@ -14,8 +14,8 @@ type Footprint struct {
 	CheckpointBytes int64
 	// SegmentBytes is what a restart writes again before it finds that it has that segment.
 	SegmentBytes int64
-	// MergeBytes is what merges of the id index may need for a while.
-	MergeBytes int64
+	// CompactionBytes is what compactions of the id index may need for a while.
+	CompactionBytes int64
 }
 
 // Footprint returns the space that the machine may still need. It never waits for the disk.
@@ -41,15 +41,15 @@ func (m *Machine) Footprint() Footprint {
 	if index := m.store.Index(); index != nil {
 		ids := index.Footprint()
 		f.UnwrittenBytes += ids.UnwrittenBytes
-		f.MergeBytes = ids.MergeBytes
+		f.CompactionBytes = ids.CompactionBytes
 	}
 	return f
 }
 
-// LimitMerges says how many more bytes merges of the id index may write. A negative limit
+// LimitCompactions says how many more bytes compactions of the id index may write. A negative limit
 // abandons the merges under way, which frees what they have written.
-func (m *Machine) LimitMerges(bytes int64) {
+func (m *Machine) LimitCompactions(bytes int64) {
 	if index := m.store.Index(); index != nil {
-		index.LimitMerges(bytes)
+		index.LimitCompactions(bytes)
 	}
 }

@@ -118,8 +118,8 @@ func (x *Index) nextCompaction() (inputs []*run, urgency float64) {
 		maxIDs = min(maxIDs, x.background.compactions[0].run.span.size()/2)
 	}
 	excluded := func(r *run) bool {
-		unsettled := x.settled > 0 && r.span.end > x.settled
-		return x.background.compactionOf(r) >= 0 || unsettled && urgency <= 1
+		pastCheckpoint := x.checkpointed > 0 && r.span.end > x.checkpointed
+		return x.background.compactionOf(r) >= 0 || pastCheckpoint && urgency <= 1
 	}
 	return slices.Clone(pickCompaction(x.runs, x.expired, maxIDs, x.sharedFiltersFit(), excluded)), urgency
 }

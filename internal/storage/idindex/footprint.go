@@ -17,9 +17,9 @@ type Footprint struct {
 	// UnwrittenBytes must be written before more ids can be added: the memtables, and one shared
 	// filter.
 	UnwrittenBytes int64
-	// MergeBytes is the temporary space that compactions may need, beyond what they have written so
-	// far. A compaction keeps its inputs until its output is complete.
-	MergeBytes int64
+	// CompactionBytes is the temporary space that compactions may need, beyond what they have
+	// written so far. A compaction keeps its inputs until its output is complete.
+	CompactionBytes int64
 }
 
 // Footprint returns the further disk space that the index may need.
@@ -37,14 +37,15 @@ func (x *Index) Footprint() Footprint {
 		runBytes += r.blocks() * int64(r.blockBytes)
 	}
 	return Footprint{
-		UnwrittenBytes: DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes) + largestSharedFilter,
-		MergeBytes:     max(runBytes/runCapDivisor-x.compactedBytes.Load(), 0),
+		UnwrittenBytes:  DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes) + largestSharedFilter,
+		CompactionBytes: max(runBytes/runCapDivisor-x.compactedBytes.Load(), 0),
 	}
 }
 
-// LimitMerges says how many more bytes compactions may write. No compaction begins that would not
-// fit, and a negative limit abandons the unfinished ones. There is no limit until the first call.
-func (x *Index) LimitMerges(bytes int64) {
+// LimitCompactions says how many more bytes compactions may write. No compaction begins that would
+// not fit, and a negative limit abandons the unfinished ones. There is no limit until the first
+// call.
+func (x *Index) LimitCompactions(bytes int64) {
 	x.compactionLimit.Store(&bytes)
 	if bytes < 0 && x.compactedBytes.Load() > 0 {
 		x.changed.Store(true)

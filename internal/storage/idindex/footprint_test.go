@@ -17,11 +17,11 @@ func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 		first += segmentIDs
 		// As in a replica, compactions may use only what the headroom sets aside for them.
 		footprint := x.Footprint()
-		x.LimitMerges(footprint.MergeBytes)
-		fs.SetCapacity(fs.Bytes() + footprint.UnwrittenBytes + footprint.MergeBytes)
+		x.LimitCompactions(footprint.CompactionBytes)
+		fs.SetCapacity(fs.Bytes() + footprint.UnwrittenBytes + footprint.CompactionBytes)
 		for x.Due() {
 			check(t, x.Work())
-			x.LimitMerges(x.Footprint().MergeBytes)
+			x.LimitCompactions(x.Footprint().CompactionBytes)
 		}
 	}
 	if runs := x.Stats().Runs; runs > urgentReadAmp+1 {
@@ -32,17 +32,17 @@ func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 func TestCompactionsGiveTheirSpaceBack(t *testing.T) {
 	fs, ids := memfs.New(), randomIDs(newRand(), 200_000)
 	x := openWithoutSharedFilters(t, fs, Options{Secret: 1, StepBytes: 8 << 10})
-	x.LimitMerges(0)
+	x.LimitCompactions(0)
 	feed(t, x, 1, ids, 5000)
 	if runs := x.Stats().Runs; runs < 40 {
 		t.Fatalf("with no space for compactions, 40 segments became %d runs", runs)
 	}
 	before := fs.Bytes()
-	x.LimitMerges(1 << 30)
+	x.LimitCompactions(1 << 30)
 	for fs.Bytes() == before {
 		check(t, x.Work())
 	}
-	x.LimitMerges(-1)
+	x.LimitCompactions(-1)
 	finishWork(t, x)
 	if fs.Bytes() != before {
 		t.Errorf("the index took %d bytes before a compaction, and %d after abandoning it", before, fs.Bytes())

@@ -38,7 +38,7 @@ type Index struct {
 	retired          []*run          // runs that are out of use, for Work to delete
 	expired          uint64          // the first position that is still retained
 	rebuilding       bool            // the latest ids came from AddSegment, not from Add
-	settled          uint64          // the position last given to Settle, or zero
+	checkpointed     uint64          // the position last given to MarkCheckpointed, or zero
 
 	sequence atomic.Uint64 // the highest file number so far
 	changed  atomic.Bool   // Work may have something to do
@@ -46,7 +46,7 @@ type Index struct {
 	full     atomic.Bool // the write stall that Full reports
 	counters counters
 
-	compactionLimit atomic.Pointer[int64] // bytes last given to LimitMerges, or nil
+	compactionLimit atomic.Pointer[int64] // bytes last given to LimitCompactions, or nil
 	compactedBytes  atomic.Int64          // bytes that unfinished compactions have written
 
 	background  backgroundState
@@ -58,7 +58,7 @@ type Index struct {
 //
 // After a restart, a run may cover these positions already. Add retires such a run, because every
 // id that is executed again would match the run's filters and cost a disk read. Any earlier
-// positions in that run are then no longer covered; [Index.Settle] keeps this loss small.
+// positions in that run are then no longer covered; [Index.MarkCheckpointed] keeps this loss small.
 func (x *Index) Add(first uint64, ids [][16]byte) {
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
@@ -121,15 +121,15 @@ func (x *Index) retireOverlapping(s span) {
 	x.changed.Store(true)
 }
 
-// Settle promises that no restart will add a position before end again, because a checkpoint covers
-// those positions.
+// MarkCheckpointed promises that no restart will add a position before end again, because a
+// checkpoint covers those positions.
 //
 // Runs that reach past end are then compacted only when compaction is urgent. A restart retires
 // those runs (see [Index.Add]), and would lose older ids too if compaction had mixed them in.
-func (x *Index) Settle(end uint64) {
+func (x *Index) MarkCheckpointed(end uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.settled = end
+	x.checkpointed = end
 	if len(x.runs) > 0 {
 		x.changed.Store(true)
 	}

@@ -111,7 +111,7 @@ func (m *model) step(corrupt bool) error {
 	case choice < 95 && len(m.segments) > 20:
 		m.oldest = max(m.oldest, min(m.segments[m.rng.IntN(len(m.segments)/2)].first, m.next))
 		m.index.Expire(m.oldest)
-		m.index.Settle(m.segments[len(m.segments)-4].first)
+		m.index.MarkCheckpointed(m.segments[len(m.segments)-4].first)
 	case choice == 95:
 		m.fs.FailAfter(m.rng.IntN(40), errCrash)
 	case choice == 96:
