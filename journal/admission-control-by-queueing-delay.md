@@ -1,6 +1,26 @@
 # Admission control bounds the queueing delay, and not the bytes in the queue
 
-[Later work](load-shedding-and-follower-lag-bound.md) deals with several of the misses below.
+**Status: partly superseded.** The window in the last section was replaced by
+[one that goes by busy time](bound-replay-by-busy-time.md). [Later work](load-shedding-and-follower-lag-bound.md) deals with
+several of the misses.
+
+Under overload the cluster committed far less than its capacity, and was slow to refuse. This entry traces where the throughput
+went. It then gives the rule for admission control: a gateway admits only what the cluster can finish in 300 ms, beyond the
+latency that it has with no queue.
+
+**Older words on this page,** and what they mean:
+
+- admission's *credit*: its burst allowance
+- a *merge*: a compaction
+- a *preview*: a prefetch
+- *rot*: corruption
+- the *screen*: the duplicate pre-check
+- *strain*: overload
+
+The *storm* is the overload with its retries, and a *climb* is the ramp of load that measures capacity. A replica *rests* when it
+pauses its look-ups, to leave the disk to writes.
+
+---
 
 `overload` committed 69% of capacity, and took 758 ms to refuse. All lab figures here are single runs, with counters added, on a
 32-core machine that had other work, and whose one disk drifted between 400 and 1,000 MB/s. Most had a shortened climb.
@@ -12,7 +32,7 @@
 | **Seventeen points were commits that we did not count.** One write in six is a retry, and most of those are of transfers that had been refused. They take a position, and no replica can tell them from first calls. | 830,000 writes a second were acknowledged while `rate` showed 687,000. | The target reads `commits`, which counts every write that ran. Duplicates, about 6%, still count as lost. |
 | **A follower that fell behind became the slowest.** Previews were queued as entries *arrived*. At 32 MB behind, the queue held only entries that were seconds away, and execution waited for the disk at every step. It then reread its log from the shared disk, and screened retries against a stale history, so that every replica read for them. | A plain climb fell from 1,330,000/s to 850,000. Three followers were over 1,000 entries behind, their previews' lane a tenth busy, and the disk's reads had gone from 95 to 310 MB/s. | Previews follow the executor (0b92717). |
 | **Results waited behind entries.** A quorum can outrun the link to a site of two. | On 100 Mbit/s links that site's answers took 730 to 1,300 ms. | They take the urgent connection while the stream is late. |
-| Look-ups took up to 85% of their lane, not an eighth. One job of 8,000 outlasted the strain, and was never paid for. | The lane's time. | 256 at a time, under strain. |
+| Look-ups took up to 85% of their lane, not an eighth. One job of 8,000 look-ups outlasted the overload, so the pause that should have followed it never came. | The lane's time. | 256 at a time, under strain. |
 | The client judged writes by the delay of look-ups, and refused them all by turns. | A replica's intake swung between 14,000 and 89,000 a second; a test shows the look-ups' part. | A backlog for each verb. |
 
 In one run the storm itself cost little: at three times capacity, 855,000 first calls a second were acknowledged with the ordinary mix, and about 839,000 writes in all with the retries. Others disagree; see the end.
@@ -35,15 +55,15 @@ links a bandwidth, and offered three real replicas a load that never holds back,
 | 13 MB/s, three times: the standing delay | 740 ms | about 400, before the last adjustments |
 | Replicas 60 ms apart, or disks that take 150 ms, at a fifth of capacity after an overload | **still refused a third to four fifths**: only an answer within 200 ms raised the cut | refuses nothing |
 
-Now a replica admits what the cluster gets through in 300 ms, on top of what distance, disks and execution cost with no queue. The 3 MiB is credit, which a
-standing queue pays off. The screen's queue is bounded in time as well.
+Now a replica admits what the cluster gets through in 300 ms, on top of what distance, disks and execution cost with no queue. The 3 MiB is an allowance for bursts, which
+shrinks while a queue stands. The screen's queue is bounded in time as well.
 
 What failed on the way:
 
 - **Learning the time with no queue from the answers alone.** Learnt slowly, it settled where it still refused at half load. Learnt at once, a flood's
   first answers spoiled it. It is now measured, from beacons and the lanes, and learnt only when holding back has not helped.
 - **Keeping the greatest measurement.** In the lab it stuck at 300 ms on lagging followers.
-- **Waiting for answers to show a queue.** At ten times capacity a follower had spent its credit before its first. A late batch beside a growing log says so sooner.
+- **Waiting for answers to show a queue.** At ten times capacity a follower had spent its credit before its first. An overdue batch, while the log is still growing, shows a queue sooner.
 
 ## Where it stands
 

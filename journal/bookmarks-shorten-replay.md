@@ -1,6 +1,11 @@
 # Bookmarks let a restart skip most of the log's replay
 
-*An independent check later showed that bytes are a poor measure of the time to execute a log. Bookmarks now fall by [that time itself](bound-replay-by-busy-time.md).*
+**Status: partly superseded.** Bookmarks are now written after a set amount of [busy time](bound-replay-by-busy-time.md), and not
+of bytes.
+
+A restart executed its whole log since the last checkpoint, which could take longer than the ten seconds allowed. A replica now
+often writes a *bookmark*, a small file that says how far it had executed. A restart redoes the work up to the bookmark from the
+segments, which is much cheaper.
 
 ## The problem
 
@@ -42,13 +47,13 @@ used only if that log shows its entry to be committed. With that test removed, t
 **A bookmark survives the sealing of its segment.** The open segment's file is renamed when it ends, and no new bookmark follows
 until a checkpoint is durable. So the last one is written again, with the new name, before the renaming.
 
-**The open segment's file is taken up, not written again.** The first version wrote the same bytes over it, thinking that harmless. The
+**A restart continues the open segment's file, and does not write it again.** The first version wrote the same bytes over it, thinking that harmless. The
 test that cuts the power at every disk call, and then again, lost a bookmark: a cut can leave garbage where a write was aimed.
 
 Three smaller changes went with it. The log's files from before the checkpoint stay unread, so a replica that has just restarted can't
 serve them. The log is checked while the accounts load. And the time spent opening counts toward the election timeout that precedes a
 roll call, which saves 0.4 s. In `77476ac`, each account is hashed once instead of four times, and 230 MB of fresh buffers became four
-that go round.
+buffers that are reused.
 
 ## Results
 

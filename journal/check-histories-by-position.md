@@ -1,5 +1,20 @@
 # The checker verifies the order that receipts name, and does not search for a linearization
 
+**Status: partly superseded.** Expiry by age is now judged by
+[the clock of the observers](date-entries-by-a-quorum-of-clocks.md#why-our-tests-missed-it), and not by the timestamps in the log.
+
+A general check of linearizability is too slow for a hundred million operations. But every receipt names a position, so the
+checker only has to verify that one order. Operations are computed from a seed, and so need not be stored.
+
+**Older words on this page,** and what they mean:
+
+- a *stray*: an abandoned attempt that may still run
+- a *twin*: a second process with the same replica's certificate
+
+`history.Script` is now `recording.Script`.
+
+---
+
 **The problem.** A run at a million transfers a second leaves 60 million calls and five final logs of
 the same length. A transfer is 84 bytes, so keeping what was sent would take 5 GB, written beside the
 replicas' own syncs, and the logs five times that. A search for a linearization is exponential at worst.

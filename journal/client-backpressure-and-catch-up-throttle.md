@@ -1,5 +1,21 @@
 # Clients back off together, and the primary throttles itself while a replica catches up
 
+**Status: current.**
+
+With 40,000 clients (the *crowd*) on too few processors, goodput collapsed, and a restarted replica never caught up. The clients
+in one process now share a measure of each backlog, limit their dials, and fail fast on calls that would miss their deadlines. The
+primary limits its time spent executing until a returning replica has caught up.
+[A review](checks/rate-control-review.md#the-rest) later tightened that throttle.
+
+**Older words on this page,** and what they mean:
+
+- the *floor*: a copy's minimum rate
+- *hampered*: degraded
+- the primary's *rest*: the catch-up throttle
+- *turns at the kernel*: the semaphore on system calls
+
+---
+
 [The second check](checks/second-promise-check.md#failures) failed `hostile/crowd` on eight cores: 40,000 TLS clients, five replicas and
 the links shared the machine, goodput fell to a few hundred a second, and a restarted replica never voted. The scenario
 is unchanged. Figures are from eight-core virtual machines, whose speed differed, and drifted, by a factor of two or more.
@@ -16,11 +32,11 @@ transfers, and 382,000 of them were acknowledged in time.
 | Each call started a writer. The caller then waited behind them in Go's run queue, so calls were made late, and one to a message. | The generator was 10.3 s late. With the client's other changes but not this, a run still collapsed at 14 s. | Writers start in turn, and calls gather meanwhile. |
 | Late answers made clients ping, look at their timers every 40 ms, and dial. | 1,200 to 2,200 dials a second before any fault. | A process keeps one measure of each replica's backlog. Limits stretch with it, and a small batch waits for the last answer. |
 | Calls with no time left were sent and executed. | The two counts above. | The client refuses them. |
-| A dial that waited its turn lost the race to the next replica, and the client later came back. A dead address was dialled as fast as it refused. | Connecting took over 30 s, and later 12. After a kill, 13,000 dials a second. | The head start lasts while the queue moves. A failure keeps its turn. |
+| A dial that waited its turn lost the race to the next replica, and the client later came back. A dead address was dialled as fast as it refused. | Connecting took over 30 s, and later 12. After a kill, 13,000 dials a second. | The preferred replica keeps its head start while its queue of dials moves. A failed dial still uses up its turn. |
 | The protocol's sockets waited in one line with the clients'. | Weakly: of two early runs on two machines, the one with this change reached 112,000/s, and the other 38,000. | Clients' small reads and writes take turns on a third of the processors. |
-| A busy replica took itself for a distant one. | 3,000 changes of `hampered` a second reached one process's clients, and primaries handed over. | Delay that varies is not counted as distance. |
+| A busy replica mistook its own delays for a slow link. | 3,000 changes of `hampered` a second reached one process's clients, and primaries handed over. | Delay that varies is not counted as distance. |
 | A starved primary stalled for 200 to 900 ms now and then. | Gaps between its ticks, before it stepped down. | The election timeout stretches with the beacons' jitter, up to threefold. |
-| The pull was starved. | The replica had a quarter of a core and nothing to execute. The pacer forgave every late wake-up, and the window covered only the best round trip. Each fails a test alone; we did not separate them in the lab. | Chronic oversleeping is made up for. The window covers the usual delay. |
+| The pull was starved. | The replica had a quarter of a core and nothing to execute. The pacer never made up the time of a late wake-up, and the window covered only the best round trip. Each fails a test alone; we did not separate them in the lab. | The pacer now makes up for wake-ups that are always late. The window covers the usual delay. |
 | With that mended, it executed no faster than the primary. | 5,000 to 12,000 entries behind, for a minute. | The primary rests until it has caught up. |
 
 The first four changes are `6395f06`, and the rest `8986247`, `8089110`, `afcfa38`, `9278e06`, `3f92dba` and `0abecd1`.
@@ -29,7 +45,7 @@ The first four changes are `6395f06`, and the rest `8986247`, `8089110`, `afcfa3
 
 **Ration the primary's execution, not its rate.** A cap on the rate would let one sick replica slow a cluster that has time to
 spare. A cap on the share of time spent executing can't. Half was not enough on a shared machine, where a thread gets no more
-for having more to do, so there the rest grows until the straggler has twice the pace. With 600,000/s offered on 40 connections, a
+for having more to do, so there the primary's pauses grow until the lagging replica executes twice as fast as the primary. With 600,000/s offered on 40 connections, a
 restarted follower was 50,000 entries behind after three minutes and losing; with the change it voted after 22 to 42 s, in three runs.
 (In a second run without it, it voted in 15 s, because goodput had collapsed to 4,000/s.) We could have seated it without
 waiting for execution. That is safe, but it would then have failed every read while calling itself ready.
@@ -40,7 +56,7 @@ waiting for execution. That is safe, but it would then have failed every read wh
 
 - Handshakes were the first suspect. They were a cost, but plain text collapsed alike.
 - The first rule for refusing needed a backlog at the replica. Callers that were ten seconds behind held a *prompt* cluster to
-  40,000 to 90,000/s. Since `d496049`, wasted answers are evidence too, and the same load gets 180,000 to 330,000.
+  40,000 to 90,000/s. Since `d496049`, answers that come after their deadlines are also a reason to refuse, and the same load gets 180,000 to 330,000.
 - Resting did not help a replica whose copy was at its floor, because the floor fell with the log's rate (`512180f`). We first blamed
   entries that were fetched twice; those were 7% of the bytes, and are now 3%.
 - At first the primary rested for any replica that was behind. On separate machines, slower followers then held `peak` to 754,000/s, against 829,000 with no resting.

@@ -1,5 +1,21 @@
 # One quota bounds the memory that clients hold, and the largest holder is evicted
 
+**Status: current.**
+
+Clients that never finished a request, or never read a response, could exhaust the memory of a replica. All such memory is now
+charged to one quota. When the quota is full, the replica closes the heaviest connections of the certificate that holds the most.
+[A later entry](limits-before-authentication.md) charges more kinds of memory to it.
+
+**Older words on this page,** and what they mean:
+
+- the *budget* for memory: the memory quota
+- the *door* or *front door*: the API server
+- a *hoarder*: a client that holds much memory
+
+The test is now `TestAClientThatHoldsMemoryIsBoundedAndCostsOthersNothing`.
+
+---
+
 **The problem.** A stream could hold only so much, but nothing bounded their sum. In `TestAHoarderIsBoundedAndCostsOthersNothing`
 one certificate opens 128 connections, and could as well open 16,384. The bounds that did exist were first come, first served: whoever
 held 1,024 tails, or 256 MiB of unfinished bodies, shut everyone else out.
@@ -34,7 +50,7 @@ own buffers come to the 512 that we had told operators. The same hoarder then to
 that it left alone (`2fbbd3a`; one run each, and we did not separate the two changes). Other clients lost no call. The older bound on stuck sessions
 together, also 256 MiB, could no longer be reached, and is gone.
 
-The mistake had been of use elsewhere. Without it, a replica with 8,000 sound connections collected every 6.5 s, where it had every 7 to 14, and each
+That mistaken figure had had one good effect: it made collections rarer. Without it, a replica with 8,000 sound connections collected every 6.5 s, where it had every 7 to 14, and each
 collection took 0.1 s. So the factor is now eight, which gives 9 to 10 s. That alone let the hoarder reach 754 MiB, so what clients hold now comes
 out of the room for garbage: 593 and 595 MiB, beside 164.
 

@@ -1,5 +1,11 @@
 # A cold start is a roll call that asks every listed slot twice
 
+**Status: current.**
+
+After a power cut no replica has a vote, and some disks may be blank or old. The cluster restarts by a *roll call*: one replica
+hears every slot that its log lists, and then asks each again. [A later entry](roll-call-commits-on-joint-quorums.md) says when a
+roll call commits.
+
 ## The problem
 
 Every process starts without a vote, and only a quorum of voters can seat it. After a power cut there

@@ -1,5 +1,19 @@
 # A rebuild compresses chunks on the wire, and hashes, writes and indexes them in parallel
 
+**Status: partly superseded.** The last section is wrong on two counts:
+[the disk was the cause, and the choice of donor does matter](prefer-donors-outside-the-quorum.md).
+
+A rebuild was limited by its bytes on a 1 Gbit/s link, and by the receiver on a faster one. Donors now compress chunks that
+shrink, and the receiver overlaps hashing, writing and indexing.
+
+**Older words on this page,** and what they mean:
+
+- to *pack* a chunk: to compress it
+- to *settle* on a checkpoint: to pin it as the target
+- the *throttle*: the rebuild's rate control
+
+---
+
 **The problem.** At 1 Gbit/s a rebuild takes as long as its link needs, so only fewer bytes can shorten it. With no cap it
 took 22 s where the link would have allowed far less, because of the receiver. The changes are in `03f46ed`.
 

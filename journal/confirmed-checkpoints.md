@@ -1,5 +1,19 @@
 # A checkpoint counts only once two replicas have computed it, and a diverged replica rolls back
 
+**Status: current.**
+
+One flipped bit in one replica's memory could spread to other replicas through its checkpoint. Now a checkpoint is used only after
+two replicas have computed the same one. A replica that diverges no longer exits: it returns to its last confirmed checkpoint, and
+executes its log again.
+
+**Older words on this page,** and what they mean:
+
+- *abridged*: in short form, with ordinals in place of account ids
+- to *lend*: to serve data as a donor
+- a *mark*: a sample of the state hash
+- a *preview*: a prefetch
+- an account's *terms*: its fixed attributes
+
 ## The problem
 
 An independent review flipped one bit of one idle balance in one replica's memory, and then replaced two disks. Both rebuilds copied that

@@ -1,5 +1,7 @@
 # Entries are dated by a quorum of clocks, and history ages by running time
 
+**Status: current.**
+
 ## The problem
 
 An independent review put the primary's clock a day ahead for one second, with `retain_age` set. All five replicas erased 4 GB of history,

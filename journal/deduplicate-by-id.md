@@ -1,5 +1,13 @@
 # Execution deduplicates by the operation's id, against the retained history
 
+**Status: current.**
+
+A client that retries a transfer must not move money twice. There are no client sessions: the operation's id is its idempotency
+key, and execution looks for that id in the retained history. [The duplicate pre-check](duplicate-pre-check.md) and
+[the horizon](horizon-stops-late-duplicates.md) were added to this later.
+
+**An older word on this page:** *rot* means corruption.
+
 ## The problem
 
 A client that gets no answer can't know whether its transfer committed, and must send it again: perhaps

@@ -1,5 +1,24 @@
 # A rebuild's rate follows the link's queueing delay
 
+**Status: partly superseded.** The controller [no longer undoes cuts](checks/rate-control-review.md#a-simpler-throttle): it waits
+before it cuts. The figures are older than [those in the documents](../docs/performance.md).
+
+A rebuild should fill its link without delaying the commits that share that link. The receiver raises its rate until round trips
+show a small queue, and then cuts the rate. It also slows down when commit latency rises. This entry has the controllers that we
+tried, and a projection to 2 TB.
+
+**Older words on this page,** and what they mean:
+
+- the *floor*: a copy's minimum rate
+- the *knee*: the rate at which a queue last appeared
+- to *lend*: to serve data as a donor
+- a *merge*: a compaction
+- the *throttle*: the rebuild's rate control
+
+The model is now in `internal/rebuild/rate/scheduler_test.go`.
+
+---
+
 **The problem.** A rebuild should take nearly all of a 1 Gbit/s link and add under a millisecond to
 the commits that share it. Those two pull against each other: a link is only known to be full once it
 has a queue.
@@ -30,8 +49,8 @@ disk: see [receiver-driven-rebuild.md](receiver-driven-rebuild.md).
 
 ## Where it stands
 
-Later figures are in [performance](../docs/performance.md). The kill's second was since cured by [dodging](fast-client-failover.md), and
-the 330 ms pause is likely the first of [the pauses](page-faults-and-deletion-off-the-commit-path.md).
+Later figures are in [performance](../docs/performance.md). The slow second at the kill was since cured by [fast failover](fast-client-failover.md), and
+the 330 ms pause is likely the first of [the pauses that we later traced](page-faults-and-deletion-off-the-commit-path.md).
 
 At a2e5bac, one run each, with five replicas on one 32-core machine and one disk, and little else
 running. The donors share their preloaded segments by hard link; the rebuilder's copy is its own. The

@@ -1,5 +1,16 @@
 # History is stored in segments and checkpoints that have the same bytes on every replica
 
+**Status: partly superseded.** A checkpoint's marker file is now written only
+[after a peer has computed the same checkpoint](confirmed-checkpoints.md).
+
+Every byte of history must be copied in a rebuild, and peers can share that work only if their files are identical. This entry
+gives the reasons for the formats of segments and checkpoints.
+
+**Older words on this page,** and what they mean:
+
+- *rot*: corruption
+- an account's *terms*: its fixed attributes
+
 ## The problem
 
 A replica keeps 2 TB, of which any byte may be wanted by a retry, a reader or a rebuilding peer. Rebuild time
@@ -9,7 +20,7 @@ only if they hold the same bytes. And none of the writing may delay the log's sy
 ## Decisions (`a9ad9f1`)
 
 **Store records, not entries.** Entries carry duplicates and protocol traffic, and lack outcomes. Records are
-what every reader wants, and dense positions make finding one a division.
+what every reader wants, and since positions have no gaps, one division finds the block that holds a record.
 
 **Ordinals for account ids.** Accounts are never closed, so their order of opening is a permanent name on
 which all replicas agree. By arithmetic, for a transfer with a 32-byte memo among ten million accounts:

@@ -1,5 +1,16 @@
 # The cluster keeps headroom on its disks, and takes writes only while a quorum has room
 
+**Status: current.**
+
+Replicas hold the same bytes, so their disks fill together, and a full cluster could not even delete history. The primary now
+refuses writes while a quorum still has free space in hand, which we call *headroom*. The *floor* is the least free space at which
+a replica goes on storing data, and the *ballast* is a file that it can delete to make room.
+
+**Older words on this page,** and what they mean:
+
+- a *merge*: a compaction
+- a replica's stored *promise*: its hard state
+
 ## The problem
 
 An independent review gave five replicas a disk of 200 MB each, the default of no retention, and one writer. All five

@@ -1,5 +1,19 @@
 # The gateway checks for old duplicates before it forwards a batch
 
+**Status: partly superseded.** The condition that the primary checks became [the horizon](horizon-stops-late-duplicates.md). Under
+overload, old retries are now [refused without a read](load-shedding-and-follower-lag-bound.md).
+
+A retry of an id that is no longer in memory made every replica read its disk, while all later commits waited. Now one replica,
+the gateway that takes the batch, looks up the likely duplicates and forwards only the rest.
+
+**Older words on this page,** and what they mean:
+
+- the *front*: the gateway
+- a *merge*: a compaction
+- a *preview*: a prefetch
+- the *screen*: the duplicate pre-check
+- a *suspect*: an id that may be a duplicate, now called a candidate
+
 ## The problem
 
 One transfer in a hundred is a retry, and about a sixth of those are older than anything in memory. Each cost every
@@ -58,5 +72,5 @@ Now four a tick go through and the rest are refused (0d0069e).
 is refusing writes now gives look-ups an eighth of its time.
 
 **"The cluster is the limit in `overload`."** Once capacity passed a million a second, the load generator fell a whole
-deadline behind, and sent calls that were about to expire. Half of its time went on cache misses for calls that were refused at
-the client's door; those now stay in one core's cache.
+deadline behind, and sent calls that were about to expire. Half of its time went on cache misses for calls that were refused by
+the client itself; those now stay in one core's cache.

@@ -1,5 +1,7 @@
 # A panic ends the process, and a watchdog reports a stuck loop
 
+**Status: current.**
+
 Landed in 77c35a4.
 
 ## The problem

@@ -1,5 +1,18 @@
 # Connections are shared fairly among certificates, and a file lists revoked certificates
 
+**Status: partly superseded.** The file of revocations is gone: [revocations are kept in the log](revocations-in-the-log.md).
+Unauthenticated connections now have [limits of their own](limits-before-authentication.md).
+
+One client could take every connection of a replica, and so lock the operator out. Connections are now shared max-min fairly among
+certificates. The second half of this entry describes the first way to revoke a certificate.
+
+**Older words on this page,** and what they mean:
+
+- a *seat* and the *lobby*: an admitted connection and the pending connections
+- a *stranger*: an unauthenticated connection
+
+---
+
 Both are in `2fbbd3a`. Only the chosen options were built.
 
 ## Connections

@@ -1,4 +1,16 @@
-# A busy client keeps a standby connection, and fails over when a health check shows that it will help
+# A busy client keeps a spare connection, and fails over when a probe shows that it will help
+
+**Status: partly superseded.** The ways to change replicas [became one](one-failover-path.md). The guard against late copies was
+replaced by [the horizon](horizon-stops-late-duplicates.md), and the allowance of 16 KiB by
+[admission control](admission-control-by-queueing-delay.md).
+
+When a replica froze or died, its clients waited up to 0.6 s before they went elsewhere. A busy client now keeps a second, idle
+connection, the *spare*. It switches when its replica is late and a ping or an empty write, the *probe*, is answered promptly
+through the spare. The *link* is the active connection.
+
+**An older word on this page:** a *doubtful* batch means one that is in doubt, because it may have committed.
+
+---
 
 **The problem.** Every `rebuild` missed "no second's p99 above twice steady's". The killed follower's clients waited 120 to
 155 ms for the kernel to close its sockets. A machine that freezes or is cut off closes nothing, and cost its clients
@@ -13,11 +25,11 @@ Only the last was built. The others were ruled out by argument.
 |---|---|
 | Shorter timeouts | A dial takes three or four round trips, which is 40 ms from the south. And false alarms that dial are how [a crowd collapsed](packed-batches-on-upgraded-connections.md). |
 | Hedge each late batch on a second connection | When the primary is slow every batch is late, so the load doubles when it can least be borne. A batch would also be in two places at once, and "refused" would need both to agree. |
-| A heartbeat from the replica | Each few milliseconds, on 8,000 connections; and a replica that is cut off from its peers goes on beating. |
+| A heartbeat from the replica | Each few milliseconds, on 8,000 connections; and a replica that is cut off from its peers goes on sending them. |
 | **An idle spare connection, and a move only on evidence that it will help** | Chosen (`cc1d9d9`). |
 
 There are two kinds of evidence. The replica leaves a ping unanswered, and the spare does not. Or writes are overdue, and a
-*write of nothing* through the spare, which goes the whole way through the log, comes back promptly. The limits are a mean plus
+*empty write* through the spare, which goes the whole way through the log, comes back promptly. The limits are a mean plus
 four deviations of what the client has measured, and at least 6 ms more than the mean. That is the one constant, and we tried no other.
 
 A move closes the old link and sends its batches again, as doubtful, just as when a connection breaks. So a batch is still in one
@@ -50,7 +62,7 @@ longest gaps were 83 to 93 ms in `failover`, 442 to 476 in its other three forms
 **A transfer could run twice, with no retry by its caller.** A frozen replica keeps the abandoned request in its socket. If it
 woke after the id had expired, it passed that on. This was so before the spare, and the simulator's script `late-copy` shows it.
 A forward now says how far its sender had executed, and the primary refuses one from before its oldest position (`4271ef4`). An
-independent review found a hole in that, with retention by age (`8850c78`). A copy that the *network* holds for as long is still new.
+independent review found a hole in that, with retention by age (`8850c78`). A copy that the *network* holds for as long still runs as a new operation.
 
 **An idle replica called itself overloaded.** After a freeze its first forwards go down with a closed connection. They looked like
 a thin link, so it admitted 16 KiB, which they themselves filled. It refused 29,870 writes in the first run above, and 13,561 and

@@ -1,5 +1,12 @@
 # The event loop runs on its caller's goroutine, with at most six processors
 
+**Status: current.**
+
+A replica spent more processor time on waking threads than on executing transfers. The event loop now runs on whichever goroutine
+brings it an event, and `GOMAXPROCS` is capped at six.
+
+**An older word on this page:** the *screen* means the duplicate pre-check.
+
 ## The problem
 
 The first profile of a primary at 120,000 transfers/s had 25% in Go's scheduler and 24% in system

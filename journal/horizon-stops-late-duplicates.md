@@ -1,5 +1,19 @@
 # Each write names a horizon, so that a delayed copy cannot run after its id has expired
 
+**Status: current.**
+
+A copy of a retry waited in a frozen replica until its id had expired, and then moved money again. Now each write names a
+position, its *horizon*, and the primary refuses the write if any history from that position on has expired. The *grace* is the
+history that is kept beyond the configured window.
+
+**Older words on this page,** and what they mean:
+
+- to *dodge*, or to leave *in haste*: fast failover
+- *doomed*: expired
+- a *doubtful* batch: one that is in doubt, because it may have committed
+- the *screen*: the duplicate pre-check
+- a *stray*: an abandoned attempt that may still run
+
 ## The problem
 
 [An independent check](checks/third-promise-check.md#failures) saw money move twice. A client sent a retry to a frozen replica, gave up
@@ -40,7 +54,7 @@ field replaced two in the message between replicas.
   committed. Never renewing a doubtful batch's horizon would be simpler, but a quiet client would then see "unknown" whenever its
   replica froze.
 - **A replica leaves strays too,** when it forwards a batch again to a new primary. It now drops an answer to the earlier attempt if
-  the later one could overturn it.
+  the later one could still run and contradict that answer.
 
 ## Two mistakes in the first version
 
@@ -56,7 +70,7 @@ most 64 MiB or a minute. A rebuild of 4 GB copies 1.6% more for that.
   of every age, so it sees one to four such calls at each kill.
 - A new primary proposes nothing until it has executed the log that it inherited, which might change the retention.
 - The pipeline holds at most a third of the window. Only the simulator's windows are that small, and two of its scripts had
-  to be told anew.
+  to be rewritten.
 
 ## Later: a false alarm left calls in doubt
 

@@ -1,5 +1,23 @@
 # The id index is made of immutable runs with Bloom filters, and is not a general LSM tree
 
+**Status: partly superseded.** Compaction is now [lazier](less-write-amplification.md), and
+[shared Bloom filters](shared-bloom-filters.md) replace most of it while memory allows.
+
+Every operation must look for its id among up to billions of retained ids. We built the index twice, once on Pebble and once as
+our own immutable files with Bloom filters, called *runs*. We measured both, and kept the runs.
+
+**Older words on this page,** and what they mean:
+
+- a *gate*: a shared Bloom filter
+- a *merge*: a compaction
+- to *probe* or *ask* a run: to check its filters
+- the *screen*: the duplicate pre-check
+- the index's *table*: its memtable
+
+`scripts/indextrial` is now `internal/testing/indextrial`.
+
+---
+
 **The problem.** Every operation looks its id up, is nearly always told "absent", and adds it. That
 must keep up with 1,000,000 a second and with a rebuild, never stall a commit, and cover all
 retained history in bounded memory. An early trial of Pebble cost 21 µs of CPU a random id, but it
@@ -100,6 +118,6 @@ Where memory is plentiful, [gates](shared-bloom-filters.md) have since replaced 
   was ahead, so every replayed id passed a filter and cost a read. Fixed in bfe7a53.
 - **Clearing a table in one go.** The first touch of memory took up to 14 ms a MiB in this virtual
   machine, and Go cannot interrupt a `clear`, so a garbage collection stopped the whole process until
-  it ended. In a small test a bystander stalled for 520 ms, and for 35 ms once the clearing went in
+  it ended. In a small test an unrelated goroutine stalled for 520 ms, and for 35 ms once the clearing went in
   pieces (a31a742). The view change above came just as the tables reached full size, so this is its
   likely cause; we did not repeat that run. The 35 ms, about one huge page's fault, remains.

@@ -1,5 +1,11 @@
 # A replica's identity comes from its certificate, and not from its disk
 
+**Status: partly superseded.** A second process with the same certificate no longer gives up after a fixed five seconds:
+[the wait now also depends on the election timeout](checks/code-reviews.md#a-third-review).
+
+A replica with a formatted disk must rejoin with no manual step. So nothing on the disk identifies it: its certificate proves its
+slot, and only the log can give it a vote.
+
 ## The problem
 
 An operator formats a disk and starts the replica with the same command as always. The others must

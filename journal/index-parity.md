@@ -1,5 +1,21 @@
 # Parity repairs corrupt index blocks, and false positives pay for compaction
 
+**Status: partly superseded.** Repaired blocks are now
+[logged and counted](unreadable-sectors-are-corruption.md#logging-and-counting).
+
+Restarts took too long when the id index was both short of memory and corrupt, because one bad block cost a whole run. Runs now
+carry parity blocks. Also, the reads that false positives cause now raise compaction's allowance of disk bandwidth.
+
+**Older words on this page,** and what they mean:
+
+- *darkness*: a power cut of all replicas
+- a filter's *false alarm*: a false positive
+- a *gate*: a shared Bloom filter
+- to *mend*: to repair
+- a *merge*: a compaction
+- *rot*: corruption
+- a *starved* index: an index with too little memory for its filters
+
 ## The problem
 
 [The fourth check](checks/fourth-promise-check.md#failures) left a thin margin. Seven replicas share eight cores and one disk, their indexes have 0.6 bytes of
@@ -11,7 +27,7 @@ A throwaway trace of the index and the executor, four times a second, showed thr
 1. **One bad block cost a whole run,** up to a third of history. Execution stopped for 11 s while 126 segments were read again.
 2. **The runs that replaced it were hardly merged.** There was one for each segment, and each cost a new id reads: 5 an id where it had been 0.8.
    Credit for merging came only from new ids, so the worse the index was, the less it was mended.
-3. **The primary kept too much in flight** for so slow an execution. See [toil](bound-replay-by-busy-time.md).
+3. **The primary kept too much in flight** for so slow an execution. See [the entry on busy time](bound-replay-by-busy-time.md).
 
 ## What we did
 
@@ -25,7 +41,7 @@ again would not help a starved index, whose new ids reach any given page within 
 
 ## Results
 
-The longest gap, in seconds, with the time in the dark. Each figure is one run, on one of three eight-core machines whose speeds differ. Those in italics were unchecked.
+The longest gap, in seconds, including the time without power. Each figure is one run, on one of three eight-core machines whose speeds differ. Those in italics were unchecked.
 
 | | d52168c | With parity alone | With all of the above |
 |---|---|---|---|

@@ -1,5 +1,16 @@
 # Keepalives and votes bypass the replication backlog, on a connection of their own
 
+**Status: partly superseded.** The cut of admission from 3 MiB to 16 KiB was replaced by
+[admission control by queueing delay](admission-control-by-queueing-delay.md). A gateway does now
+[resend a batch within a view](checks/fault-test-failures-traced.md#a-thawed-follower), when it has a new connection.
+
+On a slow link, heartbeats queued behind a backlog of entries, so each primary in turn lost its quorum and nothing committed.
+Urgent messages now have their own connection, and gateways no longer resend batches on a timer.
+
+**An older word on this page:** a *pulse* means a keepalive.
+
+---
+
 **How it showed.** The small `amnesia` scenario, on two overloaded cores, went through a new view
 every half second after its outage and committed nothing. `scenarios/thin-links.toml` then gave the
 same without any shortage of CPU: 1,500 transfers a second on 8 Mbit/s links, about a quarter full,
@@ -14,7 +25,7 @@ again, behind the first, and every replica forwarded its unanswered batches agai
 **What we did.**
 
 1. A third connection carries polls, votes and beacons. When a follower's answers are late, the
-   primary also sends it *pulses* there, which keep the two in touch and vouch for nothing. They
+   primary also sends it *pulses* there, which show that the two are alive, and acknowledge no entry. They
    stand in for the stream for 10 s at most. A healthy cluster sends none.
 2. A replica no longer resends a late batch within a view. It takes lateness to mean a full link,
    and cuts what it admits from 3 MiB to 16 KiB, growing again with prompt answers.

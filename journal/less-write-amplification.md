@@ -1,5 +1,21 @@
 # Account ordinals in the log, and lazy compaction, cut write amplification
 
+**Status: partly superseded.** For random ids, lazy compaction was a loss, and [shared Bloom filters](shared-bloom-filters.md)
+replaced it. A replica now [uses only ordinals that a peer has confirmed](confirmed-checkpoints.md#the-checksums), and one that
+diverges [rolls back](confirmed-checkpoints.md) and does not stop.
+
+With a long history, compactions of the id index used nearly all the disk's spare bandwidth. The log now names accounts by
+ordinal, the index compacts only when searches need it, and the log writes no zeros ahead of large writes.
+
+**Older words on this page,** and what they mean:
+
+- a filter's *false alarm*: a false positive
+- a *merge*: a compaction
+- a *preview*: a prefetch
+- to *probe* or *ask* a run: to check its filters
+
+`tolerableBurden` is now `targetReadAmp`.
+
 ## The problem
 
 `peak-20g` had missed twice, on busy hosts, and had never been profiled. On a calm one (a6f1e81, 30 s, *unchecked*) it held its

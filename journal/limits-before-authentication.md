@@ -1,5 +1,22 @@
 # Every port limits connections before they authenticate, and HTTP/2 streams are charged by their frames
 
+**Status: current.**
+
+Connections could exhaust a replica's memory or processors, some of them without any certificate. Each port now bounds the
+connections that have not authenticated. The memory that an authenticated connection holds is charged to the quota as its HTTP/2
+frames arrive.
+
+**Older words on this page,** and what they mean:
+
+- the *budget* for memory: the memory quota
+- a *hoarder*: a client that holds much memory
+- a *stranger*: an unauthenticated connection
+
+`streams.go` and `headers.go` are now `http2meter.go` and `http1meter.go`, `internal/lab` is `internal/testing/lab`, and
+`BenchmarkWaysIn` is `BenchmarkProtocols`.
+
+---
+
 [The limits themselves](../docs/ports.md) are in the docs. All figures are single runs, on a 32-core machine that was busy with other work.
 
 ## The problem

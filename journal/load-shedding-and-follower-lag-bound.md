@@ -1,5 +1,27 @@
 # Under overload, gateways shed old retries and the primary bounds follower lag
 
+**Status: current.**
+
+Under overload, old retries used up the disk, and followers outside the quorum fell so far behind that one failure stopped writes.
+A gateway now refuses just the calls that may hold an old retry. The primary also slows down to keep one spare replica within a
+few seconds. [One such failure is still open](checks/fifth-promise-check.md#failures).
+
+**Older words on this page,** and what they mean:
+
+- *courtesy*, or the primary's *rest*: the catch-up throttle
+- admission's *credit*: its burst allowance
+- a client's *lanes*: its limit on requests in flight
+- a *merge*: a compaction
+- a *preview*: a prefetch
+- the *reserve*: the follower lag bound, or the spare replica that it keeps close
+- the *screen*: the duplicate pre-check
+- a *suspect*: an id that may be a duplicate, now called a candidate
+- *upkeep*: background maintenance
+
+The *storm* is the overload with its retries, and a *climb* is the ramp of load that measures capacity.
+
+---
+
 This follows [admission-control-by-queueing-delay.md](admission-control-by-queueing-delay.md). Figures are from a 32-core machine whose host had other work, with counters added, and
 *unchecked* unless said. Its disk and processors varied by a third from run to run, so single runs show causes, and not gains.
 
@@ -62,10 +84,10 @@ member of the quorum died, it had to wait for them. The same holds on 1 Gbit/s l
 Under overload the primary now keeps one replica beyond the quorum within a few seconds' work (2e5325a). The same scenario's gaps were then 2.6, 2.5 and 2.1 s.
 
 That first version could stall. An independent check paused every disk for 0.7 s at half capacity, beside two very slow followers. The primary took the pause for
-an overload and its pace for the quorum's; holding back then kept a queue standing, and a fifth of the writes got through. Now an overload must last for two reviews, the quorum's
+an overload, and the rate during the pause for the quorum's real pace; holding back then kept a queue standing, and a fifth of the writes got through. Now an overload must last for two reviews, the quorum's
 pace is the best of that time, and holding back is lifted now and then to see whether a queue still stands. In the simulator, a failure after 4 to 25 s of overload then costs 1.8 to 4.9 s.
 
-Courtesy could not do this: it rations the time of execution, and a cluster that its links limit hardly executes. The price is that a lasting
+The catch-up throttle could not do this: it rations the time of execution, and a cluster that its links limit hardly executes. The price is that a lasting
 overload goes at the pace of that pair. Three replicas, or four that are left of five, have no reserve, and nor does a cluster whose pair has under a third of the quorum's pace.
 Those can still stop for long, and so can one that outruns its pair without being overloaded.
 Under a true overload, a reserve that is already far behind holds the primary to half of its own pace until it has caught up.

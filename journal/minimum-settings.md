@@ -1,5 +1,7 @@
 # Settings have minimums, and a test runs a cluster at each of them
 
+**Status: current.**
+
 Landed in b78cf46.
 
 An independent review set `flight = 1`. The file was accepted, and `init` never finished: a newcomer gets a quarter of the

@@ -1,5 +1,7 @@
 # The function that asks for a checkpoint refuses while another is under way
 
+**Status: current.**
+
 Landed in e0efdf3.
 
 Execution stops on every replica while two checkpoints are unwritten. Three callers could ask for one: a donor on behalf of a

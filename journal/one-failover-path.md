@@ -1,10 +1,24 @@
 # The client has one failover path: the standby connection becomes the active one
 
+**Status: current.**
+
+The client had several overlapping ways to change replicas, and with two faulty replicas it could stall for ten seconds. Now there
+is one way: an idle connection, the *spare*, becomes the active connection, the *link*.
+
+**Older words on this page,** and what they mean:
+
+- to *shun* a replica, or hold a *grudge*: to eject it for a time
+- the *turnstile*: the limiter on starting writers
+
+The essay is now the package comment of `client/internal/balancer`.
+
+---
+
 **The problem.** A reading of the client said that if its replica hung and its spare was bad too, it would try no third for ten seconds.
 `TestAClientGetsAroundAWholeSite` pairs six faults on a simulated clock, and showed 10.6 to 11.2 s for a busy client in three of the pairs.
 A probe that the spare didn't answer was taken to mean that the whole cluster was slow, and nothing ever questioned the spare.
 
-The cause was the shape of the code. [Dodging](fast-client-failover.md) had been added beside the older way to move, so there were three connections
+The cause was the shape of the code. [Fast failover](fast-client-failover.md) had been added beside the older way to move, so there were three connections
 (the link, the spare and a retired link), two goroutines that dialled, and three places that moved. Each switched parts of the others off.
 
 ## What changed
@@ -22,7 +36,7 @@ stay as they were: each answers [a collapse that we measured](client-backpressur
 
 Two more faults turned up. A crowd queued for 1.5 s at a frozen neighbour, because a queue that had only just formed counted as moving (`fb8abd4`).
 And our first version tried shunned replicas in the order in which their shunning ended, so a client circled among the faulty ones
-while it held longer grudges against the sound. It now goes by when each failed.
+while the healthy ones were still ejected for longer. It now goes by when each failed.
 
 ## Figures
 

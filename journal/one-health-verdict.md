@@ -1,5 +1,7 @@
 # One function judges the cluster's health, for the command line, the status page and the alerts
 
+**Status: current.**
+
 ## The problem
 
 An operator asks one question: how many more failures can this take, and what do I do? The command line, the

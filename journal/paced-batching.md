@@ -1,9 +1,19 @@
 # The primary batches by pacing its proposals, in proportion to the entries in flight
 
+**Status: current.**
+
+Larger entries cost less processor time, but waiting to fill them adds latency. We compared four policies. The primary now waits
+between entries for a time that is proportional to the number of uncommitted entries, so a lone request never waits.
+
+**Older words on this page,** and what they mean:
+
+- to *cut* an entry: to propose it
+- a client's *lanes*: its limit on requests in flight
+
 ## The problem
 
 Every entry costs four sends, five syncs, four acknowledgements and an execution job, whatever its
-size. Every moment that a request waits for company is latency. One policy has to serve a lone client
+size. But every moment that a request waits for others to join it is latency. One policy has to serve a lone client
 and a million transfers a second, with nothing to tune.
 
 ## Options
@@ -42,10 +52,10 @@ That confirms only that depth can be far worse (we did not find out why it was).
 
 ## Why spaced
 
-It was best or level in every column of the first table. It also has the best excuse: the gap settles at the geometric
+It was best or level in every column of the first table. It also has the best argument: the gap settles at the geometric
 mean of the step and the round trip, so it is a small part of the latency on any network, and a lone
-request never waits. Depth is the cheapest, but makes a request wait for a good part of a round trip,
-and that shows even at 300/s. Disk ties the number of entries to how fast the disk is, so a faster
+request never waits. The depth policy is the cheapest, but makes a request wait for a good part of a round trip,
+and that shows even at 300/s. The disk policy ties the number of entries to how fast the disk is, so a faster
 disk costs more CPU.
 
 ## Wrong guesses

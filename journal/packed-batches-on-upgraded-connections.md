@@ -1,5 +1,20 @@
 # The Go client sends packed batches on an upgraded connection, and batches without a timer
 
+**Status: current.**
+
+One schema must serve gRPC and JSON, and also a million transfers a second on 40,000 connections. The Go client therefore sends
+batches in the log's own format, on a connection that it upgrades from HTTP. This entry compares the protocols and the client's
+batching policies.
+
+**Older words on this page,** and what they mean:
+
+- the *door* or *front door*: the API server
+- the index's *table*: its memtable
+
+The benchmark `WaysIn` is now `BenchmarkProtocols`.
+
+---
+
 Clients want gRPC and `curl`. The targets want a million transfers a second, and 40,000 connections.
 One schema has to give both. All figures are from a 32-core virtual machine that was busy with other
 work, one run each unless said otherwise.
@@ -61,7 +76,7 @@ only half its processors (`955d051`); that one is a precaution, not the answer t
 
 **Overload.** At three times capacity, commits fell to 15,000/s with the replicas nearly idle. The load
 generator had too few pacers and fell behind, and each call that was already late still woke a timer and
-a writer before it failed. Such calls now fail at the door. Retries are paid for by successes, and once a
+a writer before it failed. The client now fails such calls at once. Retries come out of a budget that successes refill, and once a
 refusal has reached a caller, the client sends no more than the cluster has been accepting. With those changes,
 and more pacers, `897f87e` committed 441,000/s, refused the rest within 10 ms at p99, and was back to normal at
 once. **That misses the target of 90% of capacity**, which was 863,000/s. The primary used 1.7 cores, and its profile

@@ -1,5 +1,16 @@
 # Page faults and file deletion are kept off the commit path
 
+**Status: partly superseded.** The collector's allowance is now [eight times](client-memory-quota.md) the memory to scan, and not
+four.
+
+Most rebuilds had one second of high latency in every site. A tracer found six causes, among them the first touch of fresh memory
+during execution, and bursts of file deletion and of large writes. Each was removed or paced.
+
+**Older words on this page,** and what they mean:
+
+- to *cut* an entry: to propose it
+- the index's *table*: its memtable
+
 ## The problem
 
 Two of three `rebuild` runs had one second in which every site's p99 was over 50 ms, and `rebuild-20g` paused

@@ -1,5 +1,7 @@
 # Plain text is off unless it is asked for
 
+**Status: current.**
+
 ## The problem
 
 By default, a client port that was bound to loopback took plain text, and every such caller was an admin. The docs suggested binding to

@@ -1,5 +1,20 @@
 # A rebuild prefers donors outside the quorum, and indexes segments from memory
 
+**Status: partly superseded.** The stop of execution that is left open at the end was [fixed later](one-checkpoint-at-a-time.md).
+
+We traced why a rebuild raised the p99 latency of commits. The causes were needless reads of the shared disk, and a donor that
+every commit was waiting for. The receiver now indexes segments from memory, and asks mostly the followers that commits don't wait
+for.
+
+**Older words on this page,** and what they mean:
+
+- a *bystander*: a follower outside the quorum
+- to *cut* an entry: to propose it
+- a *gate*: a shared Bloom filter
+- a *merge*: a compaction
+
+---
+
 **The problem.** With a follower copying at 1 Gbit/s, p99 in the primary's site rose by 1.5 to 3 ms, where about 1.7 is allowed,
 and now and then one second was far worse. We had [failed to find out why](compress-and-pipeline-rebuilds.md#what-the-rise-in-p99-is-made-of), and had ruled
 the disk out, because a replay of the receiver's writes beside four syncing logs cost almost nothing.
@@ -18,7 +33,7 @@ left out most of what was on it: a copy of 115 MB/s came with 300 MB/s of reads 
 | Donors read, and the receiver writes | 115 and 115 | None is possible. |
 | The receiver read each segment back, to index it | 115 | It keeps the chunks in memory until then (76f0445). Two segments may be arriving and two waiting; any more are read back as before. |
 | Four scrubbers | 32 | They rest while anyone copies at speed (76f0445). Donors check all that they read anyway. |
-| Merges of the index, on the receiver and on the voters | the other reads, and as much written | [Gates](id-index-of-immutable-runs.md) made them needless up to 400 million random ids. |
+| Merges of the index, on the receiver and on the voters | the other reads, and as much written | [Shared Bloom filters](shared-bloom-filters.md) made them needless up to 400 million random ids. |
 
 ## The preferred donor was the worst one
 
@@ -31,7 +46,7 @@ With one western replica gone, every commit waits for the other, and that was th
 
 Our earlier trial had found the same 0.3 ms at p99, and dismissed it. A follower now says whether commits go without it, which it can tell from the
 primary's beacon. Such a *bystander* is asked for eight shares to the others' one, and a neighbour that commits wait for no longer goes first (7d0aa9e).
-**This departs from "own site first",** and spends a link between sites that carries no commits to spare a processor that does. The
+**This departs from "own site first",** and loads a link between sites that no commit waits for, in order to spare a processor that commits do wait for. The
 far site supplies 70 to 80%. If it crawls, the others take over as before.
 
 ## One bad second was our own
@@ -43,7 +58,7 @@ The primary now declines while one is being written, or is about to be (c6d9b54)
 
 ## What made no difference
 
-Each of these was switched on and off every 370 ms within one run, so that the machine's moods fell on all alike. None improved p50 by more than 0.1 ms,
+Each of these was switched on and off every 370 ms within one run, so that the machine's changes of speed affected all alike. None improved p50 by more than 0.1 ms,
 or p99 by more than it varied by itself.
 
 - Bulk reads and writes in pieces of 64 KiB, not 256; or at idle priority; or both.

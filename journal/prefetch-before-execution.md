@@ -1,5 +1,21 @@
 # Ids and accounts are prefetched while an entry replicates
 
+**Status: partly superseded.** Restarts are now shortened by [bookmarks](bookmarks-shorten-replay.md). The rule of 24 runs was
+replaced by [compaction by need](less-write-amplification.md).
+
+Execution is serial, so each read of the disk during execution delays every client. A replica now searches for an entry's ids and
+accounts while the entry is still replicating. This entry also has the other changes that brought execution to a million transfers
+a second.
+
+**Older words on this page,** and what they mean:
+
+- a *merge*: a compaction
+- a *preview*: a prefetch
+- the primary's *rest*: the catch-up throttle
+- the *screen*: the duplicate pre-check
+- the index's *table*: its memtable
+- an account's *terms*: its fixed attributes
+
 ## The problem
 
 Execution is the one serial path: at a million transfers a second it has a microsecond for each, and any pause

@@ -1,5 +1,23 @@
 # A rebuild's rate control tolerates jitter, and spares busy donors
 
+**Status: partly superseded.** The rule for cutting the rate
+[was later simplified](checks/rate-control-review.md#a-simpler-throttle). A follower
+[outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one.
+
+On small, busy machines, rate control mistook scheduling jitter for a queue, and left much of the link idle. It now waits in
+proportion to the jitter before it cuts the rate. Busy donors get less of the work, and a donor limits itself when its disk is
+saturated.
+
+**Older words on this page,** and what they mean:
+
+- a rebuild's *probe*: a poll
+- the index's *table*: its memtable
+- the *throttle*: the rebuild's rate control
+
+The trace is now `internal/rebuild/rate/testdata/busy-donor.txt`.
+
+---
+
 **The problem.** On five separate machines of four cores, a rebuild took up to 1.43 times its ideal, and the
 rebuilder's site saw a p99 of 117 to 219 ms, with a stall of half a second
 ([separate-machines.md](checks/separate-machines.md)). On one large machine it did neither.
@@ -15,7 +33,7 @@ and read the kernel's TCP counters ten times a second, beside a UDP echo between
 |---|---|---|
 | 250 ms at the kill | The kernel is slow to close a large process's sockets. | Clients keep a spare link (cc1d9d9). |
 | 100 to 590 ms, in every site, a few seconds before the vote | The rebuilder asks for a checkpoint. If that came just after a segment had ended, the index had no spare table, and execution made one: four replicas' stacks were clearing it at once. | 96bb75f |
-| 250 ms at the first checkpoint after accounts were opened | Nearly every page of balances was copied into untouched memory. | Each page brings its spare (6d45afe). |
+| 250 ms at the first checkpoint after accounts were opened | Nearly every page of balances was copied into untouched memory. | Each new page now comes with the memory for its copy (6d45afe). |
 | 200 to 300 ms, on one machine's connections | Not ours. They all sent loss probes at once, nothing turned out to be lost, and the UDP echo too was seen to stall, for up to 235 ms. It came with BBR and with CUBIC, mostly soon after a burst. | None |
 
 One pause of 100 ms, near a checkpoint, came after those fixes. No job was slow. Nine forced checkpoints did not
@@ -40,7 +58,7 @@ On the machines that took the rebuild from 50.5 s to 42.8. Undoing cuts for 300 
 worse trace, and left a queue when the capacity really fell.
 
 The other loss was a false alarm of commit latency, which cost about three seconds at the start. Commits are
-slower without the lost replica, and the copy was blamed. Its first moments now count as usual (848ab77). Later
+slower without the lost replica, and the copy was blamed. The latency in the copy's first moments now counts as the baseline (848ab77). Later
 alarms, from the host or from a checkpoint, still cost three to five seconds each.
 
 ## Who should send
@@ -62,7 +80,7 @@ ac306e1, p99 went from 21.0 to 24.3 ms in the primary's site, from 20.7 to 26.2 
 38.4 in the third. Two of those miss the target for a rebuild, and the third is on it, with nothing being copied.
 
 A near follower therefore loses its precedence when its probes scatter by more than 0.4 ms (fcc21db). That sends
-two thirds of the copy between sites, which a quiet machine avoids: in the lab the near one still sends 89%. Equals
+two thirds of the copy between sites, which a quiet machine avoids: in the lab the near one still sends 89%. Equal donors
 drifted apart, since the flow with most jitter is the last to see a queue: that one came to
 send three quarters. Rates are now levelled by rate times jitter (d91f3e6).
 

@@ -1,5 +1,21 @@
 # The receiver pulls a rebuild, and donors keep no session
 
+**Status: current.**
+
+A large rebuild takes hours, during which donors trim their logs and delete old segments. So the receiver drives the copy. It
+pulls chunks that it can verify, follows the newest checkpoint, and stores the live log while it copies the state.
+
+**Older words on this page,** and what they mean:
+
+- *rot*: corruption
+- to *settle* on a checkpoint: to pin it as the target
+- the *stage*: the staging queue
+- an account's *terms*: its fixed attributes
+
+A checkpoint that has *slipped away* is one that no donor has any longer.
+
+---
+
 **The problem.** Copying 2 TB takes five hours. Meanwhile some 700 checkpoints come and go, donors
 trim their logs to the last two, and retention deletes the oldest segments. Donors can't hold
 anything back for that long, and either end may crash. [docs/rebuild.md](../docs/rebuild.md) says what

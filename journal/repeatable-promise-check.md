@@ -1,5 +1,12 @@
 # The promise check is a program in the repository, and its cases are data
 
+**Status: current.**
+
+**Older words on this page,** and what they mean:
+
+- a *gate*: a shared Bloom filter
+- *rot*: corruption
+
 ## The problem
 
 Five independent checks of the promises were made: the [first](checks/first-promise-check.md), [second](checks/second-promise-check.md),

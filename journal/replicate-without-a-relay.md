@@ -1,5 +1,7 @@
 # The primary sends entries to every follower, and not through a relay
 
+**Status: current.**
+
 ## The problem
 
 With two replicas in a remote site, the primary sends every entry over that link twice: 2 × 82 Mbit/s

@@ -1,5 +1,11 @@
 # A replicated setting limits the number of accounts
 
+**Status: partly superseded.** An entry no longer sets either the limit or the other settings:
+[it holds the whole next version](settings-compare-and-set.md). The first format of the settings is no longer read.
+
+All accounts are in memory, so a client that opens too many could stop every replica. The limit `max_accounts` is a setting in the
+log. An opening beyond the limit gets a recorded, final refusal.
+
 ## The problem
 
 Every account is in every replica's memory, and none is ever closed. A writer with a bug could open a million a second, which is 66 MB.

@@ -1,5 +1,7 @@
 # Seat only a process that knows it has no seat, and check the protocol in a model first
 
+**Status: current.**
+
 ## The problem
 
 At cf594d3 an acknowledged write could be lost within the fault budget. An independent review wrote a model of the protocol, and its

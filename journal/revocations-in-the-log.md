@@ -1,5 +1,9 @@
 # Revocations are kept in the log, and nowhere else
 
+**Status: current.**
+
+`SetRebuildCeiling` is now `SetRebuildMaxRate`.
+
 ## The problem
 
 Revocations were a file, `revoked.txt`, that an operator copied to every replica. The guide to replacing a machine did not copy it.

@@ -1,5 +1,11 @@
 # A roll call commits on joint quorums, and does not wait for the stalest disk
 
+**Status: current.**
+
+A restart by roll call used to wait until every replica had caught up, even one on an old disk image. It now commits on a quorum
+of the new roster and of each earlier roster, as in joint consensus. A *call* below is a roll call, and the *caller* is the
+replica that leads it.
+
 ## The problem
 
 [The second check of the promises](checks/second-promise-check.md#failures) cut the power to five machines and put two disks back

@@ -1,5 +1,7 @@
 # A change of settings is a compare-and-set, and shortening retention needs confirmation
 
+**Status: current.**
+
 ## The problem
 
 An independent review found two faults in `ledgerlog set`.

@@ -1,5 +1,22 @@
 # Index runs share Bloom filters, and are not compacted while memory allows
 
+**Status: current.**
+
+With random ids and a long history, compacting the id index took more processor time than searching it did. Now some 56 runs share
+one Bloom filter, which a new id checks first. So the runs need no compaction, at the price of more memory.
+
+**Older words on this page,** and what they mean:
+
+- a filter's *false alarm*: a false positive
+- a *gate*: a shared Bloom filter
+- a *merge*: a compaction
+- to *probe* or *ask* a run: to check its filters
+- a *rack*: a set of interleaved filters
+- *rot*: corruption
+- a *starved* index: an index with too little memory for its filters
+
+`tolerableBurden` is now `targetReadAmp`, and `scripts/indextrial` is `internal/testing/indextrial`.
+
 ## The problem
 
 With random ids, 20 GB of history (347 million ids) left 52% of an empty log's capacity. Nobody had separated the processor's part from the
@@ -20,8 +37,8 @@ It also reads about four fifths of what it writes. And all that it buys is fewer
 
 ## The design
 
-A **gate** is the first three filters of some 56 neighbouring runs, held in common. An id asks each gate, and the one in 240 that passes asks the runs behind it.
-False alarms multiply, so the gate's bits are not wasted. It is made empty, and takes in each new run from the memory that the run was sorted in. Nothing is merged or read back,
+A **gate** is the first three filters of some 56 neighbouring runs, held in common. A new id is checked against each gate. One id in 240 passes, and is then checked against the runs that the gate covers.
+The false-positive rates of a gate and of a run's own filters multiply, so the gate's bits are not wasted. It is made empty, and takes in each new run from the memory that the run was sorted in. Nothing is merged or read back,
 in a rebuild either: indexing 347 million ids newest first wrote 15 bytes an id where it had written 40.
 
 A gate is a fact about positions of the log, so it survives whatever happens to the runs. It is saved when half full and when full. After a restart the later runs are asked one by one
@@ -34,10 +51,10 @@ Cutting `index_memory` below what a gated index needs leaves hundreds of runs wi
 
 ## The trial flattered it
 
-In five replicas on eight cores, at 520,000 a second, probing still took 16% of the machine, against 3% on an empty log. A miss costs far more there than in the trial. Two changes made that 9% against 1.6%:
+In five replicas on eight cores, at 520,000 a second, probing still took 16% of the machine, against 3% on an empty log. A cache miss costs far more there than in the trial. Two changes made that 9% against 1.6%:
 
 - The first filters of up to eight gates are interleaved in a **rack**, so that one cache line answers for all.
-- Behind a gate there are many runs and few questions, so misses now overlap across runs.
+- A gate covers many runs and lets few ids through, so the cache misses of different runs are now overlapped.
 
 The trial shows no gain from them. `capacity` with random ids does, on a 32-core machine with a busy host, in alternating *unchecked* climbs. In thousands a second:
 
@@ -47,7 +64,7 @@ The trial shows no gain from them. `capacity` with random ids does, on a 32-core
 | 73205a0: best rate | 1,214; 1,389; 1,558 | 1,166; 1,391; 1,501 | 96, 100, 96% | 2.1; 3.2 |
 | 73205a0: last rung that kept up | 1,221; 1,365; 1,550 | 906; 1,211; 1,352 | **74**, 89, 87% | |
 
-The best rates at 20 GB come from rungs past the knee, so the last row is the more cautious. One climb at 4 GB reached only 924, with the disk fully busy at about 500 MB/s; it was not repeated.
+The best rates at 20 GB come from steps of load beyond what the cluster could sustain, so the last row is the more cautious. One climb at 4 GB reached only 924, with the disk fully busy at about 500 MB/s; it was not repeated.
 With the whole lab on eight cores and no memos, 340 million ids gave 689 and 742, against 1,040 and 1,000 empty: **about 70%**. Earlier pairs there ranged from 72% to over 100%.
 `peak-random-20g` held 400,000 a second at a p99 of 7.0 ms, and kept every promise.
 
@@ -68,7 +85,7 @@ Interleaving the filters of all runs bit by bit would cost about eleven misses a
 ## What we got wrong
 
 - **A gate outlived a log that was cut back.** If an operator gives up the end of the log, its positions get other ids, and a saved gate would have hidden them. An independent reading found it. Adding a position again now narrows the gate and deletes its file.
-- **Eager merges for starved runs fed themselves.** With half the ids random, near the limit, they took the memory whose lack had set them off, and the gates never came back: 78 bytes an id, where it is now 22.
+- **Eager merges of runs that lacked filters caused more such merges.** With half the ids random, near the limit, they took the memory whose lack had set them off, and the gates never came back: 78 bytes an id, where it is now 22.
 - **Eight merges began at once,** though only the smallest advances, and their filters pushed others out. A merge now begins only if it is at most half the size of the smallest under way.
 - **Outgrown gates stayed.** Their runs looked cheap, so merges that were behind never came to them. `hostile/starved-restarts`, scaled to 4 GB, opened with 96 runs and six gates, and made no progress for over a minute.
   Past one and a half times the limit they now count in full (46ef596).

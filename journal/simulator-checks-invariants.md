@@ -1,5 +1,30 @@
 # The simulator checks the protocol's invariants, and mutants check the simulator
 
+**Status: partly superseded.** The oracle no longer excuses
+[a process that stops on a full disk](disk-headroom.md#why-our-tests-missed-it), and no longer
+[judges expiry by the timestamps in the log](date-entries-by-a-quorum-of-clocks.md#why-our-tests-missed-it).
+[Corrupt memory](confirmed-checkpoints.md#why-our-tests-missed-it) is now a fault. The lists of probes and mutants are those of
+their day.
+
+The simulator runs the real code under random faults, and stops at the first broken rule, before any client is harmed. A *mutant*
+is a bug that we plant, to show that the simulator catches it. A *trap*, now called a directed fault, is a planned sequence of
+faults inside a random run. The *storm* is the phase of a run that has faults.
+
+**Older words on this page,** and what they mean:
+
+- the *floor* and the *ceiling*: a copy's minimum and maximum rates
+- an *offer*: a donor's inventory
+- a *preview*: a prefetch
+- a replica's stored *promise*: its hard state
+- a *pulse*: a keepalive
+- *rot*: corruption
+- the *throttle*: the rebuild's rate control
+- a *twin*: a second process with the same replica's certificate
+
+The mutants are now run with `go run ./internal/testing/mutants`.
+
+---
+
 `docs/simulator.md` says what it does. This is why, and what came of it.
 
 ## Choices

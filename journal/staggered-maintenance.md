@@ -1,5 +1,15 @@
 # Replicas stagger their background writes
 
+**Status: current.**
+
+Replicas are deterministic, so all of them wrote their segments and checkpoints at the same moment, and a quorum could not hide
+the delay. Now each replica does that work in its own time slice.
+
+**Older words on this page,** and what they mean:
+
+- to *cut* an entry: to propose it
+- *upkeep*: background maintenance
+
 ## The problem
 
 A quorum is meant to hide a slow replica. But ours are deterministic: each seals a segment, writes an index run and

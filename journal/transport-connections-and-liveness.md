@@ -1,5 +1,15 @@
 # Each replica dials its own connections, and liveness is measured beneath TLS
 
+**Status: partly superseded.** There are now [three connections](keepalives-bypass-the-backlog.md) each way, and not two. The rule
+for unfinished handshakes was replaced by [limits for each address](limits-before-authentication.md).
+
+This entry gives the first design of the connections between replicas: who dials, how a dead path is told from a slow one, and how
+bulk data is paced.
+
+**An older word on this page:** a *twin* means a second process with the same replica's certificate.
+
+---
+
 The protocol tolerates lost frames, so the transport's job is to be quick, to be sure who is
 speaking, and to notice a dead path soon without mistaking a slow one for it. The code and
 benchmarks are those of `1cc616c`; figures are from `go test ./internal/transport -bench .`, one

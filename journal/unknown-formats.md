@@ -1,5 +1,7 @@
 # Intact data that this release cannot read stops the process, and is never treated as damage
 
+**Status: current.**
+
 ## The problem
 
 An independent review wrote a log of nine entries, the fourth of which had a kind that the release did not know. The log opened with no error, three entries and its history.

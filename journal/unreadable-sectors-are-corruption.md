@@ -1,5 +1,11 @@
 # An unreadable sector is turned into corruption, in one place
 
+**Status: current.**
+
+**An older word on this page:** a replica's stored *promise* means its hard state.
+
+---
+
 Landed in 308c784.
 
 ## The problem

@@ -1,5 +1,14 @@
 # The lab emulates links in user space, with proxies on their own threads
 
+**Status: current.**
+
+The lab needs links with delay, limited bandwidth and a queue, and must run without root. Go's timers are too coarse for that, so
+TCP proxies run on their own threads, with the kernel's timers.
+
+**An older word on this page:** the *throttle* means the rebuild's rate control. The package is now `internal/testing/lab/link`.
+
+---
+
 **The problem.** The rebuild's throttle and the latency targets only mean something on links with
 delay, a shared cap and a queue. The lab must run without root, and this kernel has no netem. The
 targets leave 1.5 ms above the floor, and a commit crosses a link up to four times, so the emulator

@@ -1,5 +1,11 @@
 # Votes belong to incarnations, which the log seats in a roster
 
+**Status: current.**
+
+A replica that has lost its disk must not be counted as if it remembered its votes. So each start of a process is a new
+*incarnation*, which votes only after an entry in the log has given it a seat in the *roster*.
+[A later entry](reseating-an-unaware-voter.md) adds one condition on seating.
+
 ## The problem
 
 A wiped replica has forgotten what it acknowledged and whom it voted for. The recovery protocol of

@@ -1,5 +1,16 @@
 # The write-ahead log uses direct I/O and recycled files
 
+**Status: partly superseded.** The log no longer [writes zeros ahead of large writes](less-write-amplification.md).
+
+This entry compares ways to write and sync the log, and explains how recovery finds the entries after a crash.
+
+**Older words on this page,** and what they mean:
+
+- a replica's stored *promise*: its hard state
+- *rot*: corruption
+
+---
+
 Every acknowledgement waits for one log write, so its cost is a floor under commit latency. And
 what a replica finds in its log after a crash is what it tells its peers, so a wrong answer here
 is a wrong vote. The code and benchmarks are those of `1cc616c`.
@@ -59,7 +70,7 @@ and 1.4 ms for a megabyte; the index costs 40 bytes of memory an entry.
 
 ## What the tests catch
 
-`TestModel` runs random lives against a slice, with kills, power cuts and rot. To test the tests we
+`TestModel` runs random sequences of operations against a model, which is a slice of entries, with kills, power cuts and rot. To test the tests we
 planted 16 bugs, such as a missing sync or truncation. Five survived at first: both versions of the
 promise in the same blocks, a reset at opening that wasn't atomic, a spare file overtaken by the
 writer, a tail that aliased the scan buffer, and a read that didn't compare hashes. Each now has a

@@ -1,5 +1,7 @@
 # The baseline
 
+**Status: superseded.** [The page on performance](../../docs/performance.md) has later figures.
+
 The tag `baseline` is commit `3180730`, the first on which `scenarios/rebuild.toml` ran from start to
 finish. Nothing had been tuned. To repeat it:
 

@@ -1,5 +1,35 @@
 # Six code reviews, and what they found that random schedules had not
 
+**Status: current.**
+
+Each section is one independent reading of the code, in the order in which they were made. A later section sometimes replaces a
+fix from an earlier one. Tests and files have the names that they had then.
+
+**Older words on this page,** and what they mean:
+
+- *abridged*: in short form, with ordinals in place of account ids
+- the *door* or *front door*: the API server
+- the *exchange*: the batch stream
+- the *floor*: a copy's minimum rate
+- the *front*: the gateway
+- a *gate*: a shared Bloom filter
+- a *merge*: a compaction
+- to *pack* a chunk: to compress it
+- a *preview*: a prefetch
+- a *pulse*: a keepalive
+- a *rack*: a set of interleaved filters
+- the *reaper*: the paced deletion of files
+- the *reserve*: the follower lag bound, or the spare replica that it keeps close
+- the primary's *rest*: the catch-up throttle
+- *rot*: corruption
+- the *screen*: the duplicate pre-check
+- the *throttle*: the rebuild's rate control
+- *toil*: busy time
+- a *twin*: a second process with the same replica's certificate
+- *waking*: the catch-up barrier after a pause
+
+---
+
 **Why.** Thousands of simulated schedules passed, but the roll call's second question had itself been
 found by reading, after millions of schedules of a model had missed the need for it. So an independent
 review went through the code with one aim: a schedule, within the promises, that breaks one.
@@ -164,7 +194,7 @@ That last judgement was wrong. The primary knows what it has yet to execute, and
 ([duplicate-pre-check.md](../duplicate-pre-check.md)). It was read in turn, and no wrong answer found. Two costs were seen, by reading alone. A batch with an old retry that is in flight at a change of primary
 may end as unknown, where it used to be sent on unseen. And a batch that is turned back starts its lifetime afresh, and may join one that is turned back too.
 
-**Seed 3881** failed P5 at be9a19d: seven replicas were level and serving, but one was still flushing after ten seconds. Chores waited for their turn,
+**Seed 3881** failed P5 at be9a19d: seven replicas were level and serving, but one was still flushing after ten seconds. Maintenance tasks waited for their turn,
 a step in every 70 ms, though the log was idle and no commit could be delayed. Now an idle log needs no turns.
 
 **A script had lost its point.** The screen answered the retries of `expired-too-soon`, so they never reached the log, and only lucky seeds caught

@@ -1,5 +1,22 @@
 # Six failures and misses of the fault tests, traced
 
+**Status: partly superseded.** History [no longer ages during an outage or a stall](../date-entries-by-a-quorum-of-clocks.md), so
+"A position that expired unseen" describes the old retention, which went by the clock of the primary.
+
+Each section takes a run of the fault lab that had failed or missed a target, finds the cause, and says what changed. A replica
+*thaws* when it resumes after being frozen.
+
+**Older words on this page,** and what they mean:
+
+- admission's *credit*: its burst allowance
+- the *front*: the gateway
+- *hampered*: degraded
+- the *screen*: the duplicate pre-check
+- *turns at the kernel*: the semaphore on system calls
+- *waking*: the catch-up barrier after a pause
+
+---
+
 Several runs had failed or missed once, and were never traced. Figures are from eight-core virtual machines unless they say otherwise.
 The call that `rolling-restart` left unknown is in [horizon-stops-late-duplicates.md](../horizon-stops-late-duplicates.md#later-a-false-alarm-left-calls-in-doubt).
 
@@ -15,7 +32,7 @@ link's queue as a timer did, since a queue ends with its connection. The slowest
 ## A thawed replica held up the whole cluster
 
 `hostile/crowd` on 32 cores had its longest gap, 741 ms in every site, and all but two of its 2,853 refusals, not when the primary froze but when it
-*woke*. All the other replicas then logged steps of execution of 260 to 370 ms. The sleeper had read its 8,000 sockets and forwarded 2 MB of requests whose
+*woke*. All the other replicas then logged steps of execution of 260 to 370 ms. The thawed replica had read its 8,000 sockets and forwarded 2 MB of requests whose
 clients had left eight seconds before. It had not executed their ids, so its [screen](../duplicate-pre-check.md) knew none, and we take those steps for every replica reading its disk.
 
 A process that finds that it has missed four election timeouts now serves nobody until it could answer a read begun at that moment. In the next run the gap
@@ -57,7 +74,7 @@ of writing or executing that takes over 0.2 s, so that the next one can.
 
 The refusals were ours in any case, and had two causes. A follower goes on receiving entries while disks pause, took that for a moving queue, and cut its credit from 3 MiB to
 half of one. It now counts only what it has written. (Counting only what has *committed* failed the simulator's flood on thin links.) And the screen let four old retries through
-after its wait of 0.2 s, when twenty had gathered. They now have that time's share. The same stall then refused nothing, in three runs.
+after its wait of 0.2 s, when twenty had gathered. It now lets through as many as that whole wait allows. The same stall then refused nothing, in three runs.
 
 ## A position that expired unseen
 
@@ -72,7 +89,7 @@ Ageing that stops during an outage needs a second clock in every checkpoint, and
 ## Two candidates in `thin-links`
 
 [An earlier change](../keepalives-bypass-the-backlog.md#two-candidates-at-the-thaw) seemed to have mended that: 22 runs had one election each, and writes resumed within about 0.6 s. But once thawed replicas
-waited to catch up, seven runs of thirty had a second election, with gaps of up to 1.1 s. We think that ranks had hidden it, and that a replica which is waking has none to defer to.
+waited to catch up, seven runs of thirty had a second election, with gaps of up to 1.1 s. We think that the ranking of candidates had hidden the race, and that a replica which is waking has no ranking to defer to.
 
 In every case that we read, slot 2 stood 55 to 100 ms after slot 0 had won, and had never followed it. Its view, 12, shows that it knew of view 10, and could only have had that from
 reports to its poll. Those who have just voted hear no primary yet, so their reports pass for pre-votes. A candidate whose poll shows a later view than its own now waits two heartbeats,

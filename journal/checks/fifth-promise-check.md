@@ -1,5 +1,21 @@
 # The fifth check of the promises
 
+**Status: current.**
+
+This was the last check that was made by hand. [A program](../repeatable-promise-check.md) now repeats most of it.
+
+**Older words on this page,** and what they mean:
+
+- *darkness*: a power cut of all replicas
+- a *gate*: a shared Bloom filter
+- a *hoarder*: a client that holds much memory
+- to *mend*: to repair
+- the *reserve*: the follower lag bound, or the spare replica that it keeps close
+- *rot*: corruption
+- a *starved* index: an index with too little memory for its filters
+
+---
+
 Much changed after [the fourth check](fourth-promise-check.md), so someone who wrote none of the code listed the promises
 afresh, recorded clients under load and faults, and held the record against each. The whole check ran three times: on 339c7ae, and after
 each of two fixes, on f5ec5e3 and on **49e774c**.

@@ -1,5 +1,14 @@
 # The first check of the promises
 
+**Status: superseded.** [The second check](second-promise-check.md) followed it.
+
+**Older words on this page,** and what they mean:
+
+- *rot*: corruption
+- a *twin*: a second process with the same replica's certificate
+
+---
+
 Someone who wrote none of the server listed what it promises, recorded clients under load while replicas
 failed, and held the record against each promise with [the checker](../check-histories-by-position.md). This page covers
 the commits from 955d051 to 44210c5.

@@ -1,5 +1,18 @@
 # The fourth check of the promises
 
+**Status: superseded.** [The fifth check](fifth-promise-check.md) followed it.
+
+**Older words on this page,** and what they mean:
+
+- *abridged*: in short form, with ordinals in place of account ids
+- *darkness*: a power cut of all replicas
+- a *hoarder*: a client that holds much memory
+- the primary's *rest*: the catch-up throttle
+- *rot*: corruption
+- a *starved* index: an index with too little memory for its filters
+
+---
+
 Much changed after [the third check](third-promise-check.md), so someone who wrote none of the code listed the promises
 afresh, recorded clients under load and faults, and held the record against each. The whole check ran on 99f1259, found two
 breaches of P5, and ran again on **385bb1e**, after both had been worked on.

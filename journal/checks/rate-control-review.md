@@ -1,5 +1,22 @@
 # A review of the rebuild's rate control, and of the catch-up throttle
 
+**Status: current.**
+
+This review covers two controllers. One sets the rate of a rebuild's copy. The other slows the primary while a returning replica
+catches up. The review found no way to install wrong data, but several ways to be slow, and it led to a simpler controller for the
+copy.
+
+**Older words on this page,** and what they mean:
+
+- *courtesy*, or the primary's *rest*: the catch-up throttle
+- the *floor*: a copy's minimum rate
+- the *knee*: the rate at which a queue last appeared
+- the *throttle*: the rebuild's rate control
+
+`replica/courtesy.go` is now `internal/flow/catchup.go`, and the model is in `internal/rebuild/rate/scheduler_test.go`.
+
+---
+
 Nobody but its author had read the latest throttle, or `replica/courtesy.go`, and the simulator never reached the latter. We read them for
 copies that crawl, queues that stand and rests that don't end. We found no way to install wrong data. Each hole below has a test that fails on
 `3c11b95`, but for the jittery link, whose test needs the new measure. The fixes are `7aa8a06`, `1658882` and `353f58e`.
@@ -11,8 +28,8 @@ Shares of the link are from the model in `throttle_test.go`.
 | Hole | What it cost | Now |
 |---|---|---|
 | The floor followed the log's best rate of the last minutes, so any burst turned the throttle off. | A full queue for 30 s and more after a burst of 5 s | It stays up only while the primary says that it rests. |
-| A queue that the floor had kept standing came to pass for distance. | A full queue for good | Where the path seems longer and less arrives than is asked, the rate is cut below what arrives. |
-| A route that grew longer passed for a queue. | Up to a minute at the floor | Ten seconds |
+| A queue that the floor had kept full was in time mistaken for the path's own delay. | A full queue for good | Where the path seems longer and less arrives than is asked, the rate is cut below what arrives. |
+| A route that grew longer was mistaken for a queue. | Up to a minute at the floor | Ten seconds |
 | With three donors, stalls of 60 ms cut faster than the rate grew. | 64% of the link | 96% |
 | Far donors waited for a near one whose own commits were suffering. | The floor, while that lasted | They take over. |
 | After one busy spell, the near donor never got the work back. | Two thirds of the copy between sites | It has it again within half a minute. |
@@ -26,7 +43,7 @@ Shares of the link are from the model in `throttle_test.go`.
 | Hole | Now |
 |---|---|
 | The documents promised three minutes in half an hour. The budget refilled as it was spent, and allowed 5 min 18 s. | It is counted over the last half hour, and only while writes are held back. |
-| It went on for a replica that was level, but could not be seated. | It ends after six seconds of that. |
+| It went on for a replica that had caught up, but could not be seated. | It ends after six seconds of that. |
 | A primary that had itself been away took every slow voter for one that had returned. | It ignores silence while it hears no quorum. |
 | Jitter on a link passed for a shortage of processors, and allowed sixteen times the rest. | Its own ticks must be unsteady too. In `crowd` they were off by 3 to 6 ms under load, and by 0.7 to 1.8 otherwise. |
 

@@ -1,5 +1,16 @@
 # The second check of the promises
 
+**Status: superseded.** [The third check](third-promise-check.md) followed it. History
+[no longer ages during an outage](../date-entries-by-a-quorum-of-clocks.md).
+
+**Older words on this page,** and what they mean:
+
+- the *exchange*: the batch stream
+- *rot*: corruption
+- a *twin*: a second process with the same replica's certificate
+
+---
+
 After the last change to the code, someone who wrote none of it, and had no part in [the first check](first-promise-check.md),
 listed the promises afresh, recorded clients under load and faults, and held the record against each. The commit
 is **6befd42**. A rehearsal ran on 2410d8e, which has the same code.

@@ -1,5 +1,11 @@
 # Faults and speed on five separate machines
 
+**Status: current.**
+
+**An older word on this page:** the *throttle* means the rebuild's rate control.
+
+---
+
 On one machine the replicas share a disk, a page cache and a clock, and the links are proxies that never
 lose a packet. So the promises and the figures were checked again where none of that holds.
 

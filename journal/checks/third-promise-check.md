@@ -1,6 +1,16 @@
 # The third check of the promises
 
-*Its two open failures were later fixed, by [the horizon](../horizon-stops-late-duplicates.md) and by [bookmarks](../bookmarks-shorten-replay.md). [The fourth check](fourth-promise-check.md) repeated both.*
+**Status: superseded.** [The fourth check](fourth-promise-check.md) repeated its two open failures, which
+[the horizon](../horizon-stops-late-duplicates.md) and [bookmarks](../bookmarks-shorten-replay.md) had fixed.
+
+**Older words on this page,** and what they mean:
+
+- a *hoarder*: a client that holds much memory
+- the primary's *rest*: the catch-up throttle
+- *rot*: corruption
+- a *twin*: a second process with the same replica's certificate
+
+---
 
 Much changed after [the second check](second-promise-check.md), so someone who wrote none of the code listed the promises
 afresh, recorded clients under load and faults, and held the record against each. The whole check ran on d83143f and, after

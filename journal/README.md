@@ -1,0 +1,239 @@
+# The journal
+
+Each entry records one design decision: the problem, the options, the measurements, and what we guessed wrong.
+[The documents](../docs/README.md) say how ledgerlog works today. The journal says why.
+
+An entry keeps the figures, names and mistakes of its day. Its status, here and under its title, says what has been replaced since.
+Many entries use words that the code no longer does, and explain them at the top. [The glossary](../docs/glossary.md) has today's words.
+
+Some conventions hold throughout:
+
+- P1 to P5 are [the five promises](../docs/guarantees.md). A *miss* is a missed target for speed, which is not a promise.
+- Names such as `steady`, `peak` and `hostile/crowd` are [scenarios](../scenarios) of [the fault lab](../docs/lab.md). A *script* is a hand-written
+  schedule for [the simulator](../docs/simulator.md).
+- A run is *checked* if its history was recorded and held against the promises. An *unchecked* run gave only figures.
+- The lab's five replicas are in three sites: east, which has the primary; west, which is near; and a far site with one replica.
+- Seven hexadecimal digits name a commit.
+
+## The protocol
+
+- [Votes belong to incarnations, which the log seats in a roster](votes-belong-to-incarnations.md).
+  Every process starts without a vote and gets one through the log, so a wiped replica cannot vote twice. **Current.**
+- [A cold start is a roll call that asks every listed slot twice](cold-start-by-roll-call.md).
+  When no quorum of voters is left, one replica asks every listed slot for its log, twice, and the best log goes on. **Current.**
+- [A roll call commits on joint quorums, and does not wait for the stalest disk](roll-call-commits-on-joint-quorums.md).
+  A roll call commits on a quorum of the new roster and of each earlier one, so an old disk image does not delay a restart.
+  **Current.**
+- [Seat only a process that knows it has no seat, and check the protocol in a model first](reseating-an-unaware-voter.md).
+  A model checker found a lost write, so the primary now seats only a process that knows it has no seat. **Current.**
+- [A replica's identity comes from its certificate, and not from its disk](identity-from-certificates.md).
+  The certificate proves the slot, the incarnation names the process, and the log grants the vote. **Partly superseded.** A second
+  process with the same certificate no longer gives up after a fixed five seconds:
+  [the wait now also depends on the election timeout](checks/code-reviews.md#a-third-review).
+- [Keepalives and votes bypass the replication backlog, on a connection of their own](keepalives-bypass-the-backlog.md).
+  Votes and keepalives have a connection of their own, so a backlog on a slow link does not depose the primary. **Partly
+  superseded.** The cut of admission from 3 MiB to 16 KiB was replaced by
+  [admission control by queueing delay](admission-control-by-queueing-delay.md). A gateway does now
+  [resend a batch within a view](checks/fault-test-failures-traced.md#a-thawed-follower), when it has a new connection.
+- [The primary batches by pacing its proposals, in proportion to the entries in flight](paced-batching.md).
+  Of four batching policies, we kept a gap between entries that grows with the number uncommitted. **Current.**
+- [The primary sends entries to every follower, and not through a relay](replicate-without-a-relay.md).
+  Relaying entries within a remote site saved little, and made commits depend on one follower. **Current.**
+- [Each replica dials its own connections, and liveness is measured beneath TLS](transport-connections-and-liveness.md).
+  Peers dial each other separately, detect a dead path by silence on the socket, and pace bulk data. **Partly superseded.** There
+  are now [three connections](keepalives-bypass-the-backlog.md) each way, and not two. The rule for unfinished handshakes was
+  replaced by [limits for each address](limits-before-authentication.md).
+
+## Exactly once
+
+- [Execution deduplicates by the operation's id, against the retained history](deduplicate-by-id.md).
+  An operation's id is its idempotency key, and the history itself is the table of replies. **Current.**
+- [Each write names a horizon, so that a delayed copy cannot run after its id has expired](horizon-stops-late-duplicates.md).
+  A write runs only while the history that would recognise it as a duplicate is still retained. **Current.**
+- [The gateway checks for old duplicates before it forwards a batch](duplicate-pre-check.md).
+  One replica answers an old retry from its disk, so that all five need not read for it. **Partly superseded.** The condition that
+  the primary checks became [the horizon](horizon-stops-late-duplicates.md). Under overload, old retries are now
+  [refused without a read](load-shedding-and-follower-lag-bound.md).
+- [Deduplication finds a resent batch by reading history sequentially](find-resent-batches-sequentially.md).
+  A batch that is sent twice has its ids in the order of history, so a search reads on from each hit. **Current.**
+- [The id index is made of immutable runs with Bloom filters, and is not a general LSM tree](id-index-of-immutable-runs.md).
+  A special-purpose index of ids took a small part of the processor time that Pebble took. **Partly superseded.** Compaction is
+  now [lazier](less-write-amplification.md), and [shared Bloom filters](shared-bloom-filters.md) replace most of it while memory
+  allows.
+- [Index runs share Bloom filters, and are not compacted while memory allows](shared-bloom-filters.md).
+  One Bloom filter in front of many runs makes most compaction of random ids needless. **Current.**
+- [Parity repairs corrupt index blocks, and false positives pay for compaction](index-parity.md).
+  A corrupt block of the id index is repaired from parity, so a restart need not index its segments again. **Partly superseded.**
+  Repaired blocks are now [logged and counted](unreadable-sectors-are-corruption.md#logging-and-counting).
+
+## Storage and restarts
+
+- [The write-ahead log uses direct I/O and recycled files](wal-direct-io-and-recycled-files.md).
+  Log writes go directly into files that are already allocated, and recovery searches for frames. **Partly superseded.** The log
+  no longer [writes zeros ahead of large writes](less-write-amplification.md).
+- [History is stored in segments and checkpoints that have the same bytes on every replica](deterministic-segments-and-checkpoints.md).
+  The formats of history and of checkpoints are compact and deterministic, so any peer can serve any part. **Partly superseded.**
+  A checkpoint's marker file is now written only [after a peer has computed the same checkpoint](confirmed-checkpoints.md).
+- [A checkpoint counts only once two replicas have computed it, and a diverged replica rolls back](confirmed-checkpoints.md).
+  Corrupt memory on one replica can't spread through a rebuild, and that replica repairs itself by replay. **Current.**
+- [Bookmarks let a restart skip most of the log's replay](bookmarks-shorten-replay.md).
+  A small hint file lets a restart take its state from the segments, and execute only the end of the log. **Partly superseded.**
+  Bookmarks are now written after a set amount of [busy time](bound-replay-by-busy-time.md), and not of bytes.
+- [Execution's busy time bounds both replay and the work in flight](bound-replay-by-busy-time.md).
+  Bookmarks, checkpoints and the window of proposals all go by time spent executing, and not by bytes. **Current.**
+- [The function that asks for a checkpoint refuses while another is under way](one-checkpoint-at-a-time.md).
+  Requests for a checkpoint are dropped while one is under way, because two unwritten checkpoints stop execution. **Current.**
+- [Account ordinals in the log, and lazy compaction, cut write amplification](less-write-amplification.md).
+  Three changes cut the bytes that each transfer writes to the log and to the index. **Partly superseded.** For random ids, lazy
+  compaction was a loss, and [shared Bloom filters](shared-bloom-filters.md) replaced it. A replica now
+  [uses only ordinals that a peer has confirmed](confirmed-checkpoints.md#the-checksums), and one that diverges
+  [rolls back](confirmed-checkpoints.md) and does not stop.
+- [The cluster keeps headroom on its disks, and takes writes only while a quorum has room](disk-headroom.md).
+  The cluster refuses writes before its disks are full, so that it can still restart and delete history. **Current.**
+- [An unreadable sector is turned into corruption, in one place](unreadable-sectors-are-corruption.md).
+  A read error is repaired in the same way as a bad checksum, and no longer stops the replica. **Current.**
+- [Intact data that this release cannot read stops the process, and is never treated as damage](unknown-formats.md).
+  Data that passes its checksum and cannot be decoded stops the process, so a downgrade loses nothing. **Current.**
+
+## Rebuilds
+
+- [The receiver pulls a rebuild, and donors keep no session](receiver-driven-rebuild.md).
+  The receiver pulls self-checking data and stages the live log, so donors need not hold history back. **Current.**
+- [A rebuild's rate follows the link's queueing delay](delay-based-rebuild-rate-control.md).
+  A delay-based congestion controller lets a copy fill its link without making commits queue. **Partly superseded.** The
+  controller [no longer undoes cuts](checks/rate-control-review.md#a-simpler-throttle): it waits before it cuts. The figures are
+  older than [those in the documents](../docs/performance.md).
+- [A rebuild's rate control tolerates jitter, and spares busy donors](rate-control-tolerates-jitter.md).
+  On busy machines the controller took jitter for a queue, so it now waits before it cuts, and it spreads the load. **Partly
+  superseded.** The rule for cutting the rate [was later simplified](checks/rate-control-review.md#a-simpler-throttle). A follower
+  [outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one.
+- [A rebuild compresses chunks on the wire, and hashes, writes and indexes them in parallel](compress-and-pipeline-rebuilds.md).
+  Chunks travel compressed with S2, and the receiver no longer limits a fast link. **Partly superseded.** The last section is
+  wrong on two counts: [the disk was the cause, and the choice of donor does matter](prefer-donors-outside-the-quorum.md).
+- [A rebuild prefers donors outside the quorum, and indexes segments from memory](prefer-donors-outside-the-quorum.md).
+  A rebuild raised p99 through the shared disk and through a donor that commits wait for, and now spares both. **Partly
+  superseded.** The stop of execution that is left open at the end was [fixed later](one-checkpoint-at-a-time.md).
+
+## Overload and flow control
+
+- [Admission control bounds the queueing delay, and not the bytes in the queue](admission-control-by-queueing-delay.md).
+  A gateway admits what the cluster can finish in 300 ms, and refuses the rest at once. **Partly superseded.** The window in the
+  last section was replaced by [one that goes by busy time](bound-replay-by-busy-time.md).
+  [Later work](load-shedding-and-follower-lag-bound.md) deals with several of the misses.
+- [Under overload, gateways shed old retries and the primary bounds follower lag](load-shedding-and-follower-lag-bound.md).
+  An overloaded gateway refuses only the calls that need a disk read, and the primary keeps one spare replica close. **Current.**
+- [Clients back off together, and the primary throttles itself while a replica catches up](client-backpressure-and-catch-up-throttle.md).
+  With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Current.**
+
+## The client and the ports
+
+- [The Go client sends packed batches on an upgraded connection, and batches without a timer](packed-batches-on-upgraded-connections.md).
+  HTTP/2 was most of the cost of a message, so the Go client leaves it, and gRPC stays for other clients. **Current.**
+- [A busy client keeps a spare connection, and fails over when a probe shows that it will help](fast-client-failover.md).
+  A busy client leaves a silent replica within milliseconds, without hedging its requests. **Partly superseded.** The ways to
+  change replicas [became one](one-failover-path.md). The guard against late copies was replaced by
+  [the horizon](horizon-stops-late-duplicates.md), and the allowance of 16 KiB by
+  [admission control](admission-control-by-queueing-delay.md).
+- [The client has one failover path: the standby connection becomes the active one](one-failover-path.md).
+  Three ways to change replicas became one, so a client gets past any number of faulty replicas. **Current.**
+- [One quota bounds the memory that clients hold, and the largest holder is evicted](client-memory-quota.md).
+  Requests and responses are charged to one quota, and a full quota closes the heaviest connections. **Current.**
+- [Connections are shared fairly among certificates, and a file lists revoked certificates](fair-connection-limits.md).
+  No certificate can use up the connections of a replica, or lock the operator out. **Partly superseded.** The file of revocations
+  is gone: [revocations are kept in the log](revocations-in-the-log.md). Unauthenticated connections now have
+  [limits of their own](limits-before-authentication.md).
+- [Every port limits connections before they authenticate, and HTTP/2 streams are charged by their frames](limits-before-authentication.md).
+  The memory and processor time that any connection can cost are bounded, with or without a certificate. **Current.**
+- [Plain text is off unless it is asked for](plain-text-is-opt-in.md).
+  A port on loopback no longer takes plain text by default, because a proxy makes every caller look local. **Current.**
+- [Revocations are kept in the log, and nowhere else](revocations-in-the-log.md).
+  Revoked certificates are part of the replicated settings, so a new machine cannot lack the list. **Current.**
+
+## Latency and throughput
+
+- [Ids and accounts are prefetched while an entry replicates](prefetch-before-execution.md).
+  Searches of the disk and of the accounts are done ahead of the one serial path. **Partly superseded.** Restarts are now
+  shortened by [bookmarks](bookmarks-shorten-replay.md). The rule of 24 runs was replaced by
+  [compaction by need](less-write-amplification.md).
+- [The event loop runs on its caller's goroutine, with at most six processors](fewer-thread-wake-ups.md).
+  Waking threads cost more than executing transfers, so a replica uses fewer hand-offs and fewer processors. **Current.**
+- [Page faults and file deletion are kept off the commit path](page-faults-and-deletion-off-the-commit-path.md).
+  A tracer found six causes of the one slow second in every rebuild. **Partly superseded.** The collector's allowance is now
+  [eight times](client-memory-quota.md) the memory to scan, and not four.
+- [Replicas stagger their background writes](staggered-maintenance.md).
+  Each replica writes segments and checkpoints in its own 10 ms turn, so that they are not all slow at once. **Current.**
+
+## Settings, time and operations
+
+- [Entries are dated by a quorum of clocks, and history ages by running time](date-entries-by-a-quorum-of-clocks.md).
+  One wrong clock can no longer misdate receipts or expire history, as the primary's clock could before. **Current.**
+- [A change of settings is a compare-and-set, and shortening retention needs confirmation](settings-compare-and-set.md).
+  A late copy of a change of settings cannot undo a newer one, and a slip cannot delete history unasked. **Current.**
+- [A replicated setting limits the number of accounts](replicated-account-limit.md).
+  Openings beyond a limit are refused in the log, so that a faulty client cannot exhaust the memory of every replica. **Partly
+  superseded.** An entry no longer sets either the limit or the other settings:
+  [it holds the whole next version](settings-compare-and-set.md). The first format of the settings is no longer read.
+- [Settings have minimums, and a test runs a cluster at each of them](minimum-settings.md).
+  Every numeric setting has a minimum at which a real cluster is known to work. **Current.**
+- [A panic ends the process, and a watchdog reports a stuck loop](fail-stop-on-panic.md).
+  A broken invariant ends the process, even inside an HTTP handler, and a hung loop fails its health checks. **Current.**
+- [One function judges the cluster's health, for the command line, the status page and the alerts](one-health-verdict.md).
+  `status`, the status page and the alerts agree on how many more failures the cluster can take. **Current.**
+
+## Testing
+
+- [The simulator checks the protocol's invariants, and mutants check the simulator](simulator-checks-invariants.md).
+  How the deterministic simulator judges a run, the bugs that it found, and the bugs that it missed. **Partly superseded.** The
+  oracle no longer excuses [a process that stops on a full disk](disk-headroom.md#why-our-tests-missed-it), and no longer
+  [judges expiry by the timestamps in the log](date-entries-by-a-quorum-of-clocks.md#why-our-tests-missed-it).
+  [Corrupt memory](confirmed-checkpoints.md#why-our-tests-missed-it) is now a fault. The lists of probes and mutants are those of
+  their day.
+- [The checker verifies the order that receipts name, and does not search for a linearization](check-histories-by-position.md).
+  A hundred million operations are checked in seconds, because each receipt names its position. **Partly superseded.** Expiry by
+  age is now judged by [the clock of the observers](date-entries-by-a-quorum-of-clocks.md#why-our-tests-missed-it), and not by the
+  timestamps in the log.
+- [The lab emulates links in user space, with proxies on their own threads](user-space-link-emulator.md).
+  Proxies add delay, a bandwidth cap and a queue to each link, with no root and about 0.1 ms of error. **Current.**
+- [The promise check is a program in the repository, and its cases are data](repeatable-promise-check.md).
+  One command runs the fault scenarios, and reports on each promise. **Current.**
+
+## Logs of checks and reviews
+
+These pages record what was run or read at one commit, and what it showed. They are in [`checks/`](checks).
+
+- [The baseline](checks/baseline.md).
+  The first complete rebuild, before any tuning, kept every promise and missed both targets. **Superseded.**
+  [The page on performance](../docs/performance.md) has later figures.
+- [The first check of the promises](checks/first-promise-check.md).
+  No write was lost, and four ways to stall were found. **Superseded.** [The second check](checks/second-promise-check.md)
+  followed it.
+- [The second check of the promises](checks/second-promise-check.md).
+  A roll call waited for the stalest disk, and a replica on a saturated machine never caught up. **Superseded.**
+  [The third check](checks/third-promise-check.md) followed it. History
+  [no longer ages during an outage](date-entries-by-a-quorum-of-clocks.md).
+- [The third check of the promises](checks/third-promise-check.md).
+  An answered retry ran again, and two restarts took over ten seconds. **Superseded.**
+  [The fourth check](checks/fourth-promise-check.md) repeated its two open failures, which
+  [the horizon](horizon-stops-late-duplicates.md) and [bookmarks](bookmarks-shorten-replay.md) had fixed.
+- [The fourth check of the promises](checks/fourth-promise-check.md).
+  Writes were late to resume with an index that was short of memory, and after a burst on one processor. **Superseded.**
+  [The fifth check](checks/fifth-promise-check.md) followed it.
+- [The fifth check of the promises](checks/fifth-promise-check.md).
+  No write was lost. One failure is open: under a lasting overload of slow links, losing a replica stopped writes for 12 s.
+  **Current.**
+- [Faults and speed on five separate machines](checks/separate-machines.md).
+  Faults, rebuilds and peak load, on machines that share no disk or clock. **Current.**
+- [Six code reviews, and what they found that random schedules had not](checks/code-reviews.md).
+  Six independent readings of the code, with each bug that they found and each test that they saw weakened. **Current.**
+- [A review of the rebuild's rate control, and of the catch-up throttle](checks/rate-control-review.md).
+  Fourteen faults in the rebuild's rate control and the catch-up throttle, and a simpler controller. **Current.**
+- [Six failures and misses of the fault tests, traced](checks/fault-test-failures-traced.md).
+  The causes of six failures and misses that had never been traced, and what changed. **Partly superseded.** History
+  [no longer ages during an outage or a stall](date-entries-by-a-quorum-of-clocks.md), so "A position that expired unseen"
+  describes the old retention, which went by the clock of the primary.
+
+## Adding an entry
+
+Give the entry a title that states the decision, and a status line. Add it to this index. If it replaces part of an older entry,
+change the status of the older entry in both places, and leave the older entry's figures as they are.
+`go test ./internal/testing/doclinks` checks the links, and that this index lists every entry with its status.
