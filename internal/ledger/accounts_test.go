@@ -78,8 +78,8 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7, func(Ordinal) bool { return false })
 	resolved, known := make([]Resolved, len(ops)), 0
 	a.Directory().Resolve(ops, make([]Parties, len(ops)), resolved)
-	for i, route := range resolved {
-		p := route.Parties
+	for i, each := range resolved {
+		p := each.Parties
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
 			known++
 		} else if p != (Parties{}) {

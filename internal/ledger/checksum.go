@@ -65,7 +65,7 @@ func (s *Snapshot) Verify(count int) error {
 	case v.found.balances != v.expected.balances:
 		return errors.New("the balances in memory don't sum to zero")
 	case v.found.attributes != v.expected.attributes:
-		return errors.New("the accounts' terms in memory fail their checksum")
+		return errors.New("the accounts' attributes in memory fail their checksum")
 	case v.found.table != v.expected.table:
 		return errors.New("the table of accounts in memory fails its checksum")
 	}

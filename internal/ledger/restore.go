@@ -42,7 +42,7 @@ func (r *Restorer) AddAttributes(encoded []byte, count int) error {
 	}
 	rows.Require(count == 0)
 	if err := rows.Finish(); err != nil {
-		return fmt.Errorf("accounts' terms: %w", err)
+		return fmt.Errorf("accounts' attributes: %w", err)
 	}
 	return nil
 }
