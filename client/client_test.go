@@ -233,8 +233,8 @@ func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
 		w.must(err)
 		var refused, slowly atomic.Int64
 		began := time.Now()
-		offer := func(mood apitest.Mood, span time.Duration) {
-			m.Set(mood)
+		offer := func(mode apitest.Mood, span time.Duration) {
+			m.Set(mode)
 			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
 				start := time.Now()
 				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
@@ -247,7 +247,7 @@ func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
 				})
 			}
 		}
-		// What it takes it answers late, and each answer earns a part of a retry.
+		// The replica answers late whatever it accepts, and each answer adds to the retry budget.
 		for range 10 {
 			offer(apitest.Hung, 500*time.Millisecond)
 			offer(apitest.Sound, 5*time.Millisecond)
@@ -294,10 +294,10 @@ func TestTheQueueIsBoundedAndLookupsHaveTheirOwn(t *testing.T) {
 
 func TestAnotherLogIsNeverUsed(t *testing.T) {
 	inWorld(t, []float64{1, 5}, func(w *world) {
-		c, stranger := w.connected(client.Options{}), apitest.NewLog(2)
+		c, otherLog := w.connected(client.Options{}), apitest.NewLog(2)
 		for _, m := range w.machines {
 			m.kill()
-			m.Replica = &apitest.Replica{Log: stranger}
+			m.Replica = &apitest.Replica{Log: otherLog}
 			m.start()
 		}
 		time.Sleep(time.Second)
@@ -324,7 +324,7 @@ func TestCloseEndsEveryCall(t *testing.T) {
 	})
 }
 
-func TestOperatorsCalls(t *testing.T) {
+func TestAdminCalls(t *testing.T) {
 	inWorld(t, []float64{1, 1, 1}, func(w *world) {
 		c := w.client(client.Options{})
 		w.machines[0].kill()

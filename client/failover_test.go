@@ -95,23 +95,23 @@ func (w *world) stream(c *client.Client, d time.Duration) *stream {
 }
 
 func TestFailover(t *testing.T) {
-	mood := func(mood apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mood) } }
+	mode := func(mode apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mode) } }
 	for name, test := range map[string]struct {
-		strike func(*machine)
+		inject func(*machine)
 		within time.Duration
 	}{
 		"killed":     {(*machine).kill, 10 * time.Millisecond},
-		"recovering": {mood(apitest.Recovering), 10 * time.Millisecond},
-		"refusing":   {mood(apitest.Sulking), 10 * time.Millisecond},
-		"adrift":     {mood(apitest.Adrift), 300 * time.Millisecond},
+		"recovering": {mode(apitest.Recovering), 10 * time.Millisecond},
+		"refusing":   {mode(apitest.Sulking), 10 * time.Millisecond},
+		"adrift":     {mode(apitest.Adrift), 300 * time.Millisecond},
 		"frozen":     {(*machine).freeze, 350 * time.Millisecond},
-		"hung":       {mood(apitest.Hung), 700 * time.Millisecond},
-		"forgetful":  {mood(apitest.Forgetful), 700 * time.Millisecond},
+		"hung":       {mode(apitest.Hung), 700 * time.Millisecond},
+		"forgetful":  {mode(apitest.Forgetful), 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, threeSites, func(w *world) {
 				c := w.connected(client.Options{})
-				time.AfterFunc(100*time.Millisecond, func() { test.strike(w.at(c.Address())) })
+				time.AfterFunc(100*time.Millisecond, func() { test.inject(w.at(c.Address())) })
 				if s := w.stream(c, time.Second); s.slowest > test.within {
 					w.Errorf("a call took %v", s.slowest)
 				}
@@ -187,7 +187,7 @@ func TestVerdictsHoldUnderRandomFaults(t *testing.T) {
 		inWorld(t, []float64{0.2, 2, 12}, func(w *world) {
 			c := w.client(client.Options{MaxPending: 300})
 			calm := make(chan struct{})
-			go w.wreakHavoc(rand.New(rand.NewPCG(seed, 1)), 5*time.Second, calm)
+			go w.injectRandomFaults(rand.New(rand.NewPCG(seed, 1)), 5*time.Second, calm)
 			verdicts := w.callAtRandom(c, rand.New(rand.NewPCG(seed, 2)), calm)
 			time.Sleep(time.Minute)
 			for _, v := range verdicts {
@@ -253,7 +253,7 @@ func (w *world) callAtRandom(c *client.Client, random *rand.Rand, until <-chan s
 	}
 }
 
-func (w *world) wreakHavoc(random *rand.Rand, d time.Duration, calm chan<- struct{}) {
+func (w *world) injectRandomFaults(random *rand.Rand, d time.Duration, calm chan<- struct{}) {
 	heal := func(m *machine) { m.thaw(); m.start(); m.Set(apitest.Sound) }
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 		switch m := w.machines[random.IntN(len(w.machines))]; random.IntN(7) {
@@ -273,7 +273,7 @@ func (w *world) wreakHavoc(random *rand.Rand, d time.Duration, calm chan<- struc
 	close(calm)
 }
 
-func TestACrowdOfClientsTakesTurnsToDial(t *testing.T) {
+func TestManyClientsTakeTurnsToDial(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		m := w.machines[0]
 		m.freeze()

@@ -18,8 +18,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
-// A world is real front doors before stand-in replicas, on a network in memory and
-// a simulated clock. Times in these tests are therefore exact, and take none.
+// A world is a fake cluster: real API servers in front of fake replicas, with a network in memory
+// and a simulated clock. So the times in these tests are exact, and waiting takes no real time.
 type world struct {
 	*testing.T
 	log      *apitest.Log
@@ -39,7 +39,7 @@ type machine struct {
 	wires    []net.Conn
 	thawed   chan struct{} // closed unless it is frozen
 
-	packetCost time.Duration // of its one processor, for each that comes or goes
+	packetCost time.Duration // the time that its one processor spends on each packet, in or out
 	busyUntil  time.Time
 	dialled    int
 }

@@ -17,7 +17,7 @@ func paid(w *world) (*client.Client, client.Transfer) {
 	return c, transfer
 }
 
-func TestACopyLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
+func TestAnAttemptLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
 		w.machines[0].Set(apitest.Hung)
@@ -34,14 +34,14 @@ func TestACopyLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 	})
 }
 
-func TestAReceiptThatACopyCouldOverturnIsWithheld(t *testing.T) {
+func TestAReceiptThatALateAttemptCouldContradictIsWithheld(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
 		w.log.Doom(1)
 		receipt, err := c.Transfer(w.Context(), transfer)
 		w.must(err)
 		if !receipt.Duplicate {
-			w.Fatalf("with no copy astray, got %+v, want a duplicate", receipt)
+			w.Fatalf("with no attempt in doubt, got %+v, want a duplicate", receipt)
 		}
 		w.machines[0].Set(apitest.Hung)
 		_, err = c.Transfer(w.Context(), transfer)
@@ -113,7 +113,7 @@ func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
 	})
 }
 
-func TestAReceiptThatACopyDidOverturnIsWithheld(t *testing.T) {
+func TestAReceiptThatALateAttemptDidContradictIsWithheld(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
@@ -127,12 +127,12 @@ func TestAReceiptThatACopyDidOverturnIsWithheld(t *testing.T) {
 		_, err := c.Transfer(w.Context(), transfer)
 		w.wantFailure(err, client.ErrUnknown)
 		if w.position(transfer.ID) == 1 {
-			w.Error("the copy did not run")
+			w.Error("the late attempt did not run")
 		}
 	})
 }
 
-func TestOneCopysAnswerDoesNotSpeakForAnother(t *testing.T) {
+func TestALateResponseClearsOnlyItsOwnAttempt(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3, 0.4}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)

@@ -10,15 +10,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
-// A flock is calls of two transfers each, made at one moment. Every fourth ends with a retry.
-type flock struct {
+// A burst is calls of two transfers each, made at one moment. Every fourth ends with a retry.
+type burst struct {
 	calls [][]client.Op
 	errs  []error
 	ended sync.WaitGroup
 }
 
-func (w *world) newFlock(c *client.Client) *flock {
-	f := &flock{calls: make([][]client.Op, 200), errs: make([]error, 200)}
+func (w *world) newBurst(c *client.Client) *burst {
+	f := &burst{calls: make([][]client.Op, 200), errs: make([]error, 200)}
 	for i := range f.calls {
 		f.calls[i] = []client.Op{payment().Op(), payment().Op()}
 		if i%4 == 0 {
@@ -29,7 +29,7 @@ func (w *world) newFlock(c *client.Client) *flock {
 	return f
 }
 
-func (f *flock) send(w *world, c *client.Client) {
+func (f *burst) send(w *world, c *client.Client) {
 	for i, ops := range f.calls {
 		f.ended.Add(1)
 		c.SubmitAsync(time.Time{}, ops, func(receipts []client.Receipt, err error) {
@@ -42,8 +42,8 @@ func (f *flock) send(w *world, c *client.Client) {
 	}
 }
 
-// refused checks that those that were refused held a retry, and have committed nothing.
-func (f *flock) refused(w *world) (count int) {
+// refused counts the calls that were refused. It checks that each held a retry and committed nothing.
+func (f *burst) refused(w *world) (count int) {
 	f.ended.Wait()
 	time.Sleep(time.Second) // for anything that should not commit
 	for i, err := range f.errs {
@@ -69,7 +69,7 @@ func (w *world) overload(c *client.Client) {
 func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c := w.connected(client.Options{})
-		calm, strained := w.newFlock(c), w.newFlock(c)
+		calm, overloaded := w.newBurst(c), w.newBurst(c)
 		w.machines[0].Set(apitest.Picky)
 		calm.send(w, c)
 		if calm.refused(w) > 0 {
@@ -77,9 +77,9 @@ func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
 		}
 		w.overload(c)
 		w.machines[0].Set(apitest.Picky)
-		strained.send(w, c)
-		if strained.refused(w) < 25 {
-			w.Errorf("only %d of the retries were refused", strained.refused(w))
+		overloaded.send(w, c)
+		if overloaded.refused(w) < 25 {
+			w.Errorf("only %d of the retries were refused", overloaded.refused(w))
 		}
 	})
 }
@@ -87,7 +87,7 @@ func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
 func TestABatchInDoubtGoesWhole(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c := w.connected(client.Options{})
-		f := w.newFlock(c)
+		f := w.newBurst(c)
 		w.overload(c)
 		w.machines[0].Set(apitest.Forgetful)
 		f.send(w, c)
@@ -99,7 +99,7 @@ func TestABatchInDoubtGoesWhole(t *testing.T) {
 	})
 }
 
-func TestAThrottleTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {
+func TestTheConcurrencyLimitTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		m.Set(apitest.Overloaded)
@@ -148,7 +148,7 @@ func TestBehindALastingBacklogEvenTheFirstRefusalIsPrompt(t *testing.T) {
 	})
 }
 
-func TestUnderOverloadABatchInDoubtDoesNotSitOutTheBacklog(t *testing.T) {
+func TestUnderOverloadABatchInDoubtDoesNotWaitForTheBacklog(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		w.backlog(c)
@@ -163,4 +163,66 @@ func TestUnderOverloadABatchInDoubtDoesNotSitOutTheBacklog(t *testing.T) {
 			w.Errorf("it took %v", time.Since(began))
 		}
 	})
+}
+
+func payments(count int) []client.Op {
+	ops := make([]client.Op, count)
+	for i := range ops {
+		ops[i] = payment().Op()
+	}
+	return ops
+}
+
+// Each overload here ends before the first retry is due, so a call succeeds if and only if
+// it is retried.
+func TestARefusedBatchIsRetriedOnlyIfTheBudgetCanPay(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		submitInBriefOverload := func(count int) error {
+			time.Sleep(2 * time.Second) // for the client to forget the last overload
+			m.Set(apitest.Overloaded)
+			time.AfterFunc(m.roundTrip, func() { m.Set(apitest.Sound) })
+			_, err := c.Submit(w.Context(), payments(count))
+			return err
+		}
+		// A new client may retry 256 operations.
+		w.must(submitInBriefOverload(200))
+		w.wantFailure(submitInBriefOverload(200), client.ErrRefused, client.ErrOverloaded)
+
+		// Ten answered operations earn one more retry.
+		_, err := c.Submit(w.Context(), payments(2000))
+		w.must(err)
+		w.must(submitInBriefOverload(200))
+	})
+}
+
+func TestOnlyUnderOverloadIsALargeBatchSentBeforeItHasItsShare(t *testing.T) {
+	for _, overloaded := range []bool{false, true} {
+		inWorld(t, alone, func(w *world) {
+			c, m := w.connected(client.Options{}), w.machines[0]
+			if overloaded {
+				w.overload(c)
+			}
+			m.Set(apitest.Hung)
+			isSentAtOnce := func(count int) bool {
+				_, before := m.Seen()
+				c.SubmitAsync(time.Time{}, payments(count), func([]client.Receipt, error) {})
+				time.Sleep(2 * time.Millisecond)
+				_, after := m.Seen()
+				return after > before
+			}
+			for range 8 {
+				if !isSentAtOnce(1000) {
+					w.Fatal("a batch waited though few requests were in flight")
+				}
+			}
+			// The next batch's share of what is in flight is 1,000 operations.
+			if isSentAtOnce(255) {
+				w.Errorf("overloaded=%v: a batch of 255 did not wait", overloaded)
+			}
+			if sent := isSentAtOnce(1); sent != overloaded {
+				w.Errorf("overloaded=%v: a batch of 256 was sent=%v", overloaded, sent)
+			}
+		})
+	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 )
 
-// crowd connects clients that all prefer the first machine.
-func (w *world) crowd(size int) (clients []*client.Client) {
+// manyClients connects clients that all prefer the first machine.
+func (w *world) manyClients(size int) (clients []*client.Client) {
 	for range size {
 		clients = append(clients, w.client(client.Options{InOrder: true}))
 	}
@@ -35,7 +35,7 @@ func (t *tally) count(_ []client.Receipt, err error) {
 	}
 }
 
-// trickle has each client make three calls a second, each with the time that left allows.
+// trickle has each client make three calls a second. left draws the time to each call's deadline.
 func trickle(clients []*client.Client, span time.Duration, left func(*rand.Rand) time.Duration) *tally {
 	var ends tally
 	var calls sync.WaitGroup
@@ -55,9 +55,9 @@ func always(left time.Duration) func(*rand.Rand) time.Duration {
 	return func(*rand.Rand) time.Duration { return left }
 }
 
-func TestACrowdSettlesAtWhatAReplicaCanTake(t *testing.T) {
+func TestManyClientsSettleAtWhatAReplicaCanTake(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
-		clients := w.crowd(100)
+		clients := w.manyClients(100)
 		w.machines[0].slowTo(5 * time.Millisecond) // a third of the calls, were each a request
 		ends := trickle(clients, 25*time.Second, always(10*time.Second))
 		if lost := ends.refused.Load() + ends.unknown.Load(); lost > 0 {
@@ -71,7 +71,7 @@ func TestACrowdSettlesAtWhatAReplicaCanTake(t *testing.T) {
 
 func TestACallThatWouldSpendItsTimeInABacklogIsRefused(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
-		clients := w.crowd(100)
+		clients := w.manyClients(100)
 		w.machines[0].slowTo(5 * time.Millisecond)
 		// Callers that have fallen behind make calls that are nearly out of time.
 		ends := trickle(clients, 30*time.Second, func(random *rand.Rand) time.Duration {
@@ -108,7 +108,7 @@ func TestCallersThatHaveFallenBehindStillGetWorkDone(t *testing.T) {
 
 func TestOnePauseIsNoReasonToRefuse(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
-		clients, m := w.crowd(20), w.machines[0]
+		clients, m := w.manyClients(20), w.machines[0]
 		time.AfterFunc(time.Second, m.freeze)
 		time.AfterFunc(3*time.Second, m.thaw)
 		trickle(clients, 3*time.Second, always(10*time.Second))
@@ -118,21 +118,21 @@ func TestOnePauseIsNoReasonToRefuse(t *testing.T) {
 	})
 }
 
-func TestACrowdDialsOnceEach(t *testing.T) {
+func TestManyClientsDialOnceEach(t *testing.T) {
 	inWorld(t, []float64{1, 1, 1}, func(w *world) {
 		for _, m := range w.machines {
 			m.slowTo(time.Millisecond)
 		}
-		clients := w.crowd(500)
+		clients := w.manyClients(500)
 		if others := w.machines[1].attempts() + w.machines[2].attempts(); others > len(clients)/5 {
-			w.Errorf("%d clients tired of waiting their turn", others)
+			w.Errorf("%d clients dialled another replica instead of waiting their turn", others)
 		}
 		time.Sleep(10 * time.Second)
 		before := w.machines[0].attempts()
 		w.machines[0].kill()
 		time.Sleep(5 * time.Second)
-		if vain := w.machines[0].attempts() - before; vain > len(clients)/2 {
-			w.Errorf("a dead replica was dialled %d times", vain)
+		if wasted := w.machines[0].attempts() - before; wasted > len(clients)/2 {
+			w.Errorf("a dead replica was dialled %d times", wasted)
 		}
 		for _, c := range clients {
 			w.must(c.Connect(w.within(time.Millisecond)))
@@ -140,9 +140,9 @@ func TestACrowdDialsOnceEach(t *testing.T) {
 	})
 }
 
-func TestACrowdLeavesAFrozenSite(t *testing.T) {
+func TestManyClientsLeaveAFrozenSite(t *testing.T) {
 	inWorld(t, threeSites, func(w *world) {
-		clients := w.crowd(500)
+		clients := w.manyClients(500)
 		w.machines[0].freeze()
 		w.machines[1].freeze()
 		if ends := trickle(clients, 2*time.Second, always(time.Second)); ends.answered.Load() == 0 || ends.refused.Load()+ends.unknown.Load() > 0 {

@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
-// busy returns a client of the first machine that has earned a spare.
-func (w *world) busy() *client.Client {
+// busyClient returns a client of the first machine that is busy enough to keep a spare.
+func (w *world) busyClient() *client.Client {
 	c := w.connected(client.Options{InOrder: true})
 	w.stream(c, 2*time.Second)
 	return c
@@ -32,7 +32,7 @@ func hang(m *machine) { m.Set(apitest.Hung) }
 func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
 	for name, test := range map[string]struct {
 		roundTrips []float64
-		strike     func(*machine)
+		inject     func(*machine)
 		within     time.Duration
 	}{
 		"frozen":                      {threeSites, (*machine).freeze, 16 * time.Millisecond},
@@ -44,8 +44,8 @@ func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, test.roundTrips, func(w *world) {
-				c := w.busy()
-				time.AfterFunc(100*time.Millisecond, func() { test.strike(w.machines[0]) })
+				c := w.busyClient()
+				time.AfterFunc(100*time.Millisecond, func() { test.inject(w.machines[0]) })
 				if s := w.stream(c, time.Second); s.slowest > test.within {
 					w.Errorf("a call took %v", s.slowest)
 				}
@@ -56,7 +56,7 @@ func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
 
 func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 	inWorld(t, threeSites, func(w *world) {
-		c := w.busy()
+		c := w.busyClient()
 		read := func() time.Duration {
 			start := time.Now()
 			_, _, err := c.Balance(w.Context(), client.NewID())
@@ -75,7 +75,7 @@ func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 
 func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 	for name, fault := range map[string]struct {
-		strike, mend func(*machine)
+		inject, heal func(*machine)
 		until        time.Duration
 	}{
 		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }, 3 * time.Second},
@@ -83,11 +83,11 @@ func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, threeSites, func(w *world) {
-				c := w.busy()
+				c := w.busyClient()
 				before := w.writesSeen()
 				for _, m := range w.machines {
-					time.AfterFunc(100*time.Millisecond, func() { fault.strike(m) })
-					time.AfterFunc(fault.until, func() { fault.mend(m) })
+					time.AfterFunc(100*time.Millisecond, func() { fault.inject(m) })
+					time.AfterFunc(fault.until, func() { fault.heal(m) })
 				}
 				w.stream(c, time.Second)
 				if sent := w.writesSeen() - before; sent != 1000 || c.Address() != w.machines[0].address {
@@ -100,7 +100,7 @@ func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 
 func TestASlowCallbackIsNotBlamedOnTheReplica(t *testing.T) {
 	inWorld(t, threeSites, func(w *world) {
-		c := w.busy()
+		c := w.busyClient()
 		c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func([]client.Receipt, error) { time.Sleep(60 * time.Millisecond) })
 		if s := w.stream(c, time.Second); s.duplicates > 0 {
 			w.Errorf("%d writes were sent twice", s.duplicates)
@@ -108,9 +108,9 @@ func TestASlowCallbackIsNotBlamedOnTheReplica(t *testing.T) {
 	})
 }
 
-func TestABacklogIsNotSentTwiceInHaste(t *testing.T) {
+func TestFastFailoverDoesNotExceedTheRetryBudget(t *testing.T) {
 	inWorld(t, threeSites, func(w *world) {
-		c, backlog := w.busy(), make([]client.Op, 5000) // more than a tenth of what was answered
+		c, backlog := w.busyClient(), make([]client.Op, 5000) // more than a tenth of what was answered
 		for i := range backlog {
 			backlog[i] = payment().Op()
 		}
@@ -127,7 +127,7 @@ func TestABacklogIsNotSentTwiceInHaste(t *testing.T) {
 // The frozen replica commits the write when it wakes, so it must not be called refused.
 func TestAWriteThatWasLeftBehindStaysInDoubt(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
-		c, transfer := w.busy(), payment()
+		c, transfer := w.busyClient(), payment()
 		w.machines[0].freeze()
 		w.machines[1].Set(apitest.Overloaded)
 		_, err := c.Transfer(w.within(50*time.Millisecond), transfer)
@@ -141,7 +141,7 @@ func TestAWriteThatWasLeftBehindStaysInDoubt(t *testing.T) {
 
 func TestAFalseAlarmIsSoonUndone(t *testing.T) {
 	inWorld(t, []float64{0.2, 12}, func(w *world) {
-		c := w.busy()
+		c := w.busyClient()
 		for range 5 {
 			w.machines[0].freeze()
 			time.AfterFunc(50*time.Millisecond, w.machines[0].thaw)
@@ -154,9 +154,9 @@ func TestAFalseAlarmIsSoonUndone(t *testing.T) {
 	})
 }
 
-func TestAReplicaThatWakesUpSickIsLeftAsQuickly(t *testing.T) {
+func TestAReplicaThatThawsAndHangsIsLeftAsQuickly(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
-		c, m := w.busy(), w.machines[0]
+		c, m := w.busyClient(), w.machines[0]
 		m.freeze()
 		time.AfterFunc(100*time.Millisecond, func() { hang(m); m.thaw() })
 		if s := w.stream(c, 5*time.Second); s.slowest > 16*time.Millisecond {
@@ -191,7 +191,7 @@ func TestOnlyABusyClientKeepsASpare(t *testing.T) {
 
 func TestASpareDoesNotHoldUpADrain(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
-		w.busy()
+		w.busyClient()
 		ctx := w.within(100 * time.Millisecond)
 		w.machines[1].server.Drain(ctx)
 		if ctx.Err() != nil {
@@ -202,13 +202,13 @@ func TestASpareDoesNotHoldUpADrain(t *testing.T) {
 
 // Two faulty replicas of five must cost a client little, whatever is wrong with each.
 func TestAClientGetsAroundAWholeSite(t *testing.T) {
-	mood := func(mood apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mood) } }
+	mode := func(mode apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mode) } }
 	faults := map[string]func(*machine){
 		"killed": (*machine).kill, "frozen": (*machine).freeze, "hung": hang,
-		"adrift": mood(apitest.Adrift), "refusing": mood(apitest.Sulking), "forgetful": mood(apitest.Forgetful),
+		"adrift": mode(apitest.Adrift), "refusing": mode(apitest.Sulking), "forgetful": mode(apitest.Forgetful),
 	}
-	for first, strikeFirst := range faults {
-		for second, strikeSecond := range faults {
+	for first, injectFirst := range faults {
+		for second, injectSecond := range faults {
 			for _, busy := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%s and %s, busy=%v", first, second, busy), func(t *testing.T) {
 					inWorld(t, threeSites, func(w *world) {
@@ -217,8 +217,8 @@ func TestAClientGetsAroundAWholeSite(t *testing.T) {
 							w.stream(c, time.Second)
 							within = 500 * time.Millisecond
 						}
-						strikeFirst(w.machines[0])
-						strikeSecond(w.machines[1])
+						injectFirst(w.machines[0])
+						injectSecond(w.machines[1])
 						if s := w.stream(c, 10*time.Millisecond); s.slowest > within {
 							w.Errorf("a call took %v", s.slowest)
 						} else {
@@ -231,8 +231,8 @@ func TestAClientGetsAroundAWholeSite(t *testing.T) {
 	}
 }
 
-// What a client holds against replicas that have since recovered must not keep it among the faulty.
-func TestOldGrudgesDoNotHideTheSoundReplicas(t *testing.T) {
+// The ejections of replicas that have since recovered must not keep a client among the faulty ones.
+func TestOldEjectionsDoNotHideTheHealthyReplicas(t *testing.T) {
 	faults := []func(*machine){(*machine).kill, (*machine).freeze, hang, func(m *machine) { m.Set(apitest.Sulking) }}
 	for seed := range uint64(6) {
 		inWorld(t, threeSites, func(w *world) {
@@ -256,7 +256,7 @@ func TestOldGrudgesDoNotHideTheSoundReplicas(t *testing.T) {
 	}
 }
 
-func TestAClientThatHasMadeNoCallFollowsTheNewsToo(t *testing.T) {
+func TestAClientThatHasMadeNoCallLeavesADegradedReplica(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c := w.connected(client.Options{InOrder: true})
 		w.machines[0].Set(apitest.Degraded)

@@ -1,0 +1,276 @@
+package balancer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client/internal/flow"
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// These tests run a Balancer alone, on a simulated clock. Package client tests it together with
+// real connections.
+
+const ms = time.Millisecond
+
+// A fixture is a Balancer of the replicas a, b and c, in that order, and the Balancer's Sender.
+// The dialer never runs: a test opens links by hand.
+type fixture struct {
+	*Balancer
+	faults map[string]fault // by address
+}
+
+type fault int
+
+const (
+	noFault fault = iota
+	frozen        // the replica answers nothing
+	hung          // the replica answers only pings
+)
+
+// withFixture runs a test, which holds the lock except while it sleeps.
+func withFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f, clock := &fixture{faults: map[string]fault{}}, timing.NewClock()
+		ctx, cancel := context.WithCancel(t.Context())
+		f.Balancer = New(ctx, Config{
+			Addresses: []string{"a", "b", "c"}, InOrder: true, LogID: []byte{1},
+			Sender: f, Lock: new(sync.Mutex), Clock: clock, Timer: timing.NewTimer(clock, f.tick),
+			RetryBudget: new(flow.NewRetryBudget()), Shared: NewShared(),
+		})
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		defer f.Close()
+		defer cancel()
+		test(t, f)
+	})
+}
+
+func (f *fixture) tick() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.DiscountPause(f.clock.Now())
+	f.timer.Fired()
+	f.Update(f.clock.Now())
+}
+
+func (f *fixture) sleep(d time.Duration) {
+	f.mu.Unlock()
+	defer f.mu.Lock()
+	time.Sleep(d)
+}
+
+// open offers the Balancer a link to a replica, as the dialer would.
+func (f *fixture) open(index int) *Link {
+	socket, _ := net.Pipe()
+	l := newLink(&connection{socket: socket, roundTrip: ms}, f.replicas[index])
+	f.mu.Unlock()
+	defer f.mu.Lock()
+	f.adoptSpare(l)
+	return l
+}
+
+// openBusy opens links to a and b, for a client that gets many prompt responses.
+func (f *fixture) openBusy() (active, spare *Link) {
+	active = f.open(0)
+	for range busyResponses {
+		sent := f.clock.Now()
+		f.RequestSent(active, pb.Verb_VERB_SUBMIT, 1, sent)
+		f.sleep(ms)
+		f.Received(active, &pb.StreamResponse{}, f.clock.Now())
+		f.ObserveLatency(active, pb.Verb_VERB_SUBMIT, sent, f.clock.Now())
+		active.RequestEnded(pb.Verb_VERB_SUBMIT, 1, f.clock.Now())
+	}
+	f.sleep(5 * ms)
+	return active, f.open(1)
+}
+
+func (f *fixture) targets() string { return addresses(f.dialTargets(f.clock.Now())) }
+
+func addresses(replicas []*replica) string {
+	var all strings.Builder
+	for _, r := range replicas {
+		all.WriteString(r.address)
+	}
+	return all.String()
+}
+
+func (f *fixture) LinkOpened(*Link)        {}
+func (f *fixture) LinkDropped(l *Link)     { l.Close() }
+func (f *fixture) RetryNow()               {}
+func (f *fixture) QueueEmpty() bool        { return true }
+func (f *fixture) FailQueued(error) func() { return func() {} }
+
+// WakeWriter answers a ping or a probe after a millisecond, unless the replica's fault prevents it.
+func (f *fixture) WakeWriter(l *Link) {
+	ping := l.TakePing()
+	_, _, probe := l.TakeProbe()
+	fault := f.faults[l.Address()]
+	ping, probe = ping && fault != frozen, probe && fault == noFault
+	if !ping && !probe {
+		return
+	}
+	time.AfterFunc(ms, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		now := f.clock.Now()
+		f.Received(l, &pb.StreamResponse{}, now)
+		if ping {
+			l.PingAnswered(now)
+		}
+		if probe {
+			l.ProbeAnswered(true, now)
+		}
+		f.Update(now)
+	})
+}
+
+func TestWhenABusyClientLeavesAFaultyReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults          map[string]fault
+		items           int           // in the request that is never answered
+		notBefore, upTo time.Duration // upTo is zero if the client should stay
+	}{
+		"frozen":                             {map[string]fault{"a": frozen}, 1, 12 * ms, 16 * ms},
+		"hung":                               {map[string]fault{"a": hung}, 1, 12 * ms, 16 * ms},
+		"frozen, and too much to send again": {map[string]fault{"a": frozen}, 5000, 200 * ms, 250 * ms},
+		"hung, and too much to send again":   {map[string]fault{"a": hung}, 5000, 600 * ms, 650 * ms},
+		"the whole cluster is hung":          {map[string]fault{"a": hung, "b": hung}, 1, 5 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFixture(t, func(t *testing.T, f *fixture) {
+				active, spare := f.openBusy()
+				f.faults = test.faults
+				f.RequestSent(active, pb.Verb_VERB_SUBMIT, test.items, f.clock.Now())
+				f.sleep(test.notBefore)
+				if f.Active() != active {
+					t.Fatalf("it left within %v", test.notBefore)
+				}
+				if test.upTo == 0 {
+					return
+				}
+				f.sleep(test.upTo - test.notBefore)
+				if f.Active() != spare || !active.Dropped() {
+					t.Errorf("it has not left after %v", test.upTo)
+				}
+			})
+		})
+	}
+}
+
+func TestAPlannedSwitchLetsTheOldLinkFinish(t *testing.T) {
+	withFixture(t, func(t *testing.T, f *fixture) {
+		worse := f.open(2)
+		if f.targets() != "ab" {
+			t.Fatalf("it would dial %q", f.targets())
+		}
+		f.RequestSent(worse, pb.Verb_VERB_SUBMIT, 1, f.clock.Now())
+		best := f.open(0)
+		if f.Active() != best || f.Spare() != worse || worse.Dropped() {
+			t.Fatal("the old link did not become the spare")
+		}
+		worse.RequestEnded(pb.Verb_VERB_SUBMIT, 1, f.clock.Now())
+		f.Update(f.clock.Now())
+		if !worse.Dropped() || !f.Idle() || f.targets() != "" {
+			t.Error("a quiet client on the best replica has or wants a spare")
+		}
+	})
+}
+
+func TestEjectedReplicasAreDialledLast(t *testing.T) {
+	withFixture(t, func(t *testing.T, f *fixture) {
+		breakLink := func(l *Link) {
+			f.LinkBroke(l, errors.New("reset"), f.clock.Now())
+			f.Update(f.clock.Now())
+			f.sleep(ms)
+		}
+		breakLink(f.open(1))
+		breakLink(f.open(0))
+		if f.targets() != "cba" {
+			t.Errorf("it would dial %q", f.targets())
+		}
+		f.sleep(firstEjection)
+		if f.targets() != "abc" {
+			t.Errorf("after the ejections, it would dial %q", f.targets())
+		}
+	})
+}
+
+func TestEjectionsGrowLongerUntilTheyAreForgotten(t *testing.T) {
+	var r replica
+	now := timing.Instant(time.Hour)
+	for i, limit := range []time.Duration{2, 4, 8, 16, 30, 30, 2} {
+		if i == 6 {
+			now = now.Add(forgetEjectionsAfter + ms)
+		}
+		r.eject(now)
+		if d := r.ejectedUntil.Since(now); d < limit*time.Second/2 || d > limit*time.Second {
+			t.Errorf("ejection %d lasts %v", i, d)
+		}
+		now = r.ejectedUntil
+	}
+}
+
+func TestReplicasRankBySiteAndDegradedOnesLast(t *testing.T) {
+	replicas := []*replica{
+		{address: "u", roundTrip: unmeasured},
+		{address: "f", roundTrip: 12 * ms},
+		{address: "d", roundTrip: ms / 10, degraded: true},
+		{address: "a", roundTrip: ms / 2},
+		{address: "m", roundTrip: 2 * ms},
+		{address: "b", roundTrip: ms / 5},
+	}
+	if got := addresses(rankReplicas(replicas)); got != "abmfud" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnErrorIsPermanentOnlyIfEveryReplicaRejectsTheClient(t *testing.T) {
+	withFixture(t, func(t *testing.T, f *fixture) {
+		for i, err := range []error{ErrDenied, ErrWrongLog, errors.New("connection refused")} {
+			f.replicas[i].lastError = err
+		}
+		if err := f.PermanentError(); err != nil {
+			t.Errorf("got %v, though one replica may come back", err)
+		}
+		f.replicas[2].lastError = ErrDenied
+		if err := f.PermanentError(); !errors.Is(err, ErrDenied) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestADialQueueWidensWithSuccessAndNarrowsWithFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newDialQueues()[notReady]
+		turns := make(chan error, 100)
+		for range cap(turns) {
+			go func() { turns <- q.enter(t.Context(), 0) }()
+		}
+		var granted []int
+		count := func() {
+			synctest.Wait()
+			granted = append(granted, len(turns))
+		}
+		count()
+		q.leave(true, false, 0) // frees its own turn, and adds one
+		count()
+		q.leave(false, true, 0) // takes the added turn away
+		count()
+		q.leave(false, true, 0) // frees its turn only after a delay
+		count()
+		time.Sleep(maxRedialDelay)
+		count()
+		if want := []int{4, 6, 6, 6, 7}; !slices.Equal(granted, want) {
+			t.Errorf("turns granted: %v, want %v", granted, want)
+		}
+	})
+}
