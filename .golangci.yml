@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/|^client/internal/flow/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -76,7 +76,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         flow: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/flow/*.go"]
+          files: ["**/internal/flow/*.go", "!**/client/internal/flow/*.go"]
           list-mode: strict
           allow: [$gostd]
         health: # only judges; the replica sends and acts
@@ -207,6 +207,23 @@ linters:
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: the API does not talk to peers }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the API }
+        client: # applications link it, so it must not bring the protocol or the server with it
+          files: ["**/client/*.go", "**/client/internal/{balancer,timing}/*.go", "**/internal/streamcodec/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/client/internal
+            - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/pki
+            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/streamcodec
+            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/proto
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: the client imports neither the protocol nor the server }
+        client-flow: # pure controllers: samples and a time in, a decision out
+          files: ["**/client/internal/flow/*.go", "!$test"]
+          list-mode: strict
+          allow: [sync, time, github.com/ledgerlog/ledgerlog/client/internal/timing, github.com/ledgerlog/ledgerlog/internal/streamcodec]
         wiring:
           files:
             - "**/internal/**"

@@ -1,5 +1,5 @@
-// This example opens two accounts and pays one from the other, twice over, with
-// the Go client. Start `ledgerlog dev`, and then:
+// This example opens two accounts with the Go client, and sends one transfer between them twice.
+// The money moves once. Start `ledgerlog dev`, and then:
 //
 //	go run ./examples/go
 package main
@@ -43,7 +43,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 
-	// The id is what makes it happen once. Store it before the first attempt.
+	// The id is the idempotency key. Store it before the first attempt, so that a retry can reuse it.
 	wages := client.Transfer{ID: client.NewID(), Debit: bank, Credit: alice, Amount: 2500, Memo: []byte("May")}
 	for range 2 {
 		receipt, err := ledger.Transfer(ctx, wages)

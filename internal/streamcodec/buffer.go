@@ -31,7 +31,7 @@ func NewBuffer(size int) *Buffer {
 	return &Buffer{Bytes: make([]byte, 0, minBufferBytes<<class)}
 }
 
-// Grow makes room for this many more bytes.
+// Grow makes room for more bytes, by moving to a buffer of a larger class if necessary.
 func (b *Buffer) Grow(more int) {
 	if size := len(b.Bytes) + more; size > cap(b.Bytes) {
 		other := NewBuffer(size)
@@ -40,7 +40,7 @@ func (b *Buffer) Grow(more int) {
 	}
 }
 
-// Release ends the use of b.
+// Release returns b to its pool. The caller must not use b or its bytes again.
 func (b *Buffer) Release() {
 	b.Bytes = b.Bytes[:0]
 	if class := bits.Len(uint(cap(b.Bytes)/minBufferBytes)) - 1; class < sizeClasses {

@@ -1,6 +1,8 @@
-// Package streamcodec is what the Go client and a replica share of the fast path:
-// its limits, its framing and its packed lists. The formats are specified in
-// proto/ledgerlog/v1/stream.proto.
+// Package streamcodec encodes the batch stream, the API's fast path. The Go client and the replica
+// both use it. It holds the stream's limits and framing (frame.go), the packed lists in its
+// responses (packed.go), the text form of an id (id.go), and a pool of buffers (buffer.go).
+//
+// The formats are specified in proto/ledgerlog/v1/stream.proto: start reading there.
 package streamcodec
 
 import (
@@ -25,10 +27,9 @@ const (
 	MaxResponseBytes = 16 << 20
 )
 
-// A client that asks, in HTTP/1.1, to upgrade a GET of UpgradePath to
-// UpgradeProtocol then sends and receives the batch stream's messages on the bare
-// connection. They are framed as in gRPC: a zero, a 32-bit big-endian length and
-// the message.
+// The batch stream can run without gRPC. A client sends an HTTP/1.1 GET of UpgradePath that asks
+// to upgrade to UpgradeProtocol. Both sides then exchange frames on the bare connection.
+// A frame is as in gRPC: a zero byte, a 32-bit big-endian length, and the message.
 const (
 	UpgradePath     = "/stream"
 	UpgradeProtocol = "ledgerlog/1"
@@ -47,25 +48,28 @@ func AppendFrame(b []byte, message proto.Message) []byte {
 	return b
 }
 
-// A FrameError reports a stream that cannot be followed any further.
+// A FrameError reports a frame that can't be read, after which the stream is unusable.
 type FrameError struct{ Problem string }
 
 func (e *FrameError) Error() string { return e.Problem }
 
-// A Reader takes framed messages from a stream. Between messages it holds only
-// a small buffer, since a replica may have tens of thousands.
+// A Reader reads framed messages from a stream. Between messages it holds only a small buffer,
+// since a replica may have tens of thousands of Readers.
 type Reader struct {
-	// Meter is told of the memory that a larger message takes as it arrives.
+	// Meter is charged for the memory of a message that is too large for the small buffer,
+	// as the message arrives.
 	Meter Meter
 
 	in    *bufio.Reader
-	limit int
+	limit int // the largest message, in bytes
 }
 
-// A Meter counts memory.
+// A Meter charges memory to a quota.
 type Meter interface {
-	// Take returns false if there is no more to be had.
+	// Take charges bytes, and returns false if the quota is exhausted. Even then the bytes are
+	// charged, and must be given back.
 	Take(bytes int) bool
+	// Give returns bytes that were taken.
 	Give(bytes int)
 }
 
@@ -74,7 +78,7 @@ type unmetered struct{}
 func (unmetered) Take(int) bool { return true }
 func (unmetered) Give(int)      {}
 
-// NewReader reads messages of up to limit bytes.
+// NewReader returns a Reader of messages of up to limit bytes.
 func NewReader(in io.Reader, limit int) *Reader {
 	return &Reader{Meter: unmetered{}, in: bufio.NewReaderSize(in, 4096), limit: limit}
 }
@@ -84,7 +88,8 @@ func (r *Reader) Read(message proto.Message) error {
 	return r.Next(func(frame []byte) error { return decode(frame, message) })
 }
 
-// Next waits for a whole frame, and lends it to use.
+// Next waits for a whole frame, and passes it, with its header, to the function use.
+// The frame is valid only until use returns.
 func (r *Reader) Next(use func(frame []byte) error) error {
 	header, err := r.in.Peek(headerBytes)
 	if err != nil {
@@ -109,8 +114,8 @@ func (r *Reader) Next(use func(frame []byte) error) error {
 	return use(frame)
 }
 
-// readLarge grows its buffer only as bytes arrive, so that a length that is
-// merely claimed costs nothing.
+// readLarge reads a frame that does not fit in the small buffer. It allocates memory only as
+// bytes arrive, so a peer can't use up memory by merely claiming a great length.
 func (r *Reader) readLarge(total int, use func([]byte) error) error {
 	buffer := NewBuffer(0)
 	defer buffer.Release()

@@ -7,20 +7,22 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
+// The first byte of an element in a packed list.
 const (
-	absent       = 0x00
-	present      = 0x01
-	duplicateBit = 0x80
+	absent       = 0x00 // no such account or record, or a refused operation
+	present      = 0x01 // an account follows
+	duplicateBit = 0x80 // is added to a receipt's outcome
 )
 
-// A Packer writes one packed list.
+// A Packer writes one packed list of receipts, records or accounts. Positions and times are
+// delta-encoded: each is written as its difference from the one before.
 type Packer struct {
-	Bytes []byte
-	last  ledger.Receipt
+	Bytes []byte         // the list so far
+	last  ledger.Receipt // the base for the next differences
 }
 
-// Receipt appends a receipt. Neighbours mostly differ by one position and no
-// time, which takes three bytes. A zero one stands for a refusal.
+// Receipt appends a receipt. The zero receipt stands for a refused operation. Most receipts have
+// the next position and the same time as the one before, and then take three bytes.
 func (p *Packer) Receipt(r ledger.Receipt) {
 	if r == (ledger.Receipt{}) {
 		p.Bytes = append(p.Bytes, absent)
@@ -31,7 +33,8 @@ func (p *Packer) Receipt(r ledger.Receipt) {
 		head |= duplicateBit
 	}
 	b := binary.AppendVarint(append(p.Bytes, head), int64(r.Position-p.last.Position))
-	p.Bytes, p.last = binary.AppendVarint(b, r.Time-p.last.Time), r
+	p.Bytes = binary.AppendVarint(b, r.Time-p.last.Time)
+	p.last = r
 }
 
 // Record appends a record, which is nil if absent.
@@ -54,20 +57,20 @@ func (p *Packer) Account(a *ledger.Account) {
 	p.Bytes = binary.AppendVarint(binary.AppendVarint(b, a.Overdraft), a.Balance)
 }
 
-// An Unpacker reads what a [Packer] wrote. After a failure it has nothing more,
-// and [Unpacker.Finish] reports it.
+// An Unpacker reads what a [Packer] wrote. Its error is sticky: after malformed input,
+// [Unpacker.More] returns false and [Unpacker.Finish] returns the error.
 type Unpacker struct {
 	in   wire.Reader
 	last ledger.Receipt
 }
 
-// Unpack starts on a list.
+// Unpack returns an Unpacker at the start of a list.
 func Unpack(list []byte) Unpacker { return Unpacker{in: *wire.NewReader(list)} }
 
 // More reports whether any bytes are left.
 func (u *Unpacker) More() bool { return u.in.Len() > 0 }
 
-// Finish fails unless the whole list was read and was sound.
+// Finish returns an error unless the whole list was read and was well formed.
 func (u *Unpacker) Finish() error { return u.in.Finish() }
 
 // Receipt reads a receipt, which is zero for a refusal.
@@ -79,7 +82,8 @@ func (u *Unpacker) Receipt() ledger.Receipt {
 }
 
 func (u *Unpacker) receipt(head byte) ledger.Receipt {
-	u.last.Outcome, u.last.Duplicate = ledger.Outcome(head&^duplicateBit), head&duplicateBit != 0
+	u.last.Outcome = ledger.Outcome(head &^ duplicateBit)
+	u.last.Duplicate = head&duplicateBit != 0
 	u.last.Position += ledger.Position(u.in.Varint())
 	u.last.Time += u.in.Varint()
 	u.in.Require(u.last.Outcome != 0)
