@@ -11,7 +11,8 @@ import (
 )
 
 // dialLimits bounds the dials that one process makes at once to one address, by the reason for
-// them. The more certain the fault, the higher the limit. The scenario many-connections set them.
+// them. The more certain the fault, the higher the limit. The limits were added
+// for the scenario many-connections.
 var dialLimits = [linkStates]struct{ initial, max int64 }{
 	healthy:      {1, 1},
 	stalled:      {2, 2},

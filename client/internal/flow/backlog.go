@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 )
 
-// These constants were set with the scenario hostile/crowd.
+// The Backlog and these constants were added for the scenario hostile/crowd.
 const (
 	// backlogPeriod is the time over which latencies are averaged.
 	backlogPeriod = 250 * time.Millisecond
