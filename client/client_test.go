@@ -126,7 +126,7 @@ func TestAClusterWithoutSpaceRefusesAtOnceAndIsAskedAgainByTheNextCall(t *testin
 
 func TestRefusedOrUnknown(t *testing.T) {
 	for name, test := range map[string]struct {
-		first, then apitest.Mood
+		first, then apitest.Mode
 		want        error
 	}{
 		"always refused":            {apitest.Sulking, apitest.Sulking, client.ErrRefused},
@@ -233,7 +233,7 @@ func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
 		w.must(err)
 		var refused, slowly atomic.Int64
 		began := time.Now()
-		offer := func(mode apitest.Mood, span time.Duration) {
+		offer := func(mode apitest.Mode, span time.Duration) {
 			m.Set(mode)
 			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
 				start := time.Now()

@@ -95,7 +95,7 @@ func (w *world) stream(c *client.Client, d time.Duration) *stream {
 }
 
 func TestFailover(t *testing.T) {
-	mode := func(mode apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mode) } }
+	mode := func(mode apitest.Mode) func(*machine) { return func(m *machine) { m.Set(mode) } }
 	for name, test := range map[string]struct {
 		inject func(*machine)
 		within time.Duration
@@ -262,7 +262,7 @@ func (w *world) injectRandomFaults(random *rand.Rand, d time.Duration, calm chan
 		case 1:
 			m.freeze()
 		case 2, 3, 4:
-			m.Set(apitest.Mood(random.IntN(int(apitest.Hung) + 1)))
+			m.Set(apitest.Mode(random.IntN(int(apitest.Hung) + 1)))
 		default:
 			heal(m)
 		}

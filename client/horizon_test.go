@@ -37,7 +37,7 @@ func TestAnAttemptLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 func TestAReceiptThatALateAttemptCouldContradictIsWithheld(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
-		w.log.Doom(1)
+		w.log.AdvanceHorizon(1)
 		receipt, err := c.Transfer(w.Context(), transfer)
 		w.must(err)
 		if !receipt.Duplicate {
@@ -101,7 +101,7 @@ func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
-		w.log.Doom(1)
+		w.log.AdvanceHorizon(1)
 		w.stream(c, 10*time.Millisecond)
 		w.machines[0].freeze()
 		time.AfterFunc(30*time.Millisecond, w.machines[0].thaw)
@@ -117,7 +117,7 @@ func TestAReceiptThatALateAttemptDidContradictIsWithheld(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
-		w.log.Doom(1)
+		w.log.AdvanceHorizon(1)
 		w.stream(c, 10*time.Millisecond)
 		w.machines[0].freeze()
 		time.AfterFunc(30*time.Millisecond, func() {
@@ -136,7 +136,7 @@ func TestALateResponseClearsOnlyItsOwnAttempt(t *testing.T) {
 	inWorld(t, []float64{0.2, 0.3, 0.4}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
-		w.log.Doom(1)
+		w.log.AdvanceHorizon(1)
 		w.stream(c, 10*time.Millisecond)
 		w.machines[0].freeze()
 		hang(w.machines[1])

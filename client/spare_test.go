@@ -202,7 +202,7 @@ func TestASpareDoesNotHoldUpADrain(t *testing.T) {
 
 // Two faulty replicas of five must cost a client little, whatever is wrong with each.
 func TestAClientGetsAroundAWholeSite(t *testing.T) {
-	mode := func(mode apitest.Mood) func(*machine) { return func(m *machine) { m.Set(mode) } }
+	mode := func(mode apitest.Mode) func(*machine) { return func(m *machine) { m.Set(mode) } }
 	faults := map[string]func(*machine){
 		"killed": (*machine).kill, "frozen": (*machine).freeze, "hung": hang,
 		"adrift": mode(apitest.Adrift), "refusing": mode(apitest.Sulking), "forgetful": mode(apitest.Forgetful),

@@ -61,7 +61,7 @@ func TestJSON(t *testing.T) {
 
 func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
-	for mood, want := range map[apitest.Mood]struct {
+	for mode, want := range map[apitest.Mode]struct {
 		status int
 		reason string
 	}{
@@ -70,7 +70,7 @@ func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
 		apitest.OutOfSpace: {http.StatusTooManyRequests, "REASON_NO_SPACE"},
 		apitest.Forgetful:  {http.StatusGatewayTimeout, "REASON_OUTCOME_UNKNOWN"},
 	} {
-		d.replica.Set(mood)
+		d.replica.Set(mode)
 		if status, answer := d.post(service+"Transfer", rent); status != want.status || !strings.Contains(answer, want.reason) {
 			t.Errorf("got %d %s, want %v", status, answer, want)
 		}

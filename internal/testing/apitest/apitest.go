@@ -116,7 +116,7 @@ func (l *Log) Position(id ledger.ID) uint64 {
 }
 
 // AdvanceHorizon moves the horizon past the first count records, as if they were about to expire.
-func (l *Log) Doom(count int) {
+func (l *Log) AdvanceHorizon(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.expiring = count
@@ -169,11 +169,11 @@ func (l *Log) page(from ledger.Position) (records []ledger.Record, grown <-chan 
 }
 
 // A Mode is how a replica treats requests.
-type Mood int
+type Mode int
 
 // The modes.
 const (
-	Sound      Mood = iota
+	Sound      Mode = iota
 	Recovering      // it is not ready, and says so
 	Adrift          // it is a voter that is not ready, and says so
 	Sulking         // it says that it is ready, but refuses requests as not ready
@@ -191,7 +191,7 @@ type Replica struct {
 	Log *Log
 
 	mu       sync.Mutex
-	mood     Mood
+	mode     Mode
 	held     []func() // requests that wait for the mode to change
 	requests int      // writes that have arrived
 	ops      int      // operations in those writes
@@ -199,10 +199,10 @@ type Replica struct {
 }
 
 // Set changes the mode, and runs the held requests again.
-func (r *Replica) Set(mood Mood) {
+func (r *Replica) Set(mode Mode) {
 	r.mu.Lock()
 	held := r.held
-	r.mood, r.held = mood, nil
+	r.mode, r.held = mode, nil
 	r.mu.Unlock()
 	for _, request := range held {
 		request()
@@ -220,12 +220,12 @@ func (r *Replica) Seen() (requests, ops int) {
 // until its mode changes.
 func (r *Replica) act(request func(error)) {
 	r.mu.Lock()
-	mood := r.mood
-	if mood == Hung {
+	mode := r.mode
+	if mode == Hung {
 		r.held = append(r.held, func() { r.act(request) })
 	}
 	r.mu.Unlock()
-	switch mood {
+	switch mode {
 	case Sound, Degraded, Lagging, Picky:
 		request(nil)
 	case Recovering, Adrift, Sulking:
@@ -244,14 +244,14 @@ func (r *Replica) act(request func(error)) {
 func (r *Replica) RefuseIfOverloaded(int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.mood == Overloaded
+	return r.mode == Overloaded
 }
 
 // Submit implements api.Backend.
 func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.mu.Lock()
 	r.requests, r.ops = r.requests+1, r.ops+w.Count
-	picky := r.mood == Picky && len(w.Calls) > 0
+	picky := r.mode == Picky && len(w.Calls) > 0
 	r.mu.Unlock()
 	r.act(func(err error) {
 		switch {
@@ -273,7 +273,7 @@ func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 // Read implements api.Backend.
 func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
 	r.mu.Lock()
-	lagging := r.mood == Lagging
+	lagging := r.mode == Lagging
 	if lagging {
 		r.held = append(r.held, func() { r.Read(query, done) })
 	}
@@ -306,7 +306,7 @@ func (r *Replica) Status() status.Replica {
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
 	report.Rebuild.MaxRate = r.maxRate
-	switch r.mood {
+	switch r.mode {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false
 	case Adrift:

@@ -27,9 +27,9 @@ func (r *Replica) SettingsUnknown() bool { return false }
 // Configure implements api.Backend.
 func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error {
 	r.mu.Lock()
-	mood := r.mood
+	mode := r.mode
 	r.mu.Unlock()
-	if mood == Sulking {
+	if mode == Sulking {
 		return replica.ErrNotReady
 	}
 	r.Log.mu.Lock()
@@ -37,7 +37,7 @@ func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error
 	if next.Version == r.Log.currentSettings().Version+1 {
 		r.Log.settings.Store(&next)
 	}
-	if mood == Forgetful {
+	if mode == Forgetful {
 		return replica.ErrUnknown
 	}
 	return r.Log.currentSettings().Outcome(next.Change())
