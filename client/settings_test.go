@@ -20,8 +20,10 @@ func TestAChangeOfSettingsWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 	})
 }
 
+// The round trips take no time, so the deadline never falls during an attempt. If it did, the
+// outcome would rightly be unknown.
 func TestAChangeOfSettingsThatEveryReplicaRefusesIsCalledRefused(t *testing.T) {
-	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+	inWorld(t, []float64{0, 0, 0}, func(w *world) {
 		for _, m := range w.machines {
 			m.Set(apitest.Sulking)
 		}
