@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/|^client/internal/flow/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/|^client/internal/flowcontrol/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -76,7 +76,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         flow: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/flow/*.go", "!**/client/internal/flow/*.go"]
+          files: ["**/internal/flow/*.go"]
           list-mode: strict
           allow: [$gostd]
         health: # only judges; the replica sends and acts
@@ -221,7 +221,7 @@ linters:
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the client imports neither the protocol nor the server }
         client-flow: # pure controllers: samples and a time in, a decision out
-          files: ["**/client/internal/flow/*.go", "!$test"]
+          files: ["**/client/internal/flowcontrol/*.go", "!$test"]
           list-mode: strict
           allow: [sync, time, github.com/ledgerlog/ledgerlog/client/internal/timing, github.com/ledgerlog/ledgerlog/internal/streamcodec]
         wiring:

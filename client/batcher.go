@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
-	"github.com/ledgerlog/ledgerlog/client/internal/flow"
+	"github.com/ledgerlog/ledgerlog/client/internal/flowcontrol"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -51,13 +51,13 @@ type batcher struct {
 	sequence uint64                 // the last number given to a batch, or to a request as its tag
 	streams  []*stream              // one for each link that is not dropped, so at most two
 
-	retries flow.RetryBudget
-	limits  [balancer.Verbs]flow.ConcurrencyLimit
+	retries flowcontrol.RetryBudget
+	limits  [balancer.Verbs]flowcontrol.ConcurrencyLimit
 }
 
 // newBatcher returns a batcher whose balancer is yet to be set.
 func newBatcher(ctx context.Context, mu *sync.Mutex, p *process, maxPending int) *batcher {
-	q := &batcher{ctx: ctx, mu: mu, clock: p.clock, writers: &p.writers, maxPending: maxPending, retries: flow.NewRetryBudget()}
+	q := &batcher{ctx: ctx, mu: mu, clock: p.clock, writers: &p.writers, maxPending: maxPending, retries: flowcontrol.NewRetryBudget()}
 	q.timer = timing.NewTimer(p.clock, q.tick)
 	return q
 }

@@ -35,7 +35,7 @@ package client
 
 // For readers of the code: calls.go turns each call into bytes, and hands it to the batcher
 // (batcher.go). The batcher gathers calls into batches (batch.go), and sends those on a stream
-// (stream.go). Package flow decides when a batch is sent, retried or refused, and package
+// (stream.go). Package flowcontrol decides when a batch is sent, retried or refused, and package
 // balancer decides which replica the stream goes to.
 
 import (

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/client/internal/flow"
+	"github.com/ledgerlog/ledgerlog/client/internal/flowcontrol"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -44,7 +44,7 @@ func withFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f.Balancer = New(ctx, Config{
 			Addresses: []string{"a", "b", "c"}, InOrder: true, LogID: []byte{1},
 			Sender: f, Lock: new(sync.Mutex), Clock: clock, Timer: timing.NewTimer(clock, f.tick),
-			RetryBudget: new(flow.NewRetryBudget()), Shared: NewShared(),
+			RetryBudget: new(flowcontrol.NewRetryBudget()), Shared: NewShared(),
 		})
 		f.mu.Lock()
 		defer f.mu.Unlock()

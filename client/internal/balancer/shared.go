@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/ledgerlog/ledgerlog/client/internal/flow"
+	"github.com/ledgerlog/ledgerlog/client/internal/flowcontrol"
 )
 
 // maxSpares bounds the spares that a process keeps open because its clients are busy,
@@ -23,9 +23,9 @@ type Shared struct {
 
 // A host is what the balancers in a process share about one address.
 type host struct {
-	dials        [linkStates]*dialQueue // by the reason for the dial
-	backlog      flow.Backlog           // over all verbs
-	verbBacklogs [Verbs]flow.Backlog    // for each verb, so that slow look-ups hold back no writes
+	dials        [linkStates]*dialQueue     // by the reason for the dial
+	backlog      flowcontrol.Backlog        // over all verbs
+	verbBacklogs [Verbs]flowcontrol.Backlog // for each verb, so that slow look-ups hold back no writes
 }
 
 // NewShared returns the state for a process that has no balancer yet.

@@ -1,4 +1,4 @@
-// Package flow is the client's flow control. It decides how much the client asks of a
+// Package flowcontrol is the client's flow control. It decides how much the client asks of a
 // cluster, and when:
 //
 //   - [Batching] decides when a batch stops gathering calls and is sent.
@@ -10,7 +10,7 @@
 // a random number, starts a goroutine or does I/O. Only Backlog is safe for concurrent use.
 //
 // An "item" is one operation in a write, or one id in a read.
-package flow
+package flowcontrol
 
 import (
 	"time"
