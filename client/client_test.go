@@ -117,7 +117,7 @@ func TestAClusterWithoutSpaceRefusesAtOnceAndIsAskedAgainByTheNextCall(t *testin
 		if errors.Is(err, client.ErrOverloaded) || time.Since(start) > 10*time.Millisecond {
 			w.Errorf("after %v it got %v", time.Since(start), err)
 		}
-		w.machines[0].Set(apitest.Sound)
+		w.machines[0].Set(apitest.Healthy)
 		if _, err := c.Transfer(w.within(time.Second), payment()); err != nil {
 			w.Errorf("once there was space: %v", err)
 		}
@@ -129,13 +129,13 @@ func TestRefusedOrUnknown(t *testing.T) {
 		first, then apitest.Mode
 		want        error
 	}{
-		"always refused":            {apitest.Sulking, apitest.Sulking, client.ErrRefused},
+		"always refused":            {apitest.FalselyReady, apitest.FalselyReady, client.ErrRefused},
 		"overloaded":                {apitest.Overloaded, apitest.Overloaded, client.ErrRefused},
-		"never ready":               {apitest.Recovering, apitest.Adrift, client.ErrRefused},
+		"never ready":               {apitest.Recovering, apitest.Electing, client.ErrRefused},
 		"unanswered":                {apitest.Hung, apitest.Hung, client.ErrUnknown},
-		"in doubt, then refused":    {apitest.Forgetful, apitest.Recovering, client.ErrUnknown},
-		"in doubt, then no space":   {apitest.Forgetful, apitest.OutOfSpace, client.ErrUnknown},
-		"in doubt, then overloaded": {apitest.Forgetful, apitest.Overloaded, client.ErrUnknown},
+		"in doubt, then refused":    {apitest.LosesOutcomes, apitest.Recovering, client.ErrUnknown},
+		"in doubt, then no space":   {apitest.LosesOutcomes, apitest.OutOfSpace, client.ErrUnknown},
+		"in doubt, then overloaded": {apitest.LosesOutcomes, apitest.Overloaded, client.ErrUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, []float64{0}, func(w *world) {
@@ -148,7 +148,7 @@ func TestRefusedOrUnknown(t *testing.T) {
 				if time.Since(start) > time.Second {
 					w.Errorf("it overran its deadline: %v", time.Since(start))
 				}
-				m.Set(apitest.Sound)
+				m.Set(apitest.Healthy)
 				time.Sleep(time.Minute)
 				if committed := w.position(transfer.ID) != 0; committed != errors.Is(err, client.ErrUnknown) {
 					w.Errorf("got %v, and committed is %v", err, committed)
@@ -172,7 +172,7 @@ func TestABrokenConnectionLeavesDoubt(t *testing.T) {
 func TestACallThatHasEndedIsTakenOutOfItsBatch(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		w.machines[0].Set(apitest.Recovering)
-		time.AfterFunc(time.Second, func() { w.machines[0].Set(apitest.Sound) })
+		time.AfterFunc(time.Second, func() { w.machines[0].Set(apitest.Healthy) })
 		c := w.client(client.Options{})
 		cancelled, cancel := context.WithCancel(w.Context())
 		time.AfterFunc(200*time.Millisecond, cancel)
@@ -250,7 +250,7 @@ func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
 		// The replica answers late whatever it accepts, and each answer adds to the retry budget.
 		for range 10 {
 			offer(apitest.Hung, 500*time.Millisecond)
-			offer(apitest.Sound, 5*time.Millisecond)
+			offer(apitest.Healthy, 5*time.Millisecond)
 			offer(apitest.Overloaded, 800*time.Millisecond)
 		}
 		if refused.Load() < 1000 || slowly.Load() > 0 {
@@ -263,12 +263,12 @@ func TestSlowLookupsAreNoReasonToRefuseWrites(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		for range 20 {
-			m.Set(apitest.Lagging)
+			m.Set(apitest.HungReads)
 			for range 8 {
 				c.LookupsAsync(time.Time{}, make([]client.ID, client.MaxRead), func([]*client.Record, uint64, error) {})
 			}
 			time.Sleep(300 * time.Millisecond)
-			m.Set(apitest.Sound)
+			m.Set(apitest.Healthy)
 			time.Sleep(10 * time.Millisecond)
 			_, err := c.Transfer(w.within(100*time.Millisecond), payment())
 			w.must(err)
@@ -284,7 +284,7 @@ func TestTheQueueIsBoundedAndLookupsHaveTheirOwn(t *testing.T) {
 		_, _, err := c.Lookup(w.Context(), client.NewID())
 		w.wantFailure(err, client.ErrRefused, client.ErrOverloaded)
 
-		time.AfterFunc(time.Millisecond, func() { w.machines[0].Set(apitest.Sound) })
+		time.AfterFunc(time.Millisecond, func() { w.machines[0].Set(apitest.Healthy) })
 		_, err = c.Transfer(w.Context(), payment())
 		w.must(err)
 		_, _, err = c.Lookups(w.Context(), make([]client.ID, 10))

@@ -40,7 +40,7 @@ func TestClientsSpreadOverTheNearestSiteAndReturnToIt(t *testing.T) {
 			w.Fatalf("with their site down: %v", away)
 		}
 		w.machines[0].start()
-		w.machines[1].Set(apitest.Sound)
+		w.machines[1].Set(apitest.Healthy)
 		if back := census(); back != home {
 			w.Fatalf("afterwards: %v, want %v", back, home)
 		}
@@ -102,11 +102,11 @@ func TestFailover(t *testing.T) {
 	}{
 		"killed":     {(*machine).kill, 10 * time.Millisecond},
 		"recovering": {mode(apitest.Recovering), 10 * time.Millisecond},
-		"refusing":   {mode(apitest.Sulking), 10 * time.Millisecond},
-		"adrift":     {mode(apitest.Adrift), 300 * time.Millisecond},
+		"refusing":   {mode(apitest.FalselyReady), 10 * time.Millisecond},
+		"adrift":     {mode(apitest.Electing), 300 * time.Millisecond},
 		"frozen":     {(*machine).freeze, 350 * time.Millisecond},
 		"hung":       {mode(apitest.Hung), 700 * time.Millisecond},
-		"forgetful":  {mode(apitest.Forgetful), 700 * time.Millisecond},
+		"forgetful":  {mode(apitest.LosesOutcomes), 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, threeSites, func(w *world) {
@@ -162,7 +162,7 @@ func TestTail(t *testing.T) {
 		time.AfterFunc(500*time.Millisecond, w.machines[0].kill)
 		time.AfterFunc(1000*time.Millisecond, w.machines[1].freeze)
 		time.AfterFunc(1500*time.Millisecond, func() { w.machines[2].Set(apitest.Recovering) })
-		time.AfterFunc(2000*time.Millisecond, func() { w.machines[3].Set(apitest.Adrift) })
+		time.AfterFunc(2000*time.Millisecond, func() { w.machines[3].Set(apitest.Electing) })
 		next := uint64(121)
 		err = c.Tail(w.within(5*time.Second), 0, func(records []client.Record) error {
 			for _, r := range records {
@@ -254,7 +254,7 @@ func (w *world) callAtRandom(c *client.Client, random *rand.Rand, until <-chan s
 }
 
 func (w *world) injectRandomFaults(random *rand.Rand, d time.Duration, calm chan<- struct{}) {
-	heal := func(m *machine) { m.thaw(); m.start(); m.Set(apitest.Sound) }
+	heal := func(m *machine) { m.thaw(); m.start(); m.Set(apitest.Healthy) }
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) {
 		switch m := w.machines[random.IntN(len(w.machines))]; random.IntN(7) {
 		case 0:

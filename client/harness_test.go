@@ -60,7 +60,7 @@ func inWorld(t *testing.T, roundTrips []float64, test func(*world)) {
 		}
 		t.Cleanup(func() {
 			for _, m := range w.machines {
-				m.Set(apitest.Sound)
+				m.Set(apitest.Healthy)
 				m.thaw()
 				m.kill()
 			}

@@ -27,7 +27,7 @@ func TestAnAttemptLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 			w.Fatalf("got %+v, want a duplicate", receipt)
 		}
 		w.log.Expire(1)
-		w.machines[0].Set(apitest.Sound)
+		w.machines[0].Set(apitest.Healthy)
 		if at := w.position(transfer.ID); at != 1 {
 			w.Errorf("it ran again, at position %d", at)
 		}
@@ -52,12 +52,12 @@ func TestAReceiptThatALateAttemptCouldContradictIsWithheld(t *testing.T) {
 func TestACallThatOutlivesHistoryDoesNotRunTwice(t *testing.T) {
 	inWorld(t, []float64{1}, func(w *world) {
 		c, transfer := w.connected(client.Options{}), payment()
-		w.machines[0].Set(apitest.Forgetful)
+		w.machines[0].Set(apitest.LosesOutcomes)
 		time.AfterFunc(time.Second, func() {
-			w.machines[0].Set(apitest.Sulking)
+			w.machines[0].Set(apitest.FalselyReady)
 			time.Sleep(time.Second)
 			w.log.Expire(1)
-			w.machines[0].Set(apitest.Sound)
+			w.machines[0].Set(apitest.Healthy)
 		})
 		_, err := c.Transfer(w.Context(), transfer)
 		w.wantFailure(err, client.ErrUnknown)
@@ -86,9 +86,9 @@ func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
 		time.AfterFunc(500*time.Millisecond, func() {
 			w.log.Commit((&ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: ledger.Currency{'E', 'U', 'R'}}).Append(nil))
 			w.log.Expire(1)
-			w.machines[0].Set(apitest.Forgetful)
+			w.machines[0].Set(apitest.LosesOutcomes)
 			time.Sleep(time.Second)
-			w.machines[0].Set(apitest.Sound)
+			w.machines[0].Set(apitest.Healthy)
 		})
 		time.Sleep(100 * time.Millisecond)
 		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
@@ -144,7 +144,7 @@ func TestALateResponseClearsOnlyItsOwnAttempt(t *testing.T) {
 			for c.Address() != w.machines[2].address {
 				time.Sleep(time.Millisecond)
 			}
-			w.machines[1].Set(apitest.Sound)
+			w.machines[1].Set(apitest.Healthy)
 		}()
 		_, err := c.Transfer(w.Context(), transfer)
 		w.wantFailure(err, client.ErrUnknown)

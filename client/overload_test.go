@@ -70,13 +70,13 @@ func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
 	inWorld(t, alone, func(w *world) {
 		c := w.connected(client.Options{})
 		calm, overloaded := w.newBurst(c), w.newBurst(c)
-		w.machines[0].Set(apitest.Picky)
+		w.machines[0].Set(apitest.RefusesRetries)
 		calm.send(w, c)
 		if calm.refused(w) > 0 {
 			w.Error("calls were refused with no overload")
 		}
 		w.overload(c)
-		w.machines[0].Set(apitest.Picky)
+		w.machines[0].Set(apitest.RefusesRetries)
 		overloaded.send(w, c)
 		if overloaded.refused(w) < 25 {
 			w.Errorf("only %d of the retries were refused", overloaded.refused(w))
@@ -89,10 +89,10 @@ func TestABatchInDoubtGoesWhole(t *testing.T) {
 		c := w.connected(client.Options{})
 		f := w.newBurst(c)
 		w.overload(c)
-		w.machines[0].Set(apitest.Forgetful)
+		w.machines[0].Set(apitest.LosesOutcomes)
 		f.send(w, c)
 		time.Sleep(20 * time.Millisecond)
-		w.machines[0].Set(apitest.Picky)
+		w.machines[0].Set(apitest.RefusesRetries)
 		if f.refused(w) > 0 {
 			w.Error("calls that had committed were refused")
 		}
@@ -105,7 +105,7 @@ func TestTheConcurrencyLimitTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {
 		m.Set(apitest.Overloaded)
 		_, err := c.Transfer(w.Context(), payment())
 		w.wantFailure(err, client.ErrOverloaded)
-		m.Set(apitest.Sound)
+		m.Set(apitest.Healthy)
 		for range 3 {
 			var refused bool
 			for !refused {
@@ -128,7 +128,7 @@ func (w *world) backlog(c *client.Client) {
 	w.must(err)
 	for range 4 {
 		w.machines[0].Set(apitest.Hung)
-		time.AfterFunc(400*time.Millisecond, func() { w.machines[0].Set(apitest.Sound) })
+		time.AfterFunc(400*time.Millisecond, func() { w.machines[0].Set(apitest.Healthy) })
 		_, err = c.Transfer(w.Context(), payment())
 		w.must(err)
 	}
@@ -153,9 +153,9 @@ func TestUnderOverloadABatchInDoubtDoesNotWaitForTheBacklog(t *testing.T) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		w.backlog(c)
 		w.overload(c)
-		m.Set(apitest.Forgetful)
+		m.Set(apitest.LosesOutcomes)
 		time.AfterFunc(10*time.Millisecond, func() { m.Set(apitest.Overloaded) })
-		time.AfterFunc(450*time.Millisecond, func() { m.Set(apitest.Sound) })
+		time.AfterFunc(450*time.Millisecond, func() { m.Set(apitest.Healthy) })
 		began := time.Now()
 		_, err := c.Transfer(w.Context(), payment())
 		w.must(err)
@@ -181,7 +181,7 @@ func TestARefusedBatchIsRetriedOnlyIfTheBudgetCanPay(t *testing.T) {
 		submitInBriefOverload := func(count int) error {
 			time.Sleep(2 * time.Second) // for the client to forget the last overload
 			m.Set(apitest.Overloaded)
-			time.AfterFunc(m.roundTrip, func() { m.Set(apitest.Sound) })
+			time.AfterFunc(m.roundTrip, func() { m.Set(apitest.Healthy) })
 			_, err := c.Submit(w.Context(), payments(count))
 			return err
 		}

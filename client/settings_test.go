@@ -11,7 +11,7 @@ import (
 func TestAChangeOfSettingsWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 	inWorld(t, []float64{1, 1, 1}, func(w *world) {
 		c := w.client(client.Options{})
-		w.machines[0].Set(apitest.Forgetful)
+		w.machines[0].Set(apitest.LosesOutcomes)
 		w.must(c.SetMaxAccounts(w.Context(), 5))
 		settings, err := c.Settings(w.Context())
 		if err != nil || settings.Version != 2 || settings.MaxAccounts != 5 {
@@ -25,7 +25,7 @@ func TestAChangeOfSettingsWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 func TestAChangeOfSettingsThatEveryReplicaRefusesIsCalledRefused(t *testing.T) {
 	inWorld(t, []float64{0, 0, 0}, func(w *world) {
 		for _, m := range w.machines {
-			m.Set(apitest.Sulking)
+			m.Set(apitest.FalselyReady)
 		}
 		w.wantFailure(w.client(client.Options{}).SetMaxAccounts(w.within(time.Second), 5), client.ErrRefused)
 	})

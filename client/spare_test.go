@@ -64,7 +64,7 @@ func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 			return time.Since(start)
 		}
 		read()
-		w.machines[0].Set(apitest.Lagging)
+		w.machines[0].Set(apitest.HungReads)
 		go w.stream(c, time.Second)
 		if took := read(); took > 100*time.Millisecond {
 			w.Errorf("a read took %v", took)
@@ -78,7 +78,7 @@ func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 		inject, heal func(*machine)
 		until        time.Duration
 	}{
-		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Sound) }, 3 * time.Second},
+		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Healthy) }, 3 * time.Second},
 		"the client's own network does": {(*machine).freeze, (*machine).thaw, 250 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -205,7 +205,7 @@ func TestAClientGetsAroundAWholeSite(t *testing.T) {
 	mode := func(mode apitest.Mode) func(*machine) { return func(m *machine) { m.Set(mode) } }
 	faults := map[string]func(*machine){
 		"killed": (*machine).kill, "frozen": (*machine).freeze, "hung": hang,
-		"adrift": mode(apitest.Adrift), "refusing": mode(apitest.Sulking), "forgetful": mode(apitest.Forgetful),
+		"adrift": mode(apitest.Electing), "refusing": mode(apitest.FalselyReady), "forgetful": mode(apitest.LosesOutcomes),
 	}
 	for first, injectFirst := range faults {
 		for second, injectSecond := range faults {
@@ -233,7 +233,7 @@ func TestAClientGetsAroundAWholeSite(t *testing.T) {
 
 // The ejections of replicas that have since recovered must not keep a client among the faulty ones.
 func TestOldEjectionsDoNotHideTheHealthyReplicas(t *testing.T) {
-	faults := []func(*machine){(*machine).kill, (*machine).freeze, hang, func(m *machine) { m.Set(apitest.Sulking) }}
+	faults := []func(*machine){(*machine).kill, (*machine).freeze, hang, func(m *machine) { m.Set(apitest.FalselyReady) }}
 	for seed := range uint64(6) {
 		inWorld(t, threeSites, func(w *world) {
 			c, random := w.connected(client.Options{InOrder: true}), rand.New(rand.NewPCG(seed, 0))
@@ -249,7 +249,7 @@ func TestOldEjectionsDoNotHideTheHealthyReplicas(t *testing.T) {
 				for _, m := range victims {
 					m.thaw()
 					m.start()
-					m.Set(apitest.Sound)
+					m.Set(apitest.Healthy)
 				}
 			}
 		})

@@ -65,10 +65,10 @@ func TestAFailureSaysWhetherTheWriteMayHaveCommitted(t *testing.T) {
 		status int
 		reason string
 	}{
-		apitest.Recovering: {http.StatusServiceUnavailable, "REASON_NOT_READY"},
-		apitest.Overloaded: {http.StatusTooManyRequests, "REASON_OVERLOADED"},
-		apitest.OutOfSpace: {http.StatusTooManyRequests, "REASON_NO_SPACE"},
-		apitest.Forgetful:  {http.StatusGatewayTimeout, "REASON_OUTCOME_UNKNOWN"},
+		apitest.Recovering:    {http.StatusServiceUnavailable, "REASON_NOT_READY"},
+		apitest.Overloaded:    {http.StatusTooManyRequests, "REASON_OVERLOADED"},
+		apitest.OutOfSpace:    {http.StatusTooManyRequests, "REASON_NO_SPACE"},
+		apitest.LosesOutcomes: {http.StatusGatewayTimeout, "REASON_OUTCOME_UNKNOWN"},
 	} {
 		d.replica.Set(mode)
 		if status, answer := d.post(service+"Transfer", rent); status != want.status || !strings.Contains(answer, want.reason) {

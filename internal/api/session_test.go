@@ -35,7 +35,7 @@ func TestAnswersOvertakeEachOther(t *testing.T) {
 		if pong := d.ask(e, &pb.StreamRequest{Tag: 2, Verb: pb.Verb_VERB_PING}); pong.GetTag() != 2 {
 			d.Fatalf("got %v", pong)
 		}
-		d.replica.Set(apitest.Sound)
+		d.replica.Set(apitest.Healthy)
 		if answer, err := e.Receive(); err != nil || answer.GetTag() != 1 || string(answer.GetPayload()) != "\x01\x02\x00\x01\x02\x00" {
 			d.Fatalf("got %v, %v", answer, err)
 		}
@@ -130,7 +130,7 @@ func TestCloseSendsTheAnswersThatAreDue(t *testing.T) {
 			if answer.GetTag() == 1 {
 				return
 			}
-			d.replica.Set(apitest.Sound) // now that the server has announced that it is draining
+			d.replica.Set(apitest.Healthy) // now that the server has announced that it is draining
 		}
 	})
 }

@@ -41,13 +41,13 @@ type Log struct {
 
 	id vsr.LogID
 
-	mu       sync.Mutex
-	records  []ledger.Record
-	byID     map[ledger.ID]int // indexes into records
-	balances map[ledger.ID]int64
-	expired  int           // how many records have expired
-	expiring int           // how many records are before the horizon
-	grown    chan struct{} // closed and replaced after each commit
+	mu            sync.Mutex
+	records       []ledger.Record
+	byID          map[ledger.ID]int // indexes into records
+	balances      map[ledger.ID]int64
+	expired       int           // how many records have expired
+	beforeHorizon int           // how many records are before the horizon
+	grown         chan struct{} // closed and replaced after each commit
 }
 
 // NewLog returns an empty log, whose id begins with the given byte.
@@ -119,7 +119,7 @@ func (l *Log) Position(id ledger.ID) uint64 {
 func (l *Log) AdvanceHorizon(count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.expiring = count
+	l.beforeHorizon = count
 }
 
 func (l *Log) lacks(p ledger.Position) bool {
@@ -173,17 +173,17 @@ type Mode int
 
 // The modes.
 const (
-	Sound      Mode = iota
-	Recovering      // it is not ready, and says so
-	Adrift          // it is a voter that is not ready, and says so
-	Sulking         // it says that it is ready, but refuses requests as not ready
-	Overloaded      // it refuses requests as overloaded
-	OutOfSpace      // it refuses writes for lack of disk space
-	Forgetful       // it commits, but reports that the outcome is unknown
-	Hung            // it holds requests until its mode changes, and then acts on them
-	Degraded        // it is healthy, but says that its link is slow
-	Lagging         // it is healthy for writes, and hung for reads
-	Picky           // it refuses each call that holds a retry, if the write marks its calls
+	Healthy        Mode = iota
+	Recovering          // it is not ready, and says so
+	Electing            // it is a voter that is not ready, and says so
+	FalselyReady        // it says that it is ready, but refuses requests as not ready
+	Overloaded          // it refuses requests as overloaded
+	OutOfSpace          // it refuses writes for lack of disk space
+	LosesOutcomes       // it commits, but reports that the outcome is unknown
+	Hung                // it holds requests until its mode changes, and then acts on them
+	Degraded            // it is healthy, but says that its link is slow
+	HungReads           // it is healthy for writes, and hung for reads
+	RefusesRetries      // it refuses each call that holds a retry, if the write marks its calls
 )
 
 // A Replica is a fake api.Backend, whose behaviour its [Mode] sets.
@@ -226,15 +226,15 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mode {
-	case Sound, Degraded, Lagging, Picky:
+	case Healthy, Degraded, HungReads, RefusesRetries:
 		request(nil)
-	case Recovering, Adrift, Sulking:
+	case Recovering, Electing, FalselyReady:
 		request(replica.ErrNotReady)
 	case Overloaded:
 		request(replica.ErrOverloaded)
 	case OutOfSpace:
 		request(replica.ErrNoSpace)
-	case Forgetful:
+	case LosesOutcomes:
 		request(replica.ErrUnknown)
 	case Hung:
 	}
@@ -251,13 +251,13 @@ func (r *Replica) RefuseIfOverloaded(int) bool {
 func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.mu.Lock()
 	r.requests, r.ops = r.requests+1, r.ops+w.Count
-	picky := r.mode == Picky && len(w.Calls) > 0
+	refusesRetries := r.mode == RefusesRetries && len(w.Calls) > 0
 	r.mu.Unlock()
 	r.act(func(err error) {
 		switch {
 		case err == nil && r.Log.lacks(w.Horizon):
 			done(nil, replica.ErrStale)
-		case err == nil && picky:
+		case err == nil && refusesRetries:
 			done(r.Log.commitNewCalls(w), nil)
 		case err == nil:
 			done(r.Log.Commit(w.Ops), nil)
@@ -273,12 +273,12 @@ func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 // Read implements api.Backend.
 func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
 	r.mu.Lock()
-	lagging := r.mode == Lagging
-	if lagging {
+	hung := r.mode == HungReads
+	if hung {
 		r.held = append(r.held, func() { r.Read(query, done) })
 	}
 	r.mu.Unlock()
-	if !lagging {
+	if !hung {
 		r.act(func(err error) { done(r.Log.read(query), err) })
 	}
 }
@@ -309,7 +309,7 @@ func (r *Replica) Status() status.Replica {
 	switch r.mode {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false
-	case Adrift:
+	case Electing:
 		report.Role, report.Ready = status.Electing, false
 	case Degraded:
 		report.Degraded = true
@@ -322,7 +322,7 @@ func (r *Replica) Status() status.Replica {
 func (r *Replica) Window() (horizon, last ledger.Position) {
 	r.Log.mu.Lock()
 	defer r.Log.mu.Unlock()
-	return ledger.Position(max(r.Log.expired, r.Log.expiring) + 1), ledger.Position(len(r.Log.records))
+	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records))
 }
 
 // LogID implements api.Backend.

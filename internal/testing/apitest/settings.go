@@ -29,7 +29,7 @@ func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error
 	r.mu.Lock()
 	mode := r.mode
 	r.mu.Unlock()
-	if mode == Sulking {
+	if mode == FalselyReady {
 		return replica.ErrNotReady
 	}
 	r.Log.mu.Lock()
@@ -37,7 +37,7 @@ func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error
 	if next.Version == r.Log.currentSettings().Version+1 {
 		r.Log.settings.Store(&next)
 	}
-	if mode == Forgetful {
+	if mode == LosesOutcomes {
 		return replica.ErrUnknown
 	}
 	return r.Log.currentSettings().Outcome(next.Change())
