@@ -1,4 +1,4 @@
-# From the top of the repository: docker build -f deploy/Dockerfile -t ledgerlog .
+# Build it in the repository's top directory: docker build -f deploy/Dockerfile -t ledgerlog .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

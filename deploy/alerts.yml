@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect a scrape job named "ledgerlog", as in
-# prometheus.yml. Each is tested in alerts_test.yml; docs/runbooks.md says what to do.
+# prometheus.yml. alerts_test.yml tests every rule, and docs/runbooks.md says what to do when one fires.
 groups:
   - name: ledgerlog
     rules:
@@ -8,9 +8,9 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.cluster }} takes no writes. `ledgerlog status` says whom it awaits."
+          summary: "{{ $labels.cluster }} accepts no writes. `ledgerlog status` names the replicas that it is waiting for."
 
-      # With every replica down, none is left to say that it is stalled.
+      # If every replica is down, there are no metrics, and so LedgerlogStalled cannot fire.
       - alert: LedgerlogSilent
         expr: absent(up{job="ledgerlog"} == 1)
         for: 30s
@@ -38,7 +38,7 @@ groups:
         expr: max by (cluster) (max_over_time(ledgerlog_no_space[5m])) == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.cluster }} refuses writes for want of disk space. Add space, or lower retention. Delete no files."
+          summary: "{{ $labels.cluster }} refuses writes for lack of disk space. Add space, or lower retention. Do not delete files in a data directory."
 
       - alert: LedgerlogDiskFull
         expr: ledgerlog_disk_state{state="full"} == 1
@@ -52,9 +52,9 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} will be out of room within six hours, or already is."
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} will run out of disk space for new writes within six hours, or already has."
 
-      # The second clause is for a disk that has little room and fills in bursts.
+      # The second condition covers a disk that has little free space and fills in bursts, which the forecast can miss.
       - alert: LedgerlogDiskFilling
         expr: |
           ledgerlog_disk_until_full_seconds < 3 * 86400
@@ -62,21 +62,21 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has room for under three days, or under a tenth of its disk."
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has disk space for less than three days of writes, or less than a tenth of its disk is left for writes."
 
       - alert: LedgerlogReplicaDown
         expr: up{job="ledgerlog"} == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is down. Read its log, and start it: on an empty directory only if its disk is gone."
+          summary: "{{ $labels.instance }} is down. Read its log, and start it. Use an empty directory only if its disk is gone."
 
       - alert: LedgerlogReplicaStuck
         expr: ledgerlog_ready == 0 unless ledgerlog_rebuild_active == 1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} neither serves nor copies."
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} is not serving clients, and is not being rebuilt either."
 
       - alert: LedgerlogRebuildFallingBehind
         expr: avg_over_time(ledgerlog_rebuild_falling_behind[5m]) > 0.5
@@ -90,7 +90,7 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has damaged files that no peer has mended."
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has damaged files that it has not been able to repair from a peer."
 
       - alert: LedgerlogDiskRotting
         expr: increase(ledgerlog_repaired_files_total[1h]) > 0
@@ -99,7 +99,7 @@ groups:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had files repaired. Check its disk."
 
       - alert: LedgerlogUnreadableSectors
-        # Not increase(), which would miss the blocks that a replica meets while it starts.
+        # This does not use increase(), which would miss the unreadable blocks that a replica finds while it starts.
         expr: ledgerlog_unreadable_blocks_total > 0
         labels: { severity: ticket }
         annotations:
@@ -116,7 +116,7 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "The state of replica {{ $labels.slot }} of {{ $labels.cluster }} differs from a peer's, and no repair has ended that."
+          summary: "The state of replica {{ $labels.slot }} of {{ $labels.cluster }} differs from a peer's, and no repair has resolved the difference."
 
       - alert: LedgerlogClockSkewed
         expr: abs(ledgerlog_clock_skew_seconds) > 1
@@ -138,13 +138,13 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} keeps changing its primary."
 
-      # Set this from your own links and disks.
+      # Choose this threshold to suit your own links and disks.
       - alert: LedgerlogSlowCommits
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(ledgerlog_commit_latency_seconds_bucket[2m]))) > 0.1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The 99th percentile of commits on {{ $labels.cluster }} is above 100 ms."
+          summary: "The 99th percentile of commit latency on {{ $labels.cluster }} is above 100 ms."
 
       - alert: LedgerlogAccountsRunningOut
         expr: max by (cluster) (ledgerlog_accounts / ledgerlog_max_accounts) > 0.8
@@ -156,4 +156,4 @@ groups:
         expr: ledgerlog_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }
         annotations:
-          summary: "Renew replica {{ $labels.slot }} of {{ $labels.cluster }} with `ledgerlog certs replica`."
+          summary: "The certificate of replica {{ $labels.slot }} of {{ $labels.cluster }} expires within 21 days. Renew it with `ledgerlog certs replica`."

@@ -1,5 +1,5 @@
-# promtool test rules deploy/alerts_test.yml
-# Each case lists every alert that fires, so it also shows that the others don't.
+# Run these tests with: promtool test rules deploy/alerts_test.yml
+# Each case lists every alert that fires, so it also shows that no other alert fires.
 rule_files: [alerts.yml]
 
 tests:

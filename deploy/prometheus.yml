@@ -7,7 +7,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: ledgerlog
     scheme: https
-    tls_config: # ledgerlog certs client prometheus --role read
+    tls_config: # Make these files with: ledgerlog certs client prometheus --role read
       ca_file: certs/ca.crt
       cert_file: certs/prometheus.crt
       key_file: certs/prometheus.key
