@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -12,8 +13,9 @@ const keptSamples = 256
 
 // A HashSample is a hash of the state after one entry. The zero value means no sample.
 type HashSample struct {
-	Index vsr.Index
-	Hash  uint64
+	Index    vsr.Index
+	Hash     uint64
+	Position ledger.Position // the last operation that the hash covers
 }
 
 // HashSamples are what a replica tells its peers about one series of hashes.

@@ -7,7 +7,7 @@ import (
 )
 
 func TestComparison(t *testing.T) {
-	right, wrong, later := HashSample{32, 1}, HashSample{32, 2}, HashSample{64, 3}
+	right, wrong, later := HashSample{Index: 32, Hash: 1}, HashSample{Index: 32, Hash: 2}, HashSample{Index: 64, Hash: 3}
 	for _, test := range []struct {
 		name      string
 		own       []HashSample
@@ -20,7 +20,7 @@ func TestComparison(t *testing.T) {
 		{"a slower peer confirms an earlier sample", []HashSample{right, later}, []HashSamples{{Latest: right}}, Unchallenged, right},
 		{"one against one is a dispute", []HashSample{right}, []HashSamples{{Latest: wrong}}, Disputed, HashSample{}},
 		{"a third replica ends it", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: right}}, Unchallenged, right},
-		{"two that are differently wrong outvote nobody", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: HashSample{32, 9}}}, Disputed, HashSample{}},
+		{"two that are differently wrong outvote nobody", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: HashSample{Index: 32, Hash: 9}}}, Disputed, HashSample{}},
 		{"a confirmed sample outvotes", []HashSample{wrong}, []HashSamples{{Latest: later, Confirmed: right}}, Outvoted, HashSample{}},
 		{
 			"no number of peers outvotes a confirmed state",
@@ -46,8 +46,8 @@ func TestComparison(t *testing.T) {
 func TestReplicaThatIsAlwaysBehindStillCompares(t *testing.T) {
 	var c Comparison
 	for i := range vsr.Index(10) {
-		c.Receive(1, HashSamples{Latest: HashSample{i + 3, 7}})
-		c.Add(HashSample{i + 1, 7})
+		c.Receive(1, HashSamples{Latest: HashSample{Index: i + 3, Hash: 7}})
+		c.Add(HashSample{Index: i + 1, Hash: 7})
 		c.Compare()
 	}
 	if c.confirmed.Index < 7 {

@@ -72,6 +72,20 @@ func (s *Snapshot) Verify(count int) error {
 	return nil
 }
 
+// VerifyParties checks the ids that [StoredRecord.Expand] has given a record. The table must map
+// each id back to the record's ordinal, and it does not if the id or the table has been corrupted.
+func (d Directory) VerifyParties(r *StoredRecord) error {
+	if !r.Parties.Known() || d.maps(&r.Op.Debit, r.Parties.Debit) && d.maps(&r.Op.Credit, r.Parties.Credit) {
+		return nil
+	}
+	return errors.New("an account's id in memory does not match the table of accounts")
+}
+
+// maps reports whether the table maps an id to an ordinal.
+func (d Directory) maps(id *ID, o Ordinal) bool {
+	return d.table.find(d.table.hash(id), func(found Ordinal) bool { return found == o }) == o
+}
+
 // sum adds up the cells of the accounts up to an ordinal. Later accounts may be inserted meanwhile.
 func (s *shard) sum(through Ordinal) (sum uint64) {
 	for i := range *s {

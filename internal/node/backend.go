@@ -60,8 +60,8 @@ func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	}
 }
 
-// Tail returns committed records from a position on, and waits until there is at least one. It
-// reads on the caller's goroutine, so a slow reader does not delay the loop.
+// Tail returns [replica.Replica.Records] from a position on, and waits until there is at least one.
+// It reads on the caller's goroutine, so a slow reader does not delay the loop.
 func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	defer crashOnPanic()
 	for {

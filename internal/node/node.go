@@ -58,13 +58,13 @@ type Node struct {
 	refusedOps atomic.Int64 // operations refused by RefuseIfOverloaded since the last tick
 
 	published atomic.Pointer[snapshot]
-	advanced  signal // notified when the position or the readiness changes
+	advanced  signal // notified when the confirmed position or the readiness changes
 
 	// These fields are used only on the loop.
 	tickDue  bool            // the current turn must run the replica's timers
 	quit     bool            // the current turn is the last
 	ticks    int             // ticks so far
-	position ledger.Position // the last executed position, as of the last turn
+	position ledger.Position // the confirmed position, as of the last turn
 	revoker  revoker
 
 	done chan struct{}
@@ -185,7 +185,7 @@ func (n *Node) endTurn() bool {
 	if statusDue || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()
 	}
-	if position := n.replica.Position(); position != n.position {
+	if position := n.replica.ConfirmedPosition(); position != n.position {
 		n.position = position
 		n.advanced.notify()
 	}

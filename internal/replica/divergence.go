@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/health"
@@ -38,6 +39,7 @@ type divergence struct {
 	onRolledBack func() // restarts execution from the earlier state
 
 	hashes, checkpoints health.Comparison
+	confirmedPosition   atomic.Uint64 // see [Replica.ConfirmedPosition]
 	disputedSince       time.Duration // zero unless there is a dispute
 
 	phase repairPhase
@@ -99,14 +101,18 @@ func (d *divergence) fillBeacon(m *health.Beacon) {
 	}
 	// The replicas of an idle cluster all stop at the same entry, so they can compare their hashes there.
 	if d.applied() == d.lastApplied {
-		d.hashes.Add(health.HashSample{Index: d.applied(), Hash: d.stored.Hash})
+		d.hashes.Add(hashSample(d.stored))
 	}
 	d.lastApplied = d.applied()
 	m.Hashes, m.Checkpoints = d.hashes.Samples(), d.checkpoints.Samples()
 }
 
+func hashSample(s statemachine.State) health.HashSample {
+	return health.HashSample{Index: s.Applied.Index, Hash: s.Hash, Position: s.Position}
+}
+
 func checkpointSample(c storage.Checkpoint) health.HashSample {
-	return health.HashSample{Index: c.Base.Index, Hash: binary.LittleEndian.Uint64(c.Manifest.Hash[:])}
+	return health.HashSample{Index: c.Base.Index, Hash: binary.LittleEndian.Uint64(c.Manifest.Hash[:]), Position: c.Last}
 }
 
 // disputeIsOverdue reports whether to stop waiting for a dispute to be settled. Repairing a sound
@@ -136,6 +142,7 @@ func (d *divergence) compare(stored *statemachine.State) {
 	}
 	d.hashes.Compare()
 	d.checkpoints.Compare()
+	d.confirmedPosition.Store(uint64(max(d.hashes.Confirmed().Position, d.checkpoints.Confirmed().Position)))
 	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index {
 		d.store.Confirm(confirmed)
 	}

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"sync/atomic"
-
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-)
+import "sync/atomic"
 
 // A repairEpoch tells a reader of the store whether a repair of the state overlapped its read.
 // Such a read may have seen the wrong state, or the earlier one that the repair rolled back to.
@@ -23,14 +19,3 @@ func (e *repairEpoch) current() uint64 { return e.number.Load() }
 
 // soundSince reports whether no repair has been under way since a reader noted a number.
 func (e *repairEpoch) soundSince(noted uint64) bool { return noted%2 == 0 && e.current() == noted }
-
-// Records is [statemachine.Machine.Records], but returns [ErrNotReady] if a repair of the state overlaps
-// the call. It may read the disk, so it must be called from outside the loop.
-func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
-	epoch := r.divergence.epoch.current()
-	records, err := r.store.Records(from, maxBytes)
-	if !r.divergence.epoch.soundSince(epoch) {
-		return nil, ErrNotReady
-	}
-	return records, err
-}

@@ -25,8 +25,11 @@ const (
 	// A replica has caught up, and may ask for a seat or lead, when at most caughtUpEntries
 	// committed entries remain to be executed.
 	caughtUpEntries = 128
-	// hashSampleInterval is the number of entries between the state hashes that replicas compare.
-	hashSampleInterval = 32
+	// Replicas compare their state hashes after every hashSampleEntries'th entry, and after the
+	// first entry in each hashSampleAge of the log's age. Readers of the log wait for that
+	// comparison, so hashSampleAge is the usual time between beacons.
+	hashSampleEntries = 32
+	hashSampleAge     = 100 * time.Millisecond
 )
 
 // The executor is the apply loop. It gives committed entries to the state machine, in log order
@@ -170,17 +173,29 @@ func (x *executor) startApply(entries []*vsr.Entry) {
 	})
 }
 
-// apply runs on the Apply lane. It samples the state hash after every hashSampleInterval'th entry of the log.
+// untilSample returns how many of these entries come before the next sample of the state hash, or
+// one more than all of them. age is the log's age before the first. The choice depends on the log
+// alone, so all replicas sample after the same entries.
+func untilSample(entries []*vsr.Entry, age time.Duration) int {
+	for i, e := range entries {
+		if e.Index%hashSampleEntries == 0 || e.Age/hashSampleAge != age/hashSampleAge {
+			return i + 1
+		}
+	}
+	return len(entries) + 1
+}
+
+// apply runs on the Apply lane. It executes entries, and samples the state hash on the way.
 func apply(store *statemachine.Machine, entries []*vsr.Entry, wantReceipts bool) (e execution) {
 	for rest := entries; len(rest) > 0 && !e.short; {
-		untilSample := int(hashSampleInterval - (rest[0].Index-1)%hashSampleInterval)
-		run := rest[:min(len(rest), untilSample)]
+		sampleAfter := untilSample(rest, store.State().Applied.Age)
+		run := rest[:min(len(rest), sampleAfter)]
 		done, receipts, err := store.Apply(run, wantReceipts)
 		if wantReceipts {
 			e.receipts = append(e.receipts, receipts[:done]...)
 		}
-		if done == untilSample {
-			e.samples = append(e.samples, health.HashSample{Index: run[done-1].Index, Hash: store.State().Hash})
+		if done == sampleAfter {
+			e.samples = append(e.samples, hashSample(store.State()))
 		}
 		rest = rest[done:]
 		e.entries = entries[:len(e.entries)+done]

@@ -48,7 +48,7 @@ func sampleMessages() []any {
 		}},
 		health.Beacon{
 			Sent: 1, Echo: 2, Role: status.Follower, Eligible: true, QuorumRTT: 3, Applied: 5, Backlogged: true, Position: 4,
-			Hashes:      health.HashSamples{Latest: health.HashSample{Index: 64, Hash: 6}, Confirmed: health.HashSample{Index: 32, Hash: 7}},
+			Hashes:      health.HashSamples{Latest: health.HashSample{Index: 64, Hash: 6, Position: 70}, Confirmed: health.HashSample{Index: 32, Hash: 7}},
 			Checkpoints: health.HashSamples{Latest: health.HashSample{Index: 9, Hash: 8}, Confirmed: health.HashSample{Index: 5, Hash: 1}},
 		},
 		health.Beacon{Revocations: health.RevocationDigest{SettingsVersion: 7, ListHash: 8}},

@@ -16,6 +16,7 @@
 // The receipt returns the same way. Apart from writes:
 //
 //	read.go         linearizable reads
+//	records.go      reads of the log, as far as a second replica has confirmed it
 //	beacons.go      the exchange of beacons, for package health
 //	maintenance.go  flushes, compactions and trimming of the log
 //	scrub.go        the search for corruption on disk

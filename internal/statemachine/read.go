@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"math"
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -66,7 +67,13 @@ const recordBytes = 64
 // unless it is past the last, and more up to about maxBytes. Their memos must not
 // be changed. For a position that is no longer retained it returns [*storage.ExpiredError].
 func (m *Machine) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	return m.RecordsThrough(from, math.MaxUint64, maxBytes)
+}
+
+// RecordsThrough is [Machine.Records], but returns no record after last. from must not be after last.
+func (m *Machine) RecordsThrough(from, last ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	from, maxBytes = max(from, 1), min(max(maxBytes, 0), 16<<20)
+	limit := int(min(last-from, ledger.Position(maxBytes/recordBytes))) + 1
 	stored := recordBuffers.Get().(*recordList)
 	defer recordBuffers.Put(stored)
 	for {
@@ -77,8 +84,8 @@ func (m *Machine) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 			return nil, nil
 		}
 		var err error
-		if *stored, err = m.read(snap, (*stored)[:0], from, maxBytes/recordBytes+1, maxBytes); err == nil {
-			return expandRecords(*stored, snap.accounts, maxBytes)
+		if *stored, err = m.read(snap, (*stored)[:0], from, limit, maxBytes); err == nil {
+			return expandRecords(*stored, snap, maxBytes)
 		}
 		if !m.expiredSince(snap, err) {
 			return nil, err
@@ -87,15 +94,21 @@ func (m *Machine) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 }
 
 // expandRecords returns about maxBytes of records, and at least one, with their accounts' ids.
-func expandRecords(stored []ledger.StoredRecord, accounts ledger.Directory, maxBytes int) ([]ledger.Record, error) {
+// Those ids come from memory, where neither a record's checksum nor the state hash covers them, so
+// each is checked.
+func expandRecords(stored []ledger.StoredRecord, snap *snapshot, maxBytes int) ([]ledger.Record, error) {
 	records := make([]ledger.Record, 0, len(stored))
 	for i := range stored {
 		maxBytes -= recordBytes + len(stored[i].Op.Memo)
 		if maxBytes < 0 && i > 0 {
 			break
 		}
-		if !stored[i].Expand(accounts) {
+		if !stored[i].Expand(snap.accounts) {
 			return nil, errUnknownOrdinal
+		}
+		if err := snap.accounts.VerifyParties(&stored[i]); err != nil {
+			snap.history.Corruption().Report(err)
+			return nil, storage.ErrDamaged
 		}
 		records = append(records, stored[i].Record)
 	}

@@ -16,6 +16,7 @@ type Checkpoint struct {
 	Base     vsr.Base // the entry
 	Manifest blob.Ref // lists all the other blobs
 	Bytes    int64    // of the state and the segments together
+	Last     Position // of its last record; 0 if there has been none
 }
 
 // Append encodes c.
@@ -24,7 +25,8 @@ func (c Checkpoint) Append(b []byte) []byte {
 	if c == (Checkpoint{}) {
 		return b
 	}
-	return binary.AppendVarint(c.Manifest.Append(c.Base.Append(b)), c.Bytes)
+	b = binary.AppendVarint(c.Manifest.Append(c.Base.Append(b)), c.Bytes)
+	return binary.AppendUvarint(b, uint64(c.Last))
 }
 
 // ReadCheckpoint decodes what [Checkpoint.Append] wrote.
@@ -32,14 +34,14 @@ func ReadCheckpoint(r *wire.Reader) Checkpoint {
 	if !r.Bool() {
 		return Checkpoint{}
 	}
-	c := Checkpoint{Base: vsr.ReadBase(r), Manifest: blob.ReadRef(r), Bytes: r.Varint()}
+	c := Checkpoint{Base: vsr.ReadBase(r), Manifest: blob.ReadRef(r), Bytes: r.Varint(), Last: Position(r.Uvarint())}
 	r.Require(c.Bytes >= 0)
 	return c
 }
 
 // CheckpointOf names the checkpoint whose manifest m is stored as ref.
 func CheckpointOf(ref blob.Ref, m *checkpoint.Manifest) Checkpoint {
-	return Checkpoint{Base: m.Base, Manifest: ref, Bytes: m.Bytes()}
+	return Checkpoint{Base: m.Base, Manifest: ref, Bytes: m.Bytes(), Last: m.End() - 1}
 }
 
 // An OpenCheckpoint is a checkpoint whose manifest is in memory. Only its Loader ever changes.

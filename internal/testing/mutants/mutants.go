@@ -73,6 +73,10 @@ var mutants = []mutant{
 	{name: "read-spans-a-repair", tests: []string{"./internal/testing/sim", "-run", "SpansARepair"}, patches: []patch{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
 	}},
+	{name: "unconfirmed-records-are-served", patches: []patch{
+		{"replica/records.go", `ledger.Position(r.divergence.confirmedPosition.Load())`, `r.store.Last()`},
+	}},
+	{name: "ids-in-records-are-not-verified", patches: []patch{{"statemachine/read.go", `VerifyParties(&stored[i]); err != nil`, `VerifyParties(&stored[i]); false`}}},
 	{name: "schedule-is-not-hashed", tests: []string{"./internal/testing/sim", "-run", "CorruptSchedule"}, patches: []patch{
 		{"statemachine/state.go", "\ts.hashSchedule()\n", ""},
 	}},

@@ -293,18 +293,16 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 
 // tail reads history as a tailing client would, and returns the next position.
 func (w *world) tail(p *process, from ledger.Position, maxBytes int) (next ledger.Position, err error) {
-	store, reference := p.replica.Store(), w.oracle.reference
-	records, err := store.Records(from, maxBytes)
-	if p.corruption.wrong { // a real tail also stops once its replica is not ready
-		return from + ledger.Position(len(records)), nil
-	}
+	reference := w.oracle.reference
+	records, err := p.replica.Records(from, maxBytes)
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
-		if from >= expired.Oldest || expired.Oldest > reference.oldest() {
+		// A corrupt schedule may expire history early. Corrupt memory excuses no wrong record.
+		if from >= expired.Oldest || expired.Oldest > reference.oldest() && !p.corruption.wrong {
 			violate(durability, "%v says that position %d has expired, and %d on are retained", p, from, reference.oldest())
 		}
 		return expired.Oldest, nil
 	}
-	if err == nil && len(records) == 0 && from <= store.State().Position {
+	if err == nil && len(records) == 0 && from <= p.replica.ConfirmedPosition() {
 		violate(durability, "%v has nothing at position %d", p, from)
 	}
 	for i := range records {
@@ -408,10 +406,18 @@ func (w *world) anyRequest(p *process) {
 		w.read(p, replica.Query{Operations: []ledger.ID{pick(w.rand, c.sent...).ID, c.sent[len(c.sent)-1].ID}})
 	default:
 		from := ledger.Position(1 + w.rand.Uint64N(uint64(w.oracle.reference.position())+1))
-		p.input(func() {
-			if _, err := w.tail(p, from, 512); err != nil && !errors.Is(err, storage.ErrDamaged) && !p.crashed() {
-				violate(soundness, "%v failed to read its history: %v", p, err)
-			}
-		})
+		w.readLog(p, from)
 	}
+	if p.corruption.wrong { // a wrong record would be among the newest
+		w.readLog(p, max(p.replica.Store().Last(), 4)-3)
+	}
+}
+
+func (w *world) readLog(p *process, from ledger.Position) {
+	p.input(func() {
+		_, err := w.tail(p, from, 512)
+		if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, replica.ErrNotReady) && !p.crashed() {
+			violate(soundness, "%v failed to read its history: %v", p, err)
+		}
+	})
 }

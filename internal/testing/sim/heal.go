@@ -146,6 +146,12 @@ func (w *world) requireQuorumProgress() {
 		answered := w.retryUntilAnswered(slot, w.writing(w.newAccount()))
 		w.require("a quorum of voters takes writes", func() bool { return broken() || answered() })
 	}
+	end := w.oracle.reference.position()
+	for slot := range core.each {
+		w.require("a quorum of voters lets readers reach the end of the log", func() bool {
+			return broken() || w.machines[slot].process.replica.ConfirmedPosition() >= end
+		})
+	}
 	if !broken() {
 		w.probes["sim: a bare quorum carries on"]++
 	}

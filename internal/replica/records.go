@@ -1,0 +1,29 @@
+package replica
+
+import "github.com/ledgerlog/ledgerlog/internal/ledger"
+
+// ConfirmedPosition returns the last position whose record a second replica is known to have
+// computed too, by its state hash or by a checkpoint. The position may go back after a rollback or
+// an install. Any goroutine may call ConfirmedPosition.
+func (r *Replica) ConfirmedPosition() ledger.Position {
+	return ledger.Position(r.divergence.confirmedPosition.Load())
+}
+
+// Records is [statemachine.Machine.Records] for readers of the log. A reader feeds other systems and
+// never reads a position again, so its log ends at [Replica.ConfirmedPosition].
+//
+// Records returns [ErrNotReady] if a repair of the state overlaps the call. It may read the disk, so
+// it must be called from outside the loop.
+func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	epoch := r.divergence.epoch.current()
+	from, last := max(from, 1), r.ConfirmedPosition()
+	var records []ledger.Record
+	var err error
+	if from <= last {
+		records, err = r.store.RecordsThrough(from, last, maxBytes)
+	}
+	if !r.divergence.epoch.soundSince(epoch) {
+		return nil, ErrNotReady
+	}
+	return records, err
+}
