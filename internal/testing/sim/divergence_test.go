@@ -24,9 +24,9 @@ func (s *script) playLines(lines ...string) {
 
 // flipInMachine flips one bit of a number in the store's state machine, and tells the oracle.
 func (p *process) flipInMachine(path string, bit int) {
-	v := reflect.ValueOf(p.replica.Store()).Elem().FieldByName("machine")
+	v := reflect.ValueOf(p.replica.Store()).Elem().FieldByName("state")
 	for name := range strings.SplitSeq(path, ".") {
-		v = v.FieldByName(name)
+		v = reflect.Indirect(v).FieldByName(name)
 	}
 	*(*uint64)(v.Addr().UnsafePointer()) ^= 1 << bit
 	p.corruption = memoryCorruption{undetected: true, wrong: true}
@@ -120,7 +120,7 @@ func TestCorruptScheduleThatCheckpointsEarlyIsRepaired(t *testing.T) {
 
 func TestCorruptScheduleIsRepaired(t *testing.T) {
 	for path, bit := range map[string]int{
-		"entryBytes": 63, "checkpointAge": 50, "sealedBytes": 40, "settings.CheckpointBytes": 40, "settings.RetainBytes": 40,
+		"entryBytes": 63, "checkpointAge": 50, "history.sealedBytes": 40, "settings.CheckpointBytes": 40, "settings.RetainBytes": 40,
 	} {
 		t.Run(path, func(t *testing.T) {
 			s := &script{t: t}
