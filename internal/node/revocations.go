@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A revoker passes the revocation list from the replicated settings to the credentials, which
@@ -14,6 +15,7 @@ type revoker struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	enforced    statemachine.Revocations
+	index       vsr.Index     // the latest entry after which enforced is known to have been in force
 	version     atomic.Uint64 // the version of the settings that enforced came from; 0 if there are none yet
 }
 
@@ -21,17 +23,18 @@ type revoker struct {
 // end of each turn of the loop, before the node publishes that it is ready. It never returns to
 // an older list, even if the state machine goes back to an older state during a repair.
 func (r *revoker) follow(store *statemachine.Machine) {
-	list, version := store.Revocations()
-	if version <= r.version.Load() {
+	known := store.Revocations()
+	if known.Index < r.index {
 		return
 	}
-	if list != r.enforced {
-		r.enforced = list
-		cutoffs := list.Cutoffs()
+	r.index = known.Index
+	if known.List != r.enforced {
+		r.enforced = known.List
+		cutoffs := known.List.Cutoffs()
 		r.credentials.Enforce(cutoffs)
-		r.logger.Info("refusing revoked certificates", "names", len(cutoffs), "settings_version", version)
+		r.logger.Info("refusing revoked certificates", "names", len(cutoffs), "settings_version", known.SettingsVersion)
 	}
-	r.version.Store(version)
+	r.version.Store(known.SettingsVersion)
 }
 
 // SettingsUnknown reports whether this replica has not yet learned any settings, and so does not

@@ -58,9 +58,9 @@ type Machine struct {
 
 	bookmarkWanted    atomic.Bool
 	confirmedAccounts atomic.Int64 // see [Machine.ConfirmAccounts]
-	// futureSettings may be newer than the state's. They come from the target of an install, or
-	// from before a rollback. See [Machine.Revocations].
-	futureSettings atomic.Pointer[Settings]
+	// copiedRevocations come from the target of an install, and may be newer than the state's.
+	// See [Machine.Revocations].
+	copiedRevocations atomic.Pointer[KnownRevocations]
 }
 
 // Open resumes from the newest checkpoint that is intact. If none is, it takes the newest whose

@@ -101,10 +101,6 @@ func (m *Machine) RollBack() error {
 		if err != nil {
 			return err
 		}
-		// Certificates that were revoked since the checkpoint stay revoked meanwhile.
-		if _, version := m.Revocations(); version == m.state.settings.Version {
-			m.futureSettings.Store(new(m.state.settings))
-		}
 		m.replaceState(restored)
 		return nil
 	})
@@ -125,7 +121,7 @@ func (m *Machine) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 	return m.store.BeginInstall(c, func(manifest *checkpoint.Manifest) error {
 		settings, err := DecodeSettings(manifest.Settings)
 		if err == nil {
-			m.futureSettings.Store(&settings)
+			m.copiedRevocations.Store(&KnownRevocations{settings.Revoked, settings.Version, c.Base.Index})
 		}
 		return err
 	})

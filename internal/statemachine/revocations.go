@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -61,15 +62,24 @@ func readRevocations(r *wire.Reader) Revocations {
 	return Revocations{string(encoded)}
 }
 
-// Revocations returns the newest list that the machine knows of, and the version of the
-// settings that hold it, which is 0 on a blank disk. It is cheap enough to poll.
+// KnownRevocations are the list that was in force after one entry.
+type KnownRevocations struct {
+	List            Revocations
+	SettingsVersion uint64 // 0 on a blank disk
+	// Index is the entry, which says which of two lists is newer. The version must not decide
+	// that: a corrupt version may be higher than any that will ever exist.
+	Index vsr.Index
+}
+
+// Revocations returns the newest list that the machine knows of, which may be an older list again
+// after a rollback. It is cheap enough to poll.
 //
 // A rebuild can take hours. So the list in the checkpoint that is being copied counts
 // from the moment that its manifest arrives.
-func (m *Machine) Revocations() (list Revocations, version uint64) {
-	newest := &m.snapshot.Load().settings
-	if future := m.futureSettings.Load(); future != nil && future.Version > newest.Version {
-		newest = future
+func (m *Machine) Revocations() KnownRevocations {
+	snap := m.snapshot.Load()
+	if copied := m.copiedRevocations.Load(); copied != nil && copied.Index > snap.applied.Index {
+		return *copied
 	}
-	return newest.Revoked, newest.Version
+	return KnownRevocations{snap.settings.Revoked, snap.settings.Version, snap.applied.Index}
 }

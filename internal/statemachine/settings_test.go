@@ -54,8 +54,8 @@ func TestARevocationOutlivesRetentionAndArrivesWithTheManifest(t *testing.T) {
 	c := donor.State().Checkpoint
 	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	must(s.BeginInstall(c))
-	if list, version := s.Revocations(); version != 1 || list.Cutoffs()["shop"].Unix() != 5 {
-		t.Errorf("a store that has begun to copy knows %v, of version %d", list.Cutoffs(), version)
+	if known := s.Revocations(); known.SettingsVersion != 1 || known.List.Cutoffs()["shop"].Unix() != 5 {
+		t.Errorf("a store that has begun to copy knows %v, of version %d", known.List.Cutoffs(), known.SettingsVersion)
 	}
 }
 

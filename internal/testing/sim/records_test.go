@@ -37,8 +37,8 @@ func TestAWrongRecordIsNeverServed(t *testing.T) {
 func TestAReaderReachesTheEndOfAQuietLog(t *testing.T) {
 	for name, lines := range map[string][]string{
 		"with every replica": {"write x at 0"},
-		"with a bare quorum": {"crash 2", "write x at 0"},
-		"after a restart":    {"write x at 0", "crash 1", "start 1", "expect ready 1"},
+		"with a bare quorum": {"kill 2", "write x at 0"},
+		"after a restart":    {"write x at 0", "kill 1", "start 1", "expect ready 1"},
 		"after an install":   {"wipe 1", "load 200 at 0", "start 1", "expect ready 1", "expect reached store: installed a checkpoint"},
 		"after a rollback":   {"corrupt 1 balance", "expect diverged 1", "expect ready 1"},
 	} {
@@ -56,7 +56,7 @@ func TestAReaderReachesTheEndOfAQuietLog(t *testing.T) {
 
 func TestAConfirmedCheckpointIsReadWithoutAPeer(t *testing.T) {
 	s := &script{t: t}
-	s.playLines("cluster 3 tiny unexpiring", "load 200 at 0", "wait 1", "hold marks Beacon all -> 1", "crash 1", "start 1", "expect ready 1")
+	s.playLines("cluster 3 tiny unexpiring", "load 200 at 0", "wait 1", "hold marks Beacon all -> 1", "kill 1", "start 1", "expect ready 1")
 	covered := s.process("1").replica.Store().State().Checkpoint.Last
 	if last := s.tailToEnd("1"); covered == 0 || last != covered {
 		t.Errorf("the log ends at %d, and the checkpoint at %d", last, covered)

@@ -128,7 +128,7 @@ func (w *world) resendSettings(t *task, m *machine) {
 // checkRevocations makes sure that a process which serves clients knows every revocation
 // that was committed before it started, whatever its disk held.
 func (w *world) checkRevocations(p *process) {
-	if _, version := p.replica.Store().Revocations(); version < p.settingsAtStart && p.replica.Ready() {
+	if version := p.replica.Store().Revocations().SettingsVersion; version < p.settingsAtStart && p.replica.Ready() {
 		violate(order, "%v serves clients with version %d of the settings, and %d was committed before it started", p, version, p.settingsAtStart)
 	}
 }

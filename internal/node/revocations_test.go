@@ -1,0 +1,70 @@
+package node
+
+import (
+	"log/slog"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestACorruptSettingsVersionDoesNotPinOldRevocations(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	store, err := statemachine.Open(memfs.New(), statemachine.Options{AwaitConfirmation: true})
+	check(err)
+	defer store.Close()
+	r := revoker{credentials: &pki.Credentials{}, logger: slog.New(slog.DiscardHandler)}
+	execute := func(entries ...*vsr.Entry) {
+		t.Helper()
+		for _, e := range entries {
+			_, _, err := store.Apply([]*vsr.Entry{e}, false)
+			check(err)
+			for store.State().FlushDue {
+				check(store.Flush())
+			}
+			r.follow(store)
+		}
+	}
+	var log []*vsr.Entry
+	var head vsr.Point
+	appendEntry := func(e vsr.Entry, body []byte) *vsr.Entry {
+		e.Index, e.Parent = head.Index+1, head.Hash
+		sealed := e.Seal(body)
+		log, head = append(log, sealed), sealed.Point
+		return sealed
+	}
+	settings := statemachine.DefaultSettings()
+	revoke := func(name string) *vsr.Entry {
+		settings = settings.Successor(1)
+		settings.Revoked, err = statemachine.NewRevocations(map[string]time.Time{name: time.Unix(5, 0)})
+		check(err)
+		return appendEntry(vsr.Entry{Kind: vsr.KindSettings}, settings.Encode())
+	}
+
+	execute(appendEntry(vsr.Entry{Kind: vsr.KindFounding, Roster: &vsr.Roster{Log: vsr.LogID{1}}}, settings.Encode()))
+	settings = store.State().Settings
+	execute(revoke("first"))
+	version := reflect.ValueOf(store).Elem().FieldByName("state").FieldByName("settings").FieldByName("Version")
+	*(*uint64)(version.Addr().UnsafePointer()) ^= 1 << 40
+	execute(appendEntry(vsr.Entry{Kind: vsr.KindOperations}, nil))
+
+	check(store.RollBack())
+	execute(log[0])
+	if r.enforced != settings.Revoked {
+		t.Errorf("during the repair, the list is %v", r.enforced.Cutoffs())
+	}
+	execute(log[1:]...)
+	execute(revoke("second"))
+	if r.enforced != settings.Revoked {
+		t.Errorf("after the repair and a new revocation, the list is %v", r.enforced.Cutoffs())
+	}
+}
