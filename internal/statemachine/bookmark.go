@@ -1,10 +1,13 @@
 package statemachine
 
 import (
+	"errors"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A checkpoint writes every balance, so checkpoints are far apart, and executing the log between
@@ -29,7 +32,7 @@ func (m *Machine) SkipToBookmark(committed func(vsr.Point) bool) error {
 		return err
 	}
 	for _, b := range found {
-		if !committed(b.Manifest.Base.Point) || !m.store.CanReplayTo(b) {
+		if !committed(b.Manifest.Base.Point) || !m.store.CanReplayTo(b) || hasCorruptSettings(b) {
 			m.options.Probe("store: bookmark passed over")
 			continue
 		}
@@ -48,6 +51,13 @@ func (m *Machine) SkipToBookmark(committed func(vsr.Point) bool) error {
 		return err
 	}
 	return nil
+}
+
+// hasCorruptSettings reports whether a bookmark's settings are invalid. No peer confirms a bookmark,
+// so it may have been written from corrupt memory.
+func hasCorruptSettings(b *checkpoint.Bookmark) bool {
+	_, err := DecodeSettings(b.Manifest.Settings)
+	return err != nil && !errors.Is(err, wire.ErrUnknownFormat)
 }
 
 // skipTo moves the state from its checkpoint to a bookmark. After an error the state must be

@@ -217,3 +217,16 @@ func TestDraftsSurviveAnyRunOfRestarts(t *testing.T) {
 		checkStoredSegments(t, s)
 	}
 }
+
+func TestABookmarkOfCorruptSettingsIsPassedOver(t *testing.T) {
+	fs, entries, reached := memfs.New(), mixedLog(2), map[string]int{}
+	s := open(t, fs, tiny)
+	applyAll(t, s, entries[:2]...)
+	s.state.settings.CheckpointBytes ^= 1 << 45
+	s.Bookmark()
+	applyAll(t, s, entries[2])
+	settle(t, s)
+	if state := restart(t, fs.Clone(), reached).State(); state.Applied.Index != 0 || reached["store: bookmark passed over"] == 0 {
+		t.Errorf("the restart resumed from entry %d, and reached %v", state.Applied.Index, reached)
+	}
+}
