@@ -91,3 +91,25 @@ that a peer's running hash has confirmed, which delays the abridging of a new ac
 
 Both of the review's reproductions now end with the right balance on all five replicas, the transfer declined, and no exit.
 [The guarantees](../docs/guarantees.md#corrupt-memory) state the window that remains.
+
+## Later: readers of the log wait for a second replica too
+
+The lab's scenario `hostile/bad-memory` then failed on real processes. A follower with a corrupt table of accounts executed a transfer as
+"unknown credit account", and gave that record to a tail before its hash had been compared. The guarantees admitted that window. But a tail feeds other
+systems and never reads a position again, so the error would have outlived the repair. The simulator had missed it because it excused every read
+of a corrupt replica. It now excuses no record, and it reads the newest records of a corrupt replica on purpose. It finds the old behaviour at seed 16.
+
+Each sample of the state hash, and each checkpoint, now names its last position. For a reader, the log ends at the highest position of a confirmed sample.
+That needed no new message, and nothing is stored: after a restart the confirmed checkpoint gives a first limit, and the next beacons give the rest.
+
+- **Samples every 32 entries were not enough.** A trickle of writes never leaves a replica idle, so a reader waited for up to 32 entries, which can be three seconds.
+  Replicas now also sample at the first entry in each 0.1 s of the log's age, which is the same entry on all of them. Sampling every entry was rejected without a trial,
+  because it would end the execution of entries in groups.
+- **A confirmed record could still be served wrongly.** A stored record names its accounts by ordinal, and the ids are filled in from memory, which no state hash covers.
+  A read now checks that the table of accounts maps each id back to its ordinal. Without that check, seed 240 serves a wrong id.
+- **Expiry is not confirmed.** A corrupt schedule can make a replica say too early that history has expired. That is an error which the reader sees, and not a wrong record.
+
+Two more faults came from settings that were corrupt in memory:
+
+- Lists of revocations were ordered by the version of the settings. A flipped high bit in that version made every later list look older, until a restart. They are now ordered by their entry.
+- No peer confirms a bookmark, so it can hold invalid settings, and the replica then failed at every start. A random run found that. Such a bookmark is now passed over.
