@@ -111,7 +111,7 @@ Some conventions hold throughout:
   Chunks travel compressed with S2, and the receiver no longer limits a fast link. **Partly superseded.** The last section is
   wrong on two counts: [the disk was the cause, and the choice of donor does matter](prefer-donors-outside-the-quorum.md).
 - [A rebuild prefers donors outside the quorum, and indexes segments from memory](prefer-donors-outside-the-quorum.md).
-  A rebuild raised p99 through the shared disk and through a donor that commits wait for, and now spares both. **Partly
+  A rebuild raised p99 by loading the shared disk and a donor that commits wait for; it now spares both. **Partly
   superseded.** The stop of execution that is left open at the end was [fixed later](one-checkpoint-at-a-time.md).
 
 ## Overload and flow control
@@ -134,7 +134,7 @@ Some conventions hold throughout:
   change replicas [became one](one-failover-path.md). The guard against late copies was replaced by
   [the horizon](horizon-stops-late-duplicates.md), and the allowance of 16 KiB by
   [admission control](admission-control-by-queueing-delay.md).
-- [The client has one failover path: the standby connection becomes the active one](one-failover-path.md).
+- [The client has one failover path: the spare connection becomes the active one](one-failover-path.md).
   Three ways to change replicas became one, so a client gets past any number of faulty replicas. **Current.**
 - [One quota bounds the memory that clients hold, and the largest holder is evicted](client-memory-quota.md).
   Requests and responses are charged to one quota, and a full quota closes the heaviest connections. **Current.**

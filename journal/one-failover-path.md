@@ -1,4 +1,4 @@
-# The client has one failover path: the standby connection becomes the active one
+# The client has one failover path: the spare connection becomes the active one
 
 **Status: current.**
 

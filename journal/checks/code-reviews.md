@@ -214,7 +214,7 @@ replica answers pings but its loop hangs, and the spare's is bad too, that lasts
 ## A fifth review
 
 Another independent reader took [the horizon](../horizon-stops-late-duplicates.md), [bookmarks](../bookmarks-shorten-replay.md), [ordinals in the log and lazier merges](../less-write-amplification.md), packed chunks,
-the client's new steering, admission, and [seats and revocation](../fair-connection-limits.md), and read the protocol's core again. All but the second
+the client's new steering, admission, and [connection limits and revocation](../fair-connection-limits.md), and read the protocol's core again. All but the second
 finding have a test that failed before the fix. The second was seen in a script, and has a test that fails without the grace.
 
 1. **A client could make a restart drop the log** (`wal/forgery_test.go`; 4025320). Frames are found by searching for a tag, which came from the
@@ -252,7 +252,7 @@ over 0.3 s to arrive may be refused every time. And results that overtake a cong
 
 ## A sixth review
 
-Another independent reader took the index's gates, rack, sorter and parity, [the limit on accounts](../replicated-account-limit.md), [toil](../bound-replay-by-busy-time.md), segments that are indexed
+Another independent reader took the index's gates, rack, sorter and parity, [the limit on accounts](../replicated-account-limit.md), [busy time](../bound-replay-by-busy-time.md), segments that are indexed
 from memory, [links that are heard out](../horizon-stops-late-duplicates.md#later-a-false-alarm-left-calls-in-doubt), waking, and [shedding](../load-shedding-and-follower-lag-bound.md). Each finding has a test that failed before its fix.
 
 1. **A run that was cut short could pass for an empty one, so that a retry moved money twice** (`TestARunThatIsCutShortIsNotTakenForAnEmptyOne`; 1aed9e5). Its last block

@@ -17,7 +17,8 @@ const sharedFilterDepth = 3
 // compaction's drop in read amplification without its write amplification. False positive rates
 // multiply, so a bit in a shared filter is as useful as a bit in a run's own filter. But more runs
 // mean more false positives in all, so shared filters are used only while memory is plentiful (see
-// sharedFiltersFit). Beyond that, compaction takes over. journal/shared-bloom-filters.md has the measurements.
+// sharedFiltersFit). Beyond that, compaction takes over.
+// journal/shared-bloom-filters.md has the measurements.
 //
 // Invariant: the filters hold every random id at the positions in span. That is a fact about the
 // log and not about particular runs, so it stays true when runs are compacted, lost or made again.
