@@ -139,12 +139,14 @@ func TestSnapshotsStandStill(t *testing.T) {
 	}
 }
 
+const minParallelAccounts = 1 << 16
+
 func restore(count int, attributes, balances []byte) (*Accounts, error) {
 	r := NewRestorer(count)
 	if err := errors.Join(r.AddAttributes(attributes, count), r.AddBalances(balances, count)); err != nil {
 		return nil, err
 	}
-	return r.Finish()
+	return r.Finish(minParallelAccounts, nil)
 }
 
 func TestASnapshotNeedsNoNewMemory(t *testing.T) {

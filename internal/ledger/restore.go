@@ -10,9 +10,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// minParallelAccounts is the number of accounts from which several cores build the table.
-const minParallelAccounts = 1 << 16
-
 // A Restorer rebuilds the accounts from what a [Snapshot] encoded. An account's attributes must be
 // added before its balance, and may be added long before.
 type Restorer struct {
@@ -62,21 +59,21 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 }
 
 // Index inserts the accounts that were added so far into the table, so that Finish need not.
-func (r *Restorer) Index() error { return r.index(1) }
+func (r *Restorer) Index() error { return r.index(nil, 1) }
 
 // index works in rounds of two phases. First each worker hashes some of the accounts. Then each
 // worker inserts the accounts that belong in its own range of the table's shards.
-func (r *Restorer) index(workers int) error {
+func (r *Restorer) index(scheduler work.Scheduler, workers int) error {
 	const roundAccounts = 1 << 18
 	d := &r.accounts.directory
 	var sorted [maxWorkers][maxWorkers][]tableEntry // by the worker that hashed them, then the one that inserts them
 	var errs [maxWorkers]error
 	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
 		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
-		work.Parallel(workers, workers, func(worker, _ int) {
+		scheduler.Parallel("hashing of accounts", workers, workers, func(worker, _ int) {
 			sorted[worker] = d.partition(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
 		})
-		work.Parallel(workers, workers, func(worker, _ int) {
+		scheduler.Parallel("insertion of accounts", workers, workers, func(worker, _ int) {
 			for from := 0; from < workers && errs[worker] == nil; from++ {
 				errs[worker] = d.insertAll(sorted[from][worker])
 			}
@@ -86,13 +83,14 @@ func (r *Restorer) index(workers int) error {
 	return errors.Join(errs[:]...)
 }
 
-// Finish returns the accounts.
-func (r *Restorer) Finish() (*Accounts, error) {
+// Finish returns the accounts. If at least minParallelAccounts are not in the table yet, several
+// workers insert them.
+func (r *Restorer) Finish(minParallelAccounts int, scheduler work.Scheduler) (*Accounts, error) {
 	count := r.accounts.directory.count
 	if r.balanced != count {
 		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
 	}
-	return r.accounts, r.index(workersFor(count-r.indexed >= minParallelAccounts))
+	return r.accounts, r.index(scheduler, workersFor(count-r.indexed >= minParallelAccounts))
 }
 
 // A tableEntry is an account that is about to be inserted into the table.

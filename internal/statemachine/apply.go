@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Apply executes committed entries of every kind, in order, and returns how many are done. Entries
@@ -112,7 +111,7 @@ func (m *Machine) resolve(g *group, snap *snapshot, from ledger.Position) error 
 		return resolveShare(0)
 	}
 	var errs [maxSearchWorkers]error
-	work.Parallel(shares, shares, func(_, share int) { errs[share] = resolveShare(share) })
+	m.options.Scheduler.Parallel("shares of a search", shares, shares, func(_, share int) { errs[share] = resolveShare(share) })
 	// A fatal error matters more to the caller than an error that will pass.
 	if i := slices.IndexFunc(errs[:], storage.IsFatal); i >= 0 {
 		return errs[i]

@@ -41,7 +41,7 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	}
 
 	blobs.MarkDamaged(after.Parts[0].Immutable)
-	if restored := must(readAccounts(blobs, write(after.Parts))); !blobs.Has(after.Parts[0].Immutable) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
+	if restored := must(readAccounts(blobs, write(after.Parts), Options{})); !blobs.Has(after.Parts[0].Immutable) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
 		t.Error("a damaged part was not written again")
 	}
 }
@@ -64,7 +64,7 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 		return must(checkpoint.Read(blobs, must(w.Finish(blobs))))
 	}
 	for _, laterChunkBytes := range []int{64, 100} {
-		loader, loaded := checkpoint.NewLoader(blobs, format.NewState, defaults.ReadAheadRows), 0
+		loader, loaded := checkpoint.NewLoader(blobs, format.NewState, defaults.ReadAheadRows, nil), 0
 		early := write(200, 64)
 		for must(loader.Advance(early)) {
 			loaded++
@@ -76,7 +76,7 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 				t.Fatalf("%d parts were loaded early (%v)", loaded, err)
 			}
 		}
-		restored := must(loadAccounts(loader, late))
+		restored := must(loadAccounts(loader, late, Options{}.WithDefaults()))
 		for o := range accounts.Directory().Len() {
 			id := accounts.Directory().ID(ledger.Ordinal(o + 1))
 			if got := restored.Get(id); got == nil || *got != *accounts.Get(id) {

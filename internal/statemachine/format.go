@@ -80,20 +80,24 @@ func (b accountsBuilder) AddMutable(encoded []byte, rows int) error {
 }
 
 // loadAccounts loads and verifies those of a manifest's accounts that the loader lacks, and
-// returns all the accounts.
-func loadAccounts(loader *checkpoint.Loader, manifest *checkpoint.Manifest) (*ledger.Accounts, error) {
+// returns all the accounts. The options must have their defaults filled in.
+func loadAccounts(loader *checkpoint.Loader, manifest *checkpoint.Manifest, options Options) (*ledger.Accounts, error) {
 	builder, err := loader.Finish(manifest)
 	if err != nil {
 		return nil, err
 	}
+	if len(manifest.Parts) > 1 {
+		options.Probe("store: accounts loaded from several parts")
+	}
 	if builder == nil {
 		return ledger.NewAccounts(), nil
 	}
-	return builder.(accountsBuilder).Finish()
+	return builder.(accountsBuilder).Finish(options.Thresholds.ParallelRestoreRows, options.Scheduler)
 }
 
-// readAccounts is loadAccounts with a new loader that has the default options.
-func readAccounts(blobs *blob.Store, manifest *checkpoint.Manifest) (*ledger.Accounts, error) {
-	readAheadRows := Options{}.WithDefaults().Thresholds.ReadAheadRows
-	return loadAccounts(checkpoint.NewLoader(blobs, format.NewState, readAheadRows), manifest)
+// readAccounts is loadAccounts with a new loader.
+func readAccounts(blobs *blob.Store, manifest *checkpoint.Manifest, options Options) (*ledger.Accounts, error) {
+	options = options.WithDefaults()
+	loader := checkpoint.NewLoader(blobs, format.NewState, options.Thresholds.ReadAheadRows, options.Scheduler)
+	return loadAccounts(loader, manifest, options)
 }

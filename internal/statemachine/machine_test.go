@@ -212,7 +212,7 @@ func TestAPinOutlastsNewerCheckpoints(t *testing.T) {
 	}
 	s.Unpin(c)
 	applyAll(t, s, entries[20:]...)
-	must(readAccounts(s.Blobs(), must(checkpoint.Read(s.Blobs(), c.Manifest))))
+	must(readAccounts(s.Blobs(), must(checkpoint.Read(s.Blobs(), c.Manifest)), Options{}))
 	s.Unpin(c)
 	settle(t, s)
 	if s.Blobs().Has(c.Manifest) || s.Pin(c) {

@@ -40,7 +40,7 @@ func (m *Machine) load(c *storage.OpenCheckpoint) (replicatedState, error) {
 		return state, err
 	}
 	state.unloaded = nil
-	state.accounts, err = loadAccounts(c.Loader, c.Contents)
+	state.accounts, err = loadAccounts(c.Loader, c.Contents, m.options)
 	return state, err
 }
 
@@ -75,7 +75,7 @@ func (m *Machine) ensureAccounts() error {
 	if !holdsAll(blobs, manifest.State()) {
 		return storage.ErrDamaged
 	}
-	accounts, err := loadAccounts(checkpoint.NewLoader(blobs, format.NewState, m.options.Thresholds.ReadAheadRows), manifest)
+	accounts, err := readAccounts(blobs, manifest, m.options)
 	if err != nil {
 		return storage.AsDamage(err)
 	}

@@ -5,14 +5,11 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
 	// maxReaders is the queue depth that one search puts to the disk.
 	maxReaders = 32
-	// sampleStride is the distance between the ids that are searched for first; see [Machine.search].
-	sampleStride = 64
 	// maxSearchWorkers bounds the goroutines that share one group's search. It leaves processors
 	// for execution and for the replica's loop.
 	maxSearchWorkers = 4
@@ -22,7 +19,7 @@ const (
 type search struct {
 	candidates []candidate
 	slow       []*candidate // the candidates that are read from the disk in parallel
-	sample     [][16]byte   // every sampleStride-th id
+	sample     [][16]byte   // the ids that are searched for first; see [Machine.search]
 	sampleHits []sampleHit
 }
 
@@ -49,7 +46,7 @@ type candidate struct {
 // reads. So a sample of the ids is searched for first. After each hit, the next records of history are
 // compared with the next ids. The ids for which that guess is wrong are left to the index.
 func (m *Machine) search(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(i int, record *ledger.StoredRecord)) error {
-	if from >= snap.history.OpenStart() || len(ids) < 2*sampleStride {
+	if from >= snap.history.OpenStart() || len(ids) < 2*m.options.Thresholds.SampleStrideIDs {
 		return m.searchIndex(memory, snap, from, ids, found)
 	}
 	guessed, err := m.guess(memory, snap, from, ids, found)
@@ -58,6 +55,7 @@ func (m *Machine) search(memory *search, snap *snapshot, from ledger.Position, i
 	} else if guessed == nil {
 		return m.searchIndex(memory, snap, from, ids, found)
 	}
+	m.options.Probe("store: repeated batch found from a sample")
 	rest, indexes := without(ids, func(i int) bool { return guessed[i] })
 	return m.searchIndex(memory, snap, from, rest, func(i int, record *ledger.StoredRecord) { found(indexes[i], record) })
 }
@@ -75,19 +73,20 @@ func without(ids [][16]byte, omitted func(i int) bool) (rest [][16]byte, indexes
 // guess searches for the sample, and for the ids that follow its hits. It returns which ids it has
 // passed to found, or nil if there are none.
 func (m *Machine) guess(memory *search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(i int, record *ledger.StoredRecord)) (guessed []bool, err error) {
+	stride := m.options.Thresholds.SampleStrideIDs
 	memory.sample, memory.sampleHits = memory.sample[:0], memory.sampleHits[:0]
-	for i := 0; i < len(ids); i += sampleStride {
+	for i := 0; i < len(ids); i += stride {
 		memory.sample = append(memory.sample, ids[i])
 	}
 	err = m.searchIndex(memory, snap, from, memory.sample, func(i int, record *ledger.StoredRecord) {
-		memory.sampleHits = append(memory.sampleHits, sampleHit{i * sampleStride, record.Position})
+		memory.sampleHits = append(memory.sampleHits, sampleHit{i * stride, record.Position})
 	})
 	if err != nil {
 		return nil, err
 	}
 	for _, hit := range memory.sampleHits {
 		// Damage is ignored here. It matters only if the index leads to the same place.
-		records, err := m.read(snap, nil, hit.position, min(sampleStride, len(ids)-hit.id), sampleStride*ledger.MaxOpBytes)
+		records, err := m.read(snap, nil, hit.position, min(stride, len(ids)-hit.id), stride*ledger.MaxOpBytes)
 		if storage.IsFatal(err) {
 			return nil, err
 		}
@@ -156,7 +155,7 @@ func (m *Machine) readCandidates(memory *search, snap *snapshot) {
 		m.readCandidate(snap, c)
 	}
 	if len(memory.slow) > 0 {
-		work.Parallel(maxReaders, len(memory.slow), func(_, i int) { m.readCandidate(snap, memory.slow[i]) })
+		m.options.Scheduler.Parallel("reads of records", maxReaders, len(memory.slow), func(_, i int) { m.readCandidate(snap, memory.slow[i]) })
 	}
 }
 

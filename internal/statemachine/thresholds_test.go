@@ -14,7 +14,9 @@ func TestLowThresholdsChangeNoAnswer(t *testing.T) {
 	low.Thresholds = storage.Thresholds{
 		PartRows: 4, ReadAheadRows: 1, WarmIndexPositions: 1, ParallelIndexBytes: 1,
 		ParallelReadBytes: 1, ParallelSearchPositions: 1, ParallelSearchIDs: 2,
+		ParallelRestoreRows: 1, SampleStrideIDs: 2,
 	}
+	low.Index.ParallelReadIDs = 1
 	fs, entries := memfs.New(), mixedLog(200)
 	s, plain := open(t, fs, low), open(t, memfs.New(), tiny)
 	for i, e := range entries {

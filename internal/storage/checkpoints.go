@@ -59,7 +59,7 @@ func (s *Store) newOpenCheckpoint(ref blob.Ref, m *checkpoint.Manifest) *OpenChe
 		Checkpoint: CheckpointOf(ref, m),
 		Contents:   m,
 		StateBlobs: append([]blob.Ref{ref}, m.State()...),
-		Loader:     checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows),
+		Loader:     checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows, s.options.Scheduler),
 	}
 }
 

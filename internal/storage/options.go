@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Options configure one replica's store.
@@ -29,12 +30,14 @@ type Options struct {
 	Probe func(name string)
 	// Thresholds are for tests. A server leaves them zero.
 	Thresholds Thresholds
+	// Scheduler runs the concurrent pieces of large jobs. A server leaves it nil.
+	Scheduler work.Scheduler
 }
 
 // Thresholds are the sizes from which the code for large data is used. A test lowers them to
 // reach that code with little data. Zero means the default.
 //
-// All but PartRows start goroutines, so the order of disk reads then varies from run to run.
+// Most of that code is concurrent, so a test that must be repeatable also sets [Options.Scheduler].
 type Thresholds struct {
 	// PartRows is the most rows in one part of a checkpoint. It changes the stored bytes, so it
 	// must be the same on every replica, always. The default is 262,144. Each part costs syncs,
@@ -43,6 +46,9 @@ type Thresholds struct {
 	// ReadAheadRows is the size from which a checkpoint's part is read in the background, while
 	// earlier parts are decoded. The default is 65,536.
 	ReadAheadRows int
+	// ParallelRestoreRows is the number of loaded rows from which several cores build the table
+	// that finds those rows. The default is 65,536.
+	ParallelRestoreRows int
 	// WarmIndexPositions is the length of history above which the id index is opened while the
 	// checkpoint loads, and is given its memory in advance. The default is 1,048,576.
 	WarmIndexPositions Position
@@ -57,6 +63,9 @@ type Thresholds struct {
 	// 1,048,576 and 1,024.
 	ParallelSearchPositions Position
 	ParallelSearchIDs       int
+	// SampleStrideIDs is the distance between the ids that a search looks for first, to detect a
+	// batch that was sent again. A search of less than two strides takes no sample. The default is 64.
+	SampleStrideIDs int
 }
 
 // WithDefaults returns the options with a default in place of each value that is not set.
@@ -73,10 +82,12 @@ func (o Options) WithDefaults() Options {
 	t := &o.Thresholds
 	t.PartRows = cmp.Or(t.PartRows, 1<<18)
 	t.ReadAheadRows = cmp.Or(t.ReadAheadRows, 1<<16)
+	t.ParallelRestoreRows = cmp.Or(t.ParallelRestoreRows, 1<<16)
 	t.WarmIndexPositions = cmp.Or(t.WarmIndexPositions, 1<<20)
 	t.ParallelIndexBytes = cmp.Or(t.ParallelIndexBytes, 1<<18)
 	t.ParallelReadBytes = cmp.Or(t.ParallelReadBytes, 1<<20)
 	t.ParallelSearchPositions = cmp.Or(t.ParallelSearchPositions, 1<<20)
 	t.ParallelSearchIDs = cmp.Or(t.ParallelSearchIDs, 1024)
+	t.SampleStrideIDs = cmp.Or(t.SampleStrideIDs, 64)
 	return o
 }

@@ -7,7 +7,7 @@ import (
 
 // Parallel is a parallel for loop: it calls do for each piece from 0 to pieces-1, and waits for all
 // the calls. Worker w does pieces w, w+workers, and so on, in order. Worker 0 is the calling
-// goroutine, so with one worker, as in the simulator, the order is deterministic.
+// goroutine. Code that the simulator runs must use [Scheduler.Parallel] if the order can matter.
 //
 // Workers yield between pieces. A goroutine keeps its processor during a quick disk read. So on a
 // machine with few processors, dozens of readers that each used a whole time slice would delay the

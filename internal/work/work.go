@@ -4,6 +4,9 @@
 // [Lane]. The jobs of one lane run one at a time and in order. Lanes run concurrently with each
 // other and with the loop. A server gives each lane a goroutine. The simulator runs the same jobs
 // from its event queue, which makes its runs deterministic.
+//
+// A large job may split itself into concurrent pieces. It does so through a [Scheduler], so that the
+// simulator can choose the order of the pieces too.
 package work
 
 // A Lane is a queue of jobs that run one at a time.

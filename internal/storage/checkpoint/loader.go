@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // readAhead is how many parts are read and verified while one is decoded.
@@ -31,6 +32,7 @@ type Loader struct {
 	blobs         *blob.Store
 	newBuilder    func(rows int) StateBuilder
 	readAheadRows int
+	scheduler     work.Scheduler
 
 	mu      sync.Mutex
 	builder StateBuilder // nil until something is loaded
@@ -38,8 +40,8 @@ type Loader struct {
 }
 
 // NewLoader returns an empty Loader. It reads parts of at least readAheadRows in the background.
-func NewLoader(blobs *blob.Store, newBuilder func(rows int) StateBuilder, readAheadRows int) *Loader {
-	return &Loader{blobs: blobs, newBuilder: newBuilder, readAheadRows: readAheadRows}
+func NewLoader(blobs *blob.Store, newBuilder func(rows int) StateBuilder, readAheadRows int, scheduler work.Scheduler) *Loader {
+	return &Loader{blobs: blobs, newBuilder: newBuilder, readAheadRows: readAheadRows, scheduler: scheduler}
 }
 
 // Advance loads the next blob of [Manifest.Shared]. It reports false if that blob is not on disk, or
@@ -126,7 +128,7 @@ func (l *Loader) addImmutable(m *Manifest, immutable []byte) error {
 type partRead struct {
 	immutable, mutable []byte
 	err                error
-	done               sync.WaitGroup
+	done               work.Task
 }
 
 func (l *Loader) startRead(r *partRead, part Part, withImmutable bool) {
@@ -141,6 +143,6 @@ func (l *Loader) startRead(r *partRead, part Part, withImmutable bool) {
 	if part.Rows < l.readAheadRows {
 		read()
 	} else {
-		r.done.Go(read)
+		l.scheduler.Start("read-ahead of a checkpoint", &r.done, read)
 	}
 }

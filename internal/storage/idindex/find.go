@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 const (
@@ -13,9 +11,6 @@ const (
 	pieceIDs = 1024
 	// maxReaders is the most concurrent disk reads for one Find.
 	maxReaders = 32
-	// minParallelIDs is the size of run from which reads are concurrent. The simulator's runs are
-	// smaller, so its reads happen in a deterministic order.
-	minParallelIDs = 1 << 14
 )
 
 // A candidate is a position at which an id may have been used.
@@ -239,11 +234,11 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 	x.counters.reads.Add(int64(len(s.reads)))
 	readers := 0
 	for i := range s.reads {
-		if s.reads[i].run.span.size() >= minParallelIDs {
+		if s.reads[i].run.span.size() >= x.parallelReadIDs {
 			readers++
 		}
 	}
-	work.Parallel(min(readers, maxReaders), len(s.reads), func(reader, i int) {
+	x.scheduler.Parallel("reads of the index", min(readers, maxReaders), len(s.reads), func(reader, i int) {
 		if len(s.pages[reader]) != x.disk.blockBytes {
 			s.pages[reader] = buffer(x.disk.blockBytes)
 		}

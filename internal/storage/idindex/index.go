@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // ErrDamaged reports that an answer would be incomplete, because a run is corrupt or some positions
@@ -21,6 +23,9 @@ type Index struct {
 	budget       budget
 	maxSharedIDs int64 // from the budget: shared filters are used up to this many random ids
 	scratch      keyPool
+
+	parallelReadIDs uint64 // see Options
+	scheduler       work.Scheduler
 
 	// mu guards the next group of fields. It is never held during I/O, nor for longer than one
 	// piece of a batch takes (see pieceIDs).

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Options configure an index. A zero size means the default.
@@ -30,12 +31,17 @@ type Options struct {
 	Secret uint64
 	// Repairs, if set, is told of each block that is repaired and each run that is dropped.
 	Repairs *repair.Recorder
+	// ParallelReadIDs is the size of run from which the reads of one Find are concurrent. Default 16,384.
+	ParallelReadIDs uint64
+	// Scheduler runs those concurrent reads. Nil means goroutines.
+	Scheduler work.Scheduler
 }
 
 func (o Options) withDefaults() (Options, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, 1536<<20)
 	o.BlockBytes = cmp.Or(o.BlockBytes, vfs.BlockSize)
 	o.StepBytes = cmp.Or(o.StepBytes, 256<<10)
+	o.ParallelReadIDs = cmp.Or(o.ParallelReadIDs, 1<<14)
 	if o.MemoryBytes < 0 || o.StepBytes < 0 {
 		return o, errors.New("id index: sizes must not be negative")
 	}
@@ -54,6 +60,8 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{
+		parallelReadIDs: options.ParallelReadIDs,
+		scheduler:       options.Scheduler,
 		disk: disk{
 			fs:         fs,
 			owner:      xxh3.Hash(key[:]),

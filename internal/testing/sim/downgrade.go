@@ -37,6 +37,7 @@ func (w *world) downgrade(_ *task, m *machine) {
 	config.Slot, config.FS, config.Logger = m.slot, image.fs, slog.New(slog.DiscardHandler)
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
 	offline := &process{w: w, machine: m, slot: m.slot, disk: image, fs: image.fs, dead: true}
+	config.Store.Scheduler = offline.choose
 	if _, err := replica.Open(config, offline); !errors.Is(err, wire.ErrUnknownFormat) {
 		violate(durability, "a copy of disk %d holds an entry of an unknown kind, and opening it gave: %v", m.slot, err)
 	}

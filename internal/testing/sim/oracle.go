@@ -54,7 +54,7 @@ func newOracle(p plan) oracle {
 		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{}, calls: map[vsr.Incarnation]roll{},
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
 		times:     timeOracle{appended: map[entryID]appendTime{}},
-		reference: newReference(), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
+		reference: newReference(p.replica.Store.Thresholds.PartRows), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
 	}
 }
 

@@ -139,6 +139,6 @@ func (p *plan) String() string {
 	for _, f := range p.faults {
 		names = append(names, f.name)
 	}
-	return fmt.Sprintf("%d replicas, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v",
-		p.slots, p.faultPhase, p.faultGap, strings.Join(names, ", "), p.network, p.replica.Protocol, p.settings)
+	return fmt.Sprintf("%d replicas, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v\nthresholds %+v",
+		p.slots, p.faultPhase, p.faultGap, strings.Join(names, ", "), p.network, p.replica.Protocol, p.settings, p.replica.Store.Thresholds)
 }

@@ -114,6 +114,7 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	config.Slot, config.FS, config.Probe = m.slot, watchedFS{p.fs, p}, p.probe
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
 	config.Logger = slog.New(slog.DiscardHandler)
+	config.Store.Scheduler = p.choose
 	opened, err := replica.Open(config, p)
 	switch {
 	case p.crashed():

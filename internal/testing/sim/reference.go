@@ -19,8 +19,12 @@ type reference struct {
 	after   []statemachine.State // the machine's state after each entry, by index
 }
 
-func newReference() *reference {
-	machine, err := statemachine.Open(memfs.New(), statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}})
+// newReference takes the only threshold that changes the stored bytes. The others stay at their
+// defaults, so the reference does not share a bug in the code for large data.
+func newReference(partRows int) *reference {
+	options := statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}}
+	options.Thresholds.PartRows = partRows
+	machine, err := statemachine.Open(memfs.New(), options)
 	must(err)
 	return &reference{model: newModel(), machine: machine, after: []statemachine.State{machine.State()}}
 }

@@ -10,6 +10,7 @@
 //	process.go, lanes.go       the environment that a replica runs in
 //	network.go                 the network
 //	plan.go                    the parameters that a seed fixes in advance
+//	thresholds.go              how tiny runs reach the code for large data
 //	faults.go                  the list of faults, and the simple faults
 //	directed*.go               faults that follow an outline, to reach rare states
 //	clocks.go                  wrong clocks, and checks of the log against true time
@@ -49,7 +50,9 @@ type Result struct {
 // Run simulates one seed. If trace is not nil, Run writes the events there.
 func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
-	w := newWorld(drawPlan(random), random, trace)
+	plan := drawPlan(random)
+	plan.drawThresholds(seed)
+	w := newWorld(plan, random, trace)
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)
 	violation := w.catchViolation(w.runSeed)
