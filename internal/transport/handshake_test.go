@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -59,28 +60,36 @@ func (n *network) intrude(name string, data []byte) (version uint8, reason strin
 }
 
 func TestHello(t *testing.T) {
-	good := hello{oldest: 5, newest: 5, size: 2}
+	speaks := func(oldest, newest uint8) []byte { return hello{oldest: oldest, newest: newest, size: 2}.encode() }
+	good := hello{oldest: oldestVersion, newest: newestVersion, size: 2}
+	unknownClass := good
+	unknownClass.class = numClasses
 	for name, test := range map[string]struct {
 		holder string
 		hello  []byte
 		reason string
 	}{
-		"a replica":        {"replica-1", good.encode(), ""},
-		"the next release": {"replica-1", hello{oldest: 4, newest: 5, size: 2}.encode(), ""},
-		"a far release":    {"replica-1", hello{oldest: 6, newest: 7, size: 2}.encode(), "slot 1 speaks protocol versions 6 to 7"},
-		"an unknown class": {"replica-1", hello{oldest: 5, newest: 5, size: 2, class: numClasses}.encode(), "speaks protocol versions"},
-		"a slot too many":  {"replica-2", good.encode(), "give them the same file"},
-		"HTTP":             {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
-		"a reader":         {"read", good.encode(), "is not a replica"},
-		"a writer":         {"write", good.encode(), "is not a replica"},
-		"an admin":         {"admin", good.encode(), "is not a replica"},
+		"a replica":            {"replica-1", good.encode(), ""},
+		"the previous release": {"replica-1", speaks(oldestVersion-1, oldestVersion), ""},
+		"the next release":     {"replica-1", speaks(newestVersion, newestVersion+1), ""},
+		"a far release":        {"replica-1", speaks(newestVersion+1, newestVersion+2), fmt.Sprintf("slot 1 speaks protocol versions %d to %d", newestVersion+1, newestVersion+2)},
+		"an unknown class":     {"replica-1", unknownClass.encode(), "speaks protocol versions"},
+		"a slot too many":      {"replica-2", good.encode(), "give them the same file"},
+		"HTTP":                 {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
+		"a reader":             {"read", good.encode(), "is not a replica"},
+		"a writer":             {"write", good.encode(), "is not a replica"},
+		"an admin":             {"admin", good.encode(), "is not a replica"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inNetwork(t, func(t *testing.T, n *network) {
 				a := n.start(0)
 				version, reason := n.intrude(test.holder, append(test.hello, 4, 0, 0, 0, 'v', 'o', 't', 'e'))
 				heard := a.heard()
-				if test.reason == "" && (version != 5 || heard != "1:vote") ||
+				want := uint8(newestVersion)
+				if name == "the previous release" {
+					want = oldestVersion
+				}
+				if test.reason == "" && (version != want || heard != "1:vote") ||
 					test.reason != "" && (version != 0 || heard != "" || !strings.Contains(reason, test.reason) || a.complaints(test.reason) != 1) {
 					t.Fatalf("answered %d, %q; heard %q; logged:\n%s", version, reason, heard, &a.logged)
 				}
