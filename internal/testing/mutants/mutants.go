@@ -195,6 +195,14 @@ var mutants = []mutant{
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
 	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.Stored, d.log.Last())`, `d.log.Last()`}}},
 
+	// Code that runs only on large data, or with the simulator's tiny thresholds.
+	{name: "search-drops-a-share", patches: []patch{{"statemachine/apply.go", `		return m.search(&g.searches[share],`, `if share == 2 { return nil }
+		return m.search(&g.searches[share],`}}},
+	{name: "parallel-reads-skip-a-record", patches: []patch{{"statemachine/search.go", `maxReaders, len(memory.slow),`, `maxReaders, len(memory.slow)-1,`}}},
+	{name: "read-ahead-reuses-old-balances", patches: []patch{
+		{"storage/checkpoint/loader.go", "if r.err == nil {\n\t\t\tr.mutable,", "if r.err == nil && r.mutable == nil {\n\t\t\tr.mutable,"},
+	}},
+
 	// Stalls. The last seven were real.
 	{name: "bookmark-is-ahead-of-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
 	{name: "second-unwritten-checkpoint", stalls: true, patches: []patch{{"replica/checkpoint.go", `if r.checkpointUnderWay() {`, `if false {`}}},
