@@ -38,12 +38,16 @@ func (a *Accounts) expectedChecksum() checksum {
 
 // A verification is the progress of [Snapshot.Verify].
 type verification struct {
-	expected, found  checksum
-	accounts, shards int // how many have been added to found
+	expected, found checksum
+	accounts        int // how many have been added to found
 }
 
-// Verify reads the next count accounts, and the same share of the table. The call that reaches
-// the last account returns an error if the snapshot's memory has been corrupted.
+// Verify reads the next count accounts. The call that reaches the last account also reads the
+// table, and returns an error if the snapshot's memory has been corrupted.
+//
+// One call reads the whole table, because a secret seed decides where each cell lies. If several
+// calls shared the table, that seed would decide whether a fault between two calls is seen, and a
+// simulation could not be repeated.
 func (s *Snapshot) Verify(count int) error {
 	v := &s.verification
 	for end := min(v.accounts+count, s.count); v.accounts < end; v.accounts++ {
@@ -52,14 +56,11 @@ func (s *Snapshot) Verify(count int) error {
 		v.found.balances += uint64(s.balances[page][row])
 		v.found.attributes += s.pages[page][row].checksum(o)
 	}
-	for ; v.shards*s.count < v.accounts*shardCount; v.shards++ {
-		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
-	}
 	if v.accounts < s.count {
 		return nil
 	}
-	for ; v.shards < shardCount; v.shards++ {
-		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
+	for i := range s.table.shards {
+		v.found.table += s.table.shards[i].Load().sum(Ordinal(s.count))
 	}
 	switch {
 	case v.found.balances != v.expected.balances:

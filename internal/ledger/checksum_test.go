@@ -57,6 +57,21 @@ func TestEveryFlippedBitOfAnAccountIsFound(t *testing.T) {
 	}
 }
 
+func TestFaultInTheTableBetweenStepsIsFoundInAnyShard(t *testing.T) {
+	a := openedAccounts(1000)
+	for i := range a.directory.table.shards {
+		s := a.Snapshot()
+		_ = s.Verify(500)
+		first := &(*a.directory.table.shards[i].Load())[0]
+		first.Store(first.Load() ^ 1<<40)
+		if s.Verify(500) == nil {
+			t.Fatalf("a fault in shard %d was not found", i)
+		}
+		first.Store(first.Load() ^ 1<<40)
+		s.Release()
+	}
+}
+
 func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
 	a := openedAccounts(10)
 	s := a.Snapshot()
