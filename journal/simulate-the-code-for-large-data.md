@@ -37,13 +37,13 @@ Coverage says little where one worker and several workers run the same statement
 
 | Probe | Seeds |
 |---|---|
-| Accounts loaded from several parts | 338 |
-| Read-ahead of a checkpoint | 852 |
-| Table of accounts built by several workers | 704 |
-| Warm-up of the index | 612 |
-| Copied segments indexed together | 332 |
-| A search in shares | 614 |
-| Concurrent reads of the index, and of records | 697 and 787 |
+| Accounts loaded from several parts | 336 |
+| Read-ahead of a checkpoint | 847 |
+| Table of accounts built by several workers | 700 |
+| Warm-up of the index | 620 |
+| Copied segments indexed together | 346 |
+| A search in shares | 612 |
+| Concurrent reads of the index, and of records | 700 and 774 |
 
 Three new mutants drop a share of a search, skip one of the concurrent reads, and decode a read-ahead buffer's old balances. Each
 survives 200 seeds with the default thresholds, and is caught within the first 20 seeds now. A fourth, which decoded a part before its
