@@ -92,7 +92,7 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has damaged files that it has not been able to repair from a peer."
 
-      - alert: LedgerlogDiskRotting
+      - alert: LedgerlogDiskCorruption
         expr: increase(ledgerlog_repaired_files_total[1h]) > 0
         labels: { severity: ticket }
         annotations:

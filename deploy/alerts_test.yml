@@ -102,7 +102,7 @@ tests:
       - <<: *firing
         exp_samples:
           - { labels: '{alertname="LedgerlogDamageUnrepaired"}', value: 1 }
-          - { labels: '{alertname="LedgerlogDiskRotting"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskCorruption"}', value: 1 }
           - { labels: '{alertname="LedgerlogUnreadableSectors"}', value: 1 }
           - { labels: '{alertname="LedgerlogAccountsRunningOut"}', value: 1 }
           - { labels: '{alertname="LedgerlogCertificateExpiring"}', value: 1 }

@@ -329,7 +329,7 @@ func (r *reply) payloadBytes() int {
 func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r *reply) {
 	scratch.Bytes = scratch.Bytes[:0]
 	scratch.Grow(r.payloadBytes())
-	horizon, last := s.server.backend.Window()
+	horizon, last := s.server.backend.HorizonAndPosition()
 	out.Tag, out.Failure, out.Health = r.tag, r.failure, nil
 	out.Horizon, out.Position = uint64(horizon), uint64(last)
 	list := streamcodec.Packer{Bytes: scratch.Bytes}

@@ -14,8 +14,8 @@ const (
 	// itself, while it was in flight. This exceeds the minimum limits of all gateways together. So
 	// gateways that mistake a slow cluster for a queue always find out.
 	unqueuedBytes = 128 << 10
-	// periodsPerWindow is how many times in a window the throughput is measured.
-	periodsPerWindow = 6
+	// periodsPerTargetDelay is how many times in a window the throughput is measured.
+	periodsPerTargetDelay = 6
 )
 
 // Admission is a gateway's admission control: an adaptive limit on the bytes of unanswered writes.
@@ -29,13 +29,13 @@ const (
 //   - A cluster that is far away, or has slow disks, answers slowly even without a queue. So the
 //     window comes on top of this baseline latency.
 type Admission struct {
-	window   time.Duration
-	replicas int
+	targetDelay time.Duration
+	replicas    int
 
-	ownBytes   float64 // smoothed: bytes answered to this gateway in a window
-	evenBytes  float64 // smoothed: the log's growth in a window, divided among all gateways
-	burstBytes float64 // what is left of the burst allowance
-	period     period
+	ownBytes       float64 // smoothed: bytes answered to this gateway in a window
+	evenBytes      float64 // smoothed: the log's growth in a window, divided among all gateways
+	burstLeftBytes float64 // what is left of the burst allowance
+	period         period
 
 	syncs, executions jobTimer
 	modelledLatency   time.Duration // the baseline that round trips, syncs and executions add up to
@@ -62,7 +62,7 @@ type Batch struct {
 
 // NewAdmission returns the admission control for one of a cluster's gateways.
 func NewAdmission(t Tuning, replicas int) Admission {
-	return Admission{window: t.AdmissionWindow, replicas: replicas, burstBytes: burstBytes}
+	return Admission{targetDelay: t.AdmissionDelay, replicas: replicas, burstLeftBytes: burstBytes}
 }
 
 // Limit returns how many bytes of writes may be unanswered.
@@ -70,8 +70,8 @@ func NewAdmission(t Tuning, replicas int) Admission {
 // Every gateway may count on an even share of the cluster's throughput. Otherwise the gateway
 // that had most in flight when an overload began would keep its lead until the overload ended.
 func (a *Admission) Limit() int {
-	share := max(a.ownBytes, a.evenBytes) * (1 + a.inWindows(a.baseline()))
-	return min(max(int(share+a.burstBytes), admissionMinBytes), admissionMaxBytes)
+	share := max(a.ownBytes, a.evenBytes) * (1 + a.inTargetDelays(a.baseline()))
+	return min(max(int(share+a.burstLeftBytes), admissionMinBytes), admissionMaxBytes)
 }
 
 // Answered notes that a batch has committed, when the log has a given length.
@@ -81,7 +81,7 @@ func (a *Admission) Answered(now time.Duration, b Batch, logBytes int64) {
 	switch {
 	case latency < a.observedLatency:
 		a.observedLatency -= (a.observedLatency - latency) / 16
-	case a.burstBytes == 0 && metNoQueue:
+	case a.burstLeftBytes == 0 && metNoQueue:
 		a.observedLatency = latency // admitting less has not helped, so the cluster is just this slow
 	}
 	a.period.answeredBytes += b.Bytes
@@ -109,10 +109,10 @@ func (a *Admission) Tick(logBytes int64, following bool) {
 func (a *Admission) ObserveRoundTrip(least, latest time.Duration, overloaded bool) {
 	network := least
 	if !overloaded {
-		network = min(latest, least+a.window)
+		network = min(latest, least+a.targetDelay)
 	}
 	// This replica's disk stands in for the quorum's. It may be the only slow disk, hence the cap.
-	a.modelledLatency = network + min(a.syncs.delay()+a.executions.delay(), a.window)
+	a.modelledLatency = network + min(a.syncs.delay()+a.executions.delay(), a.targetDelay)
 }
 
 // ObserveSync notes that a write of the log has finished.
@@ -127,14 +127,18 @@ func (a *Admission) ObserveExecution(queuedAt, now time.Duration) {
 func (a *Admission) ShowsQueue(age time.Duration) bool { return a.isQueueing(age - a.modelledLatency) }
 
 // Reset drops the limit to its minimum. It is for when the primary is in touch but no answers come.
-func (a *Admission) Reset() { a.ownBytes, a.evenBytes, a.burstBytes = 0, 0, 0 }
+func (a *Admission) Reset() { a.ownBytes, a.evenBytes, a.burstLeftBytes = 0, 0, 0 }
 
 // baseline returns the latency of a batch that meets no queue.
 func (a *Admission) baseline() time.Duration { return max(a.modelledLatency, a.observedLatency) }
 
-func (a *Admission) inWindows(d time.Duration) float64 { return float64(d) / float64(a.window) }
+func (a *Admission) inTargetDelays(d time.Duration) float64 {
+	return float64(d) / float64(a.targetDelay)
+}
 
-func (a *Admission) isQueueing(wait time.Duration) bool { return wait > a.window/periodsPerWindow }
+func (a *Admission) isQueueing(wait time.Duration) bool {
+	return wait > a.targetDelay/periodsPerTargetDelay
+}
 
 // advance notes a batch's queueing delay, and starts a new period if one is due.
 func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duration) {
@@ -142,7 +146,7 @@ func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duratio
 	// shows the throughput, so it starts a new period too.
 	firstDelayed := a.isQueueing(wait) && !a.isQueueing(a.period.minWait)
 	a.period.minWait = min(a.period.minWait, wait)
-	if length := now - a.period.began; length >= a.window/periodsPerWindow || firstDelayed {
+	if length := now - a.period.began; length >= a.targetDelay/periodsPerTargetDelay || firstDelayed {
 		a.endPeriod(length, max(logBytes-a.period.logBytes, 0))
 		a.period = period{began: now, logBytes: logBytes, minWait: wait}
 	}
@@ -152,7 +156,7 @@ func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duratio
 func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
 	own := float64(a.period.answeredBytes)
 	even := float64(logGrowthBytes) / float64(a.replicas)
-	windows := a.inWindows(length)
+	windows := a.inTargetDelays(length)
 	a.ownBytes = a.ownBytes*max(1-windows, 0) + own/max(windows, 1)
 	a.evenBytes = a.evenBytes*max(1-windows, 0) + even/max(windows, 1)
 
@@ -160,13 +164,13 @@ func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
 	if a.isQueueing(a.period.minWait) {
 		// A queue stood throughout, so the capacity is known. Allow at most two windows'
 		// work, but keep enough for the bursts of a light load.
-		a.burstBytes = min(a.burstBytes, max(2*max(done/windows, a.ownBytes, a.evenBytes), unqueuedBytes/2))
+		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/windows, a.ownBytes, a.evenBytes), unqueuedBytes/2))
 	}
-	if a.period.minWait > a.window/2 {
+	if a.period.minWait > a.targetDelay/2 {
 		// The queue is long. Charge completed work to the allowance, so that the queue drains.
-		a.burstBytes = max(a.burstBytes-done, 0)
+		a.burstLeftBytes = max(a.burstLeftBytes-done, 0)
 	} else {
-		a.burstBytes = min(a.burstBytes+burstBytes*length.Seconds()/burstRefill.Seconds(), burstBytes)
+		a.burstLeftBytes = min(a.burstLeftBytes+burstBytes*length.Seconds()/burstRefill.Seconds(), burstBytes)
 	}
 }
 

@@ -27,8 +27,8 @@ type Tuning struct {
 	// Tick is the interval at which the controllers' Tick methods are called.
 	Tick time.Duration
 
-	// AdmissionWindow is the longest queueing delay that [Admission] aims to allow.
-	AdmissionWindow time.Duration
+	// AdmissionDelay is the longest queueing delay that [Admission] aims to allow.
+	AdmissionDelay time.Duration
 	// OverloadHold is how long a replica counts as overloaded after it has refused a write.
 	// A refused client backs off for a while, so refusals come in bursts.
 	OverloadHold time.Duration
@@ -72,7 +72,7 @@ func DefaultTuning(tick, election time.Duration) Tuning {
 	admissionWindow := election * 3 / 4
 	return Tuning{
 		Tick:               tick,
-		AdmissionWindow:    admissionWindow,
+		AdmissionDelay:     admissionWindow,
 		OverloadHold:       time.Second,
 		PrecheckWait:       admissionWindow / 3,
 		PrecheckStall:      election / 2,

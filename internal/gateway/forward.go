@@ -50,11 +50,11 @@ func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 	g.unsent = true
 }
 
-// Forward sends every batch that the current primary has not been sent.
+// SendDue sends every batch that the current primary has not been sent.
 //
 // A follower spaces its batches, so that they grow with load. But if piggyback is set, another
 // frame is leaving anyway and sending costs next to nothing, so the batches go at once.
-func (g *Gateway) Forward(now time.Duration, state *vsr.State, piggyback bool) {
+func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 	if !g.unsent || !state.InTouch {
 		return
 	}
@@ -81,16 +81,16 @@ func (g *Gateway) Forward(now time.Duration, state *vsr.State, piggyback bool) {
 		b.SentAt = now
 		b.LogBytes = replicatedBytes(state)
 		g.host.Forward(Forward{
-			Attempt: Attempt{g.session, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
+			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
 			Horizon: b.horizon, Kind: b.kind, Count: b.count,
 		}, b.parts)
 	}
 }
 
-// OnNewView makes the next [Gateway.Forward] send every unanswered batch to the new primary.
+// OnNewView makes the next [Gateway.SendDue] send every unanswered batch to the new primary.
 func (g *Gateway) OnNewView() { g.unsent = true }
 
-// OnReconnect makes the next [Gateway.Forward] send again what the old connection to the primary may
+// OnReconnect makes the next [Gateway.SendDue] send again what the old connection to the primary may
 // have lost. A request for a checkpoint has no id to deduplicate it by, so it waits for a new view.
 func (g *Gateway) OnReconnect() {
 	for _, b := range g.batches {
@@ -104,7 +104,7 @@ func (g *Gateway) OnReconnect() {
 // OnResult takes in the primary's answer to an attempt.
 func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 	i := slices.IndexFunc(g.batches, func(b *batch) bool { return b.id == m.Batch })
-	if m.Session != g.session || i < 0 {
+	if m.GatewayID != g.id || i < 0 {
 		return
 	}
 	b := g.batches[i]

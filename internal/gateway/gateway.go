@@ -49,7 +49,7 @@ type Host interface {
 
 // Config describes a gateway's replica and cluster.
 type Config struct {
-	Session  uint64 // must differ in every process
+	ID       uint64 // must differ in every process
 	Replicas int
 	Tuning   flow.Tuning
 }
@@ -61,9 +61,9 @@ type Config struct {
 // It calls each write's callback exactly once. It reports a refusal only if no attempt can have
 // reached the log, and otherwise [ErrUnknown].
 type Gateway struct {
-	host    Host
-	tuning  flow.Tuning
-	session uint64
+	host   Host
+	tuning flow.Tuning
+	id     uint64
 
 	serial       uint64   // the last number given to a batch or an attempt
 	batches      []*batch // unanswered, oldest first
@@ -95,8 +95,8 @@ type Write struct {
 // A PreparedWrite is a write for which the work that needs no loop has been done.
 type PreparedWrite struct {
 	Write // with Ops in the log's short form
-	// Candidates are the operations that may be retries of old operations, in order.
-	Candidates []statemachine.PossibleDuplicate
+	// PossibleDuplicates are the operations that may be retries of old operations, in order.
+	PossibleDuplicates []statemachine.PossibleDuplicate
 }
 
 // A request is a write, or the body of another kind of entry, on its way through the gateway.
@@ -114,7 +114,7 @@ func New(config Config, host Host) *Gateway {
 	return &Gateway{
 		host:      host,
 		tuning:    config.Tuning,
-		session:   config.Session,
+		id:        config.ID,
 		admission: flow.NewAdmission(config.Tuning, config.Replicas),
 		overload:  flow.NewOverloadSignal(config.Tuning),
 	}
@@ -124,24 +124,24 @@ func New(config Config, host Host) *Gateway {
 // operation, or an error. executed is the last position that this replica has executed.
 func (g *Gateway) Submit(now time.Duration, executed ledger.Position, w PreparedWrite, done func([]ledger.Receipt, error)) {
 	switch req := g.newRequest(w.Write, executed, done); {
-	case g.Full():
+	case g.AtAdmissionLimit():
 		g.refuseOverloaded(now, req)
-	case len(w.Candidates) == 0:
+	case len(w.PossibleDuplicates) == 0:
 		g.enqueue(vsr.KindOperations, req)
 	default:
-		g.submitWithCandidates(now, req, w.Calls, w.Candidates)
+		g.submitWithLookups(now, req, w.Calls, w.PossibleDuplicates)
 	}
 }
 
-func (g *Gateway) submitWithCandidates(now time.Duration, req request, calls Calls, candidates []statemachine.PossibleDuplicate) {
-	rest, refusedSome := g.refuseCandidateCalls(now, req, calls, candidates)
+func (g *Gateway) submitWithLookups(now time.Duration, req request, calls Calls, possible []statemachine.PossibleDuplicate) {
+	rest, refusedSome := g.refuseCallsWithLookups(now, req, calls, possible)
 	switch {
 	case refusedSome:
 		g.enqueue(vsr.KindOperations, rest)
 	case g.precheck.full(g.tuning.PrecheckWait):
 		g.refuseOverloaded(now, req)
 	default:
-		g.precheck.add(req, candidates)
+		g.precheck.add(req, possible)
 	}
 }
 
@@ -151,13 +151,13 @@ func (g *Gateway) SubmitEntry(executed ledger.Position, kind vsr.Kind, body []by
 	g.enqueue(kind, g.newRequest(Write{Ops: body}, executed, func(_ []ledger.Receipt, err error) { done(err) }))
 }
 
-// Full reports whether admission control would refuse any write now.
-func (g *Gateway) Full() bool {
+// AtAdmissionLimit reports whether admission control would refuse any write now.
+func (g *Gateway) AtAdmissionLimit() bool {
 	return g.bytes-g.overdueBytes+g.precheck.bytes > g.admission.Limit()
 }
 
-// Overloaded reports whether this replica has lately refused a write of its own accord, for overload.
-func (g *Gateway) Overloaded(now time.Duration) bool { return g.overload.Active(now) }
+// RecentlyShed reports whether this replica has lately refused a write of its own accord, for overload.
+func (g *Gateway) RecentlyShed(now time.Duration) bool { return g.overload.Active(now) }
 
 // Idle reports whether every write has been answered.
 func (g *Gateway) Idle() bool { return len(g.precheck.queue) == 0 && len(g.batches) == 0 }
@@ -219,13 +219,13 @@ func (g *Gateway) Tick(now time.Duration, state *vsr.State, route Route) {
 
 func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route) {
 	if route.Measured {
-		g.admission.ObserveRoundTrip(route.LeastRTT, route.LatestRTT, g.Overloaded(now))
+		g.admission.ObserveRoundTrip(route.LeastRTT, route.LatestRTT, g.RecentlyShed(now))
 	}
 	logBytes := replicatedBytes(state)
 	if len(g.batches) > 0 && g.batches[0].view == state.View {
 		g.admission.Unanswered(now, g.batches[0].Batch, logBytes)
 	}
-	g.admission.Tick(logBytes, !state.Behind)
+	g.admission.Tick(logBytes, !state.MustPull)
 }
 
 // discountOverdue deals with batches that have gone unanswered for long, though the primary is in touch.
@@ -255,6 +255,6 @@ func replicatedBytes(state *vsr.State) int64 {
 
 // Close fails every unanswered write.
 func (g *Gateway) Close() {
-	g.releaseCandidates(len(g.precheck.queue))
+	g.releaseLookups(len(g.precheck.queue))
 	g.abandon(func(*batch) bool { return true })
 }

@@ -47,7 +47,7 @@ const executed = 100
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: time.Minute, horizon: 10}
 	f.state.InTouch, f.state.View = true, 1
-	f.Gateway = New(Config{Session: 7, Replicas: 3, Tuning: tuning}, fakeHost{f})
+	f.Gateway = New(Config{ID: 7, Replicas: 3, Tuning: tuning}, fakeHost{f})
 	f.RenewHorizon()
 	return f
 }
@@ -60,13 +60,13 @@ type outcome struct {
 }
 
 // prepare returns a write of some transfers, of which those at the given places may be old retries.
-func prepare(count int, candidates ...int) (w PreparedWrite) {
+func prepare(count int, possible ...int) (w PreparedWrite) {
 	w.Count = count
 	for place := range count {
 		op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1, byte(place)}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
 		w.Ops = op.Append(w.Ops)
-		if slices.Contains(candidates, place) {
-			w.Candidates = append(w.Candidates, statemachine.PossibleDuplicate{Op: op, Place: place})
+		if slices.Contains(possible, place) {
+			w.PossibleDuplicates = append(w.PossibleDuplicates, statemachine.PossibleDuplicate{Op: op, Place: place})
 		}
 	}
 	return w
@@ -95,7 +95,7 @@ func (f *fixture) submit(w PreparedWrite) *outcome {
 func (f *fixture) forward() Forward {
 	f.t.Helper()
 	f.sent = nil
-	f.Forward(f.now, &f.state, true)
+	f.SendDue(f.now, &f.state, true)
 	if len(f.sent) != 1 {
 		f.t.Fatalf("%d batches were sent, want 1", len(f.sent))
 	}
@@ -169,11 +169,11 @@ func TestLosingThePrimaryRefusesOnlyWhatWasNotSent(t *testing.T) {
 
 func TestAFullGatewayRefusesAtOnce(t *testing.T) {
 	f := newFixture(t)
-	for !f.Full() {
+	for !f.AtAdmissionLimit() {
 		f.submit(prepare(100))
 	}
 	f.expect(f.submit(prepare(1)), ErrOverloaded)
-	if !f.Overloaded(f.now) || f.Overloaded(f.now+tuning.OverloadHold) {
+	if !f.RecentlyShed(f.now) || f.RecentlyShed(f.now+tuning.OverloadHold) {
 		t.Errorf("the overload does not last for %v", tuning.OverloadHold)
 	}
 }
@@ -218,14 +218,14 @@ func TestAStalledPrecheckLetsAFewThroughAndRefusesTheRest(t *testing.T) {
 	f.now += tuning.PrecheckStall + 1
 	f.Tick(f.now, &f.state, Route{})
 	f.expect(last, ErrOverloaded)
-	want := stalledCandidatesPerTick * int(tuning.PrecheckStall/tuning.Tick)
+	want := stalledLookupsPerTick * int(tuning.PrecheckStall/tuning.Tick)
 	if got := f.forward().Count; got != want {
 		t.Errorf("%d operations went on, want %d", got, want)
 	}
-	f.lookups[0](make([]ledger.Receipt, candidatesPerJob)) // the late result must find nothing to release
+	f.lookups[0](make([]ledger.Receipt, lookupsPerJob)) // the late result must find nothing to release
 }
 
-func TestPartialRefusalDropsOnlyTheCallsWithCandidates(t *testing.T) {
+func TestPartialRefusalDropsOnlyTheCallsWithLookups(t *testing.T) {
 	f := newFixture(t)
 	f.precheck.nextWholeAt = f.now + 1
 	w := prepare(8, 3)

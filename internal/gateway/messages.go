@@ -11,9 +11,9 @@ import (
 
 // An Attempt identifies one sending of one batch.
 type Attempt struct {
-	Session uint64 // a random number that identifies the gateway's process
-	Batch   uint64 // the same in every sending of the batch
-	Serial  uint64 // rises with every sending in the session
+	GatewayID uint64 // a random number that identifies the gateway's process
+	Batch     uint64 // the same in every sending of the batch
+	Serial    uint64 // rises with every sending in the session
 }
 
 // Forward asks the primary to put a batch in the log.
@@ -47,7 +47,9 @@ type Result struct {
 	Receipts []ledger.Receipt // one for each operation, if they committed
 }
 
-func (a Attempt) append(b []byte) []byte { return wire.AppendUvarints(b, a.Session, a.Batch, a.Serial) }
+func (a Attempt) append(b []byte) []byte {
+	return wire.AppendUvarints(b, a.GatewayID, a.Batch, a.Serial)
+}
 
 func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 

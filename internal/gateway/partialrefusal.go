@@ -33,7 +33,7 @@ func (c Calls) around(place, count int) (from, to int) {
 	return from, to
 }
 
-// refuseCandidateCalls returns a request without the calls that hold candidates. Those calls get
+// refuseCallsWithLookups returns a request without the calls that hold candidates. Those calls get
 // zero receipts. They go no further than this, so they certainly do not commit.
 //
 // It refuses nothing, and returns false, in three cases:
@@ -42,18 +42,18 @@ func (c Calls) around(place, count int) (from, to int) {
 //   - The pre-check's duty cycle has room for a request. So any retry gets through in the end.
 //   - Over a quarter of the request would be refused. Then the calls are large, or the index is
 //     short of Bloom filters, and the reads are the price of new transfers.
-func (g *Gateway) refuseCandidateCalls(now time.Duration, req request, calls Calls, candidates []statemachine.PossibleDuplicate) (rest request, ok bool) {
+func (g *Gateway) refuseCallsWithLookups(now time.Duration, req request, calls Calls, possible []statemachine.PossibleDuplicate) (rest request, ok bool) {
 	p := &g.precheck
 	if len(calls) == 0 {
 		return req, false
 	}
 	if now >= p.nextWholeAt {
-		jobs := time.Duration(1 + len(candidates)/candidatesPerJob)
+		jobs := time.Duration(1 + len(possible)/lookupsPerJob)
 		p.nextWholeAt = now + min(flow.BackgroundPeriod(jobs*p.lastTook), g.tuning.MaxBackgroundPause)
 		return req, false
 	}
 	refused, count := make([]bool, req.count), 0
-	for _, c := range candidates {
+	for _, c := range possible {
 		if !refused[c.Place] {
 			for from, to := calls.around(c.Place, req.count); from < to; from++ {
 				refused[from] = true

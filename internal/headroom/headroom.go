@@ -116,7 +116,7 @@ type Gauge struct {
 	fellAt     time.Duration // when usable space last fell a sixteenth of a margin below levelBytes
 }
 
-// Measure records a new measurement, at a time on a monotonic clock. Call [Gauge.Charge] next.
+// Measure records a new measurement, at a time on a monotonic clock. Call [Gauge.UpdateFull] next.
 func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	usable := space.UsableBytes()
 	if usable < g.levelBytes-needs.MarginBytes/16 {
@@ -130,9 +130,9 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 // FellSince reports whether free space has fallen noticeably since the given time.
 func (g *Gauge) FellSince(since time.Duration) bool { return g.fellAt > since }
 
-// Charge decides whether the disk is full. pendingBytes is the cost of what the replica has
+// UpdateFull decides whether the disk is full. pendingBytes is the cost of what the replica has
 // accepted but the measurement does not show yet.
-func (g *Gauge) Charge(pendingBytes int64) {
+func (g *Gauge) UpdateFull(pendingBytes int64) {
 	floor := g.needs.floorBytes()
 	// Space in the ballast cannot be written until the ballast has been released.
 	awaitsBallast := g.space.FreeBytes < max(floor, pendingBytes)
@@ -186,13 +186,13 @@ type Voter struct {
 	PendingBytes int64
 }
 
-// A Verdict says what the primary does with new writes.
-type Verdict uint8
+// A Decision says what the primary does with new writes.
+type Decision uint8
 
 // The verdicts.
 const (
 	// Admit means that a quorum has room.
-	Admit Verdict = iota
+	Admit Decision = iota
 	// Wait means that the entries in flight might use up a quorum's room. Their cost is only
 	// an upper bound, so the next measurements decide. This is credit-based flow control.
 	Wait
@@ -203,7 +203,7 @@ const (
 // Judge returns the verdict, given the voters that the primary can reach. It admits writes if a
 // quorum has room. It also admits them if fewer than a quorum can be reached and all of those have
 // room, because space is not then the reason that writes cannot commit.
-func Judge(voters []Voter, quorum int, marginBytes int64) Verdict {
+func Judge(voters []Voter, quorum int, marginBytes int64) Decision {
 	withRoom, withCredit := 0, 0
 	for _, v := range voters {
 		if v.Short() {

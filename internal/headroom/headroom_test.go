@@ -25,7 +25,7 @@ func settle(n Needs, usable, ballast int64) vfs.Space {
 
 func stateOf(g *Gauge, n Needs, space vfs.Space) status.DiskState {
 	g.Measure(0, space, n)
-	g.Charge(0)
+	g.UpdateFull(0)
 	return g.Disk().State
 }
 
@@ -104,7 +104,7 @@ func TestJudge(t *testing.T) {
 		'l': {Disk: status.Disk{State: status.DiskLow}},
 		'f': {Disk: status.Disk{State: status.DiskFull}},
 	}
-	for disks, want := range map[string]Verdict{
+	for disks, want := range map[string]Decision{
 		"ooooo": Admit, "ooolf": Admit, "ooopp": Admit, "oo": Admit, "": Admit,
 		"ooppp": Wait, "oopll": Wait,
 		"oolll": Refuse, "oolf": Refuse, "ool": Refuse, "fffff": Refuse,

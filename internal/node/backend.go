@@ -13,9 +13,9 @@ import (
 // maxBacklog bounds the bytes of client requests that wait for the loop, in case it falls behind.
 const maxBacklog = 64 << 20
 
-// admit queues a client's request for the loop. It refuses the request if the backlog is full or
+// enqueue queues a client's request for the loop. It refuses the request if the backlog is full or
 // the loop has closed.
-func (n *Node) admit(bytes int, request func()) error {
+func (n *Node) enqueue(bytes int, request func()) error {
 	cost := int64(bytes) + 256
 	if n.backlog.Add(cost) > maxBacklog {
 		n.backlog.Add(-cost)
@@ -27,11 +27,11 @@ func (n *Node) admit(bytes int, request func()) error {
 	return nil
 }
 
-// RefuseIfOverloaded is early admission control: it reports whether the replica is refusing all
+// CountIfOverloaded is early admission control: it reports whether the replica is refusing all
 // writes as overloaded, so that the caller need not decode one. If so, it counts this many
 // operations as refused.
-func (n *Node) RefuseIfOverloaded(count int) bool {
-	full := n.overloaded.Load()
+func (n *Node) CountIfOverloaded(count int) bool {
+	full := n.atAdmissionLimit.Load()
 	if full {
 		n.refusedOps.Add(int64(count))
 	}
@@ -42,12 +42,12 @@ func (n *Node) RefuseIfOverloaded(count int) bool {
 // the caller's goroutine, to spare the loop. Submit never blocks, and done must not block either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	defer crashOnPanic()
-	if n.RefuseIfOverloaded(w.Count) {
+	if n.CountIfOverloaded(w.Count) {
 		done(nil, replica.ErrOverloaded)
 		return
 	}
 	prepared := n.replica.Prepare(w)
-	if err := n.admit(len(prepared.Ops), func() { n.replica.Submit(prepared, done) }); err != nil {
+	if err := n.enqueue(len(prepared.Ops), func() { n.replica.Submit(prepared, done) }); err != nil {
 		done(nil, err)
 	}
 }
@@ -55,7 +55,7 @@ func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 // Read passes a query to [replica.Replica.Read]. It never blocks, and done must not block either.
 func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	bytes := len(ledger.ID{}) * (len(q.Accounts) + len(q.Operations))
-	if err := n.admit(bytes, func() { n.replica.Read(q, done) }); err != nil {
+	if err := n.enqueue(bytes, func() { n.replica.Read(q, done) }); err != nil {
 		done(replica.Answer{}, err)
 	}
 }
@@ -94,8 +94,8 @@ func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, er
 // loop.
 func (n *Node) Status() status.Replica { return n.published.Load().status }
 
-// Window returns [replica.Replica.Horizon], and the last position executed.
-func (n *Node) Window() (horizon, last ledger.Position) {
+// HorizonAndPosition returns [replica.Replica.Horizon], and the last position executed.
+func (n *Node) HorizonAndPosition() (horizon, last ledger.Position) {
 	defer crashOnPanic()
 	return n.replica.Horizon(), n.replica.Store().Last()
 }
@@ -131,7 +131,7 @@ func (n *Node) SetRebuildMaxRate(bytesPerSecond int64) {
 // stops.
 func (n *Node) await(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
-	if err := n.admit(0, func() { start(func(err error) { result <- err }) }); err != nil {
+	if err := n.enqueue(0, func() { start(func(err error) { result <- err }) }); err != nil {
 		return err
 	}
 	select {

@@ -54,8 +54,8 @@ type Node struct {
 
 	pageReads chan struct{} // one token for each page of the log that is being read
 
-	overloaded atomic.Bool  // at the end of the last turn, the replica was refusing all writes
-	refusedOps atomic.Int64 // operations refused by RefuseIfOverloaded since the last tick
+	atAdmissionLimit atomic.Bool  // at the end of the last turn, the replica was refusing all writes
+	refusedOps       atomic.Int64 // operations refused by CountIfOverloaded since the last tick
 
 	published atomic.Pointer[snapshot]
 	advanced  signal // notified when the confirmed position or the readiness changes
@@ -180,7 +180,7 @@ func (n *Node) endTurn() bool {
 	}
 	n.replica.Step()
 	n.revoker.follow(n.replica.Store())
-	n.overloaded.Store(n.replica.Full())
+	n.atAdmissionLimit.Store(n.replica.AtAdmissionLimit())
 	statusDue := n.tickDue && n.ticks%5 == 0
 	if statusDue || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()

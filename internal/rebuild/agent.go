@@ -42,8 +42,8 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 	}
 	a.update(now, local)
 	switch m := m.(type) {
-	case poll:
-		a.donor.onPoll(from, m, a.Busy())
+	case inventoryRequest:
+		a.donor.onPoll(from, m, a.Copying())
 	case pieceRequest:
 		a.donor.onPieceRequest(from, m)
 	case logRequest:
@@ -67,8 +67,8 @@ func (a *Agent) SetMaxRate(bytesPerSecond int64) {
 	a.receiver.scheduler.Limits.MaxRate = bytesPerSecond
 }
 
-// Busy reports whether this replica is copying a checkpoint or its segments.
-func (a *Agent) Busy() bool { return a.receiver.copy.active() }
+// Copying reports whether this replica is copying a checkpoint or its segments.
+func (a *Agent) Copying() bool { return a.receiver.copy.active() }
 
 // CopyingAtSpeed reports whether this replica, or a peer, is copying at well above its minimum rate.
 func (a *Agent) CopyingAtSpeed() bool { return a.donor.peerAtSpeed() || a.receiver.atSpeed() }

@@ -234,18 +234,18 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 	w.entryBytes = 0
 	donor := w.nodes[1]
 	local := donor.local()
-	local.Stored -= 3
-	request := logRequest{First: local.Stored, Last: local.Commit, Bytes: maxRangeBytes}
+	local.ReadableThrough -= 3
+	request := logRequest{First: local.ReadableThrough, Last: local.Commit, Bytes: maxRangeBytes}
 	w.must(donor.agent.Receive(w.now, local, 2, request.encode(kindLogRequest)))
 	w.runFor(tick)
-	if want := len(w.entries[local.Stored-1].Encoded()); donor.servedTo[2] != want {
+	if want := len(w.entries[local.ReadableThrough-1].Encoded()); donor.servedTo[2] != want {
 		t.Errorf("it served %d bytes, want one entry of %d", donor.servedTo[2], want)
 	}
 }
 
 // FuzzReceive gives any message to a donor and to a replica in mid-copy.
 func FuzzReceive(f *testing.F) {
-	f.Add(poll{Sent: 1, Rate: 2}.encode())
+	f.Add(inventoryRequest{Sent: 1, Rate: 2}.encode())
 	f.Add(inventory{First: 1, Last: 1 << 61, Report: rate.Report{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, LogRate: 1 << 61}}.encode())
 	f.Add(pieceRequest{Piece: tablePiece}.encode(kindPieceRequest))
 	f.Add(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}.header())
@@ -280,7 +280,7 @@ func TestAPollChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 	request := logRequest{requestHeader: requestHeader{Rate: rate.MinFlowRate}, First: donor.commit, Last: donor.commit}
 	w.must(donor.agent.Receive(w.now, donor.local(), 2, request.encode(kindLogRequest)))
 	w.runFor(2 * time.Second)
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, poll{Rate: 1e6}.encode()))
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, inventoryRequest{Rate: 1e6}.encode()))
 	if donor.pace[2] != 1e6 {
 		t.Errorf("the pace is %d", donor.pace[2])
 	}

@@ -30,7 +30,7 @@ func (r *Receiver) advanceCopy() {
 		r.endCopy()
 		r.host.Go(work.Receive, func() func() { r.store.AbortInstall(); return nil })
 	default:
-		r.reviewBlobs()
+		r.updateHeldBlobs()
 		r.nextCopyStep()
 	}
 }
@@ -54,8 +54,8 @@ func (r *Receiver) shouldAbandonCopy() bool {
 	return r.copy.target.Base.Index <= r.usefulBeyond() || r.nothingToCopy() && r.targetUnavailable()
 }
 
-// reviewBlobs brings the copy up to date with the blobs that are on the disk.
-func (r *Receiver) reviewBlobs() {
+// updateHeldBlobs brings the copy up to date with the blobs that are on the disk.
+func (r *Receiver) updateHeldBlobs() {
 	c := &r.copy
 	for !c.hasSegments() && r.blobs.Has(c.plan.Segments[c.heldSegments]) {
 		c.heldSegments++
@@ -143,7 +143,7 @@ func (r *Receiver) needsCheckpoint() bool {
 	if r.local.Blocked && (r.repairs.empty() || r.downloads.anyStuck(r.now, r.peers, r.repairs.contains)) {
 		return true
 	}
-	return r.local.Behind && r.pull.staging.empty() && r.peers.entryUnavailable(r.now, r.learned()+1)
+	return r.local.MustPull && r.pull.staging.empty() && r.peers.entryUnavailable(r.now, r.learned()+1)
 }
 
 // nothingToCopy reports whether no peer has a useful checkpoint, and even the primary (which may be

@@ -105,7 +105,7 @@ func (d *Donor) tick(copyingAtSpeed bool) {
 	reading := slices.ContainsFunc(d.receivers[:], func(r receiverState) bool { return r.queuedReads > 0 })
 	d.diskLimit.Observe(d.now, reading && !d.config.Unthrottled, d.servedBytes, minLimit)
 
-	d.logRate.observe(d.now, d.local.LiveBytes)
+	d.logRate.observe(d.now, d.local.AppendedBytes)
 	if d.now-d.recentAt >= rate.FreshTimeouts*d.config.Timeout {
 		d.recentCheckpoints = [2]vsr.Index{d.local.Store.Checkpoint.Base.Index, d.recentCheckpoints[0]}
 		d.recentAt = d.now
@@ -121,7 +121,7 @@ func (d *Donor) peerAtSpeed() bool { return d.now < d.atSpeedUntil }
 
 // onPoll acts on a receiver's poll, and answers with an inventory. copying says whether this
 // replica is itself copying a checkpoint.
-func (d *Donor) onPoll(from vsr.Slot, m poll, copying bool) {
+func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	d.polledUntil = d.now + rate.FreshTimeouts*d.config.Timeout
 	if m.AtSpeed {
 		d.atSpeedUntil = d.now + 3*d.config.PollInterval
@@ -168,7 +168,7 @@ func (d *Donor) onCheckpointRequest(request checkpointRequest) {
 
 // servableEntries returns the range of entries that may be read for a peer.
 func (d *Donor) servableEntries() (first, last vsr.Index) {
-	return d.log.First(), min(d.local.Stored, d.log.Last())
+	return d.log.First(), min(d.local.ReadableThrough, d.log.Last())
 }
 
 // renewLease handles the checkpoint that a receiver's poll asks the donor to keep.

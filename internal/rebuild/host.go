@@ -76,15 +76,15 @@ type Log interface {
 type Local struct {
 	Log    vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
 	Commit vsr.Index // the last entry that the replica holds and knows to be committed
-	// Stored is the last entry that is both committed and durable in the log. Between Stored
+	// ReadableThrough is the last entry that is both committed and durable in the log. Between Stored
 	// and Commit, the disk may still hold older entries that were never committed.
-	Stored vsr.Index
-	Store  StoreState
+	ReadableThrough vsr.Index
+	Store           StoreState
 
-	Behind  bool // the replica must pull the log
-	Blocked bool // execution can't go on without a repair or a newer checkpoint
-	Room    bool // Host.Learn can take more entries
-	Leading bool // the replica is the primary
+	MustPull bool // the replica must pull the log
+	Blocked  bool // execution can't go on without a repair or a newer checkpoint
+	HasRoom  bool // Host.Learn can take more entries
+	Leading  bool // the replica is the primary
 	// DiskFull says that there is no space to copy anything but a manifest.
 	DiskFull bool
 	// DiskFreeBytes is the disk's free space. It matters only while DiskFull is set.
@@ -97,8 +97,8 @@ type Local struct {
 	// OutsideQuorum says that the replica is so far from the primary that commits don't wait for it.
 	OutsideQuorum bool
 
-	// LiveBytes is the total size of all entries appended so far.
-	LiveBytes int64
+	// AppendedBytes is the total size of all entries appended so far.
+	AppendedBytes int64
 	// CommitLatency is the worst latency of a commit since the last tick, or zero if there was no commit.
 	CommitLatency time.Duration
 }

@@ -24,8 +24,8 @@ const (
 	kindLogReply
 )
 
-// A poll asks a peer for its inventory, and measures the round-trip time.
-type poll struct {
+// A inventoryRequest asks a peer for its inventory, and measures the round-trip time.
+type inventoryRequest struct {
 	Sent          time.Duration      // by the receiver's clock
 	Rate          int64              // bytes a second for the data already requested; zero changes nothing
 	AtSpeed       bool               // the receiver is copying at well above its minimum rate
@@ -99,15 +99,15 @@ func readNumber[N ~int64 | ~uint64](r *wire.Reader) N {
 	return N(n)
 }
 
-func (m poll) encode() []byte {
+func (m inventoryRequest) encode() []byte {
 	b := appendNumbers([]byte{kindPoll}, int64(m.Sent), m.Rate)
 	b = wire.AppendBool(b, m.AtSpeed)
 	b = append(b, byte(m.NewCheckpoint))
 	return m.Lease.Append(b)
 }
 
-func readPoll(r *wire.Reader) poll {
-	return poll{
+func readPoll(r *wire.Reader) inventoryRequest {
+	return inventoryRequest{
 		Sent:          readNumber[time.Duration](r),
 		Rate:          readNumber[int64](r),
 		AtSpeed:       r.Bool(),
@@ -212,7 +212,7 @@ func decode(payload []byte) (m any, err error) {
 func Describe(payload []byte) string {
 	m, err := decode(payload)
 	switch m := m.(type) {
-	case poll:
+	case inventoryRequest:
 		return fmt.Sprintf("poll at %d B/s, lease on %d", m.Rate, m.Lease.Base.Index)
 	case inventory:
 		return fmt.Sprintf("inventory of entries %d to %d, checkpoint %d, lease on %d", m.First, m.Last, m.Checkpoint.Base.Index, m.Leased.Base.Index)

@@ -61,7 +61,7 @@ func (l *logPull) awaitsInstall(local *Local) bool { return l.stagedAfter > l.le
 // pieces of blobs that wait for the disk, since they share a bound with the staged entries.
 func (l *logPull) advance(now time.Duration, local *Local, stagedAfter vsr.Index, storingBytes int) {
 	after := max(stagedAfter, l.learned(local))
-	active := l.peers.polling && (stagedAfter != 0 || local.Behind)
+	active := l.peers.polling && (stagedAfter != 0 || local.MustPull)
 
 	// The fetched entries are of no use if there is a gap before them, or if they were fetched
 	// for another checkpoint.
@@ -93,7 +93,7 @@ func (l *logPull) advance(now time.Duration, local *Local, stagedAfter vsr.Index
 // end of what the donors had when the entries were requested.
 func (l *logPull) deliver(local *Local) (reachedEnd bool) {
 	// After an install, the host may take a moment to move its log. Until then Commit is below learned.
-	for bytes := 0; local.Room && local.Commit >= l.learned(local) && bytes < maxLearnBytes; {
+	for bytes := 0; local.HasRoom && local.Commit >= l.learned(local) && bytes < maxLearnBytes; {
 		next := l.staging.pop()
 		if next == nil {
 			break
@@ -113,7 +113,7 @@ func (l *logPull) deliver(local *Local) (reachedEnd bool) {
 
 // reportIfCaughtUp tells the host if the donors have no more entries.
 func (l *logPull) reportIfCaughtUp(now time.Duration, local *Local, reachedEnd bool) {
-	if !local.Behind || !l.active || local.Commit < l.learned(local) {
+	if !local.MustPull || !l.active || local.Commit < l.learned(local) {
 		return
 	}
 	if reachedEnd || now >= l.nextCaughtUpAt && l.nothingToPull(now) {

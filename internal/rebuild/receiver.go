@@ -126,13 +126,13 @@ func (r *Receiver) checkpointToStageAfter() vsr.Index {
 
 // lacksData reports whether there is anything to fetch.
 func (r *Receiver) lacksData() bool {
-	return r.local.Behind || r.local.Blocked || r.copy.active() || !r.repairs.empty()
+	return r.local.MustPull || r.local.Blocked || r.copy.active() || !r.repairs.empty()
 }
 
 // sendPolls polls each peer that is due. A donor with requests outstanding is polled at every
 // tick, because its congestion controller needs the round-trip times.
 func (r *Receiver) sendPolls() {
-	m := poll{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
+	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
 	m.NewCheckpoint = r.requestCheckpoint()
 	for _, p := range r.peers.all {
 		if !p.flow.Busy() && r.now < p.pollAt {

@@ -20,7 +20,7 @@ func (r *Replica) askForCheckpoint() {
 // knows those that have been forwarded to it.
 func (r *Replica) checkpointUnderWay() bool {
 	requested := r.gateway.Holds(beginsCheckpoint) || r.state.Leading && r.sequencer.holds(beginsCheckpoint)
-	return r.store.State().Checkpointing || requested
+	return r.machine.State().Checkpointing || requested
 }
 
 // beginsCheckpoint reports whether executing an entry of this kind always begins a checkpoint.

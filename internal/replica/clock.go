@@ -34,7 +34,7 @@ func (r *Replica) tickClock() {
 
 // describeClocks fills in the log's time and every replica's skew.
 func (r *Replica) describeClocks(out *status.Replica) {
-	out.LogTime.Age = r.stored.Applied.Age
+	out.LogTime.Age = r.machineState.Applied.Age
 	skew, known := r.clock.Skew()
 	if !known {
 		return

@@ -33,7 +33,7 @@ const copyTimeouts = 25
 // log has checksums of its own and is not in doubt, so the replica keeps its vote throughout.
 // If the log cannot be read, or gives a wrong state again, the replica copies a later checkpoint instead.
 type divergence struct {
-	*loop
+	*shared
 	agent        *rebuild.Agent
 	health       *health.Monitor
 	onRolledBack func() // restarts execution from the earlier state
@@ -77,8 +77,8 @@ const (
 	replaying               // executing the log, and waiting for a peer to confirm the result
 )
 
-// repairing reports whether the state must not be used to answer anybody.
-func (d *divergence) repairing() bool { return d.phase != sound }
+// unresolved reports whether the state must not be used to answer anybody.
+func (d *divergence) unresolved() bool { return d.phase != sound }
 
 // discarding reports whether the state is about to be replaced by an earlier state.
 func (d *divergence) discarding() bool { return d.phase == draining || d.phase == rollingBack }
@@ -101,7 +101,7 @@ func (d *divergence) fillBeacon(m *health.Beacon) {
 	}
 	// The replicas of an idle cluster all stop at the same entry, so they can compare their hashes there.
 	if d.applied() == d.lastApplied {
-		d.hashes.Add(hashSample(d.stored))
+		d.hashes.Add(hashSample(d.machineState))
 	}
 	d.lastApplied = d.applied()
 	m.Hashes, m.Checkpoints = d.hashes.Samples(), d.checkpoints.Samples()
@@ -119,7 +119,7 @@ func checkpointSample(c storage.Checkpoint) health.HashSample {
 // replica does no harm, so both sides may. A replica that is already in a repair lets the other go first.
 func (d *divergence) disputeIsOverdue() bool {
 	timeout := disputeTimeouts * d.tuning.Election
-	if d.repairing() {
+	if d.unresolved() {
 		timeout *= 3
 	}
 	return d.disputedSince != 0 && d.now-d.disputedSince > timeout
@@ -144,13 +144,13 @@ func (d *divergence) compare(stored *statemachine.State) {
 	d.checkpoints.Compare()
 	d.confirmedPosition.Store(uint64(max(d.hashes.Confirmed().Position, d.checkpoints.Confirmed().Position)))
 	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index {
-		d.store.Confirm(confirmed)
+		d.machine.Confirm(confirmed)
 	}
 
 	switch agreement := d.agreement(); {
 	case agreement == health.Outvoted:
 		d.probe("replica is outvoted")
-		d.beginRepair("two other replicas agree on a different state", d.repairing())
+		d.beginRepair("two other replicas agree on a different state", d.unresolved())
 	case agreement != health.Disputed:
 		d.disputedSince = 0
 	case d.disputedSince == 0:
@@ -168,17 +168,17 @@ func (d *divergence) tick(drained bool) {
 		d.verifyAccounts()
 	}
 	// The log's short form may name an account by its ordinal only once a peer has confirmed that ordinal.
-	if d.hashes.Confirmed().Index >= d.accounts.index && !d.repairing() {
-		d.store.ConfirmAccounts(d.accounts.count)
-		d.accounts = accountCount{d.applied(), d.stored.Accounts}
+	if d.hashes.Confirmed().Index >= d.accounts.index && !d.unresolved() {
+		d.machine.ConfirmAccounts(d.accounts.count)
+		d.accounts = accountCount{d.applied(), d.machineState.Accounts}
 	}
 	// A corrupt schedule may have put a checkpoint where the right state has none.
-	awaitedCheckpoint := min(d.wrongCheckpoint, d.stored.CheckpointBegun)
-	confirmed := d.hashes.Confirmed().Index >= d.wrongHash && d.stored.Checkpoint.Base.Index >= awaitedCheckpoint
+	awaitedCheckpoint := min(d.wrongCheckpoint, d.machineState.CheckpointBegun)
+	confirmed := d.hashes.Confirmed().Index >= d.wrongHash && d.machineState.Checkpoint.Base.Index >= awaitedCheckpoint
 	switch {
 	case d.phase == draining && drained:
 		d.rollBack()
-	case d.phase == copying && d.agent.Busy():
+	case d.phase == copying && d.agent.Copying():
 		d.copyIdleSince = d.now
 	case d.phase == copying && d.now-d.copyIdleSince > copyTimeouts*d.tuning.Election:
 		d.probe("diverged replica finds no checkpoint to copy")
@@ -188,9 +188,9 @@ func (d *divergence) tick(drained bool) {
 		d.phase = sound
 		d.epoch.endRepair()
 		d.probe("diverged replica is repaired")
-		d.record("repaired its state", "entry", d.applied())
+		d.logEvent("repaired its state", "entry", d.applied())
 	}
-	if d.repairing() && d.state.Leading {
+	if d.unresolved() && d.state.Leading {
 		if successor := d.health.BestSuccessor(d.now); successor != d.config.Slot {
 			d.protocol.HandOver(successor, "its state has diverged")
 		}
@@ -204,7 +204,7 @@ func (d *divergence) verifyAccounts() {
 	}
 	d.verifying = true
 	d.env.Go(work.Scrub, func() func() {
-		d.store.VerifyAccounts()
+		d.machine.VerifyAccounts()
 		return func() {
 			d.verifying = false
 			d.verifiedAt = d.now
@@ -223,7 +223,7 @@ func (d *divergence) beginRepair(cause string, skipLog bool) {
 	d.begun++
 	d.probe("replica finds that it has diverged")
 	d.logger.Error("this replica's state is in doubt; it answers no client until it has repaired it; check this machine's memory", "cause", cause)
-	d.record("diverged", "entry", d.applied(), "cause", cause)
+	d.logEvent("diverged", "entry", d.applied(), "cause", cause)
 }
 
 // rollBack starts the store's return to the confirmed checkpoint.
@@ -231,7 +231,7 @@ func (d *divergence) rollBack() {
 	d.phase = rollingBack
 	d.wrongHash = max(d.wrongHash, d.applied())
 	d.env.Go(work.Apply, func() func() {
-		return d.then("roll back to the confirmed checkpoint", d.store.RollBack(), func() {
+		return d.then("roll back to the confirmed checkpoint", d.machine.RollBack(), func() {
 			d.phase = replaying
 			d.hashes, d.checkpoints = health.Comparison{}, health.Comparison{}
 			d.accounts = accountCount{}

@@ -35,7 +35,7 @@ const (
 // The executor is the apply loop. It gives committed entries to the state machine, in log order
 // and each once, in jobs on the Apply lane.
 type executor struct {
-	*loop
+	*shared
 	sequencer  *sequencer
 	divergence *divergence
 	space      *diskSpace
@@ -78,11 +78,11 @@ func (x *executor) prefetch() {
 	x.prefetched = max(min(x.prefetched, x.state.Head.Index), x.applied())
 	entries := x.protocol.Upcoming(x.prefetched, x.applied(), prefetchAheadBytes)
 	x.prefetched += vsr.Index(len(entries))
-	if len(entries) == 0 || !x.store.QueuePrefetch(entries) {
+	if len(entries) == 0 || !x.machine.QueuePrefetch(entries) {
 		return
 	}
 	x.env.Go(work.Prefetch, func() func() {
-		if err := x.store.Prefetch(); err != nil {
+		if err := x.machine.Prefetch(); err != nil {
 			return x.then("search for retries", err, nil)
 		}
 		return nil
@@ -103,7 +103,7 @@ func (x *executor) step() {
 		switch n := len(entries); {
 		case n > 0 && (x.jobs == 0 || entries[n-1].Index < x.state.Commit.Index):
 			x.startApply(entries)
-		case n == 0 && x.offered < x.state.Stored:
+		case n == 0 && x.offered < x.state.ReadableThrough:
 			x.readLog()
 		default:
 			return
@@ -118,13 +118,13 @@ func (x *executor) mayStartJob() bool {
 // readLog reads and prefetches the next entries, which are no longer in memory, while earlier
 // entries are being executed. A restart has up to a whole checkpoint interval of them.
 func (x *executor) readLog() {
-	from, through := x.offered+1, x.state.Stored
+	from, through := x.offered+1, x.state.ReadableThrough
 	x.readingLog = true
 	x.env.Go(work.Prefetch, func() func() {
 		entries, err := x.log.Read(from, replayBytes)
 		entries = slices.DeleteFunc(entries, func(e *vsr.Entry) bool { return e.Index > through })
-		if err == nil && x.store.QueuePrefetch(entries) {
-			err = x.store.Prefetch()
+		if err == nil && x.machine.QueuePrefetch(entries) {
+			err = x.machine.Prefetch()
 		}
 		return func() {
 			x.readingLog = false
@@ -159,10 +159,10 @@ func (x *executor) startApply(entries []*vsr.Entry) {
 	x.env.Go(work.Apply, func() func() {
 		done := execution{short: true}
 		// The job before this one may have stopped short, and left a gap.
-		if entries[0].Index == x.store.State().Applied.Index+1 {
-			done = apply(x.store, entries, wantReceipts)
+		if entries[0].Index == x.machine.State().Applied.Index+1 {
+			done = apply(x.machine, entries, wantReceipts)
 		}
-		stored := x.store.State()
+		stored := x.machine.State()
 		return func() {
 			x.onExecuted(done, stored)
 			// A job that leaves entries behind is long because of a queue, so it is no baseline for admission control.
@@ -208,7 +208,7 @@ func apply(store *statemachine.Machine, entries []*vsr.Entry, wantReceipts bool)
 func (x *executor) onExecuted(done execution, stored statemachine.State) {
 	x.readClock()
 	x.jobs--
-	x.stored = stored
+	x.machineState = stored
 	x.waiting = done.short || done.err != nil
 	if done.err != nil || len(done.entries) > 0 {
 		x.blocked = errors.Is(done.err, storage.ErrDamaged)
@@ -220,7 +220,7 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 		x.progressedAt = x.now
 		x.window.Executed(len(e.Body))
 	}
-	if x.divergence.repairing() {
+	if x.divergence.unresolved() {
 		x.sequencer.dropThrough(x.applied()) // the receipts may be wrong; the gateways will ask the next primary
 	} else {
 		for i, receipts := range done.receipts {
@@ -241,7 +241,7 @@ func (x *executor) tick(rebuilding bool) {
 		x.blocked = false
 	}
 	caughtUp := lag <= caughtUpEntries && !x.installing && !rebuilding
-	intact := !x.blocked && x.stored.Damaged == 0
+	intact := !x.blocked && x.machineState.Damaged == 0
 	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
 	x.handOverIfStalled()
 }
@@ -271,13 +271,13 @@ func (x *executor) handOverIfStalled() {
 // entries, that job's continuation does this instead.
 func (x *executor) refreshStored() {
 	if x.jobs == 0 && !x.installing {
-		x.stored = x.store.State()
+		x.machineState = x.machine.State()
 	}
 }
 
 // restart resumes from an earlier state, to which a repair has rolled the store back.
 func (x *executor) restart() {
-	x.stored = x.store.State()
+	x.machineState = x.machine.State()
 	x.prefetched = 0
 	x.blocked = false
 	x.progressedAt = x.now
@@ -287,7 +287,7 @@ func (x *executor) restart() {
 func (x *executor) install(c storage.Checkpoint, done func(error)) {
 	x.installing = true
 	x.env.Go(work.Apply, func() func() {
-		err := x.store.Install(c)
+		err := x.machine.Install(c)
 		return func() {
 			x.readClock()
 			x.installing, x.blocked, x.waiting = false, false, false
@@ -296,7 +296,7 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 				x.protocol.Installed(c.Base)
 				x.divergence.onInstalled()
 				x.sequencer.dropThrough(c.Base.Index)
-				x.record("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
+				x.logEvent("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
 			}
 			done(err)
 		}

@@ -39,7 +39,7 @@ func sampleMessages() []any {
 	}.Seal([]byte("body"))
 	progress := vsr.Progress{View: 3, Head: entry.Point, Durable: point, Commit: point, Sent: 5, Gap: 2, Pulling: true}
 	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
-	attempt := gateway.Attempt{Session: 1, Batch: 2, Serial: 3}
+	attempt := gateway.Attempt{GatewayID: 1, Batch: 2, Serial: 3}
 	return []any{
 		gateway.Forward{Attempt: attempt, To: 4, View: 5, Horizon: 6, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
 		gateway.Result{Attempt: attempt, Verdict: gateway.Committed, Horizon: 4, Receipts: []ledger.Receipt{

@@ -34,7 +34,7 @@ func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
 	r := h.r
 	epoch := r.divergence.epoch.current()
 	r.env.Go(work.Precheck, func() func() {
-		receipts, err := r.store.LookupReceipts(ops)
+		receipts, err := r.machine.LookupReceipts(ops)
 		return func() {
 			if err != nil && !isTemporary(err) {
 				r.fail(fmt.Errorf("search for old retries: %w", err))
@@ -54,7 +54,7 @@ func isTemporary(err error) bool {
 
 func (h gatewayHost) LocalHorizon() ledger.Position {
 	r := h.r
-	return r.store.Horizon(r.logAge.update(r.protocol.HeadAge(), r.serviceTime.elapsed, r.state.InTouch))
+	return r.machine.Horizon(r.logAge.update(r.protocol.HeadAge(), r.ageClock.elapsed, r.state.InTouch))
 }
 
 // A rebuildHost adapts a replica to [rebuild.Host].
@@ -82,18 +82,18 @@ func (h rebuildHost) frame(parts [][]byte) [][]byte {
 func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
-		Log: s.Log, Commit: s.Commit.Index, Stored: s.Stored, Leading: s.Leading, CatchUpThrottled: r.flowControl.catchUp.Active(),
-		Behind: s.Behind, Room: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
-		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.repairing(),
+		Log: s.Log, Commit: s.Commit.Index, ReadableThrough: s.ReadableThrough, Leading: s.Leading, CatchUpThrottled: r.flowControl.catchUp.Active(),
+		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
+		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
-		LiveBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum(),
+		AppendedBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum(),
 		Store: r.rebuildStoreState(),
 	}
 }
 
 // rebuildStoreState is the part of the store's state that a rebuild needs.
 func (r *Replica) rebuildStoreState() rebuild.StoreState {
-	s := r.store.State()
+	s := r.machine.State()
 	return rebuild.StoreState{
 		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
 		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,

@@ -10,7 +10,7 @@ import (
 // maintenance schedules the background writing of the store and the log: flushes, compactions,
 // and trimming. It works in short steps, with at most one step queued on each of its two lanes.
 type maintenance struct {
-	*loop
+	*shared
 	agent      *rebuild.Agent
 	executor   *executor
 	divergence *divergence
@@ -37,7 +37,7 @@ func (m *maintenance) tick() {
 
 // run starts whatever steps are due. It is called at each tick, and after each step or job of execution.
 func (m *maintenance) run() {
-	stored := m.store.State()
+	stored := m.machine.State()
 	if !m.executor.installing {
 		m.divergence.compare(&stored)
 	}
@@ -47,13 +47,13 @@ func (m *maintenance) run() {
 		m.trimTarget, m.checkpoint = m.checkpoint, newest
 	}
 	through := min(m.trimTarget, m.agent.KeepLogAfter())
-	trimDue := through > m.trimmed && through <= m.state.Stored
+	trimDue := through > m.trimmed && through <= m.state.ReadableThrough
 	flushDue := stored.CollectDue || stored.FlushDue && m.space.gauge.MayFlush()
 	prepareDue := m.log.Due() && !m.space.report.Short() // a prepared log file only adds speed
 	switch {
 	case !m.mayStep(&m.flush, flushDue || trimDue || prepareDue):
 	case flushDue:
-		m.step(work.Flush, &m.flush, "write a segment or checkpoint", m.store.Flush)
+		m.step(work.Flush, &m.flush, "write a segment or checkpoint", m.machine.Flush)
 	case trimDue:
 		m.trimmed = through
 		m.step(work.Flush, &m.flush, "trim the log", func() error { return m.log.Trim(through) })
@@ -62,7 +62,7 @@ func (m *maintenance) run() {
 	}
 	compactionDue := stored.CompactDue && !m.space.gauge.Exhausted() && !m.divergence.discarding()
 	if m.mayStep(&m.compaction, compactionDue) {
-		m.step(work.Compact, &m.compaction, "maintain the id index", m.store.Compact)
+		m.step(work.Compact, &m.compaction, "maintain the id index", m.machine.Compact)
 	}
 }
 

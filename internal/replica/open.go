@@ -26,7 +26,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	}
 	// Execution can run ahead of this disk's log, and so can a bookmark. A restart may use
 	// a bookmark only if the log holds the bookmark's entry.
-	if err := r.store.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= disk.Base.Index && r.log.Has(p) }); err != nil {
+	if err := r.machine.SkipToBookmark(func(p vsr.Point) bool { return p.Index <= disk.Base.Index && r.log.Has(p) }); err != nil {
 		return disk, fmt.Errorf("open the store: %w", err)
 	}
 	return disk, nil
@@ -42,13 +42,13 @@ func (r *Replica) openStore() (scan *wal.ScanResult, err error) {
 		scanned, scan = base, wal.Scan(r.config.FS, base)
 		return scan.Err()
 	}
-	r.store, err = statemachine.Open(r.config.FS, options)
-	if scan != nil && (err != nil || r.store.State().Applied != scanned) {
+	r.machine, err = statemachine.Open(r.config.FS, options)
+	if scan != nil && (err != nil || r.machine.State().Applied != scanned) {
 		scan.Discard()
 		scan = nil
 	}
 	if scan == nil && err == nil {
-		scan = wal.Scan(r.config.FS, r.store.State().Applied)
+		scan = wal.Scan(r.config.FS, r.machine.State().Applied)
 	}
 	return scan, err
 }

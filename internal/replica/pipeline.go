@@ -11,9 +11,9 @@ type pipeline struct {
 
 // A proposedEntry remembers whom to answer when an entry has been executed.
 type proposedEntry struct {
-	point     vsr.Point
-	bytes     int
-	proposals []proposal // without their bodies
+	point   vsr.Point
+	bytes   int
+	batches []forwardedBatch // without their bodies
 }
 
 func (p *pipeline) push(e proposedEntry) {

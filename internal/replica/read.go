@@ -51,7 +51,7 @@ func (r *Replica) Read(q Query, done func(Answer, error)) {
 // The reader serves linearizable reads from local state, by Raft's read-index technique. A read
 // waits until the primary has confirmed a commit index, and until this replica has executed that far.
 type reader struct {
-	*loop
+	*shared
 	gateway  *gateway.Gateway // says whether writes are being refused
 	epoch    *repairEpoch
 	lifetime time.Duration // how long a read may wait
@@ -78,7 +78,7 @@ type read struct {
 
 func (s *reader) begin(q Query, done func(Answer, error)) {
 	maxLookups := maxPendingLookups
-	if s.gateway.Overloaded(s.now) {
+	if s.gateway.RecentlyShed(s.now) {
 		maxLookups = maxPendingLookupsOverloaded
 	}
 	tooManyAccounts := len(q.Accounts) > 0 && s.pendingAccounts > maxPendingAccounts
@@ -130,10 +130,10 @@ func (s *reader) startJob(lane work.Lane, reads []*read) {
 	s.env.Go(lane, func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
-				q.answer.Accounts, q.answer.AccountsAt, q.err = s.store.Accounts(q.Accounts)
+				q.answer.Accounts, q.answer.AccountsAt, q.err = s.machine.Accounts(q.Accounts)
 			}
 			if len(q.Operations) > 0 && q.err == nil {
-				q.answer.Operations, q.answer.OperationsAt, q.err = s.store.Lookup(q.Operations)
+				q.answer.Operations, q.answer.OperationsAt, q.err = s.machine.Lookup(q.Operations)
 			}
 		}
 		return func() {
@@ -145,7 +145,7 @@ func (s *reader) startJob(lane work.Lane, reads []*read) {
 			}
 			if lane == work.Lookup {
 				now := s.env.Now()
-				s.lookupDuty.Finished(queuedAt, now, s.gateway.Overloaded(now))
+				s.lookupDuty.Finished(queuedAt, now, s.gateway.RecentlyShed(now))
 			}
 		}
 	})

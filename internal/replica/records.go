@@ -20,7 +20,7 @@ func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 	var records []ledger.Record
 	var err error
 	if from <= last {
-		records, err = r.store.RecordsThrough(from, last, maxBytes)
+		records, err = r.machine.RecordsThrough(from, last, maxBytes)
 	}
 	if !r.divergence.epoch.soundSince(epoch) {
 		return nil, ErrNotReady

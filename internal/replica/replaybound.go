@@ -21,7 +21,7 @@ const (
 // would be a poor measure: the same log takes a tenth of a second or a minute, depending on the
 // index and the disk.
 type replayBound struct {
-	*loop
+	*shared
 	askForCheckpoint func()
 
 	sinceBookmark   time.Duration // busy time
@@ -35,14 +35,14 @@ func (b *replayBound) addBusyTime(busy time.Duration, stalled bool) {
 	b.sinceBookmark += busy
 	if b.sinceBookmark > bookmarkInterval {
 		b.sinceBookmark = 0
-		b.store.Bookmark()
+		b.machine.Bookmark()
 	}
-	if newest := b.stored.Checkpoint.Base.Index; newest != b.checkpoint {
+	if newest := b.machineState.Checkpoint.Base.Index; newest != b.checkpoint {
 		b.checkpoint = newest
 		b.sinceCheckpoint = 0
 	}
 	b.sinceCheckpoint += busy
-	interval := checkpointInterval + time.Duration(b.stored.Accounts)*checkpointIntervalPerAccount
+	interval := checkpointInterval + time.Duration(b.machineState.Accounts)*checkpointIntervalPerAccount
 	if b.state.Leading && !stalled && b.sinceCheckpoint > interval {
 		b.probe("slow execution brings a checkpoint forward")
 		b.sinceCheckpoint = 0

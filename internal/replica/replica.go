@@ -102,7 +102,7 @@ func (c *Config) membership() vsr.Membership { return vsr.Membership{Slots: len(
 // Unless a method says otherwise, it must be called on that loop. The loop calls [Replica.Step]
 // after any other method, and after the continuation of any job.
 type Replica struct {
-	loop
+	shared
 
 	dirLock io.Closer
 	agent   *rebuild.Agent
@@ -141,7 +141,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
-	r := &Replica{loop: loop{
+	r := &Replica{shared: shared{
 		config: config, tuning: config.Protocol.WithDefaults(), env: env,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
 	}}
@@ -171,49 +171,49 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
-	r.stored = r.store.State()
+	r.machineState = r.machine.State()
 	r.clock = clock.New(config.membership(), 2*r.tuning.Election)
-	r.serviceTime.maxWait = r.tuning.Election
+	r.ageClock.maxWait = r.tuning.Election
 	r.lastContact = r.now
 
 	r.wire()
 	if err := r.space.open(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.record("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.History, "executed", r.applied())
+	r.logEvent("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.EverSeated, "executed", r.applied())
 	return r, nil
 }
 
 // wire creates the parts of a replica, and gives each the other parts that it uses.
 func (r *Replica) wire() {
-	l, config := &r.loop, &r.config
+	s, config := &r.shared, &r.config
 	limits := flow.DefaultTuning(TickInterval, r.tuning.Election)
 
 	r.health = health.NewMonitor(health.Config{
 		Slot: config.Slot, Sites: config.Sites, Tick: TickInterval, Heartbeat: r.tuning.Heartbeat, Election: r.tuning.Election,
 	})
-	r.gateway = gateway.New(gateway.Config{Session: config.Rand.Uint64(), Replicas: len(config.Sites), Tuning: limits}, gatewayHost{r})
+	r.gateway = gateway.New(gateway.Config{ID: config.Rand.Uint64(), Replicas: len(config.Sites), Tuning: limits}, gatewayHost{r})
 	r.gateway.RenewHorizon()
-	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.store, r.log)
+	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.machine, r.log)
 
-	r.space = diskSpace{loop: l, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
-	r.divergence = divergence{loop: l, agent: r.agent, health: r.health, onRolledBack: r.executor.restart, verifiedAt: r.now}
-	r.flowControl = newFlowControl(l, r.health, limits)
-	r.sequencer = sequencer{loop: l, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
+	r.space = diskSpace{shared: s, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
+	r.divergence = divergence{shared: s, agent: r.agent, health: r.health, onRolledBack: r.executor.restart, verifiedAt: r.now}
+	r.flowControl = newFlowControl(s, r.health, limits)
+	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
 	r.executor = executor{
-		loop: l, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, health: r.health,
+		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, health: r.health,
 		window: &r.flowControl.window, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
 	}
 	r.reader = reader{
-		loop: l, gateway: r.gateway, epoch: &r.divergence.epoch,
+		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch,
 		lifetime: limits.ReadLifetime, lookupDuty: flow.NewDutyCycle(limits),
 	}
 	r.maintenance = maintenance{
-		loop: l, agent: r.agent, executor: &r.executor, divergence: &r.divergence, space: &r.space,
-		turns: flow.NewTurns(limits, int(config.Slot), len(config.Sites)), checkpoint: r.stored.Checkpoint.Base.Index,
+		shared: s, agent: r.agent, executor: &r.executor, divergence: &r.divergence, space: &r.space,
+		turns: flow.NewTurns(limits, int(config.Slot), len(config.Sites)), checkpoint: r.machineState.Checkpoint.Base.Index,
 	}
-	r.scrubber = scrubber{loop: l, agent: r.agent, askForCheckpoint: r.askForCheckpoint}
-	r.replayBound = replayBound{loop: l, askForCheckpoint: r.askForCheckpoint}
+	r.scrubber = scrubber{shared: s, agent: r.agent, askForCheckpoint: r.askForCheckpoint}
+	r.replayBound = replayBound{shared: s, askForCheckpoint: r.askForCheckpoint}
 }
 
 // Close fails whatever is pending and releases the directory. No job may be running.
@@ -228,8 +228,8 @@ func (r *Replica) Close() error {
 	if r.log != nil {
 		errs = append(errs, r.log.Close())
 	}
-	if r.store != nil {
-		errs = append(errs, r.store.Close())
+	if r.machine != nil {
+		errs = append(errs, r.machine.Close())
 	}
 	if r.dirLock != nil {
 		errs = append(errs, r.dirLock.Close())
@@ -252,14 +252,14 @@ func (r *Replica) Step() {
 
 	// 2. Move writes towards the log. On the primary, what the gateway forwards is proposed at once.
 	r.gateway.StartPrecheck(r.now)
-	r.gateway.Forward(r.now, &r.state, false)
-	r.sequencer.step(r.divergence.repairing())
+	r.gateway.SendDue(r.now, &r.state, false)
+	r.sequencer.step(r.divergence.unresolved())
 
 	// 3. Carry out the protocol's output, which includes those proposals. The jobs are started
 	// before the messages are sent, so that the disk and the network work at the same time.
 	sends, write := r.protocol.Drain()
 	if write != nil {
-		r.space.releaseBallast()
+		r.space.measureIfBallastInTheWay()
 		r.writeLog(write)
 	}
 	r.executor.prefetch()
@@ -272,7 +272,7 @@ func (r *Replica) Step() {
 	// held back in stage 2 can go along at little cost.
 	r.observe()
 	if len(sends) > 0 && !r.state.Leading {
-		r.gateway.Forward(r.now, &r.state, true)
+		r.gateway.SendDue(r.now, &r.state, true)
 	}
 
 	// 5. Execute what is committed, and start the reads that execution has caught up with.
@@ -292,13 +292,13 @@ func (r *Replica) Tick() {
 	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
 	r.tickGateway()
-	r.reader.tick(r.ready())
+	r.reader.tick(r.fitToServe())
 
 	// The executor refreshes r.stored, which all that follows reads.
-	r.executor.tick(r.agent.Busy())
+	r.executor.tick(r.agent.Copying())
 	// Maintenance compares the state with the peers', and so may begin a repair, which divergence then advances.
 	r.maintenance.tick()
-	r.scrubber.tick(r.maintenance.checkpoint, r.gateway.Overloaded(r.now))
+	r.scrubber.tick(r.maintenance.checkpoint, r.gateway.RecentlyShed(r.now))
 	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
 	r.tickBusyTime()
 
@@ -327,7 +327,7 @@ func (r *Replica) tickGateway() {
 func (r *Replica) tickBusyTime() {
 	elapsed := min(r.now-r.tickedAt, r.tuning.Election) // any more was a pause of the whole process
 	r.tickedAt = r.now
-	if r.applied() < r.state.Commit.Index || r.store.Prefetching() {
+	if r.applied() < r.state.Commit.Index || r.machine.Prefetching() {
 		r.flowControl.window.Decay(elapsed)
 		r.replayBound.addBusyTime(elapsed, r.executor.stalled())
 	}
@@ -362,18 +362,18 @@ func (r *Replica) primaryLost() bool {
 	return !r.state.InTouch && r.now-r.lastContact >= r.tuning.Election
 }
 
-// ready reports whether this replica is fit to serve clients. It stays ready through a short
+// fitToServe reports whether this replica is fit to serve clients. It stays ready through a short
 // time without a primary, since no other replica could do better.
-func (r *Replica) ready() bool {
-	if r.divergence.repairing() {
+func (r *Replica) fitToServe() bool {
+	if r.divergence.unresolved() {
 		return false
 	}
-	caughtUp := !r.state.Behind && !r.barrier.closed() && r.knowsRevocations()
+	caughtUp := !r.state.MustPull && !r.barrier.closed() && r.knowsRevocations()
 	return r.state.Voter && caughtUp && !r.primaryLost()
 }
 
 // Ready reports whether this replica takes new requests.
-func (r *Replica) Ready() bool { return r.ready() && !r.stopping }
+func (r *Replica) Ready() bool { return r.fitToServe() && !r.stopping }
 
 // Err returns why the process must stop, or nil. Once there is an error, the replica does nothing more.
 func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }
@@ -399,7 +399,7 @@ func (r *Replica) Stop() {
 // Stopped reports whether a graceful shutdown is complete, so that nobody is waiting on this replica.
 func (r *Replica) Stopped() bool {
 	// A primary that has just resigned stays to vote for its successor.
-	electing := r.state.Voter && !r.state.InTouch && r.ready()
+	electing := r.state.Voter && !r.state.InTouch && r.fitToServe()
 	// It also stays to answer its proposals that have committed. The next primary answers the rest.
 	executing := r.sequencer.pipeline.reaches(r.state.Commit.Index)
 	clusterWaits := r.state.Leading || electing || executing
@@ -411,7 +411,7 @@ func (r *Replica) Stopped() bool {
 func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(bytesPerSecond) }
 
 // Store returns the state machine, whose read methods may be called from any goroutine.
-func (r *Replica) Store() *statemachine.Machine { return r.store }
+func (r *Replica) Store() *statemachine.Machine { return r.machine }
 
 // Protocol returns the protocol's state, for inspection.
 func (r *Replica) Protocol() *vsr.Replica { return r.protocol }

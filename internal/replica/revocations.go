@@ -49,5 +49,5 @@ func (l *revocationLag) overdue(own *statemachine.State, now time.Duration) bool
 // The replica must have executed as far as its own seat. In the log, that seat comes after every
 // revocation that was committed before the process started.
 func (r *Replica) knowsRevocations() bool {
-	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.stored, r.now)
+	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.machineState, r.now)
 }

@@ -19,7 +19,7 @@ const scrubStepBytes = 256 << 10
 // Each round covers the store, and then the log since the newest checkpoint. The store keeps a
 // list of what is corrupt in it, which the rebuild agent repairs from peers.
 type scrubber struct {
-	*loop
+	*shared
 	agent            *rebuild.Agent
 	askForCheckpoint func()
 
@@ -31,7 +31,7 @@ type scrubber struct {
 // tick starts a step if one is due. It is given the entry of the newest checkpoint.
 func (s *scrubber) tick(checkpoint vsr.Index, overloaded bool) {
 	// A rebuild gets the disk's spare time instead, and verifies all that it reads anyway.
-	rebuilding := s.agent.Busy() || s.agent.CopyingAtSpeed()
+	rebuilding := s.agent.Copying() || s.agent.CopyingAtSpeed()
 	if s.running || s.now < s.nextStepAt || rebuilding {
 		return
 	}
@@ -52,7 +52,7 @@ func (s *scrubber) tick(checkpoint vsr.Index, overloaded bool) {
 func (s *scrubber) scrubStore(stepBytes int64) {
 	s.running = true
 	s.env.Go(work.Scrub, func() func() {
-		finished, err := s.store.Scrub(stepBytes)
+		finished, err := s.machine.Scrub(stepBytes)
 		return s.then("scrub the store", err, func() {
 			s.running = false
 			if finished {
@@ -65,7 +65,7 @@ func (s *scrubber) scrubStore(stepBytes int64) {
 // scrubLog does not repair a corrupt entry. It asks the cluster for a checkpoint, after which
 // nobody needs that entry.
 func (s *scrubber) scrubLog(checkpoint vsr.Index) {
-	from, through := max(s.nextEntry, checkpoint+1), s.state.Stored
+	from, through := max(s.nextEntry, checkpoint+1), s.state.ReadableThrough
 	// If a checkpoint has overtaken the scrubber, the log is growing faster than it can be scrubbed.
 	overtaken := s.nextEntry > 1 && from > s.nextEntry
 	if from > through || overtaken {

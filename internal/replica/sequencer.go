@@ -25,13 +25,13 @@ const (
 //
 // It never both refuses and proposes one attempt. So a refusal means "certainly not committed".
 type sequencer struct {
-	*loop
+	*shared
 	limits      flow.Tuning
 	gateway     *gateway.Gateway
 	flowControl *flowControl
 	space       *diskSpace
 
-	queue       []proposal // waiting to be proposed, oldest first
+	queue       []forwardedBatch // waiting to be proposed, oldest first
 	queuedBytes int
 	pipeline    pipeline
 
@@ -40,18 +40,18 @@ type sequencer struct {
 	lastAttempts   []gateway.Attempt // the latest from each session that has been heard lately
 }
 
-// A proposal is a forwarded batch at the primary.
-type proposal struct {
+// A forwardedBatch is a forwarded batch at the primary.
+type forwardedBatch struct {
 	origin    vsr.Slot
 	arrivedAt time.Duration
 	gateway.Forward
 }
 
 func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
-	if m.To != s.protocol.Self().Incarnation || !s.noteAttempt(m.Attempt) {
+	if m.To != s.protocol.Self().Incarnation || !s.recordIfNew(m.Attempt) {
 		return
 	}
-	switch p := (proposal{origin, s.now, m}); {
+	switch p := (forwardedBatch{origin, s.now, m}); {
 	case m.View != s.state.View:
 		// Its gateway may have sent it again in a later view, and that attempt may have committed long ago.
 		s.answer(p, gateway.NotPrimary, nil)
@@ -63,12 +63,12 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 	}
 }
 
-// noteAttempt reports whether an attempt is later than any other from its session. It filters out
+// recordIfNew reports whether an attempt is later than any other from its session. It filters out
 // frames that the network has repeated. Otherwise one copy could be refused and the other commit.
-func (s *sequencer) noteAttempt(a gateway.Attempt) bool {
+func (s *sequencer) recordIfNew(a gateway.Attempt) bool {
 	const maxSessions = 1024
 	for i, last := range slices.Backward(s.lastAttempts) {
-		if last.Session == a.Session {
+		if last.GatewayID == a.GatewayID {
 			s.lastAttempts[i].Serial = max(last.Serial, a.Serial)
 			return a.Serial > last.Serial
 		}
@@ -77,7 +77,7 @@ func (s *sequencer) noteAttempt(a gateway.Attempt) bool {
 	return true
 }
 
-func (s *sequencer) answer(p proposal, verdict gateway.Verdict, receipts []ledger.Receipt) {
+func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts []ledger.Receipt) {
 	m := gateway.Result{Attempt: p.Attempt, Verdict: verdict, Horizon: s.gateway.LocalHorizon(), Receipts: receipts}
 	switch {
 	case p.origin == s.config.Slot:
@@ -116,7 +116,7 @@ func (s *sequencer) step(repairing bool) {
 	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
 	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
 	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
-		if !s.admitBySpace() || !s.proposeEntry() {
+		if !s.checkSpace() || !s.proposeEntry() {
 			return
 		}
 	}
@@ -134,16 +134,16 @@ func (s *sequencer) windowRoom() int { return s.flowControl.window.Limit() - s.p
 // refuseFirst takes the oldest batch off the queue, and refuses it.
 func (s *sequencer) refuseFirst(verdict gateway.Verdict) {
 	p := s.queue[0]
-	s.queue[0] = proposal{}
+	s.queue[0] = forwardedBatch{}
 	s.queue = s.queue[1:]
 	s.queuedBytes -= len(p.Body)
 	s.answer(p, verdict, nil)
 }
 
-// admitBySpace refuses the oldest batches while disks lack room for them, and reports whether the
+// checkSpace refuses the oldest batches while disks lack room for them, and reports whether the
 // next batch may be proposed. Entries that hold no operations are small, and are how space is
 // freed. So they are refused only if the primary's own disk is full.
-func (s *sequencer) admitBySpace() bool {
+func (s *sequencer) checkSpace() bool {
 	verdict, full := s.space.judge(), s.space.gauge.Full()
 	for verdict == headroom.Refuse && len(s.queue) > 0 && (full || s.queue[0].Kind == vsr.KindOperations) {
 		s.probe("primary refuses a batch for want of space")
@@ -158,7 +158,7 @@ func (s *sequencer) admitBySpace() bool {
 // proposeEntry joins the oldest batches into one entry and proposes it. It refuses any batch on
 // the way whose horizon has expired. It returns false if the queue must wait for execution.
 func (s *sequencer) proposeEntry() bool {
-	var proposals, stale []proposal
+	var proposals, stale []forwardedBatch
 	var parts [][]byte
 	kind, size := s.queue[0].Kind, 0
 	maxSize := min(entryBytes, s.windowRoom())
@@ -168,7 +168,7 @@ func (s *sequencer) proposeEntry() bool {
 			break
 		}
 		if !s.willRetain(p.Horizon) {
-			if !s.store.WillExpire(p.Horizon) {
+			if !s.machine.DueToExpire(p.Horizon) {
 				break // it is not known either way until more has been executed
 			}
 			s.queuedBytes -= len(p.Body)
@@ -204,12 +204,12 @@ func (s *sequencer) proposeEntry() bool {
 // runs. That cannot be known while entries of an earlier view, or a change of settings, await execution.
 func (s *sequencer) willRetain(horizon ledger.Position) bool {
 	const sealBytes = 16 // any entry may end a segment, which adds this much to history
-	applied := s.stored.Applied
+	applied := s.machineState.Applied
 	settingsPending := s.lastSettings.View == applied.View && s.lastSettings.Index > applied.Index
 	if applied.View != s.state.View || settingsPending {
 		return false
 	}
-	return s.store.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge())
+	return s.machine.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge())
 }
 
 // onExecuted answers the batches in an executed entry, and drops any earlier entries from the
@@ -220,7 +220,7 @@ func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
 		if e.point != point {
 			continue
 		}
-		for _, p := range e.proposals {
+		for _, p := range e.batches {
 			s.answer(p, gateway.Committed, receipts[:p.Count:p.Count])
 			receipts = receipts[p.Count:]
 		}
@@ -236,15 +236,15 @@ func (s *sequencer) dropThrough(index vsr.Index) {
 
 // holds reports whether a batch of some kind is queued, or proposed and not yet executed.
 func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
-	return slices.ContainsFunc(s.queue, func(p proposal) bool { return kind(p.Kind) }) ||
-		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.proposals[0].Kind) })
+	return slices.ContainsFunc(s.queue, func(p forwardedBatch) bool { return kind(p.Kind) }) ||
+		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.batches[0].Kind) })
 }
 
 // hasStandingQueue reports whether this is the primary, and its oldest batch has waited in a queue.
 func (s *sequencer) hasStandingQueue() bool {
 	oldest := s.queue
 	if len(s.pipeline.entries) > 0 {
-		oldest = s.pipeline.entries[0].proposals
+		oldest = s.pipeline.entries[0].batches
 	}
 	return s.state.Leading && len(oldest) > 0 && s.gateway.Admission().ShowsQueue(s.now-oldest[0].arrivedAt)
 }

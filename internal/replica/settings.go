@@ -7,7 +7,7 @@ import (
 
 // ReadSettings calls done with settings that include every change committed before the call.
 func (r *Replica) ReadSettings(done func(statemachine.Settings, error)) {
-	r.Read(Query{}, func(_ Answer, err error) { done(r.store.State().Settings, err) })
+	r.Read(Query{}, func(_ Answer, err error) { done(r.machine.State().Settings, err) })
 }
 
 // Configure commits a change of settings, which [statemachine.Settings.Successor] began.
@@ -19,7 +19,7 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 		done(err)
 		return
 	}
-	if !r.ready() {
+	if !r.fitToServe() {
 		done(ErrNotReady)
 		return
 	}
@@ -43,7 +43,7 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 // must be called from outside the loop.
 func (r *Replica) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	epoch := r.divergence.epoch.current()
-	impact := r.store.RetentionImpact(next, r.logAge.load())
+	impact := r.machine.RetentionImpact(next, r.logAge.load())
 	if !r.divergence.epoch.soundSince(epoch) {
 		impact.Shortens = true // a store that was rolled back shows too little history, so ask the operator
 	}

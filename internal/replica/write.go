@@ -19,9 +19,9 @@ type (
 // be old retries, and puts all operations in the log's short form. It reads only memory, and may
 // be called from any goroutine.
 func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
-	candidates := r.store.PossibleDuplicates(w.Ops)
-	w.Ops = r.store.Shorten(w.Ops)
-	return gateway.PreparedWrite{Write: w, Candidates: candidates}
+	possible := r.machine.PossibleDuplicates(w.Ops)
+	w.Ops = r.machine.Shorten(w.Ops)
+	return gateway.PreparedWrite{Write: w, PossibleDuplicates: possible}
 }
 
 // Submit commits a write from [Replica.Prepare], and calls done with a receipt for each operation.
@@ -29,7 +29,7 @@ func (r *Replica) Submit(w gateway.PreparedWrite, done func([]ledger.Receipt, er
 	switch {
 	case !r.Ready():
 		r.refuse(w.Count, ErrNotReady, done)
-	case w.Horizon != 0 && r.store.WillExpire(w.Horizon):
+	case w.Horizon != 0 && r.machine.DueToExpire(w.Horizon):
 		r.gateway.RenewHorizon()
 		r.refuse(w.Count, ErrStale, done)
 	case r.space.report.Refusing:
@@ -44,11 +44,11 @@ func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, e
 	done(nil, refusal)
 }
 
-// Full reports whether any write would be refused as overloaded. The caller may then refuse writes
+// AtAdmissionLimit reports whether any write would be refused as overloaded. The caller may then refuse writes
 // by itself, before it spends anything on them, and report them to [Replica.CountOverloadRefusals].
-func (r *Replica) Full() bool { return r.Ready() && r.gateway.Full() }
+func (r *Replica) AtAdmissionLimit() bool { return r.Ready() && r.gateway.AtAdmissionLimit() }
 
-// CountOverloadRefusals counts operations that were refused because the replica was [Replica.Full].
+// CountOverloadRefusals counts operations that were refused because the replica was [Replica.AtAdmissionLimit].
 func (r *Replica) CountOverloadRefusals(count int) {
 	r.gateway.CountRefused(r.now, count, ErrOverloaded)
 }
@@ -65,7 +65,7 @@ func (r *Replica) submitWithoutSpace(w Write, done func([]ledger.Receipt, error)
 		r.refuse(w.Count, ErrNoSpace, done)
 		return
 	}
-	ops, err := r.store.Expand(w.Ops)
+	ops, err := r.machine.Expand(w.Ops)
 	if err != nil {
 		panic(errors.Join(errors.New("replica: asked to submit operations that were not checked"), err))
 	}

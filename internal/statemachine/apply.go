@@ -119,9 +119,9 @@ func (m *Machine) resolve(g *group, snap *snapshot, from ledger.Position) error 
 	return cmp.Or(errs[:]...)
 }
 
-// duplicateReceipt returns the receipt for an operation whose id was used before, given the first
+// receiptForUsedID returns the receipt for an operation whose id was used before, given the first
 // operation with that id and the first receipt.
-func duplicateReceipt(op, first *ledger.Op, receipt ledger.Receipt) ledger.Receipt {
+func receiptForUsedID(op, first *ledger.Op, receipt ledger.Receipt) ledger.Receipt {
 	receipt.Duplicate = op.Equal(first)
 	if !receipt.Duplicate {
 		receipt.Outcome = ledger.IDConflict
@@ -175,7 +175,7 @@ func (m *Machine) executeOp(i int, e *vsr.Entry) {
 	switch {
 	case receipt.Position != 0: // the id was found in history
 	case first != i: // the id came earlier in this group
-		*receipt = duplicateReceipt(g.expanded(i), g.expanded(first), g.receipts[first])
+		*receipt = receiptForUsedID(g.expanded(i), g.expanded(first), g.receipts[first])
 	default:
 		if !g.resolved[i].Known() {
 			g.expanded(i)

@@ -91,5 +91,5 @@ func (m *Machine) Expand(short []byte) ([]ledger.Op, error) {
 
 // RetryReceipt returns the receipt for an operation that has the same id as an earlier record.
 func RetryReceipt(op *ledger.Op, first *ledger.Record) ledger.Receipt {
-	return duplicateReceipt(op, &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
+	return receiptForUsedID(op, &first.Op, ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome})
 }

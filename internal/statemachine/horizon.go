@@ -9,17 +9,17 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
-// window returns the retention that the settings promise to clients: the duplicate window.
-func (s Settings) window() storage.Retention {
+// promisedRetention returns the retention that the settings promise to clients: the duplicate window.
+func (s Settings) promisedRetention() storage.Retention {
 	return storage.Retention{Bytes: cmp.Or(s.RetainBytes, math.MaxInt64), Age: cmp.Or(s.RetainAge, math.MaxInt64)}
 }
 
-// kept returns the retention that is really applied: the window, and a grace of an eighth more, up to
+// actualRetention returns the retention that is really applied: the window, and a grace of an eighth more, up to
 // a limit. The grace gives a request time to arrive before the horizon that it names expires.
-func (s Settings) kept() storage.Retention {
+func (s Settings) actualRetention() storage.Retention {
 	const maxGraceBytes, maxGraceAge = 64 << 20, int64(time.Minute)
 	extend := func(limit, maxGrace int64) int64 { return limit + min(limit/8, maxGrace, math.MaxInt64-limit) }
-	window := s.window()
+	window := s.promisedRetention()
 	return storage.Retention{Bytes: extend(window.Bytes, maxGraceBytes), Age: time.Duration(extend(int64(window.Age), maxGraceAge))}
 }
 
@@ -27,13 +27,13 @@ func (s Settings) kept() storage.Retention {
 // positions may still be retained for a while.
 func (m *Machine) Horizon(age time.Duration) ledger.Position {
 	snap := m.snapshot.Load()
-	return snap.history.FirstRetained(snap.settings.window(), 0, max(age, snap.applied.Age))
+	return snap.history.FirstRetained(snap.settings.promisedRetention(), 0, max(age, snap.applied.Age))
 }
 
-// WillExpire reports whether a position has expired, or would expire if a checkpoint fell now.
-func (m *Machine) WillExpire(p ledger.Position) bool {
+// DueToExpire reports whether a position has expired, or would expire if a checkpoint fell now.
+func (m *Machine) DueToExpire(p ledger.Position) bool {
 	snap := m.snapshot.Load()
-	return p < snap.history.FirstRetained(snap.settings.kept(), 0, snap.applied.Age)
+	return p < snap.history.FirstRetained(snap.settings.actualRetention(), 0, snap.applied.Age)
 }
 
 // Retains reports whether history from position p on is sure to be retained after some more entries.
@@ -41,7 +41,7 @@ func (m *Machine) WillExpire(p ledger.Position) bool {
 // and must not change the settings. With no more entries, Retains is the opposite of WillExpire.
 func (m *Machine) Retains(p ledger.Position, entryBytes int64, by time.Duration) bool {
 	snap := m.snapshot.Load()
-	kept := snap.settings.kept()
+	kept := snap.settings.actualRetention()
 	recordBytes := 3 * entryBytes // no record is three times the size of its operation
 	// With a short window or a long wait, even the records that those entries add may expire.
 	if recordBytes >= kept.Bytes || p > snap.history.Last() && by-snap.applied.Age >= kept.Age {

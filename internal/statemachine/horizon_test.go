@@ -21,7 +21,7 @@ func TestTheHorizonCoversTheWindowAndOutlastsADelay(t *testing.T) {
 		if oldest := firsts[max(i-window+1, 0)]; horizons[i] > oldest {
 			t.Fatalf("after entry %d the horizon is %d, though the window begins at %d", e.Index, horizons[i], oldest)
 		}
-		if named := horizons[max(i-delay, 0)]; s.WillExpire(named) {
+		if named := horizons[max(i-delay, 0)]; s.DueToExpire(named) {
 			t.Fatalf("after entry %d the horizon %d of %d entries ago will expire", e.Index, named, delay)
 		}
 	}

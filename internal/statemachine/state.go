@@ -107,7 +107,7 @@ func (s *replicatedState) checkpointDue(kind vsr.Kind) bool {
 
 // beginCheckpoint applies retention and stages a checkpoint. The open segment must be empty.
 func (s *replicatedState) beginCheckpoint() {
-	s.history.Expire(s.settings.kept(), s.applied.Age)
+	s.history.Expire(s.settings.actualRetention(), s.applied.Age)
 	s.lastCheckpoint = s.applied.Index
 	s.checkpointAge = s.applied.Age
 	s.entryBytes = 0

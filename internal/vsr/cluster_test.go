@@ -102,7 +102,7 @@ func (c *cluster) input(n *node, call func(*Replica)) {
 	}
 	r.SetTime(c.now, int64(c.now), c.now)
 	call(r)
-	r.SetReadyToVote(!n.notReady && !r.State().Behind)
+	r.SetReadyToVote(!n.notReady && !r.State().MustPull)
 	c.observe(n)
 
 	sends, write := r.Drain()

@@ -4,8 +4,8 @@ package vsr
 type HardState struct {
 	// View is the highest view that the replica has entered. It never falls.
 	View View
-	// History says that this disk has been seated since it was last blank.
-	History bool
+	// EverSeated says that this disk has been seated since it was last blank.
+	EverSeated bool
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the

@@ -21,7 +21,7 @@
 //	read.go                      linearizable reads
 //	poll.go, viewchange.go       replacing a primary
 //	recovery.go, seats.go        gaining and losing a vote
-//	repair.go                    catching up from peers
+//	statetransfer.go             catching up from peers
 //	fulldisk.go                  running out of space
 //	rollcall.go, founding.go     starting when there are no voters
 //	disk.go, state.go            what the host stores, and what it can see

@@ -19,7 +19,7 @@ func (r *Replica) SetDiskFull(full bool) {
 // seat. The voter first waits until all that it holds is durable, so that giving up the vote
 // is exactly a restart.
 func (r *Replica) tickFullDisk() {
-	durable := r.write == nil && r.stored == r.hardState && r.log.durable == r.log.head().Index
+	durable := r.write == nil && r.syncedHardState == r.hardState && r.log.durable == r.log.head().Index
 	fullForLong := r.diskFull && r.now-r.diskFullSince > r.tuning.Stall
 	if r.voter && durable && fullForLong {
 		r.probe("voter with a full disk gives up its vote")

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// A window is the end of the log, in memory. It holds every entry that is not yet both
+// A logTail is the end of the log, in memory. It holds every entry that is not yet both
 // committed and durable. It also caches earlier entries, up to Tuning.WindowBytes, for
 // followers that fall a little behind.
 //
 // Its invariants: the entries form a hash chain from start; start <= committed <= head;
 // and start <= durable <= writing <= head.
-type window struct {
+type logTail struct {
 	start   Point // the entry before entries[0]
 	entries []*Entry
 	ends    []int64 // ends[i] is the running total of bytes appended, through entries[i]
@@ -25,8 +25,8 @@ type window struct {
 	reset   *Point // set from resetTo until the next write, which discards the log on disk
 }
 
-func newWindow(base Base, tail []*Entry) window {
-	w := window{start: base.Point, committed: base}
+func newLogTail(base Base, tail []*Entry) logTail {
+	w := logTail{start: base.Point, committed: base}
 	for _, e := range tail {
 		w.append(e)
 	}
@@ -34,25 +34,25 @@ func newWindow(base Base, tail []*Entry) window {
 	return w
 }
 
-func (w *window) head() Point { return w.pointAt(w.start.Index + Index(len(w.entries))) }
+func (w *logTail) head() Point { return w.pointAt(w.start.Index + Index(len(w.entries))) }
 
-func (w *window) headTime() int64 {
+func (w *logTail) headTime() int64 {
 	if len(w.entries) == 0 {
 		return w.committed.Time
 	}
 	return w.entries[len(w.entries)-1].Time
 }
 
-func (w *window) headAge() time.Duration {
+func (w *logTail) headAge() time.Duration {
 	if len(w.entries) == 0 {
 		return w.committed.Age
 	}
 	return w.entries[len(w.entries)-1].Age
 }
 
-func (w *window) at(i Index) *Entry { return w.entries[i-w.start.Index-1] }
+func (w *logTail) at(i Index) *Entry { return w.entries[i-w.start.Index-1] }
 
-func (w *window) pointAt(i Index) Point {
+func (w *logTail) pointAt(i Index) Point {
 	if i == w.start.Index {
 		return w.start
 	}
@@ -61,24 +61,26 @@ func (w *window) pointAt(i Index) Point {
 
 // has reports whether the log is known to hold the entry p. It reports false for an
 // entry before the start of the window.
-func (w *window) has(p Point) bool {
+func (w *logTail) has(p Point) bool {
 	return p.Index >= w.start.Index && p.Index <= w.head().Index && w.pointAt(p.Index) == p
 }
 
 // bytesThrough returns the running total of bytes appended through an index. An index
 // before the window counts as the window's start.
-func (w *window) bytesThrough(i Index) int64 {
+func (w *logTail) bytesThrough(i Index) int64 {
 	if i <= w.start.Index {
 		return w.origin
 	}
 	return w.ends[i-w.start.Index-1]
 }
 
-func (w *window) bytesAfter(i Index) int64 { return w.bytesThrough(w.head().Index) - w.bytesThrough(i) }
+func (w *logTail) bytesAfter(i Index) int64 {
+	return w.bytesThrough(w.head().Index) - w.bytesThrough(i)
+}
 
 // slice copies out the entries in (after, through], stopping once they amount to
 // maxBytes.
-func (w *window) slice(after, through Index, maxBytes int64) []*Entry {
+func (w *logTail) slice(after, through Index, maxBytes int64) []*Entry {
 	last := after
 	for last < through && w.bytesThrough(last)-w.bytesThrough(after) < maxBytes {
 		last++
@@ -87,7 +89,7 @@ func (w *window) slice(after, through Index, maxBytes int64) []*Entry {
 }
 
 // roster returns the latest roster in the log, committed or not.
-func (w *window) roster() Roster {
+func (w *logTail) roster() Roster {
 	if len(w.rosters) == 0 {
 		return w.committed.Roster
 	}
@@ -97,7 +99,7 @@ func (w *window) roster() Roster {
 // opening returns the log's last entry if that is a roll call's or a founding's entry
 // and has not committed. Otherwise it returns nil. Such an "opening entry" commits by
 // rules of its own: see [Replica.openingHasQuorums].
-func (w *window) opening() *Entry {
+func (w *logTail) opening() *Entry {
 	if n := len(w.rosters); n > 0 && w.rosters[n-1].Kind.replacesRoster() && w.rosters[n-1].Point == w.head() {
 		return w.rosters[n-1]
 	}
@@ -107,12 +109,12 @@ func (w *window) opening() *Entry {
 // listed reports whether a slot is seated in the last committed roster or in any later
 // roster. As far as this log can tell, such a slot may have been voting. An uncommitted
 // vacancy does not unlist a slot, because that vacancy may never commit.
-func (w *window) listed(slot Slot) bool {
+func (w *logTail) listed(slot Slot) bool {
 	return w.committed.Roster.Seats[slot] != 0 ||
 		slices.ContainsFunc(w.rosters, func(e *Entry) bool { return e.Roster.Seats[slot] != 0 })
 }
 
-func (w *window) append(e *Entry) {
+func (w *logTail) append(e *Entry) {
 	assert(e.Follows(w.head()), "entries join the head")
 	w.ends = append(w.ends, w.bytesThrough(e.Index-1)+int64(len(e.encoded)))
 	w.entries = append(w.entries, e)
@@ -127,7 +129,7 @@ func (w *window) append(e *Entry) {
 // merge drops an entry only in favour of an entry that contradicts it. In particular, a
 // delayed Prepare whose entries are all here already drops nothing. A log is never cut
 // in the hope of getting a better one, which is how the paper's state transfer loses writes.
-func (w *window) merge(entries []*Entry) bool {
+func (w *logTail) merge(entries []*Entry) bool {
 	for _, e := range entries {
 		if e.Index <= w.committed.Index || w.has(e.Point) {
 			continue
@@ -143,7 +145,7 @@ func (w *window) merge(entries []*Entry) bool {
 
 // truncate drops the entries after last. It lowers writing too, so that the write in
 // flight, which holds dropped entries, does not mark their replacements as durable.
-func (w *window) truncate(last Index) {
+func (w *logTail) truncate(last Index) {
 	assert(last >= w.committed.Index, "committed entries stay")
 	keep := last - w.start.Index
 	clear(w.entries[keep:])
@@ -153,7 +155,7 @@ func (w *window) truncate(last Index) {
 }
 
 // commit extends the committed prefix through an index. A lower index changes nothing.
-func (w *window) commit(through Index) {
+func (w *logTail) commit(through Index) {
 	for w.committed.Index < through {
 		e := w.at(w.committed.Index + 1)
 		w.committed.Advance(e)
@@ -164,8 +166,8 @@ func (w *window) commit(through Index) {
 }
 
 // resetTo replaces the log with a checkpoint that is already durable.
-func (w *window) resetTo(base Base) {
-	*w = window{
+func (w *logTail) resetTo(base Base) {
+	*w = logTail{
 		start: base.Point, origin: w.bytesThrough(w.head().Index), committed: base,
 		durable: base.Index, writing: base.Index, reset: &base.Point,
 	}
@@ -173,7 +175,7 @@ func (w *window) resetTo(base Base) {
 
 // shrink evicts the oldest entries from memory until about keepBytes are left. It evicts
 // only entries that are both committed and durable.
-func (w *window) shrink(keepBytes int64) {
+func (w *logTail) shrink(keepBytes int64) {
 	// Each entry is charged this many bytes beyond its size, which bounds the number of tiny entries.
 	const overhead = 256
 	for w.start.Index < min(w.committed.Index, w.durable) &&

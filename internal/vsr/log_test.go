@@ -66,7 +66,7 @@ func TestMergeAgreesWithAModel(t *testing.T) {
 	replaced, refused := 0, 0
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		w := newWindow(Base{}, nil)
+		w := newLogTail(Base{}, nil)
 		var model []*Entry
 		for _, source := range randomLogs(random) {
 			for range 6 {
@@ -109,7 +109,7 @@ func TestMergeAgreesWithAModel(t *testing.T) {
 }
 
 // checkWindow compares all that a window keeps up to date with the same facts computed afresh.
-func checkWindow(t *testing.T, seed uint64, w *window, model []*Entry) {
+func checkWindow(t *testing.T, seed uint64, w *logTail, model []*Entry) {
 	t.Helper()
 	require := func(ok bool, what string) {
 		t.Helper()

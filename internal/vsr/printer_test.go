@@ -146,7 +146,7 @@ func (p *printer) write(now time.Duration, slot Slot, before HardState, w *Write
 	if p.shows(event{Send: Send{To: slot, From: Sender{Slot: slot}}, write: w}) {
 		p.note(now, slot, "%s", words("syncs",
 			when(w.HardState.View != before.View, "view=%d", w.HardState.View),
-			when(w.HardState.History != before.History, "history"),
+			when(w.HardState.EverSeated != before.EverSeated, "history"),
 			when(w.Reset != nil, "reset=%v", w.Reset), span(w.Entries)))
 	}
 }
@@ -216,5 +216,5 @@ func (p *printer) status(now time.Duration, n *node) {
 		role = "voter"
 	}
 	p.line(now, fmt.Sprintf("%s %-9s v%d head=%v commit=%d roster=%s", p.names[s.Incarnation], role, s.View, s.Head, s.Commit.Index, p.roster(s.Roster)),
-		when(s.Behind, "behind"))
+		when(s.MustPull, "behind"))
 }

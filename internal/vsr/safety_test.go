@@ -148,7 +148,7 @@ func (s *safety) checkVoter(n *node, state State) {
 		return e.Kind.SetsRoster() && e.Roster.Seats[n.slot] == state.Incarnation && n.disk.has(e.Point)
 	})
 	s.require(seated, n, "a voter's disk holds a committed entry that seats it")
-	s.require(n.disk.History, n, "a voter's disk says that it has history")
+	s.require(n.disk.EverSeated, n, "a voter's disk says that it has history")
 	s.forgotten[n.slot] = false
 }
 

@@ -6,11 +6,11 @@ import "time"
 type State struct {
 	Sender
 	HardState
-	Head    Point  // the last entry of the log
-	Durable Index  // the log is on disk through this index
-	Commit  Point  // the last entry known to be committed
-	Stored  Index  // entries through this index are committed, and can be read from disk
-	Roster  Roster // the latest roster in the log, committed or not
+	Head            Point  // the last entry of the log
+	Durable         Index  // the log is on disk through this index
+	Commit          Point  // the last entry known to be committed
+	ReadableThrough Index  // entries through this index are committed, and can be read from disk
+	Roster          Roster // the latest roster in the log, committed or not
 
 	// InTouch says that the replica is a working primary, or has lately heard from one.
 	InTouch            bool
@@ -23,9 +23,9 @@ type State struct {
 	// RollCall says that the replica has called or answered a roll call or a founding,
 	// and has not yet become a voter or found a working cluster.
 	RollCall bool
-	// Behind says that the host must fetch committed entries from peers and give them
+	// MustPull says that the host must fetch committed entries from peers and give them
 	// to [Replica.Learn], because the primary will not push them.
-	Behind bool
+	MustPull bool
 	// Taken says that peers have reported another live process in this slot for longer
 	// than a dead predecessor could seem alive.
 	Taken bool
@@ -47,12 +47,12 @@ func (r *Replica) State() State {
 		stored = 0 // the disk still holds the log that a checkpoint has replaced
 	}
 	return State{
-		Stored: stored, PrimaryIncarnation: primary,
+		ReadableThrough: stored, PrimaryIncarnation: primary,
 		Sender: r.Self(), HardState: r.hardState,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
-		Behind:           r.recovery.pulling && r.recovery.admitted && r.lead == nil && r.call == nil,
+		MustPull:         r.recovery.pulling && r.recovery.knowsView && r.lead == nil && r.call == nil,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		AppendedBytes:    r.log.bytesThrough(head.Index),
 		UnwrittenBytes:   r.log.bytesAfter(r.log.durable),

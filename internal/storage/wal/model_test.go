@@ -133,7 +133,7 @@ func (m *model) grow(entries []*vsr.Entry, n int) []*vsr.Entry {
 func (m *model) write(reset []*vsr.Entry, keep int) error {
 	w := vsr.Write{HardState: m.hardState}
 	if m.rng.IntN(5) == 0 {
-		w.HardState = vsr.HardState{View: m.hardState.View + 1, History: m.rng.IntN(2) == 0}
+		w.HardState = vsr.HardState{View: m.hardState.View + 1, EverSeated: m.rng.IntN(2) == 0}
 	}
 	m.maybe = []state{{w.HardState, m.entries}}
 	kept := m.entries

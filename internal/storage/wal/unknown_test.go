@@ -50,7 +50,7 @@ func TestAnEntryOfAnUnknownKindIsNotDamage(t *testing.T) {
 func TestAHardStateInAnUnknownFormatIsNotDamage(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 7, History: true}}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 7, EverSeated: true}}))
 
 	// A later release stores the next version, with more fields than this one has.
 	block := vfs.Aligned(vfs.BlockSize)

@@ -19,10 +19,10 @@ func TestAnUnreadableBlockCostsWhatACorruptOneDoes(t *testing.T) {
 	l, _ := open(t, disk, vsr.Base{}, 4*vfs.BlockSize)
 	entries := chain(vsr.Point{View: 1}, 12, 3000)
 	for i := 0; i < len(entries); i += 2 {
-		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, History: true}, Entries: entries[i : i+2]}))
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, EverSeated: true}, Entries: entries[i : i+2]}))
 	}
 	replacement := chain(vsr.Point{Index: 11, View: 2, Hash: entries[10].Hash}, 3, 3000)
-	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 2, History: true}, Entries: replacement}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 2, EverSeated: true}, Entries: replacement}))
 
 	files := map[string]int64{controlName: controlBlocks * vfs.BlockSize}
 	for _, file := range l.files {

@@ -200,7 +200,7 @@ func TestRecycledFileShowsNoOldFrames(t *testing.T) {
 func TestLostHardStateMeansNoHistory(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 9, History: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 9, EverSeated: true}, Entries: chain(vsr.Point{View: 7}, 1, 0)}))
 	check(t, disk.Remove(controlName))
 	if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.HardState != (vsr.HardState{View: 7}) || len(found.Tail) != 1 {
 		t.Fatalf("found %+v", found)

@@ -241,7 +241,7 @@ func (r *Replica) act(request func(error)) {
 }
 
 // TurnsAway implements api.Backend.
-func (r *Replica) RefuseIfOverloaded(int) bool {
+func (r *Replica) CountIfOverloaded(int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.mode == Overloaded
@@ -318,8 +318,8 @@ func (r *Replica) Status() status.Replica {
 	return report
 }
 
-// Window implements api.Backend.
-func (r *Replica) Window() (horizon, last ledger.Position) {
+// HorizonAndPosition implements api.Backend.
+func (r *Replica) HorizonAndPosition() (horizon, last ledger.Position) {
 	r.Log.mu.Lock()
 	defer r.Log.mu.Unlock()
 	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records))

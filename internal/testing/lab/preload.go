@@ -159,7 +159,7 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 	if err != nil {
 		return p, err
 	}
-	err = log.Write(vsr.Write{HardState: vsr.HardState{View: state.Applied.View, History: true}})
+	err = log.Write(vsr.Write{HardState: vsr.HardState{View: state.Applied.View, EverSeated: true}})
 	p = Preloaded{uint64(state.Position), state.RetainedBytes, state.Checkpoint.Bytes - state.RetainedBytes}
 	return p, errors.Join(err, log.Close())
 }

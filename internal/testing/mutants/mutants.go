@@ -11,19 +11,19 @@ var mutants = []mutant{
 	}},
 	{name: "votes-counted-by-slot", patches: []patch{countBySlot}},
 	{name: "recovering-replica-acks", patches: []patch{
-		{"vsr/follower.go", `(r.voter || r.holdsOpening()`, `(r.recovery.admitted || r.holdsOpening()`},
+		{"vsr/follower.go", `(r.voter || r.holdsOpening()`, `(r.recovery.knowsView || r.holdsOpening()`},
 	}},
 	{name: "votes-on-uncommitted-seat", patches: []patch{
 		{"vsr/recovery.go", `seated := committed.Roster.Has(r.slot, r.incarnation)`, `seated := r.log.roster().Has(r.slot, r.incarnation)`},
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.History { r.incarnation, r.recovery.offered = seat, true }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation, r.recovery.offered = seat, true }
 			return r`},
 	}},
 	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.History { r.incarnation = seat }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation = seat }
 			return r`},
 	}},
 	{name: "reseats-an-unaware-voter", patches: []patch{{"vsr/seats.go", ` && r.knowsRoster(f):`, `:`}}},
@@ -57,7 +57,7 @@ var mutants = []mutant{
 	{name: "roll-answer-before-fsync", patches: []patch{
 		{"vsr/rollcall.go", `r.sendDurably(from.Slot, RollAnswer`, `r.send(from.Slot, RollAnswer`},
 	}},
-	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.stored.History {`, `if true {`}}},
+	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.syncedHardState.EverSeated {`, `if true {`}}},
 	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := file.Sync(); err != nil {`, `if err := error(nil); err != nil {`}}},
 	{name: "blobs-are-not-synced", patches: []patch{{"storage/blob/store.go", `errors.Join(file.Sync(), file.Close())`, `file.Close()`}}},
 
@@ -67,14 +67,14 @@ var mutants = []mutant{
 	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.Report(f.State.Verify(part.Rows))`, ``}}},
 	{name: "diverged-replica-answers", patches: []patch{
-		{"replica/replica.go", `if r.divergence.repairing() {`, `if false {`},
+		{"replica/replica.go", `if r.divergence.unresolved() {`, `if false {`},
 		{"replica/read.go", `if q.err == nil && !s.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
 	}},
 	{name: "read-spans-a-repair", tests: []string{"./internal/testing/sim", "-run", "SpansARepair"}, patches: []patch{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
 	}},
 	{name: "unconfirmed-records-are-served", patches: []patch{
-		{"replica/records.go", `ledger.Position(r.divergence.confirmedPosition.Load())`, `r.store.Last()`},
+		{"replica/records.go", `ledger.Position(r.divergence.confirmedPosition.Load())`, `r.machine.Last()`},
 	}},
 	{name: "ids-in-records-are-not-verified", patches: []patch{{"statemachine/read.go", `VerifyParties(&stored[i]); err != nil`, `VerifyParties(&stored[i]); false`}}},
 	{name: "schedule-is-not-hashed", tests: []string{"./internal/testing/sim", "-run", "CorruptSchedule"}, patches: []patch{
@@ -128,7 +128,7 @@ var mutants = []mutant{
 	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
 	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
 	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
-	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offered || s.ready && !s.pulling`, `return s != nil`}}},
+	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offeredToVote || s.readyToVote && !s.pulling`, `return s != nil`}}},
 	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `covers(opening.Roster, r.slots)`, `covers(opening.Roster, r.quorum())`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
@@ -168,13 +168,13 @@ var mutants = []mutant{
 	}},
 
 	// Clocks.
-	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/loop.go", `l.clock.Time(), l.serviceTime.elapsed`, `l.env.Wall().UnixNano(), l.serviceTime.elapsed`}}},
+	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/shared.go", `s.clock.Time(), s.ageClock.elapsed`, `s.env.Wall().UnixNano(), s.ageClock.elapsed`}}},
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
 	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))`, `c.reached(walls); _ = holdovers`}}},
-	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.running + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
-	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/servicetime.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
+	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.ageClock + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
+	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/ageclock.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
-	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.running`, `ageOffset: r.log.headAge() - r.running + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},
+	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.ageClock`, `ageOffset: r.log.headAge() - r.ageClock + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},
 	{name: "earlier-attempts-answer-is-final", patches: []patch{{"gateway/forward.go", `return receipt.Position < b.horizon`, `return false`}}},
 	{name: "write-in-doubt-is-refused", patches: []patch{{"gateway/forward.go", `if b.inFlight || b.inDoubt {`, `if b.inFlight {`}}},
 
@@ -193,7 +193,7 @@ var mutants = []mutant{
 	{name: "draft-is-trusted-too-far", patches: []patch{{"storage/bookmark.go", `r.draftBytes = open.Stored`, `r.draftBytes = 2 * open.Stored`}}},
 	{name: "draft-is-begun-again-with-a-hole", patches: []patch{{"storage/blob/write.go", `chunkBytes, s.fs.Open)`, `chunkBytes, s.fs.Create)`}}},
 	{name: "rot-is-redone", patches: []patch{{"storage/segment/scan.go", `!= binary.LittleEndian.Uint32(rest) {`, `!= binary.LittleEndian.Uint32(rest) && false {`}}},
-	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.Stored, d.log.Last())`, `d.log.Last()`}}},
+	{name: "donor-serves-uncommitted-log", patches: []patch{{"rebuild/donor.go", `min(d.local.ReadableThrough, d.log.Last())`, `d.log.Last()`}}},
 
 	// Code that runs only on large data, or with the simulator's tiny thresholds.
 	{name: "search-drops-a-share", patches: []patch{{"statemachine/apply.go", `		return m.search(&g.searches[share],`, `if share == 2 { return nil }
@@ -210,7 +210,7 @@ var mutants = []mutant{
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View {`, `if false {`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Seats[slot] == 0 || holds`, `holds`}}},
-	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.ready && !holds(r.slot)`, `!holds(r.slot)`}}},
+	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.readyToVote && !holds(r.slot)`, `!holds(r.slot)`}}},
 	{name: "roll-call-ignores-a-restart", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.now < r.lead.followers[slot].claim.expires`, `false`}}},
 	{name: "one-death-ends-a-roll-call", stalls: true, patches: []patch{{"vsr/rollcall.go", ` && r.now < r.lead.followers[slot].claim.expires`, ``}}},
 	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {

@@ -184,7 +184,7 @@ func (w *world) requireRestart() {
 		w.require("the current disks take writes", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
 	for slot := range stale.each {
-		if p := w.machines[slot].process; p != nil && p.state.History && p.state.Behind {
+		if p := w.machines[slot].process; p != nil && p.state.EverSeated && p.state.MustPull {
 			w.probes["sim: writes resume before an old image has caught up"]++
 		}
 	}

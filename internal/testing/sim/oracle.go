@@ -133,10 +133,10 @@ func (w *world) checkDurable(p *process, what string, view vsr.View, through vsr
 	found := &report.Disk
 	holds := through.Index <= found.Base.Index ||
 		through.Index <= found.Head().Index && found.Tail[through.Index-found.Base.Index-1].Point == through
-	lostHardState := found.View < view || history && !found.History
+	lostHardState := found.View < view || history && !found.EverSeated
 	if !holds || lostHardState {
 		violate(durability, "%v sent %s for %v in view %d, and a power cut would leave %v in view %d, history %t",
-			p, what, through, view, found.Head(), found.View, found.History)
+			p, what, through, view, found.Head(), found.View, found.EverSeated)
 	}
 }
 

@@ -384,9 +384,9 @@ func (s *script) machineCommand(verb string, m *machine, words []string) {
 			p.hang(work.Log)
 		case "hang-reads":
 			p.hang(work.Precheck)
-		case "hang-upkeep":
+		case "hang-flush":
 			p.hang(work.Flush)
-		case "unhang-upkeep":
+		case "unhang-flush":
 			p.unhang(work.Flush)
 		case "hang-execution":
 			p.hang(work.Apply)

@@ -57,15 +57,15 @@ func role(s *vsr.State) string {
 }
 
 func describe(s *vsr.State) string {
-	return fmt.Sprintf("%s; head %v, commit %d, history %t", role(s), s.Head, s.Commit.Index, s.History)
+	return fmt.Sprintf("%s; head %v, commit %d, history %t", role(s), s.Head, s.Commit.Index, s.EverSeated)
 }
 
 func (w *world) traceChange(p *process, before, now vsr.State) {
 	switch {
 	case !w.tracing(Events):
 	case w.tracing(Internals):
-		if role(&before) != role(&now) || before.Incarnation != now.Incarnation || before.Behind != now.Behind {
-			w.note("%v (%.4v) %s, behind %t", p, now.Incarnation.String(), describe(&now), now.Behind)
+		if role(&before) != role(&now) || before.Incarnation != now.Incarnation || before.MustPull != now.MustPull {
+			w.note("%v (%.4v) %s, behind %t", p, now.Incarnation.String(), describe(&now), now.MustPull)
 		}
 	case now.Leading && role(&before) != role(&now):
 		w.note("%v %s", p, role(&now))
@@ -158,7 +158,7 @@ func (w *world) describeAll() string {
 		}
 		s := p.replica.Status()
 		lines = append(lines, fmt.Sprintf("%v %s, behind %t; applied %d, checkpoint %d, %d damaged, rebuild %s. %s",
-			p, describe(&p.state), p.state.Behind, s.Applied, p.checkpoint, s.Damaged, s.Rebuild.Phase, s.Notice))
+			p, describe(&p.state), p.state.MustPull, s.Applied, p.checkpoint, s.Damaged, s.Rebuild.Phase, s.Notice))
 	}
 	return strings.Join(lines, "\n  ")
 }

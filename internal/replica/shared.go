@@ -22,7 +22,7 @@ const keptEvents = 32
 
 // A loop is the context that the parts of a replica share: the environment, the layers below,
 // the time, and the latest state of those layers. It knows none of the parts.
-type loop struct {
+type shared struct {
 	config Config
 	tuning vsr.Tuning // config.Protocol, with its defaults
 	env    Env
@@ -31,47 +31,47 @@ type loop struct {
 
 	protocol *vsr.Replica
 	log      *wal.Log
-	store    *statemachine.Machine
+	machine  *statemachine.Machine
 	repairs  *repair.Recorder
 
-	now         time.Duration // the monotonic clock, as of the input being handled
-	clock       *clock.Clock
-	serviceTime serviceTime
-	barrier     catchUpBarrier
+	now      time.Duration // the monotonic clock, as of the input being handled
+	clock    *clock.Clock
+	ageClock ageClock
+	barrier  catchUpBarrier
 
-	state  vsr.State          // as of the last step; only Replica.observe changes it
-	stored statemachine.State // as of the last job or tick; only the executor changes it
+	state        vsr.State          // as of the last step; only Replica.observe changes it
+	machineState statemachine.State // as of the last job or tick; only the executor changes it
 
 	events []status.Event // the latest, oldest first
 	err    error          // why the process must stop
 }
 
 // applied returns the index of the last entry executed.
-func (l *loop) applied() vsr.Index { return l.stored.Applied.Index }
+func (s *shared) applied() vsr.Index { return s.machineState.Applied.Index }
 
 // Position returns the last position executed.
-func (l *loop) Position() ledger.Position { return l.stored.Position }
+func (s *shared) Position() ledger.Position { return s.machineState.Position }
 
 // readClock brings the time up to date before an input is handled.
-func (l *loop) readClock() {
-	last := l.now
-	l.now = l.env.Now()
-	if l.now-last > longPauseTimeouts*l.tuning.Election {
-		l.probe("replica wakes from a long pause")
-		l.barrier = catchUpBarrier{ticket: l.protocol.BeginRead()}
+func (s *shared) readClock() {
+	last := s.now
+	s.now = s.env.Now()
+	if s.now-last > longPauseTimeouts*s.tuning.Election {
+		s.probe("replica wakes from a long pause")
+		s.barrier = catchUpBarrier{ticket: s.protocol.BeginRead()}
 	}
-	l.clock.Advance(l.now, l.env.Wall().UnixNano())
-	l.serviceTime.advance(l.clock.Running(), l.applied(), l.state.Head.Index)
-	l.protocol.SetTime(l.now, l.clock.Time(), l.serviceTime.elapsed)
+	s.clock.Advance(s.now, s.env.Wall().UnixNano())
+	s.ageClock.advance(s.clock.Running(), s.applied(), s.state.Head.Index)
+	s.protocol.SetTime(s.now, s.clock.Time(), s.ageClock.elapsed)
 }
 
 // then returns a job's continuation, which calls next if the job succeeded and otherwise stops the
 // process. After a failed write or sync nobody knows what the disk holds, so it is never retried.
-func (l *loop) then(what string, err error, next func()) func() {
+func (s *shared) then(what string, err error, next func()) func() {
 	return func() {
-		l.readClock()
+		s.readClock()
 		if err != nil {
-			l.fail(fmt.Errorf("%s: %w", what, err))
+			s.fail(fmt.Errorf("%s: %w", what, err))
 		} else {
 			next()
 		}
@@ -79,16 +79,16 @@ func (l *loop) then(what string, err error, next func()) func() {
 }
 
 // fail stops the replica. The first error is the one reported.
-func (l *loop) fail(err error) { l.err = cmp.Or(l.err, err) }
+func (s *shared) fail(err error) { s.err = cmp.Or(s.err, err) }
 
-// record logs an event, given with slog's key-value pairs, and keeps it for status.
-func (l *loop) record(what string, pairs ...any) {
-	l.logger.Info(what, pairs...)
+// logEvent logs an event, given with slog's key-value pairs, and keeps it for status.
+func (s *shared) logEvent(what string, pairs ...any) {
+	s.logger.Info(what, pairs...)
 	var details []string
 	for pair := range slices.Chunk(pairs, 2) {
 		detail := fmt.Sprintf("%v %v", pair[0], pair[1])
 		details = append(details, strings.TrimPrefix(detail, strings.TrimPrefix(what, "new ")+" ")) // not "new view: view 5"
 	}
-	event := status.Event{Time: l.env.Wall(), Text: what + ": " + strings.Join(details, ", ")}
-	l.events = append(l.events[max(0, len(l.events)-keptEvents+1):], event)
+	event := status.Event{Time: s.env.Wall(), Text: what + ": " + strings.Join(details, ", ")}
+	s.events = append(s.events[max(0, len(s.events)-keptEvents+1):], event)
 }

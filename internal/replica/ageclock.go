@@ -7,13 +7,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// serviceTime is a clock that runs with the cluster's running time, but stops while execution is
+// ageClock is a clock that runs with the cluster's running time, but stops while execution is
 // stalled. The log's age, which decides when history expires, is measured by this clock.
 //
 // A primary that cannot execute keeps leading if no other replica can do better. It answers
 // no write, so no client can retry one successfully. If history aged meanwhile, a write
 // could expire before anybody had been told of it, and its retry would run again.
-type serviceTime struct {
+type ageClock struct {
 	maxWait time.Duration // a longer wait for execution is a stall
 	elapsed time.Duration // never goes back, and only its differences have meaning
 
@@ -23,7 +23,7 @@ type serviceTime struct {
 }
 
 // advance takes in the running time, the last entry executed, and the last entry in the log.
-func (s *serviceTime) advance(running time.Duration, applied, head vsr.Index) {
+func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
 	step := running - s.running
 	if applied != s.applied || applied >= head {
 		s.waited = 0
