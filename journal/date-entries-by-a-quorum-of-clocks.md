@@ -53,5 +53,5 @@ The price of a time that never goes back is stated in [the guarantees](../docs/g
   waste was 3.7 to 10.3% before this change, and 5.0 to 11.1% with the longer header. It comes from asking a second donor for entries that are late. The test's five seeds happen to pass.
 - A second independent review hung execution on every replica. The primary kept leading, so the log kept ageing. A write that had never been answered
   expired when execution resumed, and its retry ran again. We had taken "has a primary" to mean "serves writes". The age now stands still once an entry has waited
-  an election timeout with nothing executed (`serviceTime`). It goes on while writes are refused for want of space, because expiry is what frees space.
+  an election timeout with nothing executed (`ageClock`). It goes on while writes are refused for want of space, because expiry is what frees space.
   Our own script `late-copy-in-flight` had used this very stall to age the log. It now uses a window that is shorter than an election timeout.

@@ -48,7 +48,7 @@ have forgotten. Unanimity gave that with room to spare. Now it is asked for dire
   relied on this too, without saying so. The entry itself still needs f+1 real copies.
 - **A disk that is left behind** keeps its history and its old rosters. It is no different from a straggler: if its log is
   the best that some call hears, the first commit that it lacks has witnesses in a roster that it lists.
-- **Its seat is not a vote.** It now gets the seat before it has recovered, so `reviewSeat` checks what asking for a seat
+- **Its seat is not a vote.** It now gets the seat before it has recovered, so `takeOrLoseSeat` checks what asking for a seat
   used to show: that it holds everything retained, and has caught up. Until then an old image still counts among the f.
 
 The randomised model that preceded the code was given the new rule, and new steps: a power cut, a bare quorum just after a call

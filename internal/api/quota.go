@@ -18,6 +18,9 @@ import (
 // closing connections of the tenant that holds the most. Many clients may share one certificate,
 // so within that tenant it first closes the connections with the greatest product of bytes and
 // age. That favours well-behaved clients, whose requests finish in milliseconds.
+//
+// A tenant's own use can get a request refused: a large unary request is refused while its tenant
+// holds over half of the quota. That locks out no other tenant.
 type quota struct {
 	limit  int64 // bytes
 	logger *slog.Logger

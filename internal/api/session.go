@@ -102,7 +102,7 @@ func (s *session) handle(request *pb.StreamRequest) {
 		case pb.Verb_VERB_SUBMIT:
 			r.failure = s.submit(r.tag, replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Calls: request.GetCalls()})
 		case pb.Verb_VERB_PROBE:
-			s.commit(r.tag, replica.Write{})
+			s.commit(r.tag, replica.Write{}) // an empty write, by which a client tests that this replica can commit
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
 			r.failure = s.read(r.tag, r.verb, payload)
 		case pb.Verb_VERB_READ_LOG:
@@ -134,7 +134,7 @@ func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 }
 
 // submit validates a batch and commits it. The client's bytes are passed on without conversion,
-// because they are already in the log's encoding.
+// because they are already in the ledger's long encoding. The replica shortens them for the log.
 func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
 	count, err := ledger.CountOps(w.Ops)
 	if err != nil {

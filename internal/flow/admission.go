@@ -2,7 +2,7 @@ package flow
 
 import "time"
 
-// The scenarios "overload" and "thin-links" set these.
+// These were tuned with the lab scenarios "overload" and "thin-links".
 const (
 	admissionMinBytes = 16 << 10
 	admissionMaxBytes = 32 << 20
@@ -11,29 +11,30 @@ const (
 	burstBytes  = 3 << 20
 	burstRefill = 8 * time.Second
 	// A batch did not wait in a queue if the log grew by less than unqueuedBytes, besides the batch
-	// itself, while it was in flight. This exceeds the minimum limits of all gateways together. So
-	// gateways that mistake a slow cluster for a queue always find out.
+	// itself, while it was in flight. This exceeds the minimum limits of all gateways together. So if
+	// gateways mistake a slow cluster for a queue and lower their limits, their batches come to
+	// count as unqueued, and the latency of those batches corrects the baseline.
 	unqueuedBytes = 128 << 10
-	// periodsPerTargetDelay is how many times in a window the throughput is measured.
+	// periodsPerTargetDelay is how many times in one target delay the throughput is measured.
 	periodsPerTargetDelay = 6
 )
 
 // Admission is a gateway's admission control: an adaptive limit on the bytes of unanswered writes.
 //
-// The limit is what the cluster gets through for this gateway in one window. By Little's law that
-// bounds the queueing delay to about a window, whatever the bottleneck is and however much is
-// offered. The gateway refuses the rest at once, so no work is done for callers who will have
-// given up. The limit has two additions:
+// The limit is what the cluster gets through for this gateway within the target delay. By Little's
+// law that bounds the queueing delay to about the target, whatever the bottleneck is and however
+// much is offered. The gateway refuses the rest at once, so no work is done for callers who will
+// have given up. The limit has two additions:
 //
 //   - Only a busy cluster shows its capacity. So until a queue forms, there is a burst allowance.
 //   - A cluster that is far away, or has slow disks, answers slowly even without a queue. So the
-//     window comes on top of this baseline latency.
+//     target delay comes on top of this baseline latency.
 type Admission struct {
 	targetDelay time.Duration
 	replicas    int
 
-	ownBytes       float64 // smoothed: bytes answered to this gateway in a window
-	evenBytes      float64 // smoothed: the log's growth in a window, divided among all gateways
+	ownBytes       float64 // smoothed: bytes answered to this gateway in one target delay
+	evenBytes      float64 // smoothed: the log's growth in one target delay, divided among all gateways
 	burstLeftBytes float64 // what is left of the burst allowance
 	period         period
 
@@ -156,15 +157,15 @@ func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duratio
 func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
 	own := float64(a.period.answeredBytes)
 	even := float64(logGrowthBytes) / float64(a.replicas)
-	windows := a.inTargetDelays(length)
-	a.ownBytes = a.ownBytes*max(1-windows, 0) + own/max(windows, 1)
-	a.evenBytes = a.evenBytes*max(1-windows, 0) + even/max(windows, 1)
+	delays := a.inTargetDelays(length)
+	a.ownBytes = a.ownBytes*max(1-delays, 0) + own/max(delays, 1)
+	a.evenBytes = a.evenBytes*max(1-delays, 0) + even/max(delays, 1)
 
 	done := max(own, even)
 	if a.isQueueing(a.period.minWait) {
-		// A queue stood throughout, so the capacity is known. Allow at most two windows'
+		// A queue stood throughout, so the capacity is known. Allow at most two target delays'
 		// work, but keep enough for the bursts of a light load.
-		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/windows, a.ownBytes, a.evenBytes), unqueuedBytes/2))
+		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.ownBytes, a.evenBytes), unqueuedBytes/2))
 	}
 	if a.period.minWait > a.targetDelay/2 {
 		// The queue is long. Charge completed work to the allowance, so that the queue drains.

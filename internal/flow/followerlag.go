@@ -5,14 +5,15 @@ import (
 	"time"
 )
 
-// The scenario "hostile/storm" called for this bound.
+// The lab scenario "hostile/storm" showed the need for this bound.
 const (
 	// A pause leaves a queue too, but shows nothing about rates. So an overload must last for
 	// minOverloadedPeriods before it is acted on.
 	minOverloadedPeriods = 2
 	// Limiting the rate keeps the queue long, which looks like overload. So the fourth period,
 	// and every 16th after it, runs without a limit, to test whether the overload is real.
-	unlimitedEvery = 16
+	firstUnlimitedPeriod = 4
+	unlimitedEvery       = 16
 )
 
 // A FollowerLagBound is a token-bucket rate limit on an overloaded primary, which bounds how long
@@ -87,7 +88,7 @@ func (b *FollowerLagBound) Review(now time.Duration, primary, spare uint64, over
 	// The limit equals the spare's own rate at the target lag, and is higher at a smaller lag.
 	b.rate = max(2*lowRate-lag/b.targetLag.Seconds(), b.spareRate/2)
 
-	exempt := b.overloadedPeriods%unlimitedEvery == 2*minOverloadedPeriods
+	exempt := b.overloadedPeriods%unlimitedEvery == firstUnlimitedPeriod
 	sustained := b.overloadedPeriods >= minOverloadedPeriods && !exempt
 	noUsefulSpare := spare == 0 || highRate <= b.peakRate/3
 	nearEnough := lag < highRate*b.targetLag.Seconds()/2

@@ -48,7 +48,7 @@ type Tuning struct {
 	ReadLifetime time.Duration
 
 	// ForwardSpacing and EntrySpacing are the steps of [SpacingElapsed] for a gateway's batches
-	// and for the primary's entries. The scenario "steady" set them.
+	// and for the primary's entries. They were tuned with the lab scenario "steady".
 	ForwardSpacing, EntrySpacing time.Duration
 
 	// ExecutionWindow is how long a full [ExecutionWindow] takes to execute.

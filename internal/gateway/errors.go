@@ -4,9 +4,9 @@ import "errors"
 
 // These errors are refusals: the attempt has certainly not committed, and never will.
 var (
-	ErrNotReady   = errors.New("this replica is recovering, stopping or out of touch with a quorum; try another")
+	ErrNotReady   = errors.New("this replica is catching up, stopping, or not getting answers from a quorum; try another")
 	ErrOverloaded = errors.New("the cluster is overloaded; back off and try again")
-	ErrStale      = errors.New("history has expired while this request was on its way; send it again")
+	ErrStale      = errors.New("history from this request's horizon on is expiring; send the request again")
 	ErrNoSpace    = errors.New("the cluster's disks are nearly full, so it takes no new writes; an operator must lower retention or add space")
 )
 

@@ -119,8 +119,10 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 	case m.Verdict == Committed && len(m.Receipts) == b.count:
 		g.remove(i)
 		g.complete(now, state, b, m.Receipts)
-	case m.Verdict == Committed: // with the wrong number of receipts
-	case superseded: // a refusal of an earlier attempt says nothing about the latest
+	case m.Verdict == Committed:
+		// The number of receipts is wrong, so ignore the answer. The batch waits for a new view or its lifetime's end.
+	case superseded:
+		// A refusal of an earlier attempt says nothing about the latest, so the batch goes on waiting.
 	case m.Verdict == NotPrimary:
 		b.inFlight = false // the batch waits for the next view
 	case m.Verdict == NoSpace:
@@ -130,7 +132,11 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 	case m.Verdict == Stale && !b.inDoubt:
 		g.remove(i)
 		g.resubmitStale(now, b)
-	default:
+	case m.Verdict == Stale:
+		// An earlier attempt may have committed, so a later horizon could run the batch twice.
+		g.remove(i)
+		g.fail(b, ErrUnknown)
+	default: // Overloaded
 		b.inFlight = false
 		g.remove(i)
 		g.fail(b, ErrOverloaded)

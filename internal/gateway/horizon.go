@@ -16,9 +16,13 @@ import (
 // place in the log, all history from that position on is still retained. No clock decides that.
 //
 // The recommended horizon is where the duplicate window began a moment ago. History is kept for
-// somewhat longer than the window, so a request has time to spare. But any position is safe, if
-// the sender of a copy remembers the position: an answer about an operation at or after the
-// horizon is final, and an answer about an older operation is not.
+// somewhat longer than the window, so a request has time to spare.
+//
+// A horizon is a past position, and a later horizon protects less. Suppose that a request names
+// 1000. If its operation ran at 1200, a late copy either finds that record or is refused as stale,
+// so the receipt is final. If the operation ran at 900, that record may expire while 1000 is still
+// retained, and a late copy would then run anew. So a sender that has a copy unanswered must
+// remember that copy's horizon, and must not trust a receipt from before it.
 type horizon struct {
 	local       ledger.Position // by this replica's history, as of the last tick or later
 	primary     ledger.Position // by the primary's history, which may be well ahead
@@ -47,8 +51,8 @@ func (g *Gateway) observePrimaryHorizon(p ledger.Position) {
 }
 
 // newRequest gives the recommended horizon to a write that names none. If that horizon expires,
-// a later horizon may replace it, but none beyond the next position to be executed here. From that
-// position on, a copy of the write may have committed through another replica.
+// the gateway may choose a later one, up to the first position that this replica had not executed
+// when the write arrived. A copy of the write may have committed there, through another replica.
 func (g *Gateway) newRequest(w Write, executed ledger.Position, done func([]ledger.Receipt, error)) request {
 	maxHorizon := cmp.Or(w.Horizon, executed+1)
 	return request{
@@ -66,7 +70,9 @@ func (g *Gateway) newRequest(w Write, executed ledger.Position, done func([]ledg
 func (g *Gateway) resubmitStale(now time.Duration, b *batch) {
 	for _, req := range b.requests {
 		if req.horizon == b.horizon {
-			req = *cmp.Or(req.original, &req)
+			if req.original != nil {
+				req = *req.original
+			}
 			req.horizon = min(g.Horizon(), req.maxHorizon)
 			if req.horizon <= b.horizon {
 				g.CountRefused(now, req.count, ErrStale)

@@ -13,7 +13,7 @@ import (
 type Attempt struct {
 	GatewayID uint64 // a random number that identifies the gateway's process
 	Batch     uint64 // the same in every sending of the batch
-	Serial    uint64 // rises with every sending in the session
+	Serial    uint64 // rises with every sending by that gateway
 }
 
 // Forward asks the primary to put a batch in the log.

@@ -12,8 +12,9 @@ import (
 //
 // An old retry costs the disk as much as a hundred new transfers, and in a retry storm nearly every
 // request holds one or two. Refusing those requests would refuse everything, and taking them would
-// give the whole disk to the pre-check. So a client that is being refused anyway says how its request
-// divides into its callers' calls. The gateway then refuses only the calls that would need the disk.
+// give the whole disk to the pre-check. But a client's request is a batch of separate calls, and
+// under overload the client marks where each call begins. The gateway then refuses only the calls
+// that would need the disk.
 
 // Calls is a bitmap with a bit for each operation of a write, lowest first. A set bit marks the
 // first operation of a call.
@@ -33,16 +34,17 @@ func (c Calls) around(place, count int) (from, to int) {
 	return from, to
 }
 
-// refuseCallsWithLookups returns a request without the calls that hold candidates. Those calls get
-// zero receipts. They go no further than this, so they certainly do not commit.
+// refuseCallsWithLookups returns a request without the calls that hold possible duplicates. Those
+// calls get zero receipts. They go no further than this, so they certainly do not commit.
 //
 // It refuses nothing, and returns false, in three cases:
 //
 //   - The client has not marked its calls.
-//   - The pre-check's duty cycle has room for a request. So any retry gets through in the end.
+//   - The pre-check's duty cycle has room for a request. Some requests are thus always checked
+//     whole, so a retry that is sent often enough is answered.
 //   - Over a quarter of the request would be refused. Then the calls are large, or the index is
-//     short of Bloom filters, and the reads are the price of new transfers.
-func (g *Gateway) refuseCallsWithLookups(now time.Duration, req request, calls Calls, possible []statemachine.PossibleDuplicate) (rest request, ok bool) {
+//     short of Bloom filters and gives many false positives. Either way new transfers would be refused.
+func (g *Gateway) refuseCallsWithLookups(now time.Duration, req request, calls Calls, possible []statemachine.PossibleDuplicate) (rest request, refusedSome bool) {
 	p := &g.precheck
 	if len(calls) == 0 {
 		return req, false

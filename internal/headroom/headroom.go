@@ -14,6 +14,8 @@
 // The headroom is everything but the room. The primary admits writes while a quorum has room. The
 // lines are far apart so that a replica whose disk is low can keep working meanwhile. A disk
 // becomes full only if it is smaller than the disks of a quorum, or if another program fills it.
+// A disk that is low or full is called short. One that another program has filled so far that the
+// replica must also stop executing is called exhausted.
 //
 // The package only computes. Package replica measures the disk, and acts on the results. Start
 // reading at [Needs] for the sizes, [Gauge] for one disk's state, and [Judge] for the primary's
@@ -200,7 +202,7 @@ const (
 	Refuse
 )
 
-// Judge returns the verdict, given the voters that the primary can reach. It admits writes if a
+// Judge returns the decision, given the voters that the primary can reach. It admits writes if a
 // quorum has room. It also admits them if fewer than a quorum can be reached and all of those have
 // room, because space is not then the reason that writes cannot commit.
 func Judge(voters []Voter, quorum int, marginBytes int64) Decision {

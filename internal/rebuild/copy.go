@@ -19,7 +19,7 @@ const checkpointTime = 2 * time.Second
 func (r *Receiver) advanceCopy() {
 	c := &r.copy
 	switch {
-	case !r.peers.polling:
+	case !r.peers.polling: // without inventories there is nothing to decide by
 	case c.phase == planning || c.phase == installing: // the job's completion makes the next transition
 	case r.local.DiskFull:
 		r.advanceCopyOnFullDisk()

@@ -21,7 +21,7 @@ const (
 	fetchingManifest                  // the target's manifest is being downloaded
 	planning                          // a job is reading the manifest, to list the target's blobs
 	copyingSegments                   // the segments are being downloaded, and a newer checkpoint may replace the target
-	copyingState                      // the target is pinned, and all its remaining blobs are being downloaded
+	copyingState                      // the target is pinned, and all its remaining blobs are being downloaded; status calls this "checkpoint"
 	installing                        // the host is installing the target
 )
 
@@ -68,10 +68,11 @@ var copyTransitions = [...][]copyPhase{
 // newest first. A change of target wastes nothing, since a blob that has been copied either
 // belongs to the new target too, or has expired.
 //
-// Once only the latest segments are missing, the copy pins its target. It asks the donors for a
-// lease on the target, and copies the balances. Meanwhile the [logPull] stages the log that
-// follows the target, so donors are free to trim that log. If the target or its log becomes
-// unavailable all the same, the copy goes back to following the latest checkpoint.
+// Once only the latest segments are missing, the copy pins its target: it stops following newer
+// checkpoints. It asks the donors for a lease, so that they keep the target's files, and copies
+// the balances (the plan's State). Meanwhile the [logPull] stages the log that follows the
+// target, so donors are free to trim that log. If the target or its log becomes unavailable all
+// the same, the copy goes back to following the latest checkpoint.
 //
 // Invariants: in copyingSegments, pinned is false. In copyingState and installing, pinned is
 // true. In those three phases, planned equals target.
@@ -120,7 +121,7 @@ func (c *checkpointCopy) active() bool { return c.phase != idle }
 // awaitsPlan reports whether the target's manifest has yet to be read.
 func (c *checkpointCopy) awaitsPlan() bool { return c.phase == fetchingManifest || c.phase == planning }
 
-// final reports whether the plan is for the checkpoint that will be installed.
+// final reports whether the plan is for the pinned target, which is installed unless it becomes unavailable.
 func (c *checkpointCopy) final() bool { return c.phase == copyingState || c.phase == installing }
 
 // hasPlan reports whether the manifest of this target, or of an earlier target, has been read.

@@ -76,8 +76,8 @@ type Log interface {
 type Local struct {
 	Log    vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
 	Commit vsr.Index // the last entry that the replica holds and knows to be committed
-	// ReadableThrough is the last entry that is both committed and durable in the log. Between Stored
-	// and Commit, the disk may still hold older entries that were never committed.
+	// ReadableThrough is the last entry that is both committed and durable in the log.
+	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index
 	Store           StoreState
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// maxLearnBytes bounds the entries that the host is given for one report of Local.Room.
+// maxLearnBytes bounds the entries that the host is given for one report of Local.HasRoom.
 const maxLearnBytes = 4 << 20
 
 // A logPull is the pipeline that fetches committed entries:
@@ -47,7 +47,7 @@ func (l *logPull) first() vsr.Index {
 	return l.ranges.first()
 }
 
-// learned returns the last entry that the replica has no need to fetch.
+// learned returns the index through which the replica holds everything, in its log or in a checkpoint.
 func (l *logPull) learned(local *Local) vsr.Index {
 	return max(local.Commit, local.Store.Applied, l.installed)
 }

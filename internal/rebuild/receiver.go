@@ -106,7 +106,7 @@ func (r *Receiver) advance() {
 	r.fillWindows()
 }
 
-// learned returns the last entry that the replica has no need to fetch.
+// learned returns the index through which the replica holds everything, in its log or in a checkpoint.
 func (r *Receiver) learned() vsr.Index { return r.pull.learned(&r.local) }
 
 // checkpointToStageAfter returns the index of the copy's target, if the log that follows the

@@ -40,17 +40,17 @@ func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
 // primary, even if nothing is written.
 type logAge struct {
 	headAge   time.Duration // the age in the log's last entry, as of the last update
-	idleSince time.Duration // the service time when headAge last changed, or a primary was last missing
+	idleSince time.Duration // the age clock's reading when headAge last changed, or a primary was last missing
 	latest    atomic.Int64  // the result of the last update, in nanoseconds
 }
 
-// update returns the log's age, given the age in its last entry and the service time.
-func (a *logAge) update(headAge, serviceTime time.Duration, hasPrimary bool) time.Duration {
+// update returns the log's age, given the age in its last entry and the age clock's reading.
+func (a *logAge) update(headAge, reading time.Duration, hasPrimary bool) time.Duration {
 	if headAge != a.headAge || !hasPrimary {
 		a.headAge = headAge
-		a.idleSince = serviceTime
+		a.idleSince = reading
 	}
-	age := headAge + serviceTime - a.idleSince
+	age := headAge + reading - a.idleSince
 	a.latest.Store(int64(age))
 	return age
 }

@@ -132,8 +132,10 @@ func (x *executor) readLog() {
 				x.offered = x.applied()
 			}
 			switch {
-			case from != x.offered+1 || x.installing: // meanwhile a job stopped short, or a checkpoint came
+			case from != x.offered+1 || x.installing:
+				// Drop the entries: meanwhile a job stopped short, or a checkpoint came.
 			case !x.divergence.mayExecute():
+				// Drop the entries: they are read again once execution may go on.
 			case errors.Is(err, wal.ErrDamaged) && x.divergence.mayCopyPastDamage():
 				x.probe("replica that cannot read its log again copies a checkpoint")
 				x.divergence.awaitCopy()
@@ -154,7 +156,7 @@ func (x *executor) startApply(entries []*vsr.Entry) {
 	x.jobs++
 	x.offered = entries[len(entries)-1].Index
 	wantReceipts := len(x.sequencer.pipeline.entries) > 0
-	caughtUp := x.offered == x.state.Commit.Index
+	reachesCommit := x.offered == x.state.Commit.Index
 	queuedAt := x.now
 	x.env.Go(work.Apply, func() func() {
 		done := execution{short: true}
@@ -166,7 +168,7 @@ func (x *executor) startApply(entries []*vsr.Entry) {
 		return func() {
 			x.onExecuted(done, stored)
 			// A job that leaves entries behind is long because of a queue, so it is no baseline for admission control.
-			if caughtUp {
+			if reachesCommit {
 				x.admission.ObserveExecution(queuedAt, x.now)
 			}
 		}

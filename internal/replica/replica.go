@@ -1,8 +1,9 @@
-// Package replica is the deterministic event loop of one replica. It wires together the protocol,
-// the log, the state machine, the gateway, flow control, peer health and the rebuild.
+// Package replica is the deterministic logic of one replica, written as the handlers of an event
+// loop. It wires together the protocol, the log, the state machine, the gateway, flow control,
+// peer health and the rebuild.
 //
-// It starts no goroutine and touches no socket or clock. All of those come from an [Env], which is
-// a server in package node and an event queue in package sim.
+// It starts no goroutine and touches no socket or clock. All of those come from an [Env], whose
+// owner also runs the loop: a server in package node, and an event queue in package sim.
 //
 // Start with [Replica.Step] and [Replica.Tick]. Then follow a write:
 //
@@ -23,7 +24,7 @@
 //	divergence.go   detection and repair of a wrong state
 //	status.go       what an operator sees
 //
-// Each part is a type with its own state. The parts share a [loop], and [Replica.wire] shows
+// Each part is a type with its own state. Each embeds [shared], and [Replica.wire] shows
 // which other parts each of them uses.
 package replica
 
@@ -82,16 +83,16 @@ type Config struct {
 	Store    statemachine.Options
 	Rebuild  rebuild.Config // Open fills in Self, Sites and Repairs
 
-	// ScrubBytesPerSecond is how fast stored data is reread in search of corruption; 8 MiB/s.
+	// ScrubBytesPerSecond is how fast stored data is reread in search of corruption. Default 8 MiB/s.
 	ScrubBytesPerSecond int64
-	// ScrubPause is the pause between rounds of scrubbing; 10 s.
+	// ScrubPause is the pause between rounds of scrubbing. Default 10 s.
 	ScrubPause time.Duration
 
-	// SpaceMarginBytes is [headroom.Needs.MarginBytes]; 8 MiB.
+	// SpaceMarginBytes is [headroom.Needs.MarginBytes]. Default 8 MiB.
 	SpaceMarginBytes int64
 
 	// VerifyInterval is the longest that the accounts in memory go without a check of their
-	// checksum; 30 s. Every checkpoint checks it too, and at full load checkpoints come sooner.
+	// checksum. Every checkpoint checks it too, and at full load checkpoints come sooner. Default 30 s.
 	VerifyInterval time.Duration
 }
 
@@ -294,7 +295,7 @@ func (r *Replica) Tick() {
 	r.tickGateway()
 	r.reader.tick(r.fitToServe())
 
-	// The executor refreshes r.stored, which all that follows reads.
+	// The executor refreshes r.machineState, which all that follows reads.
 	r.executor.tick(r.agent.Copying())
 	// Maintenance compares the state with the peers', and so may begin a repair, which divergence then advances.
 	r.maintenance.tick()
@@ -362,14 +363,14 @@ func (r *Replica) primaryLost() bool {
 	return !r.state.InTouch && r.now-r.lastContact >= r.tuning.Election
 }
 
-// fitToServe reports whether this replica is fit to serve clients. It stays ready through a short
-// time without a primary, since no other replica could do better.
+// fitToServe reports whether this replica can answer clients correctly, whether or not it is stopping.
+// It stays fit through a short time without a primary, since no other replica could do better.
 func (r *Replica) fitToServe() bool {
 	if r.divergence.unresolved() {
 		return false
 	}
-	caughtUp := !r.state.MustPull && !r.barrier.closed() && r.knowsRevocations()
-	return r.state.Voter && caughtUp && !r.primaryLost()
+	upToDate := !r.state.MustPull && !r.barrier.closed() && r.knowsRevocations()
+	return r.state.Voter && upToDate && !r.primaryLost()
 }
 
 // Ready reports whether this replica takes new requests.

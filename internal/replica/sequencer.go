@@ -37,10 +37,10 @@ type sequencer struct {
 
 	lastProposedAt time.Duration
 	lastSettings   vsr.Point         // the last change of settings that this replica proposed
-	lastAttempts   []gateway.Attempt // the latest from each session that has been heard lately
+	lastAttempts   []gateway.Attempt // the latest from each gateway that has been heard lately
 }
 
-// A forwardedBatch is a forwarded batch at the primary.
+// A forwardedBatch is a gateway's batch at the primary: first in the queue, and then in a proposed entry.
 type forwardedBatch struct {
 	origin    vsr.Slot
 	arrivedAt time.Duration
@@ -51,7 +51,8 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 	if m.To != s.protocol.Self().Incarnation || !s.recordIfNew(m.Attempt) {
 		return
 	}
-	switch p := (forwardedBatch{origin, s.now, m}); {
+	p := forwardedBatch{origin, s.now, m}
+	switch {
 	case m.View != s.state.View:
 		// Its gateway may have sent it again in a later view, and that attempt may have committed long ago.
 		s.answer(p, gateway.NotPrimary, nil)
@@ -63,17 +64,17 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 	}
 }
 
-// recordIfNew reports whether an attempt is later than any other from its session. It filters out
-// frames that the network has repeated. Otherwise one copy could be refused and the other commit.
+// recordIfNew records an attempt and returns true, if the attempt is later than any other from its gateway.
+// It filters out frames that the network has repeated. Otherwise one copy could be refused and the other commit.
 func (s *sequencer) recordIfNew(a gateway.Attempt) bool {
-	const maxSessions = 1024
+	const maxGateways = 1024
 	for i, last := range slices.Backward(s.lastAttempts) {
 		if last.GatewayID == a.GatewayID {
 			s.lastAttempts[i].Serial = max(last.Serial, a.Serial)
 			return a.Serial > last.Serial
 		}
 	}
-	s.lastAttempts = append(s.lastAttempts[max(0, len(s.lastAttempts)-maxSessions):], a)
+	s.lastAttempts = append(s.lastAttempts[max(0, len(s.lastAttempts)-maxGateways):], a)
 	return true
 }
 
@@ -92,8 +93,8 @@ func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts [
 }
 
 // step proposes what is queued, or refuses it if this replica is not the primary.
-// It proposes nothing while the state is being repaired.
-func (s *sequencer) step(repairing bool) {
+// It proposes nothing while this replica's state has diverged.
+func (s *sequencer) step(diverged bool) {
 	if !s.state.Leading {
 		for _, p := range s.queue {
 			s.answer(p, gateway.NotPrimary, nil)
@@ -105,7 +106,7 @@ func (s *sequencer) step(repairing bool) {
 		s.probe("batch that waited too long is refused")
 		s.refuseFirst(gateway.Overloaded)
 	}
-	if repairing {
+	if diverged {
 		return
 	}
 	s.pipeline.truncate(s.state.Head.Index)
@@ -158,41 +159,42 @@ func (s *sequencer) checkSpace() bool {
 // proposeEntry joins the oldest batches into one entry and proposes it. It refuses any batch on
 // the way whose horizon has expired. It returns false if the queue must wait for execution.
 func (s *sequencer) proposeEntry() bool {
-	var proposals, stale []forwardedBatch
+	var batches, stale []forwardedBatch
 	var parts [][]byte
 	kind, size := s.queue[0].Kind, 0
 	maxSize := min(entryBytes, s.windowRoom())
 	for _, p := range s.queue {
-		fits := len(proposals) == 0 || kind == vsr.KindOperations && size+len(p.Body) <= maxSize
+		fits := len(batches) == 0 || kind == vsr.KindOperations && size+len(p.Body) <= maxSize
 		if p.Kind != kind || !fits {
 			break
 		}
-		if !s.willRetain(p.Horizon) {
-			if !s.machine.DueToExpire(p.Horizon) {
-				break // it is not known either way until more has been executed
-			}
+		retained := s.willRetain(p.Horizon)
+		if !retained && s.machine.DueToExpire(p.Horizon) {
 			s.queuedBytes -= len(p.Body)
 			stale = append(stale, p)
 			continue
+		}
+		if !retained {
+			break // the horizon is neither safe nor expired, and only more execution will decide
 		}
 		parts = append(parts, p.Body)
 		size += len(p.Body)
 		s.flowControl.followerLag.Spend(p.Count)
 		p.Body = nil
-		proposals = append(proposals, p)
+		batches = append(batches, p)
 	}
-	s.queue = slices.Delete(s.queue, 0, len(proposals)+len(stale))
+	s.queue = slices.Delete(s.queue, 0, len(batches)+len(stale))
 	s.queuedBytes -= size
 	for _, p := range stale {
 		s.probe("batch from beyond the horizon is refused")
 		s.gateway.RenewHorizon()
 		s.answer(p, gateway.Stale, nil)
 	}
-	if len(proposals) == 0 {
+	if len(batches) == 0 {
 		return len(stale) > 0
 	}
 	entry := s.protocol.Propose(kind, parts...)
-	s.pipeline.push(proposedEntry{entry.Point, size, proposals})
+	s.pipeline.push(proposedEntry{entry.Point, size, batches})
 	s.lastProposedAt = s.now
 	if kind == vsr.KindSettings {
 		s.lastSettings = entry.Point
@@ -227,7 +229,7 @@ func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
 	}
 }
 
-// dropThrough forgets the proposals up to an index, without answering them.
+// dropThrough forgets the proposed entries up to an index, without answering them.
 func (s *sequencer) dropThrough(index vsr.Index) {
 	for s.pipeline.reaches(index) {
 		s.pipeline.pop()

@@ -20,7 +20,7 @@ import (
 // keptEvents is how many of the latest events status shows.
 const keptEvents = 32
 
-// A loop is the context that the parts of a replica share: the environment, the layers below,
+// shared is what all the parts of a replica have in common: the environment, the layers below,
 // the time, and the latest state of those layers. It knows none of the parts.
 type shared struct {
 	config Config
@@ -39,8 +39,8 @@ type shared struct {
 	ageClock ageClock
 	barrier  catchUpBarrier
 
-	state        vsr.State          // as of the last step; only Replica.observe changes it
-	machineState statemachine.State // as of the last job or tick; only the executor changes it
+	state        vsr.State          // a copy of the protocol's state, which Replica.observe refreshes twice in each step
+	machineState statemachine.State // a copy of the machine's state, which the executor refreshes at each job and tick
 
 	events []status.Event // the latest, oldest first
 	err    error          // why the process must stop

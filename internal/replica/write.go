@@ -32,7 +32,7 @@ func (r *Replica) Submit(w gateway.PreparedWrite, done func([]ledger.Receipt, er
 	case w.Horizon != 0 && r.machine.DueToExpire(w.Horizon):
 		r.gateway.RenewHorizon()
 		r.refuse(w.Count, ErrStale, done)
-	case r.space.report.Refusing:
+	case r.space.report.Refusing: // the cluster's decision, not only this disk's
 		r.submitWithoutSpace(w.Write, done)
 	default:
 		r.gateway.Submit(r.now, r.Position(), w, done)
@@ -60,7 +60,8 @@ func (r *Replica) Horizon() ledger.Position { return r.gateway.Horizon() }
 // operations. Retries need no space, and their sender may have no other way to learn their
 // outcome. A linearizable look-up answers them as the log would have.
 func (r *Replica) submitWithoutSpace(w Write, done func([]ledger.Receipt, error)) {
-	// These look-ups must leave most of the capacity to clients' own look-ups.
+	// An empty write is a client's test of whether this replica can commit, and holds no retry.
+	// These look-ups must also leave most of the capacity to clients' own look-ups.
 	if w.Count == 0 || r.reader.pendingLookups > maxPendingLookups/4 {
 		r.refuse(w.Count, ErrNoSpace, done)
 		return

@@ -37,15 +37,15 @@ func (m *Machine) DueToExpire(p ledger.Position) bool {
 }
 
 // Retains reports whether history from position p on is sure to be retained after some more entries.
-// Those entries must have at most entryBytes in all, must be appended before the log's age exceeds by,
-// and must not change the settings. With no more entries, Retains is the opposite of WillExpire.
-func (m *Machine) Retains(p ledger.Position, entryBytes int64, by time.Duration) bool {
+// Those entries must have at most entryBytes in all, must be appended before the log's age exceeds maxAge,
+// and must not change the settings. With no more entries, Retains is the opposite of DueToExpire.
+func (m *Machine) Retains(p ledger.Position, entryBytes int64, maxAge time.Duration) bool {
 	snap := m.snapshot.Load()
 	kept := snap.settings.actualRetention()
-	recordBytes := 3 * entryBytes // no record is three times the size of its operation
+	recordBytes := 3 * entryBytes // no record is more than three times the size of its operation
 	// With a short window or a long wait, even the records that those entries add may expire.
-	if recordBytes >= kept.Bytes || p > snap.history.Last() && by-snap.applied.Age >= kept.Age {
+	if recordBytes >= kept.Bytes || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age {
 		return false
 	}
-	return p >= snap.history.FirstRetained(kept, recordBytes, by)
+	return p >= snap.history.FirstRetained(kept, recordBytes, maxAge)
 }

@@ -1,11 +1,12 @@
 // Package vsr is Viewstamped Replication (Liskov and Cowling, 2012) with a
 // roster, which makes it safe for a replica to forget everything.
 //
-// The paper counts votes by slot. We count them by incarnation: one life of one
-// process. An incarnation starts without a vote, and becomes a voter only when the
-// others commit a log entry that seats it. An incarnation keeps its promises in
-// memory, so no voter has ever forgotten anything. Disks matter only when too few
-// voters are left. The roll call handles that case, and trusts no single disk.
+// The paper counts votes by slot. We count them by incarnation: a random id that a
+// process takes when it starts, and again whenever it loses its vote. An incarnation
+// starts without a vote, and becomes a voter only when the others commit a log entry
+// that seats it. An incarnation keeps its promises in memory, so no voter has ever
+// forgotten anything. Disks matter only when too few voters are left. The roll call
+// handles that case, and trusts no single disk.
 //
 // docs/protocol.md gives the argument in full, and docs/glossary.md defines the words.
 // To watch the protocol run, message by message, read testdata/traces.

@@ -60,13 +60,13 @@ func (w *logTail) pointAt(i Index) Point {
 }
 
 // has reports whether the log is known to hold the entry p. It reports false for an
-// entry before the start of the window.
+// entry before the start of the tail.
 func (w *logTail) has(p Point) bool {
 	return p.Index >= w.start.Index && p.Index <= w.head().Index && w.pointAt(p.Index) == p
 }
 
 // bytesThrough returns the running total of bytes appended through an index. An index
-// before the window counts as the window's start.
+// before the tail counts as the tail's start.
 func (w *logTail) bytesThrough(i Index) int64 {
 	if i <= w.start.Index {
 		return w.origin

@@ -18,7 +18,7 @@ var mutants = []mutant{
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
 		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
-			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation, r.recovery.offered = seat, true }
+			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation, r.recovery.offeredToVote = seat, true }
 			return r`},
 	}},
 	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
@@ -142,13 +142,13 @@ var mutants = []mutant{
 	{name: "clients-horizon-is-ignored", patches: []patch{{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`}}},
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
-	{name: "precheck-trusts-stale-history", patches: []patch{{"gateway/precheck.go", `>= max(q.horizon, 1)`, `>= 1`}}},
+	{name: "precheck-trusts-stale-history", patches: []patch{{"gateway/precheck.go", ` && position >= q.horizon`, ``}}},
 	{name: "refused-call-goes-on", patches: []patch{{"gateway/gateway.go", `g.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; g.enqueue(vsr.KindOperations, rest)`}}},
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"statemachine/horizon.go", `recordBytes >= kept.Bytes || `, ``}}},
-	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && by-snap.applied.Age >= kept.Age`, ``}}},
+	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age`, ``}}},
 
 	// Mechanisms that only affect speed.
 	{name: "entries-are-not-spaced", tests: []string{"./internal/replica", "-run=SpacesEntries"}, patches: []patch{
