@@ -19,7 +19,7 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 		done(err)
 		return
 	}
-	if !r.fitToServe() {
+	if !r.Ready() {
 		done(ErrNotReady)
 		return
 	}
