@@ -89,12 +89,38 @@ limited: none begins without space, and those under way are abandoned when the f
 - The first forecast said "full in 34 s" just after retention had freed half the disk, because its window still held the flood.
   The window now starts afresh when a disk has been low.
 
+## A full replica that could not catch up
+
+The scenario's small disk was at first 55 MB, less than the replica's own headroom. That replica never caught up: 26 MB of old log and index left too
+little for 7 MB of history. We enlarged the scenario's disks. An independent review found that this also hid a real fault. The broken property:
+**a replica whose disk could hold a blank rebuild catches up unaided.** Our tests missed it because each small disk was its data *plus* the headroom.
+
+The simulator now rebuilds a blank replica onto a small disk, fills the disk, and returns to the first retention. In a sweep of 24 such runs, with disks
+from the headroom to 4 MiB more, and with small and large operations:
+
+| A full replica deletes | Runs that stayed full | |
+|---|---|---|
+| Expired segments only, as before | 16 | |
+| Also the index's runs of expired ids, and the log's files that wait for reuse | 15 | Chosen |
+| Also its log up to its newest checkpoint | 8 | Rejected. A restart could no longer fall back on the previous checkpoint, so one corrupt file would make the disk forget. |
+
+The gain is small there, because the simulator's log is larger than its history. At the reference load the proportions are reversed: the index
+is hundreds of gigabytes, and the log about one. `hostile/barely-enough-disk` lies between the two, with a disk of 80 MB and 28 MB of history.
+Before the change its replica stayed full. Now it serves again 1.6 s after retention is lowered.
+
+Dropping the runs needed no new rule. The index already treats a corrupt run this way: its positions are no longer covered, and a search of them
+is refused. So the replica executes nothing more until it has installed a checkpoint. A quorum holds that checkpoint, or nothing would have been
+released. `Expire` would have been the wrong call, because an install can be given up, and the index must then be able to take those ids again.
+
+With its first sizes, the scenario also failed later, when another program filled the disks. That had another cause. The 55 MB disk had never
+regained the space for a ballast, so it was left with 2,288 bytes and nothing expired to delete. Only an operator can mend that.
+The first draft of `hostile/barely-enough-disk` failed in the same way, with 35 MB free where a ballast needs about 40. It now lowers retention again before that step.
+
 ## What is left
 
-A replica with a full disk deletes expired segments, but keeps their ids in its index, and its old log, until it has installed a
-checkpoint. The scenario's small disk was at first 55 MB, less than the replica's own headroom. Once the floor allowed for a copy, that
-replica never caught up: 26 MB of old log and index left too little for 7 MB of history. We enlarged the scenario's disks. Expiring the
-index early would mend this, but the replica's old state must then never trust the index again, and that needs care.
+The property still does not hold on the tightest disks. A full replica keeps its old log, which a roll call may depend on. Giving the log up would make
+the disk one that has forgotten, and no replica may decide that alone under the present rules. [The guarantees](../docs/guarantees.md) list this
+as a shortfall of P5, and the smallest disk in `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` shows it, together with the remedy.
 
 ## Figures
 

@@ -50,8 +50,11 @@ func (m *maintenance) run() {
 	trimDue := through > m.trimmed && through <= m.state.ReadableThrough
 	flushDue := stored.CollectDue || stored.FlushDue && m.space.gauge.MayFlush()
 	prepareDue := m.log.Due() && !m.space.report.Short() // a prepared log file only adds speed
+	shrinkDue := m.space.gauge.Full() && m.log.Shrinkable()
 	switch {
-	case !m.mayStep(&m.flush, flushDue || trimDue || prepareDue):
+	case !m.mayStep(&m.flush, flushDue || trimDue || prepareDue || shrinkDue):
+	case shrinkDue:
+		m.step(work.Flush, &m.flush, "delete an unused log file", m.log.Shrink)
 	case flushDue:
 		m.step(work.Flush, &m.flush, "write a segment or checkpoint", m.machine.Flush)
 	case trimDue:

@@ -268,6 +268,43 @@ func TestOwnSegmentsStayUntilReleased(t *testing.T) {
 	}
 }
 
+// The index gives up the ids of released segments. It must then refuse to search for them, also
+// after the install has been given up, and after a restart.
+func TestReleasedIDsAreNeverCalledAbsent(t *testing.T) {
+	forgetful := small
+	forgetful.RetainBytes = 1
+	entries := payments(&chain{}, forgetful, 60)
+	fs := memfs.New()
+	donor, s := open(t, memfs.New(), tiny), open(t, fs, tiny)
+	applyAll(t, donor, entries...)
+	applyAll(t, s, entries[:20]...)
+	oldest := s.State().Oldest
+	released := []ledger.ID{numbered(uint64(oldest) - 1)}
+	if found, _, err := s.Lookup(released); err != nil || found[0].Position != oldest {
+		t.Fatalf("before the release, a look-up gave %v, %v", found, err)
+	}
+	c := donor.State().Checkpoint
+	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	s.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
+	settle(t, s)
+	wantRefusal := func(when string) {
+		t.Helper()
+		if s.store.Index().Covers(uint64(oldest), uint64(oldest)) {
+			t.Errorf("%s, the index still holds the id", when)
+		}
+		if found, _, err := s.Lookup(released); !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("%s, a look-up gave %v, %v", when, found, err)
+		}
+	}
+	wantRefusal("after the release")
+	s.AbortInstall()
+	settle(t, s)
+	wantRefusal("after the install was given up")
+	s = open(t, fs.Clone(), tiny)
+	settle(t, s)
+	wantRefusal("after a restart")
+}
+
 func TestApplyRefusesWhatItCannotExecute(t *testing.T) {
 	log := &chain{}
 	s := open(t, memfs.New(), tiny)

@@ -101,6 +101,15 @@ func (set *checkpointSet) add(c *OpenCheckpoint) {
 	}
 }
 
+// firstUnreleased returns the position before which history may be deleted ahead of an install.
+// Both [Store.ReleaseBefore] and the target's manifest must allow it.
+func (set *checkpointSet) firstUnreleased() Position {
+	if set.target == nil {
+		return 0
+	}
+	return min(set.releasedBefore, set.target.Contents.Oldest)
+}
+
 // complete lists the committed checkpoints whose state is kept on this disk.
 func (set *checkpointSet) complete() []*OpenCheckpoint {
 	all := append([]*OpenCheckpoint{set.newest, set.previous}, set.pinned...)
@@ -195,7 +204,24 @@ func (s *Store) collect() error {
 			}
 		}
 	}
-	return s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] })
+	if err := s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] }); err != nil {
+		return err
+	}
+	s.forgetReleased(set.firstUnreleased())
+	return nil
+}
+
+// forgetReleased removes the released segments from the cache, and their ids from the index. The
+// cache goes first, because Compact would index a cached segment again. The caller holds s.writing.
+func (s *Store) forgetReleased(before Position) {
+	f := &s.flusher
+	for len(f.cached) > 0 && f.cached[0].End() <= before {
+		f.cached[0].image.Store(nil)
+		f.cached = f.cached[1:]
+	}
+	if index := s.Index(); index != nil {
+		index.DropBefore(uint64(before))
+	}
 }
 
 // neededSegments returns the segments of the newest checkpoint, all segments written since, and
@@ -204,7 +230,7 @@ func (s *Store) collect() error {
 // records its expiry.
 func (s *Store) neededSegments(set *checkpointSet) map[blob.Hash]bool {
 	needed := map[blob.Hash]bool{}
-	released := func(end Position) bool { return end <= set.releasedBefore && set.target.expired(end) }
+	released := func(end Position) bool { return end <= set.firstUnreleased() }
 	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
 		if c == nil {
 			continue

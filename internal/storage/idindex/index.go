@@ -326,6 +326,17 @@ func (x *Index) Expire(before uint64) {
 	}
 }
 
+// DropBefore retires the runs that lie wholly before a position, so that Work frees their disk space.
+// Unlike [Index.Expire], it makes no promise about the future. The positions are simply not covered,
+// as if their runs had been corrupt: Find refuses to search them, and they may be added again.
+func (x *Index) DropBefore(position uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if len(x.runs) > 0 && x.runs[0].span.end <= position {
+		x.retire(func(r *run) bool { return r.span.end <= position })
+	}
+}
+
 // Due reports whether Work should be called. It never blocks.
 func (x *Index) Due() bool {
 	return x.changed.Load() || x.pacer.due()

@@ -115,15 +115,20 @@ func (l *Log) takeNumber() uint64 {
 	return l.highestNumber
 }
 
-// takeFree opens a free file to recycle. If there is none, it creates a free file whose name has
-// this number.
-func (l *Log) takeFree(number uint64) (*logFile, error) {
-	var name string
+// popFree removes a name from the list of free files, and returns it. It returns "" if there is none.
+func (l *Log) popFree() (name string) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if len(l.free) > 0 {
 		name, l.free = l.free[0], l.free[1:]
 	}
-	l.mu.Unlock()
+	return name
+}
+
+// takeFree opens a free file to recycle. If there is none, it creates a free file whose name has
+// this number.
+func (l *Log) takeFree(number uint64) (*logFile, error) {
+	name := l.popFree()
 	if name != "" {
 		return openFile(l.fs, name, 0)
 	}
@@ -244,6 +249,26 @@ func (l *Log) Trim(through vsr.Index) error {
 	l.mu.Unlock()
 	if err := l.release(); err != nil {
 		return fmt.Errorf("wal: trimming: %w", err)
+	}
+	return nil
+}
+
+// Shrinkable reports whether [Log.Shrink] has a file to delete.
+func (l *Log) Shrinkable() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.free) > 0
+}
+
+// Shrink deletes one of the files that wait to be recycled, if there is any. Such a file holds no
+// entry of the log, and only adds speed.
+func (l *Log) Shrink() error {
+	name := l.popFree()
+	if name == "" {
+		return nil
+	}
+	if err := l.fs.Remove(name); err != nil {
+		return fmt.Errorf("wal: deleting an unused file: %w", err)
 	}
 	return nil
 }

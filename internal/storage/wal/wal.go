@@ -58,8 +58,9 @@ const (
 
 // A Log is an open write-ahead log.
 //
-// [Log.Write] allows one caller at a time. So do [Log.Trim] and [Log.Prepare] together, and they
-// may run concurrently with Write. The other methods may be called from any goroutine.
+// [Log.Write] allows one caller at a time. So do [Log.Trim], [Log.Prepare] and [Log.Shrink]
+// together, and they may run concurrently with Write. The other methods may be called from any
+// goroutine.
 type Log struct {
 	fs        vfs.FS
 	fileBytes int64 // see Options.FileBytes

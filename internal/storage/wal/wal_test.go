@@ -197,6 +197,26 @@ func TestRecycledFileShowsNoOldFrames(t *testing.T) {
 	}
 }
 
+func TestShrinkFreesSpaceAndLosesNoEntry(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{}, 8, 3000)
+	l, _ := open(t, disk, vsr.Base{}, 4096)
+	for i := range 7 {
+		check(t, l.Write(vsr.Write{Entries: entries[i : i+1]}))
+	}
+	check(t, l.Trim(4))
+	before := disk.Bytes()
+	for l.Shrinkable() {
+		check(t, l.Shrink())
+	}
+	if disk.Bytes() >= before {
+		t.Errorf("the log took %d bytes, and now takes %d", before, disk.Bytes())
+	}
+	check(t, l.Write(vsr.Write{Entries: entries[7:]}))
+	if _, found := open(t, disk.Clone(), baseOf(entries[:4]), 4096); found.Head() != entries[7].Point {
+		t.Fatalf("the log ends at %v", found.Head())
+	}
+}
+
 func TestLostHardStateMeansNoHistory(t *testing.T) {
 	disk := memfs.New()
 	l, _ := open(t, disk, vsr.Base{}, 0)

@@ -37,6 +37,7 @@ var mutants = []mutant{
 	// Disk space.
 	{name: "primary-ignores-space", tests: []string{"./internal/testing/sim", "-run=EqualDisksNeverFill"}, patches: []patch{{"headroom/headroom.go", `needed := min(quorum, len(voters));`, `needed := 0;`}}},
 	{name: "full-follower-takes-entries", tests: []string{"./internal/testing/sim", "-run=OneSmallDisk"}, patches: []patch{{"replica/space.go", `s.protocol.SetDiskFull(s.gauge.Full())`, ``}}},
+	{name: "full-replica-keeps-expired-ids", tests: []string{"./internal/statemachine", "-run=ReleasedIDs"}, patches: []patch{{"storage/checkpoints.go", `index.DropBefore(uint64(before))`, ``}}},
 	{name: "no-ballast", tests: []string{"./internal/testing/sim", "-run=BallastOutlasts"}, patches: []patch{{"replica/space.go", `m.fs.SetBallast(ballast)`, `nil`}}},
 	{name: "retention-needs-room", stalls: true, patches: []patch{{"replica/sequencer.go", `(full || s.queue[0].Kind == vsr.KindOperations)`, `true`}}},
 	{name: "nothing-expires-without-writes", tests: []string{"./internal/testing/sim", "-run=ExpiresByAge"}, patches: []patch{{"replica/space.go", "\ts.expireWithoutWrites()\n", ``}}},

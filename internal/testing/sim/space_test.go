@@ -339,3 +339,45 @@ func TestStatusForecastsAFullDisk(t *testing.T) {
 		t.Errorf("the forecast was %v, and it took %v", forecast, took)
 	}
 }
+
+// A blank replica rebuilds onto a small disk, fills it, and falls far behind. Then retention returns
+// to its earlier size. Each disk holds the headroom, and a share of what the replica used at that
+// retention. On the smallest disk the old log is in the way, and the operator must empty the directory.
+func TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain(t *testing.T) {
+	const retainBytes = mebibyte / 2
+	for _, percentOfUse := range []int64{0, 33, 67, 100} {
+		t.Run(fmt.Sprint(percentOfUse), func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			small := c.machines[(c.primary().slot+1)%5]
+			stored := func(p *process) statemachine.State { return p.replica.Store().State() }
+			last := c.primary().replica.Position()
+			c.retain(retainBytes)
+			c.loadUntil("all earlier history has expired", fillRate, func() bool { return stored(c.primary()).Oldest > last })
+
+			capacity := small.process.replica.Status().Disk.HeadroomBytes + small.disk.fs.Bytes()*percentOfUse/100
+			ready := func() bool { return small.process.replica.Ready() }
+			rebuild := func() {
+				c.wipe(small)
+				small.disk.fs.SetCapacity(capacity)
+				c.start(small, 0)
+				c.loadUntil("a blank replica has rebuilt", 0, ready)
+			}
+			rebuild()
+
+			c.retain(0)
+			c.loadUntil("the disk is full", fillRate, c.diskIs(small, status.DiskFull))
+			c.loadUntil("the replica has missed all that will be retained", fillRate, func() bool {
+				return stored(c.primary()).RetainedBytes > stored(small.process).RetainedBytes+2*retainBytes
+			})
+			c.retain(retainBytes)
+			c.runUntil(10*time.Second, ready)
+			switch {
+			case ready():
+			case percentOfUse == 0:
+				rebuild()
+			default:
+				t.Errorf("the replica has not caught up: %+v", small.process.replica.Status().Disk)
+			}
+		})
+	}
+}
