@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,6 +82,18 @@ func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
 				d.expectService()
 			})
 		}
+	}
+}
+
+// The test above has so small a quota that a large request is evicted before it is decoded. Here it is answered.
+func TestAnIdleSessionKeepsNothingOfItsLastRequest(t *testing.T) {
+	const connections = 32
+	d := open(t, api.Options{})
+	largeField := abuse.Attacks[slices.IndexFunc(abuse.Attacks, func(a abuse.Attack) bool { return a.Name == "a large field" })]
+	before := heldBytes()
+	d.attack(largeField, d.credentials("read"), connections)
+	if held, bound := heldBytes()-before, int64(connections*connectionBytes); held > bound {
+		t.Errorf("the server holds %d KiB, and may hold %d", held>>10, bound>>10)
 	}
 }
 

@@ -17,7 +17,7 @@ func init() {
 		{name: "streams-are-not-charged", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"api/port.go", `conn.meter = memory`, ``},
 		}},
-		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
+		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=IdleSessionKeepsNothing"}, patches: []patch{
 			{"api/session.go", `request.Reset()`, `request.Payload = nil`},
 		}},
 		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=UntrustedKey"}, patches: []patch{
