@@ -63,6 +63,7 @@ func (s *shared) readClock() {
 	s.clock.Advance(s.now, s.env.Wall().UnixNano())
 	s.ageClock.advance(s.clock.Running(), s.applied(), s.state.Head.Index)
 	s.protocol.SetTime(s.now, s.clock.Time(), s.ageClock.elapsed)
+	s.protocol.SetWitnessedTime(s.clock.Running())
 }
 
 // then returns a job's continuation, which calls next if the job succeeded and otherwise stops the

@@ -101,6 +101,7 @@ func (c *cluster) input(n *node, call func(*Replica)) {
 		return
 	}
 	r.SetTime(c.now, int64(c.now), c.now)
+	r.SetWitnessedTime(c.now)
 	call(r)
 	r.SetReadyToVote(!n.notReady && !r.State().MustPull)
 	c.observe(n)

@@ -15,12 +15,32 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 	now := time.Duration(0)
 	for ; r.Err() == nil && now < 100*election; now += 50 * time.Millisecond {
 		r.SetTime(now, 0, 0)
+		r.SetWitnessedTime(now)
 		r.Tick()
 		r.Receive(Sender{Slot: 0, Incarnation: 1, Voter: true}, Report{Nonce: r.poll.nonce, Taken: true})
 		r.Drain()
 	}
 	if now < 4*election || !errors.Is(r.Err(), ErrSlotTaken) {
 		t.Errorf("after %v of being told that its slot is taken: %v", now, r.Err())
+	}
+}
+
+// The simulator found this: a restarted replica with a racing clock exited after 215 ms.
+func TestAFastClockDoesNotShortenTheWaitForAPredecessor(t *testing.T) {
+	tuning := Tuning{}.WithDefaults()
+	for _, speed := range []time.Duration{1, 2, 10, 100} {
+		r := New(Config{Slot: 1, Slots: 3, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
+		trueTime := time.Duration(0)
+		for ; r.Err() == nil && trueTime < 2*tuning.Taken; trueTime += tuning.Heartbeat / speed {
+			r.SetTime(speed*trueTime, 0, 0)
+			r.SetWitnessedTime(trueTime)
+			r.Tick()
+			r.Receive(Sender{Slot: 0, Incarnation: 1, Voter: true}, Report{Nonce: r.poll.nonce, Taken: true})
+			r.Drain()
+		}
+		if trueTime < tuning.Taken || !errors.Is(r.Err(), ErrSlotTaken) {
+			t.Errorf("with a clock %d times too fast, after %v: %v", speed, trueTime, r.Err())
+		}
 	}
 }
 
