@@ -180,6 +180,11 @@ Some conventions hold throughout:
 - [One function judges the cluster's health, for the command line, the status page and the alerts](one-health-verdict.md).
   `status`, the status page and the alerts agree on how many more failures the cluster can take. **Current.**
 
+## The code's structure
+
+- [The large objects are split into packages that own their state, and the simulator's digests show that behaviour is unchanged](packages-own-their-state.md).
+  How the replica, the rebuild, storage and the client were split and renamed in one step, and what that cost. **Current.**
+
 ## Testing
 
 - [The simulator checks the protocol's invariants, and mutants check the simulator](simulator-checks-invariants.md).
@@ -233,6 +238,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   The causes of six failures and misses that had never been traced, and what changed. **Partly superseded.** History
   [no longer ages during an outage or a stall](date-entries-by-a-quorum-of-clocks.md), so "A position that expired unseen"
   describes the old retention, which went by the clock of the primary.
+- [What reviews and the first runs of the promise check found in the fixes for clocks, memory and disks](checks/review-of-the-safety-fixes.md).
+  The bugs that lay where those fixes met, the tests that they had weakened, and their cost in latency. **Current.**
 
 ## Adding an entry
 

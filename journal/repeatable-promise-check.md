@@ -46,7 +46,7 @@ These were not restored, and still rest on `go test` or on nothing:
 ## What the first runs showed
 
 All of these ran two or three at a time, on 32 cores with a load average of 30 to 160 from other work. They say little about timing.
-Neither the whole of `--quick` nor the full check had been run when this was written.
+Neither the whole of `--quick` nor the full check had been run when this was written. [A later page](checks/review-of-the-safety-fixes.md#the-promise-check) has the first runs of `--quick`.
 
 **The open failure did not come back in its own schedule.** In one run, the gap after the power cut was 1.0 s. The machine was too busy to fill the links as the
 separate machines had. So `slow-pair-then-failure` makes the same fault certain, with links so thin that any machine fills them, and a pair that gets a
