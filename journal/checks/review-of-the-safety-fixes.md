@@ -32,8 +32,9 @@ tests, and all passed. This page records what independent readings and checks th
 was inconclusive: the cluster was overloaded before the abuse began, and a restarted replica took 17 s to vote where the scenario allows 15.
 
 The second run, at f19acd7 on an otherwise quiet machine, passed 25 of 26. In `wrong-clocks`, receipts were dated 11 s behind for 0.3 s after a cold start. Only three
-replicas had seats, and their clocks were a day behind, right, and a day ahead. No replica can tell which of those is right, and
-[the guarantees](../../docs/guarantees.md#clocks) state that exception. The scenario had depended on the other two replicas starting in time. It now seats all five first, and a second person checked that change.
+replicas had seats, and their clocks were a day behind, right, and a day ahead. The design does not guess which of those is right, and
+[the guarantees](../../docs/guarantees.md#clocks) state that exception. The scenario had depended on the other two replicas starting in time. It now seats all five first. A second person found that this alone would leave the
+case of three untested, so the script `wrong-clock` now has it, and the oracle demands true dates again once all seats are filled.
 
 The check loads the machine far beyond its cores: the load average passed 200 on 32. So its runs are harsher than the same scenarios are alone, and their speeds mean nothing.
 

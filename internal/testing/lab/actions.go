@@ -305,14 +305,18 @@ func (d *stepRun) dropClients() error {
 	return nil
 }
 
-func (d *stepRun) setMaxRate() error {
-	var addresses []string
+// runningAddresses returns the client addresses of the step's replicas that are running.
+func (d *stepRun) runningAddresses() (addresses []string) {
 	for _, m := range d.members {
 		if m.running() {
 			addresses = append(addresses, m.listen.Client)
 		}
 	}
-	operator, err := d.operator(addresses...)
+	return addresses
+}
+
+func (d *stepRun) setMaxRate() error {
+	operator, err := d.operator(d.runningAddresses()...)
 	if err != nil {
 		return err
 	}

@@ -32,13 +32,7 @@ func (d *stepRun) exhaustDisk(m *member) error {
 
 // setRetention sets the size of retained history, as an operator would, and confirms it.
 func (d *stepRun) setRetention() error {
-	var addresses []string
-	for _, m := range d.members {
-		if m.running() {
-			addresses = append(addresses, m.listen.Client)
-		}
-	}
-	operator, err := d.operator(addresses...)
+	operator, err := d.operator(d.runningAddresses()...)
 	if err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ type timeOracle struct {
 
 	service   time.Duration // the total true time for which some primary has been running
 	servedAt  time.Duration // when a primary last ran
-	coldStart bool          // the last roll call may have heard only some of the clocks
+	coldStart bool          // the last roll call may have heard only some of the clocks, and a seat has been vacant since
 
 	// The slots whose clocks have ever been wrong. A timer is a monotonic clock.
 	earlyWalls, lateWalls, fastTimers, slowTimers slotSet
@@ -162,8 +162,11 @@ func (w *world) appendTimeOf(e *vsr.Entry) appendTime {
 // more than f replicas have had wrong clocks.
 func (w *world) checkTimes(e *vsr.Entry) {
 	o, f := &w.oracle.times, w.plan.slots/2
-	if e.Kind == vsr.KindRollCall {
-		o.coldStart = e.Roster.Seated() < w.plan.slots
+	switch {
+	case e.Kind.SetsRoster() && e.Roster.Seated() == w.plan.slots:
+		o.coldStart = false
+	case e.Kind == vsr.KindRollCall:
+		o.coldStart = true
 	}
 	if e.Kind != vsr.KindOperations {
 		return
