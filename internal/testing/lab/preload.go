@@ -104,6 +104,8 @@ func trimCache(cache string, room int64) {
 	for _, entry := range entries {
 		if info, err := os.Stat(filepath.Join(entry, "done.json")); err == nil {
 			used[entry] = info.ModTime()
+		} else if info, err := os.Stat(entry); err == nil {
+			used[entry] = info.ModTime() // another run may have just made it, and be about to lock it
 		}
 	}
 	slices.SortFunc(entries, func(a, b string) int { return used[b].Compare(used[a]) })

@@ -3,6 +3,8 @@
 package lab
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/load"
@@ -17,5 +19,17 @@ func BenchmarkPreload(b *testing.B) {
 			b.Fatal(err)
 		}
 		b.SetBytes(p.SegmentBytes)
+	}
+}
+
+// Two runs that start together share the cache. One must not delete the entry that the other has just made.
+func TestTrimmingTheCacheSparesANewEntry(t *testing.T) {
+	entry := filepath.Join(t.TempDir(), "new")
+	if err := os.Mkdir(entry, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	trimCache(filepath.Dir(entry), cacheBytes)
+	if _, err := os.Stat(entry); err != nil {
+		t.Error(err)
 	}
 }
