@@ -36,6 +36,9 @@ replicas had seats, and their clocks were a day behind, right, and a day ahead. 
 [the guarantees](../../docs/guarantees.md#clocks) state that exception. The scenario had depended on the other two replicas starting in time. It now seats all five first. A second person found that this alone would leave the
 case of three untested, so the script `wrong-clock` now has it, and the oracle demands true dates again once all seats are filled.
 
+In the third run, one scenario never started: two lab runs raced in their shared cache of preloads, which is now fixed. The fourth run, at e24e230, passed all 26 in 3.5 minutes,
+with 17.6 million receipts checked. `--quick` leaves out the two cases that are known to break P5. The full check has not been run yet.
+
 The check loads the machine far beyond its cores: the load average passed 200 on 32. So its runs are harsher than the same scenarios are alone, and their speeds mean nothing.
 
 ## What the fixes cost
