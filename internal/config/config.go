@@ -50,6 +50,8 @@ type Replica struct {
 type Clients struct {
 	Plaintext      Plaintext `toml:"plaintext,omitempty"`
 	MaxConnections int       `toml:"max_connections,omitempty"`
+	// QueueDelayTarget is how long writes may queue under overload, before more are refused.
+	QueueDelayTarget Duration `toml:"queue_delay_target,omitempty"`
 }
 
 // Plaintext says when a client may connect without TLS. Such a client has no certificate, and

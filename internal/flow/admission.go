@@ -63,7 +63,7 @@ type Batch struct {
 
 // NewAdmission returns the admission control for one of a cluster's gateways.
 func NewAdmission(t Tuning, replicas int) Admission {
-	return Admission{targetDelay: t.AdmissionDelay, replicas: replicas, burstLeftBytes: burstBytes}
+	return Admission{targetDelay: t.QueueDelayTarget, replicas: replicas, burstLeftBytes: burstBytes}
 }
 
 // Limit returns how many bytes of writes may be unanswered.

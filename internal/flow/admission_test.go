@@ -7,7 +7,7 @@ import (
 
 const ms = time.Millisecond
 
-var tuning = DefaultTuning(tick, 400*ms)
+var tuning = Tuning{Tick: tick}.WithDefaults()
 
 // runQueue offers batches to a gateway that forwards them to one server with a FIFO queue.
 // Rates are in batches a tick. It describes the batches of the last two of ten seconds.
@@ -46,7 +46,7 @@ func runQueue(offered, capacity int) (served, refused int, worstLatency time.Dur
 func TestAdmissionKeepsAnOverloadedServerBusyAndItsQueueShort(t *testing.T) {
 	for _, offered := range []int{15, 30, 100} {
 		served, _, worst := runQueue(offered, 10)
-		if served != 2000 || worst > tuning.AdmissionDelay*3/2 {
+		if served != 2000 || worst > tuning.QueueDelayTarget*3/2 {
 			t.Errorf("%d offered a tick: %d of 2000 served, in up to %v", offered, served, worst)
 		}
 	}

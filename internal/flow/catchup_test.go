@@ -24,7 +24,7 @@ type chase struct {
 // could have executed meanwhile that the primary did.
 func (c chase) run(limit time.Duration) (caughtUp time.Duration, share float64) {
 	const lag = 1_000_000
-	throttle := NewCatchUpThrottle(DefaultTuning(tick, time.Second), 2)
+	throttle := NewCatchUpThrottle(Tuning{Tick: tick}.WithDefaults(), 2)
 	ours, theirs, waiting, now := lag+1, 1, 0, time.Duration(0)
 	for ; now < limit && caughtUp == 0; now += tick {
 		waiting = min(waiting+c.offered, 20*c.capacity)

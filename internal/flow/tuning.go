@@ -20,15 +20,18 @@
 //	background.go   how much of the disk's time background work may take
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Tuning holds the time scales of admission control and flow control.
 type Tuning struct {
 	// Tick is the interval at which the controllers' Tick methods are called.
 	Tick time.Duration
 
-	// AdmissionDelay is the longest queueing delay that [Admission] aims to allow.
-	AdmissionDelay time.Duration
+	// QueueDelayTarget is the longest queueing delay that [Admission] aims to allow.
+	QueueDelayTarget time.Duration
 	// OverloadHold is how long a replica counts as overloaded after it has refused a write.
 	// A refused client backs off for a while, so refusals come in bursts.
 	OverloadHold time.Duration
@@ -66,27 +69,33 @@ type Tuning struct {
 	LogIdle time.Duration
 }
 
-// DefaultTuning returns the tuning for a replica's tick interval and election timeout.
-// Most values are multiples of that timeout, so a longer timeout also allows longer queues.
-func DefaultTuning(tick, election time.Duration) Tuning {
-	admissionWindow := election * 3 / 4
-	return Tuning{
-		Tick:               tick,
-		AdmissionDelay:     admissionWindow,
-		OverloadHold:       time.Second,
-		PrecheckWait:       admissionWindow / 3,
-		PrecheckStall:      election / 2,
-		BatchOverdue:       2 * election,
-		BatchLifetime:      5 * election,
-		QueueLifetime:      3 * election,
-		ReadLifetime:       3 * election,
-		ForwardSpacing:     80 * time.Microsecond,
-		EntrySpacing:       150 * time.Microsecond,
-		ExecutionWindow:    2 * election,
-		CatchUpPeriod:      min(2*time.Second, 5*election),
-		FollowerLag:        5 * election,
-		FollowerLagPeriod:  2 * election,
-		MaxBackgroundPause: election,
-		LogIdle:            election,
-	}
+// DefaultQueueDelayTarget leaves a caller with a deadline of one second time for a second attempt.
+const DefaultQueueDelayTarget = 300 * time.Millisecond
+
+// WithDefaults returns the tuning with a default for each field that is zero. The defaults are
+// multiples of QueueDelayTarget. None depends on the election timeout, which is about failover only.
+func (t Tuning) WithDefaults() Tuning {
+	set := func(field *time.Duration, value time.Duration) { *field = cmp.Or(*field, value) }
+	set(&t.Tick, 10*time.Millisecond)
+	set(&t.QueueDelayTarget, DefaultQueueDelayTarget)
+	target := t.QueueDelayTarget
+
+	set(&t.OverloadHold, time.Second)
+	set(&t.PrecheckWait, target/3)
+	set(&t.PrecheckStall, target*2/3)
+	set(&t.BatchOverdue, target*8/3)
+	set(&t.BatchLifetime, target*20/3)
+	set(&t.QueueLifetime, target*4)
+	set(&t.ReadLifetime, target*4)
+	set(&t.ForwardSpacing, 80*time.Microsecond)
+	set(&t.EntrySpacing, 150*time.Microsecond)
+
+	set(&t.ExecutionWindow, target*8/3)
+	set(&t.CatchUpPeriod, min(2*time.Second, target*20/3))
+	set(&t.FollowerLag, target*20/3)
+	set(&t.FollowerLagPeriod, target*8/3)
+
+	set(&t.MaxBackgroundPause, target*4/3)
+	set(&t.LogIdle, target*4/3)
+	return t
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-var tuning = flow.DefaultTuning(10*time.Millisecond, 400*time.Millisecond)
+var tuning = flow.Tuning{}.WithDefaults()
 
 // A fixture is a follower's gateway and its [Host]. The test plays the primary and the disk.
 type fixture struct {

@@ -79,6 +79,7 @@ type Config struct {
 	Probe   func(name string) // told when a rare branch is reached; may be nil
 
 	Protocol vsr.Tuning
+	Flow     flow.Tuning // Open fills in Tick
 	Log      wal.Options
 	Store    statemachine.Options
 	Rebuild  rebuild.Config // Open fills in Self, Sites and Repairs
@@ -142,6 +143,8 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
+	config.Flow.Tick = TickInterval
+	config.Flow = config.Flow.WithDefaults()
 	r := &Replica{shared: shared{
 		config: config, tuning: config.Protocol.WithDefaults(), env: env,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
@@ -188,7 +191,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 // wire creates the parts of a replica, and gives each the other parts that it uses.
 func (r *Replica) wire() {
 	s, config := &r.shared, &r.config
-	limits := flow.DefaultTuning(TickInterval, r.tuning.Election)
+	limits := config.Flow
 
 	r.health = health.NewMonitor(health.Config{
 		Slot: config.Slot, Sites: config.Sites, Tick: TickInterval, Heartbeat: r.tuning.Heartbeat, Election: r.tuning.Election,
@@ -326,7 +329,7 @@ func (r *Replica) tickGateway() {
 
 // tickBusyTime measures the time spent executing by sampling, which costs execution nothing.
 func (r *Replica) tickBusyTime() {
-	elapsed := min(r.now-r.tickedAt, r.tuning.Election) // any more was a pause of the whole process
+	elapsed := min(r.now-r.tickedAt, r.config.Flow.MaxBackgroundPause) // any more was a pause of the whole process
 	r.tickedAt = r.now
 	if r.applied() < r.state.Commit.Index || r.machine.Prefetching() {
 		r.flowControl.window.Decay(elapsed)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -38,7 +39,8 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
-		Log: wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
+		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration},
+		Log:  wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
 		Store: statemachine.Options{
 			MemoryBytes: int64(c.Storage.Memory),
 			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},

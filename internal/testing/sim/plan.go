@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -54,6 +55,7 @@ func steadyPlan(slots int) plan {
 			Protocol: vsr.Tuning{
 				Heartbeat: election / 4, Election: election, Stall: 4 * election, Vacate: 100 * election, Taken: 10 * election,
 			},
+			Flow:                flow.Tuning{QueueDelayTarget: election * 3 / 4},
 			Log:                 wal.Options{FileBytes: 32 << 10},
 			Store:               statemachine.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
 			Rebuild:             rebuild.Config{Timeout: election / 2, PollInterval: election / 4},
