@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -69,6 +68,7 @@ func (w *world) endClusterFaults() {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
+	w.removeBottlenecks(nil)
 	// A link that is slower than the log's rate of growth is a fault too. So is a disk that takes
 	// too long over each small chunk to copy at that rate.
 	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {
@@ -80,7 +80,8 @@ func (w *world) endClusterFaults() {
 // endMachineFaults ends the faults of one machine, and leaves the machine running.
 func (w *world) endMachineFaults(m *machine) {
 	m.disk.fs.SetCapacity(0)
-	m.diskFull, m.corruptsBulk, m.slowness = false, false, [work.Lanes]time.Duration{}
+	m.diskFull, m.corruptsBulk = false, false
+	m.endSlowness()
 	if p := m.process; p != nil && (p.crashAtCall > 0 || p.stopping) {
 		w.kill(m, p.crashKind)
 	} else if p != nil {

@@ -54,7 +54,7 @@ func (p *process) later(delay time.Duration, do func()) {
 }
 
 func (p *process) delay(which work.Lane) time.Duration {
-	mean := p.w.plan.jobTime[which] + p.machine.slowness[which]
+	mean := p.w.plan.jobTime[which] + p.machine.slowness[which] + p.machine.processor.stepTime
 	if p.w.plan.steady {
 		return mean
 	}
@@ -153,7 +153,7 @@ func (p *process) finish(which work.Lane, then func()) {
 		p.replica.Store().Bookmark()
 	}
 	// Continuations keep their order, but the next job may run before this job's continuation.
-	p.w.after(p.delay(which)/4, func() {
+	p.w.after(p.delay(which)/4+p.writeDelay(), func() {
 		l := &p.lanes[which]
 		l.jobs[0], l.jobs = nil, l.jobs[1:]
 		if len(l.jobs) > 0 {
@@ -253,6 +253,7 @@ func (f *watchedFile) ReadAt(b []byte, offset int64) (int, error) {
 
 func (f *watchedFile) WriteAt(b []byte, offset int64) (int, error) {
 	f.p.diskCall(f.name)
+	f.p.unpaidWriteBytes += len(b)
 	return f.File.WriteAt(b, offset)
 }
 

@@ -26,6 +26,9 @@ type network struct {
 	networkConditions
 	links [vsr.MaxSlots][vsr.MaxSlots]link // by sender, then receiver
 	rules []*rule
+
+	bottlenecks     []*bottleneck // the grey faults in force, oldest first
+	bottlenecksEver int
 }
 
 type link struct {
@@ -91,6 +94,7 @@ func (w *world) send(p *packet) {
 	}
 	w.digest.Write(p.frame)
 	w.checkFrame(p)
+	p.from.chargeFrame(p.frame)
 	w.fireTriggers(p.from, p.message)
 
 	net, link := &w.net, &w.net.links[p.from.slot][p.to]
@@ -108,8 +112,14 @@ func (w *world) send(p *packet) {
 		}
 	}
 	w.traceFrame(p, "sent")
+	w.passBottlenecks(p, 0)
+}
+
+// propagate delivers a frame after the delay of its link.
+func (w *world) propagate(p *packet) {
+	link := &w.net.links[p.from.slot][p.to]
 	w.after(w.transit(link, p), func() { w.arrive(p) })
-	if w.chance(net.duplicate) {
+	if w.chance(w.net.duplicate) {
 		w.after(w.transit(link, p)+w.upTo(election), func() { w.arrive(p) })
 	}
 }
@@ -176,6 +186,7 @@ func (w *world) arrive(p *packet) {
 	if p.from.dead && p.from.machine.disk != p.from.disk {
 		w.probes["sim: frame outlives its sender's disk"]++
 	}
+	target.chargeFrame(p.frame)
 	target.input(func() {
 		target.replica.Receive(p.from.slot, p.frame, func(parts ...[]byte) {
 			w.send(&packet{from: target, to: p.from.slot, target: p.from, frame: bytes.Join(parts, nil)})

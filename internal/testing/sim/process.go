@@ -28,6 +28,10 @@ type machine struct {
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration
 	diskFull     bool // another program has filled the disk
+
+	processor   processorLimit
+	writeRate   int64         // of the disk, in bytes a second; 0 if unlimited
+	writesEndAt time.Duration // when the disk will have finished the writes so far
 }
 
 // A process is a real replica, and the [replica.Env] that it runs in.
@@ -62,6 +66,9 @@ type process struct {
 	// how. See [process.crashAfter].
 	crashAtCall int
 	crashKind   crashKind
+
+	loop             slowLoop
+	unpaidWriteBytes int // see [process.writeDelay]
 
 	corruption memoryCorruption
 
@@ -163,6 +170,7 @@ func (p *process) input(do func()) {
 	case p.dead:
 	case p.paused > 0:
 		p.backlog = append(p.backlog, func() { p.input(do) })
+	case p.waitsForProcessor(do):
 	default:
 		do()
 		if !p.w.chance(p.w.plan.batching) {

@@ -12,6 +12,7 @@
 //	plan.go                    the parameters that a seed fixes in advance
 //	thresholds.go              how tiny runs reach the code for large data
 //	faults.go                  the list of faults, and the simple faults
+//	grey_*.go                  faults that leave a machine alive, but slow
 //	directed*.go               faults that follow an outline, to reach rare states
 //	clocks.go                  wrong clocks, and checks of the log against true time
 //	space.go                   disks of finite size

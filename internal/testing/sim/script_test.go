@@ -171,7 +171,7 @@ func (s *script) command(verb string, words []string) {
 		})
 		s.note("healed: every replica votes, and holds %s", s.holdings(s.machines[0].process))
 	default:
-		if !s.clientCommand(verb, words) && !s.networkCommand(verb, words) {
+		if !s.clientCommand(verb, words) && !s.networkCommand(verb, words) && !s.greyCommand(verb, words) {
 			for slot := range s.slots(words[0]).each {
 				s.machineCommand(verb, s.machines[slot], words[1:])
 			}

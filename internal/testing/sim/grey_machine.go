@@ -1,0 +1,85 @@
+package sim
+
+import "time"
+
+// A processorLimit makes a machine's processor slow. The zero value is a processor that takes no time.
+type processorLimit struct {
+	stepTime       time.Duration // what each turn of the loop and each job take, whatever they do
+	bytesPerSecond int64         // of frames sent and received; 0 if unlimited
+}
+
+// A slowLoop is the state of a process's loop on a slow processor. While the loop is busy with
+// one turn, inputs wait, and the next turn takes all of them.
+type slowLoop struct {
+	busy    bool
+	inTurn  bool // the inputs of a turn are being handled
+	waiting []func()
+	bytes   int // of the frames that the next turn must pay for
+}
+
+// slowProcessor slows the loop and the jobs of whatever process runs on a machine.
+func (w *world) slowProcessor(m *machine, limit processorLimit) (end func()) {
+	w.note("processor %d takes %v a step, and handles %d bytes a second", m.slot, limit.stepTime, limit.bytesPerSecond)
+	m.processor = limit
+	return func() { m.processor = processorLimit{} }
+}
+
+// slowWrites limits the rate at which a machine's disk takes writes, for all lanes together.
+// To add a delay to each job of one lane instead, set [machine.slowness].
+func (w *world) slowWrites(m *machine, bytesPerSecond int64) (end func()) {
+	w.note("disk %d writes %d bytes a second", m.slot, bytesPerSecond)
+	m.writeRate = bytesPerSecond
+	return func() { m.writeRate, m.writesEndAt = 0, 0 }
+}
+
+// waitsForProcessor reports whether an input must wait for the next turn of a slow loop, and if so queues the input.
+func (p *process) waitsForProcessor(do func()) bool {
+	l := &p.loop
+	if l.inTurn || !l.busy && p.machine.processor == (processorLimit{}) {
+		return false
+	}
+	l.waiting = append(l.waiting, do)
+	if !l.busy {
+		p.beginTurn()
+	}
+	return true
+}
+
+func (p *process) beginTurn() {
+	l, limit := &p.loop, p.machine.processor
+	takes := limit.stepTime + timeFor(l.bytes, limit.bytesPerSecond)
+	l.busy, l.bytes = true, 0
+	p.w.after(takes, func() {
+		inputs := l.waiting
+		l.waiting, l.inTurn = nil, true
+		for _, do := range inputs {
+			p.input(do)
+		}
+		l.busy, l.inTurn = false, false
+	})
+}
+
+// chargeFrame makes a slow processor pay for a frame that its process sends or receives.
+func (p *process) chargeFrame(frame []byte) {
+	if p.machine.processor.bytesPerSecond > 0 {
+		p.loop.bytes += len(frame)
+	}
+}
+
+// writeDelay returns how long a slow disk needs for the bytes that the process has written since
+// the last call, behind the writes of other lanes.
+func (p *process) writeDelay() time.Duration {
+	m, bytes := p.machine, p.unpaidWriteBytes
+	p.unpaidWriteBytes = 0
+	if m.writeRate == 0 || bytes == 0 {
+		return 0
+	}
+	m.writesEndAt = max(m.writesEndAt, p.w.now) + timeFor(bytes, m.writeRate)
+	return m.writesEndAt - p.w.now
+}
+
+// endSlowness makes a machine's processor and disk as fast as any other's.
+func (m *machine) endSlowness() {
+	m.processor, m.writeRate, m.writesEndAt = processorLimit{}, 0, 0
+	clear(m.slowness[:])
+}
