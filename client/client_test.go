@@ -344,6 +344,23 @@ func TestAdminCalls(t *testing.T) {
 	})
 }
 
+func TestInitRecognisesItsOwnFoundingAfterATimeout(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		c := w.client(client.Options{})
+		w.machines[0].FoundingTimesOut.Store(true)
+		if logID, err := c.Init(w.Context()); err != nil || logID != w.machines[0].LogID().String() {
+			w.Errorf("an empty log gave %q, %v", logID, err)
+		}
+
+		_, err := c.Transfer(w.Context(), payment())
+		w.must(err)
+		w.machines[0].FoundingTimesOut.Store(true)
+		if _, err := c.Init(w.Context()); !errors.Is(err, client.ErrFounded) {
+			w.Errorf("a log with history gave %v", err)
+		}
+	})
+}
+
 func TestPlainTextStaysOnThisMachine(t *testing.T) {
 	if _, err := client.New(client.Options{Addresses: []string{"127.0.0.1:1", "192.0.2.1:7400"}}); err == nil {
 		t.Error("a remote address was accepted without TLS")

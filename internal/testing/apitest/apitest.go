@@ -188,6 +188,9 @@ const (
 
 // A Replica is a fake api.Backend, whose behaviour its [Mode] sets.
 type Replica struct {
+	// FoundingTimesOut makes the next call of Found report that it did not finish in time.
+	FoundingTimesOut atomic.Bool
+
 	Log *Log
 
 	mu       sync.Mutex
@@ -330,6 +333,9 @@ func (r *Replica) LogID() vsr.LogID { return r.Log.id }
 
 // Found implements api.Backend.
 func (r *Replica) Found(context.Context, statemachine.Settings) (vsr.LogID, error) {
+	if r.FoundingTimesOut.Swap(false) {
+		return vsr.LogID{}, &vsr.IncompleteError{}
+	}
 	return vsr.LogID{}, replica.ErrFounded
 }
 
