@@ -132,6 +132,12 @@ func TestBenchMakesRecordingsThatPass(t *testing.T) {
 	}
 }
 
+func TestStockClientsMakeRecordingsThatPass(t *testing.T) {
+	b := found(t)
+	b.Plan.Workload.StockGRPC = true
+	runChecked(t.Context(), t, b)
+}
+
 // On a starved machine, writes are committed before a reader has connected.
 func TestReadersStartBeforeTheFirstWrite(t *testing.T) {
 	b := found(t)

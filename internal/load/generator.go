@@ -65,7 +65,7 @@ func (g *generator) connect(ctx context.Context) error {
 	group.SetLimit(128) // below the backlog of a listening socket
 	total := g.plan.Workload.Connections
 	for i := g.part; i < total; i += g.parts {
-		c, site, err := g.dialNth(i, total)
+		c, site, err := g.dialCaller(i, total)
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
@@ -75,7 +75,12 @@ func (g *generator) connect(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("connecting the load's clients: %w", err)
 	}
-	head, err := position(ctx, g.connections[0].client, g.script)
+	c, _, err := g.dialNth(g.part, total)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	head, err := position(ctx, c, g.script)
 	if err != nil {
 		return fmt.Errorf("finding the end of the log: %w", err)
 	}

@@ -28,9 +28,18 @@ const (
 	maxBatch = 64 // writes in one call
 )
 
+// A caller is the Go client, or a [stockClient]. Each method copies its operations or ids before it returns.
+type caller interface {
+	Connect(context.Context) error
+	SubmitAsync(deadline time.Time, ops []client.Op, done func([]client.Receipt, error))
+	BalancesAsync(deadline time.Time, ids []client.ID, done func([]*client.Account, uint64, error))
+	LookupsAsync(deadline time.Time, ids []client.ID, done func([]*client.Record, uint64, error))
+	Close() error
+}
+
 // A connection is a client, and the site that the client is in.
 type connection struct {
-	client  *client.Client
+	client  caller
 	site    string
 	waiting []recording.Call // writes that wait for the last write of their batch
 }

@@ -135,6 +135,16 @@ func (d dialer) dialNth(i, n int) (c *client.Client, site string, err error) {
 	return c, site, err
 }
 
+// dialCaller is like dialNth, but makes the kind of client that the workload asks for.
+func (d dialer) dialCaller(i, n int) (c caller, site string, err error) {
+	if !d.plan.Workload.StockGRPC {
+		return d.dialNth(i, n)
+	}
+	site = d.plan.siteOf(i, n)
+	c, err = newStockClient(d.plan.addresses(site, i), d.tls)
+	return c, site, err
+}
+
 // An optionalRecorder is a recorder that does nothing if the plan records nothing.
 type optionalRecorder struct{ *recording.Recorder }
 

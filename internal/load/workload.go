@@ -44,6 +44,9 @@ type Workload struct {
 	Sites       map[string]float64 `toml:"sites"`
 	Processes   int                `toml:"processes"` // zero picks enough for the connections
 
+	// StockGRPC makes each call a unary call through the stock gRPC library, in place of the Go client.
+	StockGRPC bool `toml:"stock_grpc"`
+
 	Readers      int `toml:"readers"`       // clients that tail the log
 	StuckReaders int `toml:"stuck_readers"` // clients that start a tail and never read from it
 }
