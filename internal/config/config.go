@@ -36,6 +36,7 @@ type Cluster struct {
 	Storage  Storage  `toml:"storage,omitempty"`
 	Rebuild  Rebuild  `toml:"rebuild,omitempty"`
 	Protocol Protocol `toml:"protocol,omitempty"`
+	Network  Network  `toml:"network,omitempty"`
 	Debug    Debug    `toml:"debug,omitempty"`
 }
 
@@ -100,6 +101,13 @@ type Protocol struct {
 	Vacate    Duration `toml:"vacate,omitempty"`    // how long a replica may be silent before it loses its seat
 	Window    Size     `toml:"window,omitempty"`    // how much of the log is kept in memory
 	Flight    Size     `toml:"flight,omitempty"`    // how much may be sent to one follower and not yet be on its disk
+}
+
+// Network configures the connections between replicas.
+type Network struct {
+	// CongestionControl is the kernel's name for a TCP congestion control, or "system" for the
+	// host's default.
+	CongestionControl string `toml:"congestion_control,omitempty"`
 }
 
 // Debug holds the settings for diagnosis.

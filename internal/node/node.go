@@ -36,6 +36,8 @@ type Config struct {
 	PeerListener  net.Listener
 	Credentials   *pki.Credentials
 	Wall          func() time.Time // the wall clock; nil means the system's
+
+	CongestionControl string // see [transport.Config]
 }
 
 // A Node is a running replica. Its methods are safe for concurrent use.
@@ -105,7 +107,7 @@ func Start(config Config) (*Node, error) {
 	n.revoker.follow(n.replica.Store())
 	n.transport, err = transport.New(transport.Config{
 		Self: config.Replica.Slot, Addresses: config.PeerAddresses, Listener: config.PeerListener,
-		Credentials: config.Credentials, Logger: config.Replica.Logger,
+		Credentials: config.Credentials, Logger: config.Replica.Logger, CongestionControl: config.CongestionControl,
 		Deliver: n.deliver,
 		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
 		Up:      func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerUp(peer) }) },

@@ -65,6 +65,7 @@ type part struct {
 func (p part) cost() int { return len(p.data) + partCostBytes }
 
 func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, class trafficClass) *connection {
+	t.chooseCongestionControl(socket)
 	return &connection{
 		socket: socket, secure: secure, peer: peer, class: class, log: &t.log,
 		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),

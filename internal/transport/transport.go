@@ -57,6 +57,10 @@ type Config struct {
 	// direction. It is a hint that earlier frames to or from that peer may have been lost.
 	Up func(peer vsr.Slot)
 
+	// CongestionControl is the kernel's name for the congestion control to use, or
+	// [SystemCongestionControl]. The default is BBR.
+	CongestionControl string
+
 	// Dial, if set, is used instead of TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
@@ -82,6 +86,8 @@ type Transport struct {
 	peers           []*peer // by slot; nil for this replica
 	log             throttledLog
 	unauthenticated *preauth.Limiter // limits accepted connections until their handshake is complete
+
+	congestionRefused atomic.Bool // the kernel has refused Config.CongestionControl
 
 	ctx     context.Context // ends when Close begins
 	stop    context.CancelFunc

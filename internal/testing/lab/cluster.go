@@ -181,6 +181,7 @@ func (c *cluster) writeConfig(m *member) error {
 	file := config.Cluster{
 		Name: clusterName, Certs: c.workspace.path("certs"), Clients: settings.Clients,
 		Protocol: settings.Protocol, Log: settings.Log, Storage: settings.Storage, Rebuild: settings.Rebuild, Debug: settings.Debug,
+		Network: settings.Network,
 	}
 	if !c.scenario.ClientTLS && file.Clients.Plaintext == "" {
 		file.Clients.Plaintext = config.PlaintextLoopback

@@ -52,6 +52,7 @@ type ReplicaSettings struct {
 	Storage  config.Storage  `toml:"storage"`
 	Protocol config.Protocol `toml:"protocol"`
 	Rebuild  config.Rebuild  `toml:"rebuild"`
+	Network  config.Network  `toml:"network"`
 	Debug    config.Debug    `toml:"debug"`
 }
 
