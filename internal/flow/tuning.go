@@ -17,7 +17,7 @@
 //
 // On every replica:
 //
-//	background.go   how much of the disk's time background work may take
+//	iobudget.go     how much of the disk's time background work may take
 package flow
 
 import (
@@ -65,8 +65,6 @@ type Tuning struct {
 
 	// MaxBackgroundPause is the longest that a duty cycle makes low-priority reads wait.
 	MaxBackgroundPause time.Duration
-	// LogIdle is how long the log must stand still before maintenance stops taking [Turns].
-	LogIdle time.Duration
 }
 
 // DefaultQueueDelayTarget leaves a caller with a deadline of one second time for a second attempt.
@@ -96,6 +94,5 @@ func (t Tuning) WithDefaults() Tuning {
 	set(&t.FollowerLagPeriod, target*8/3)
 
 	set(&t.MaxBackgroundPause, target*4/3)
-	set(&t.LogIdle, target*4/3)
 	return t
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
@@ -33,7 +34,7 @@ func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
 	r := h.r
 	epoch := r.divergence.epoch.current()
-	r.env.Go(work.Precheck, func() func() {
+	r.goBackground(flow.PrecheckIO, work.Precheck, func() func() {
 		receipts, err := r.machine.LookupReceipts(ops)
 		return func() {
 			if err != nil && !isTemporary(err) {
@@ -60,12 +61,19 @@ func (h gatewayHost) LocalHorizon() ledger.Position {
 // A rebuildHost adapts a replica to [rebuild.Host].
 type rebuildHost struct{ r *Replica }
 
-func (h rebuildHost) Go(lane work.Lane, job work.Job) { h.r.env.Go(lane, job) }
-func (h rebuildHost) Pace(to vsr.Slot, rate int64)    { h.r.env.Pace(to, rate) }
-func (h rebuildHost) Learn(committed []*vsr.Entry)    { h.r.protocol.Learn(committed) }
-func (h rebuildHost) CaughtUp()                       { h.r.protocol.CaughtUp() }
-func (h rebuildHost) Fail(err error)                  { h.r.fail(err) }
-func (h rebuildHost) Probe(name string)               { h.r.probe(name) }
+func (h rebuildHost) Go(lane work.Lane, job work.Job) {
+	if lane == work.Serve {
+		h.r.goBackground(flow.DonorIO, lane, job)
+	} else {
+		h.r.env.Go(lane, job)
+	}
+}
+
+func (h rebuildHost) Pace(to vsr.Slot, rate int64) { h.r.env.Pace(to, rate) }
+func (h rebuildHost) Learn(committed []*vsr.Entry) { h.r.protocol.Learn(committed) }
+func (h rebuildHost) CaughtUp()                    { h.r.protocol.CaughtUp() }
+func (h rebuildHost) Fail(err error)               { h.r.fail(err) }
+func (h rebuildHost) Probe(name string)            { h.r.probe(name) }
 
 func (h rebuildHost) Checkpoint() { h.r.askForCheckpoint() }
 

@@ -16,7 +16,6 @@ type maintenance struct {
 	divergence *divergence
 	space      *diskSpace
 
-	turns             flow.Turns
 	flush, compaction task
 
 	checkpoint vsr.Index // the entry of the newest confirmed checkpoint
@@ -26,13 +25,9 @@ type maintenance struct {
 
 // A task is the maintenance that runs on one lane.
 type task struct {
-	running      bool
-	idleLogBytes int64 // the log's length when the task last had nothing to do
-}
-
-func (m *maintenance) tick() {
-	m.turns.Tick(m.now, m.state.AppendedBytes)
-	m.run()
+	class   flow.IOClass
+	lane    work.Lane
+	running bool
 }
 
 // run starts whatever steps are due. It is called at each tick, and after each step or job of execution.
@@ -54,37 +49,37 @@ func (m *maintenance) run() {
 	switch {
 	case !m.mayStep(&m.flush, flushDue || trimDue || prepareDue || shrinkDue):
 	case shrinkDue:
-		m.step(work.Flush, &m.flush, "delete an unused log file", m.log.Shrink)
+		m.step(&m.flush, "delete an unused log file", m.log.Shrink)
 	case flushDue:
-		m.step(work.Flush, &m.flush, "write a segment or checkpoint", m.machine.Flush)
+		m.step(&m.flush, "write a segment or checkpoint", m.machine.Flush)
 	case trimDue:
 		m.trimmed = through
-		m.step(work.Flush, &m.flush, "trim the log", func() error { return m.log.Trim(through) })
+		m.step(&m.flush, "trim the log", func() error { return m.log.Trim(through) })
 	default:
-		m.step(work.Flush, &m.flush, "prepare a log file", m.log.Prepare)
+		m.step(&m.flush, "prepare a log file", m.log.Prepare)
 	}
 	compactionDue := stored.CompactDue && !m.space.gauge.Exhausted() && !m.divergence.discarding()
 	if m.mayStep(&m.compaction, compactionDue) {
-		m.step(work.Compact, &m.compaction, "maintain the id index", m.machine.Compact)
+		m.step(&m.compaction, "maintain the id index", m.machine.Compact)
 	}
 }
 
-// mayStep reports whether a task should take a step now. Replicas normally take [flow.Turns]. But a
+// mayStep reports whether a task should take a step now. The budget makes replicas take turns. But a
 // replica does not wait for its turn if it has no vote, or if execution is waiting for maintenance.
 func (m *maintenance) mayStep(t *task, due bool) bool {
 	if t.running {
 		return false
 	}
 	if !due {
-		t.idleLogBytes = m.state.AppendedBytes
+		m.ioBudget.Idle(t.class)
 		return false
 	}
-	return m.turns.MayRun(m.now, m.env.Wall(), m.state.AppendedBytes-t.idleLogBytes) || !m.state.Voter || m.executor.waiting
+	return m.ioAllows(t.class) || !m.state.Voter || m.executor.waiting
 }
 
-func (m *maintenance) step(lane work.Lane, t *task, what string, do func() error) {
+func (m *maintenance) step(t *task, what string, do func() error) {
 	t.running = true
-	m.env.Go(lane, func() func() {
+	m.goBackground(t.class, t.lane, func() func() {
 		return m.then(what, do(), func() {
 			t.running = false
 			// The step may have made room for execution, but it cannot have repaired corruption.

@@ -59,8 +59,7 @@ type reader struct {
 	waiting         []*read // oldest first
 	pendingAccounts int     // ids that are waiting or being read
 	pendingLookups  int
-	lookupDuty      flow.DutyCycle // leaves the disk to the log under overload
-	answered        int64          // ids that clients have read since the process started
+	answered        int64 // ids that clients have read since the process started
 }
 
 // A read is a query in progress.
@@ -110,7 +109,7 @@ func (s *reader) step() {
 			return false
 		case len(q.Operations) == 0:
 			balances = append(balances, q)
-		case s.lookupDuty.Paused(s.now):
+		case !s.ioAllows(flow.LookupIO):
 			return false
 		default:
 			lookups = append(lookups, q)
@@ -118,16 +117,18 @@ func (s *reader) step() {
 		return true
 	})
 	s.waiting = slices.Delete(s.waiting, len(kept), confirmed)
-	s.startJob(work.Read, balances)
-	s.startJob(work.Lookup, lookups)
+	if len(balances) > 0 {
+		s.env.Go(work.Read, s.job(balances))
+	}
+	if len(lookups) > 0 {
+		s.goBackground(flow.LookupIO, work.Lookup, s.job(lookups))
+	}
 }
 
-func (s *reader) startJob(lane work.Lane, reads []*read) {
-	if len(reads) == 0 {
-		return
-	}
-	queuedAt, epoch := s.now, s.epoch.current()
-	s.env.Go(lane, func() func() {
+// job returns the job that answers some reads.
+func (s *reader) job(reads []*read) work.Job {
+	epoch := s.epoch.current()
+	return func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
 				q.answer.Accounts, q.answer.AccountsAt, q.err = s.machine.Accounts(q.Accounts)
@@ -143,12 +144,8 @@ func (s *reader) startJob(lane work.Lane, reads []*read) {
 				}
 				s.finish(q)
 			}
-			if lane == work.Lookup {
-				now := s.env.Now()
-				s.lookupDuty.Finished(queuedAt, now, s.gateway.RecentlyShed(now))
-			}
 		}
-	})
+	}
 }
 
 func (s *reader) finish(q *read) {

@@ -20,6 +20,7 @@
 //	records.go      reads of the log, as far as a second replica has confirmed it
 //	beacons.go      the exchange of beacons, for package health
 //	maintenance.go  flushes, compactions and trimming of the log
+//	background.go   the budget that all background I/O draws on
 //	scrub.go        the search for corruption on disk
 //	divergence.go   detection and repair of a wrong state
 //	status.go       what an operator sees
@@ -200,6 +201,7 @@ func (r *Replica) wire() {
 	r.gateway.RenewHorizon()
 	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.machine, r.log)
 
+	r.ioBudget = flow.NewIOBudget(flow.DefaultIOTuning(TickInterval), int(config.Slot), len(config.Sites))
 	r.space = diskSpace{shared: s, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
 	r.divergence = divergence{shared: s, agent: r.agent, health: r.health, onRolledBack: r.executor.restart, verifiedAt: r.now}
 	r.flowControl = newFlowControl(s, r.health, limits)
@@ -210,11 +212,12 @@ func (r *Replica) wire() {
 	}
 	r.reader = reader{
 		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch,
-		lifetime: limits.ReadLifetime, lookupDuty: flow.NewDutyCycle(limits),
+		lifetime: limits.ReadLifetime,
 	}
 	r.maintenance = maintenance{
 		shared: s, agent: r.agent, executor: &r.executor, divergence: &r.divergence, space: &r.space,
-		turns: flow.NewTurns(limits, int(config.Slot), len(config.Sites)), checkpoint: r.machineState.Checkpoint.Base.Index,
+		flush: task{class: flow.FlushIO, lane: work.Flush}, compaction: task{class: flow.CompactionIO, lane: work.Compact},
+		checkpoint: r.machineState.Checkpoint.Base.Index,
 	}
 	r.scrubber = scrubber{shared: s, agent: r.agent, askForCheckpoint: r.askForCheckpoint}
 	r.replayBound = replayBound{shared: s, askForCheckpoint: r.askForCheckpoint}
@@ -301,8 +304,9 @@ func (r *Replica) Tick() {
 	// The executor refreshes r.machineState, which all that follows reads.
 	r.executor.tick(r.agent.Copying())
 	// Maintenance compares the state with the peers', and so may begin a repair, which divergence then advances.
-	r.maintenance.tick()
-	r.scrubber.tick(r.maintenance.checkpoint, r.gateway.RecentlyShed(r.now))
+	r.ioBudget.Tick(r.now, r.state.AppendedBytes, r.gateway.RecentlyShed(r.now))
+	r.maintenance.run()
+	r.scrubber.tick(r.maintenance.checkpoint)
 	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
 	r.tickBusyTime()
 

@@ -29,18 +29,15 @@ type scrubber struct {
 }
 
 // tick starts a step if one is due. It is given the entry of the newest checkpoint.
-func (s *scrubber) tick(checkpoint vsr.Index, overloaded bool) {
+func (s *scrubber) tick(checkpoint vsr.Index) {
 	// A rebuild gets the disk's spare time instead, and verifies all that it reads anyway.
 	rebuilding := s.agent.Copying() || s.agent.CopyingAtSpeed()
-	if s.running || s.now < s.nextStepAt || rebuilding {
+	if s.running || s.now < s.nextStepAt || rebuilding || !s.ioAllows(flow.ScrubIO) {
 		return
 	}
 	// Steps begin only at ticks, so a high rate needs longer steps.
 	stepBytes := max(scrubStepBytes, s.config.ScrubBytesPerSecond/int64(time.Second/(4*TickInterval)))
 	gap := time.Duration(float64(stepBytes) / float64(s.config.ScrubBytesPerSecond) * float64(time.Second))
-	if overloaded {
-		gap = flow.BackgroundPeriod(gap)
-	}
 	s.nextStepAt = s.now + gap
 	if s.nextEntry == 0 {
 		s.scrubStore(stepBytes)
@@ -51,7 +48,7 @@ func (s *scrubber) tick(checkpoint vsr.Index, overloaded bool) {
 
 func (s *scrubber) scrubStore(stepBytes int64) {
 	s.running = true
-	s.env.Go(work.Scrub, func() func() {
+	s.goBackground(flow.ScrubIO, work.Scrub, func() func() {
 		finished, err := s.machine.Scrub(stepBytes)
 		return s.then("scrub the store", err, func() {
 			s.running = false
@@ -73,7 +70,7 @@ func (s *scrubber) scrubLog(checkpoint vsr.Index) {
 		return
 	}
 	s.running = true
-	s.env.Go(work.Scrub, func() func() {
+	s.goBackground(flow.ScrubIO, work.Scrub, func() func() {
 		entries, err := s.log.Read(from, scrubStepBytes)
 		corrupt := errors.Is(err, wal.ErrDamaged)
 		if corrupt || errors.Is(err, wal.ErrTrimmed) {

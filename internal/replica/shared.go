@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -38,6 +39,7 @@ type shared struct {
 	clock    *clock.Clock
 	ageClock ageClock
 	barrier  catchUpBarrier
+	ioBudget flow.IOBudget
 
 	state        vsr.State          // a copy of the protocol's state, which Replica.observe refreshes twice in each step
 	machineState statemachine.State // a copy of the machine's state, which the executor refreshes at each job and tick

@@ -1,0 +1,13 @@
+package monitor
+
+import "github.com/prometheus/client_golang/prometheus"
+
+func (s scrape) background() {
+	seconds := func(name, help, class string, value float64) {
+		s.out <- prometheus.MustNewConstMetric(s.describe(name, help, "class", class), prometheus.CounterValue, value)
+	}
+	for _, io := range s.BackgroundIO {
+		seconds("background_io_seconds_total", "How long jobs of the class have run.", io.Class, io.Busy.Seconds())
+		seconds("background_io_throttled_seconds_total", "How long the background I/O budget has allowed the class no job.", io.Class, io.Throttled.Seconds())
+	}
+}
