@@ -100,7 +100,7 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 			others++
 		}
 	}
-	if others < (vsr.Membership{Slots: len(reports)}).Quorum() {
+	if others < (vsr.Membership{Members: vsr.FirstSlots(len(reports))}).Quorum() {
 		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others)
 	}
 	if err := dev.Wipe(ctx, parent.Dir, v.Slot); err != nil {

@@ -64,9 +64,11 @@ func Decode(r *wire.Reader) Reading {
 // to be wrong. The agreed time is the latest time that f+1 wall clocks, or f+1 holdover clocks,
 // have reached.
 type Clock struct {
-	faults int           // f: how many replicas may have wrong clocks
-	expiry time.Duration // how long a peer's reading stays in use
-	peers  []peer        // by slot; this replica's own element stays empty
+	self    vsr.Slot
+	members vsr.SlotSet        // the replicas whose clocks count
+	faults  int                // f: how many members may have wrong clocks
+	expiry  time.Duration      // how long a peer's reading stays in use
+	peers   [vsr.MaxSlots]peer // by slot; this replica's own element stays empty
 
 	own       Reading       // this replica's clocks at the last Advance
 	agreed    int64         // the time that f+1 clocks had reached at updatedAt, in Unix nanoseconds
@@ -91,14 +93,28 @@ type sample struct {
 	valid   bool          // false if there is no reading, or it must not be used
 }
 
-// New returns the clock of one member of a cluster. A peer that has been silent for
+// New returns the clock of the replica in a slot. A peer that has been silent for
 // longer than expiry no longer counts.
-func New(members vsr.Membership, expiry time.Duration) *Clock {
-	replicas, faults := members.Slots, members.Faults()
-	return &Clock{
-		faults: faults, expiry: expiry, peers: make([]peer, replicas), outdated: true,
-		stopwatch: stopwatch{witnesses: faults, limit: expiry, credits: make([]time.Duration, replicas)},
+func New(self vsr.Slot, members vsr.Membership, expiry time.Duration) *Clock {
+	c := &Clock{self: self, expiry: expiry, stopwatch: stopwatch{limit: expiry}}
+	c.SetMembership(members)
+	return c
+}
+
+// SetMembership says whose clocks count. Only the members' do, so a standby's clock, even
+// this replica's own, has no say in the time.
+func (c *Clock) SetMembership(m vsr.Membership) {
+	c.members, c.faults, c.outdated = m.Members, m.Faults(), true
+	c.stopwatch.peers = m.Members &^ vsr.SetOf(c.self)
+	c.stopwatch.witnesses = c.peersNeeded()
+}
+
+// peersNeeded returns how many other members make f+1 clocks that count.
+func (c *Clock) peersNeeded() int {
+	if c.members.Has(c.self) {
+		return c.faults
 	}
+	return c.faults + 1
 }
 
 // Advance records this replica's own clocks: the monotonic clock, and the wall clock in Unix
@@ -154,12 +170,17 @@ func (c *Clock) since(s sample) int64 { return int64(c.own.Monotonic - s.arrived
 func (c *Clock) update() {
 	c.updatedAt = c.own.Monotonic
 	c.outdated = false
-	var space [3][8]int64                        // keeps the slices off the heap
-	walls := append(space[0][:0], c.own.Wall)    // lower bounds on the wall clocks
-	ceilings := append(space[1][:0], c.own.Wall) // upper bounds on the wall clocks
-	holdovers := space[2][:0]                    // lower bounds on the peers' holdover clocks
-	for i := range c.peers {
-		p := &c.peers[i]
+	var space [3][8]int64     // keeps the slices off the heap
+	walls := space[0][:0]     // lower bounds on the wall clocks
+	ceilings := space[1][:0]  // upper bounds on the wall clocks
+	holdovers := space[2][:0] // lower bounds on the holdover clocks
+	if c.members.Has(c.self) {
+		walls = append(walls, c.own.Wall)
+		ceilings = append(ceilings, c.own.Wall)
+		holdovers = append(holdovers, c.own.Holdover)
+	}
+	for slot := range c.members.All {
+		p := &c.peers[slot]
 		if c.fresh(p.latest) {
 			walls = append(walls, p.latest.Wall+c.since(p.latest))
 			holdovers = append(holdovers, p.latest.Holdover+c.since(p.latest))
@@ -171,7 +192,7 @@ func (c *Clock) update() {
 	if len(walls) <= c.faults {
 		return // without a quorum the agreed time stands still, and nothing can commit
 	}
-	c.agreed = max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))
+	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
 	if len(ceilings) > c.faults {
 		slices.Sort(ceilings)
@@ -209,13 +230,8 @@ func (c *Clock) Offset(slot int) (time.Duration, bool) {
 // Skew returns how far this replica's wall clock is ahead of the agreed time. It returns
 // false unless a quorum's readings have arrived promptly, since a delay would look like skew.
 func (c *Clock) Skew() (time.Duration, bool) {
-	heard := 0
-	for i := range c.peers {
-		if c.fresh(c.peers[i].timed) {
-			heard++
-		}
-	}
-	if heard < c.faults {
+	heard := c.members.Where(func(slot vsr.Slot) bool { return c.fresh(c.peers[slot].timed) })
+	if heard.Len() < c.peersNeeded() {
 		return 0, false
 	}
 	return time.Duration(c.own.Wall - c.agreed), true

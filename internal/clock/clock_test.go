@@ -38,7 +38,7 @@ func newCluster(replicas int) *cluster {
 	c := &cluster{}
 	for slot := range replicas {
 		c.machines = append(c.machines, &machine{
-			Clock: New(vsr.Membership{Slots: replicas}, expiry), up: true, monotonic: time.Duration(slot) * time.Hour, wall: dawn, monotonicRate: 1, wallRate: 1,
+			Clock: New(vsr.Slot(slot), vsr.Membership{Members: vsr.FirstSlots(replicas)}, expiry), up: true, monotonic: time.Duration(slot) * time.Hour, wall: dawn, monotonicRate: 1, wallRate: 1,
 		})
 	}
 	return c
@@ -184,7 +184,7 @@ func TestSkewNamesTheWrongClock(t *testing.T) {
 
 // BenchmarkMessage is the work for each message at 20,000 messages a second.
 func BenchmarkMessage(b *testing.B) {
-	c := New(vsr.Membership{Slots: 5}, expiry)
+	c := New(0, vsr.Membership{Members: vsr.FirstSlots(5)}, expiry)
 	for i := 0; b.Loop(); i++ {
 		now := time.Duration(i) * 50 * time.Microsecond
 		c.Advance(now, dawn+int64(now))

@@ -3,6 +3,8 @@ package clock
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A stopwatch measures the running time. It counts only time that this replica and f of its peers
@@ -13,10 +15,11 @@ import (
 // all buckets as it runs. It runs only while f buckets hold credit. A bucket can go into debt, so
 // that two peers who confirm the same second at different moments cannot make it count twice.
 type stopwatch struct {
-	witnesses int             // f: how many peers must confirm that time has passed
-	limit     time.Duration   // any longer step of a clock is a gap, and is not counted
-	credits   []time.Duration // the buckets, by slot
-	elapsed   time.Duration   // the running time
+	peers     vsr.SlotSet                 // the other members
+	witnesses int                         // how many of them must confirm that time has passed: f, or f+1 on a standby
+	limit     time.Duration               // any longer step of a clock is a gap, and is not counted
+	credits   [vsr.MaxSlots]time.Duration // the buckets, by slot
+	elapsed   time.Duration               // the running time
 }
 
 // capacity bounds a bucket's credit and its debt. Over any interval, the stopwatch can gain on the
@@ -41,11 +44,14 @@ func (s *stopwatch) run(step time.Duration) {
 		return // the process was frozen, or its clock has jumped
 	}
 	var space [8]time.Duration // keeps the copy off the heap
-	credits := append(space[:0], s.credits...)
+	credits := space[:0]
+	for slot := range s.peers.All {
+		credits = append(credits, s.credits[slot])
+	}
 	slices.Sort(credits)
 	step = max(min(step, credits[len(credits)-s.witnesses]), 0)
 	s.elapsed += step
-	for slot := range s.credits {
+	for slot := range s.peers.All {
 		s.credits[slot] = max(s.credits[slot]-step, -s.capacity())
 	}
 }

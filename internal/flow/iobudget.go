@@ -118,6 +118,11 @@ func NewIOBudget(t IOTuning, slot, replicas int) IOBudget {
 	return IOBudget{tuning: t, slot: int64(slot), replicas: int64(replicas)}
 }
 
+// SetPlace changes the schedule of turns, when the cluster has new members.
+func (b *IOBudget) SetPlace(slot, replicas int) {
+	b.slot, b.replicas = int64(slot%replicas), int64(replicas)
+}
+
 // Tick notes the log's length, and whether the replica has lately refused writes for overload.
 func (b *IOBudget) Tick(now time.Duration, logBytes int64, overloaded bool) {
 	for class := range IOClasses {

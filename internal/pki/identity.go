@@ -23,7 +23,7 @@ import (
 
 // MaxSlots is the number of replicas in the largest cluster. It repeats vsr.MaxSlots, because the
 // client imports this package and must not import the protocol. A test keeps the two equal.
-const MaxSlots = 7
+const MaxSlots = 16
 
 // A Role is what a certificate lets its holder do.
 type Role string

@@ -170,12 +170,12 @@ func TestRoles(t *testing.T) {
 }
 
 func FuzzIdentity(f *testing.F) {
-	for _, path := range []string{"c/replica/2", "c/replica/02", "c/replica/7", "c/admin/..%2Freplica%2F2", "c/read/", "%zz/write/x"} {
+	for _, path := range []string{"c/replica/2", "c/replica/02", "c/replica/16", "c/admin/..%2Freplica%2F2", "c/read/", "%zz/write/x"} {
 		f.Add(uriPrefix + path)
 	}
 	f.Fuzz(func(t *testing.T, uri string) {
 		id, ok := parseIdentity(uri)
-		if ok && (id.uri() != uri || id.Slot >= 7 || (id.Role == RoleReplica) != (strings.Split(uri, "/")[4] == "replica")) {
+		if ok && (id.uri() != uri || id.Slot >= 16 || (id.Role == RoleReplica) != (strings.Split(uri, "/")[4] == "replica")) {
 			t.Fatalf("%q was read as %v", uri, id)
 		}
 	})

@@ -38,7 +38,7 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 	}
 	p := a.receiver.peers.find(from)
 	if p == nil {
-		return fmt.Errorf("rebuild message from slot %d, which is not a peer", from)
+		return nil // the sender has joined the cluster, and this replica has yet to hear of that
 	}
 	a.update(now, local)
 	switch m := m.(type) {
@@ -58,6 +58,11 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 func (a *Agent) update(now time.Duration, local Local) {
 	a.donor.update(now, local)
 	a.receiver.update(now, local)
+}
+
+// SetPeers says which other slots make up the cluster now. sites must cover every slot.
+func (a *Agent) SetPeers(slots vsr.SlotSet, sites []string) {
+	a.receiver.peers.setSlots(a.receiver.config.Self, slots, sites)
 }
 
 // SetMaxRate changes Config.MaxRate, also for a copy that is under way.

@@ -203,8 +203,7 @@ func (r *Receiver) releaseExpiredSegments() {
 		c.releaseBefore = c.plan.Oldest
 		c.releaseAt = c.planned.Base.Index
 	}
-	quorum := vsr.Membership{Slots: len(r.config.Sites)}.Quorum()
-	if c.releaseAt != 0 && r.peers.countCheckpointed(r.now, c.releaseAt) >= quorum {
+	if c.releaseAt != 0 && r.peers.quorumHasCheckpoint(r.now, c.releaseAt) {
 		if c.releaseBefore > r.local.Store.Oldest && r.local.Store.HasHistory {
 			r.host.Probe("rebuild: gave up expired segments")
 		}

@@ -74,8 +74,10 @@ type Log interface {
 
 // Local is the replica's own condition. The host supplies it with every tick and every message.
 type Local struct {
-	Log    vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
-	Commit vsr.Index // the last entry that the replica holds and knows to be committed
+	Log vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
+	// Membership is the cluster as the replica's log shows it.
+	Membership vsr.Membership
+	Commit     vsr.Index // the last entry that the replica holds and knows to be committed
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index
@@ -119,7 +121,7 @@ type StoreState struct {
 // Config sets up an Agent. Zero sizes and times take the defaults.
 type Config struct {
 	Self  vsr.Slot
-	Sites []string // each replica's site, by slot
+	Sites []string // each replica's site, by slot, until [Agent.SetPeers] says otherwise
 
 	// MaxRate bounds what this replica fetches, and separately what it serves, in bytes a
 	// second. By default there is no bound. MaxRate overrides MinRate.

@@ -47,6 +47,7 @@ type inventory struct {
 	First, Last vsr.Index          // the range of committed entries
 	Checkpoint  storage.Checkpoint // the donor's newest
 	Leased      storage.Checkpoint // the checkpoint that the donor keeps for any receiver, or noCheckpoint
+	Membership  vsr.Membership     // as the donor's log shows it
 	rate.Report
 }
 
@@ -122,6 +123,7 @@ func (m inventory) encode() []byte {
 	b = appendNumbers(b, m.First, m.Last)
 	b = m.Checkpoint.Append(b)
 	b = m.Leased.Append(b)
+	b = m.Membership.Append(b)
 	b = appendNumbers(b, m.LogRate, m.MaxRate)
 	for _, flag := range [...]bool{m.Leading, m.Copying, m.CommitsSlow, m.CatchUpThrottled, m.OutsideQuorum} {
 		b = wire.AppendBool(b, flag)
@@ -135,6 +137,7 @@ func readInventory(r *wire.Reader) (m inventory) {
 	m.Last = readNumber[vsr.Index](r)
 	m.Checkpoint = storage.ReadCheckpoint(r)
 	m.Leased = storage.ReadCheckpoint(r)
+	m.Membership = vsr.ReadMembership(r)
 	m.LogRate = readNumber[int64](r)
 	m.MaxRate = readNumber[int64](r)
 	m.Leading = r.Bool()

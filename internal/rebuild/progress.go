@@ -86,7 +86,7 @@ func (r *Receiver) report() status.Rebuild {
 	p := &r.progress
 	report := status.Rebuild{
 		Phase:        r.reportedPhase(),
-		BytesByDonor: slices.Clone(p.bytesByDonor[:len(r.config.Sites)]),
+		BytesByDonor: slices.Clone(p.bytesByDonor[:r.peers.end]),
 		MaxRate:      r.scheduler.Limits.MaxRate,
 		Repaired:     r.repairs.repaired,
 	}

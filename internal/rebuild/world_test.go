@@ -216,7 +216,7 @@ func (n *node) restart() {
 
 func (n *node) local() Local {
 	return Local{
-		Log: vsr.LogID{1}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: true,
+		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: true,
 		Leading: n.leading, CatchUpThrottled: n.catchUpThrottled, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 		Store: StoreState{Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())},
 	}

@@ -85,7 +85,7 @@ type pollReply struct {
 // Receive handles a frame from a process that has proved that it holds a slot. back, if it is
 // not nil, sends a frame to that same process.
 func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte)) {
-	if int(slot) >= len(r.config.Sites) || slot == r.config.Slot || r.Err() != nil {
+	if slot >= vsr.MaxSlots || slot == r.config.Slot || r.Err() != nil {
 		return
 	}
 	r.readClock()

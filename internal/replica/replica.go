@@ -19,6 +19,7 @@
 //	read.go         linearizable reads
 //	records.go      reads of the log, as far as a second replica has confirmed it
 //	beacons.go      the exchange of beacons, for package health
+//	peers.go        who the other replicas are, which follows the membership in the log
 //	maintenance.go  flushes, compactions and trimming of the log
 //	background.go   the budget that all background I/O draws on
 //	scrub.go        the search for corruption on disk
@@ -73,7 +74,7 @@ type Env interface {
 type Config struct {
 	Cluster string
 	Slot    vsr.Slot
-	Sites   []string // by slot; its length is the size of the cluster
+	Sites   []string // by slot, as the cluster file lists them; the cluster's true membership is in the log
 	FS      vfs.FS
 	Rand    *rand.Rand        // must be seeded differently in every process
 	Logger  *slog.Logger      // may be nil
@@ -97,8 +98,6 @@ type Config struct {
 	// checksum. Every checkpoint checks it too, and at full load checkpoints come sooner. Default 30 s.
 	VerifyInterval time.Duration
 }
-
-func (c *Config) membership() vsr.Membership { return vsr.Membership{Slots: len(c.Sites)} }
 
 // A Replica is the whole state of one process, driven as a single-threaded event loop.
 //
@@ -173,15 +172,16 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.now = env.Now()
 	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
-		Slot: config.Slot, Slots: len(config.Sites), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
+		Slot: config.Slot, Founding: config.founding(), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
 	}, disk, began)
 	r.state = r.protocol.State()
 	r.machineState = r.machine.State()
-	r.clock = clock.New(config.membership(), 2*r.tuning.Election)
+	r.clock = clock.New(config.Slot, r.state.Membership, 2*r.tuning.Election)
 	r.ageClock.maxWait = r.tuning.Election
 	r.lastContact = r.now
 
 	r.wire()
+	r.followMembership()
 	if err := r.space.open(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

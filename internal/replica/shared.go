@@ -44,6 +44,8 @@ type shared struct {
 	state        vsr.State          // a copy of the protocol's state, which Replica.observe refreshes twice in each step
 	machineState statemachine.State // a copy of the machine's state, which the executor refreshes at each job and tick
 
+	peers peerTable // follows state.Membership
+
 	events []status.Event // the latest, oldest first
 	err    error          // why the process must stop
 }

@@ -46,7 +46,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "2ad11f04d463a37fa6bd8b0a4c9245e9b110435157088a0988598b1c8806ad7d"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "1116cc5eae1116dc4c0d7e1a6249daceb524dd6ece057097b07c89f792294450"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }

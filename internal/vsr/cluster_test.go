@@ -80,7 +80,7 @@ func (c *cluster) start(n *node) {
 	}
 	c.starts++
 	n.replica = New(Config{
-		Slot: n.slot, Slots: len(c.nodes), Tuning: c.tuning,
+		Slot: n.slot, Founding: Membership{Members: FirstSlots(len(c.nodes))}, Tuning: c.tuning,
 		Rand:  rand.New(rand.NewPCG(c.starts, 0)),
 		Probe: func(name string) { c.printer.probe(c.now, n.slot, name) },
 	}, found, c.now)

@@ -17,7 +17,7 @@ import (
 
 var (
 	sampleLog    = LogID{0: 0xa0, 15: 0xaf}
-	sampleRoster = Roster{Log: sampleLog, Seats: [MaxSlots]Incarnation{0x1111, 0, 0x3333, 6: math.MaxUint64}}
+	sampleRoster = Roster{Log: sampleLog, Members: SetOf(0, 1, 2), Standbys: SetOf(6), Epoch: 9, Version: 2, Seats: [MaxSlots]Incarnation{0x1111, 0, 0x3333, 6: math.MaxUint64}}
 )
 
 // samplePoint returns a point whose fields all differ, from each other and from another n's.

@@ -23,7 +23,7 @@ const (
 	KindNoop                       // begins an elected primary's view, or records a commit number on disk
 	KindSeat                       // fills or vacates one slot
 	KindRollCall                   // begins a roll call's view, and seats the answerers that have history
-	KindFounding                   // seats all n replicas; its body is the first settings
+	KindFounding                   // seats every replica; its body is the first settings
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
@@ -87,11 +87,12 @@ type Entry struct {
 
 // Seal encodes e with the concatenation of parts as its body, and sets its hash.
 func (e Entry) Seal(parts ...[]byte) *Entry {
-	size := headerBytes
+	var roster []byte
 	if e.Kind.SetsRoster() {
-		size += rosterBytes
+		roster = e.Roster.append(make([]byte, 0, maxRosterBytes))
 	}
-	bodyAt := size
+	bodyAt := headerBytes + len(roster)
+	size := bodyAt
 	for _, part := range parts {
 		size += len(part)
 	}
@@ -104,9 +105,7 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time))
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Age))
 	b = append(b, e.Parent[:]...)
-	if e.Kind.SetsRoster() {
-		b = e.Roster.append(b)
-	}
+	b = append(b, roster...)
 	for _, part := range parts {
 		b = append(b, part...)
 	}

@@ -89,11 +89,14 @@ func (w *logTail) slice(after, through Index, maxBytes int64) []*Entry {
 }
 
 // roster returns the latest roster in the log, committed or not.
-func (w *logTail) roster() Roster {
+func (w *logTail) roster() Roster { return *w.latestRoster() }
+
+// latestRoster is like roster, but makes no copy. The caller must not change or keep the result.
+func (w *logTail) latestRoster() *Roster {
 	if len(w.rosters) == 0 {
-		return w.committed.Roster
+		return &w.committed.Roster
 	}
-	return *w.rosters[len(w.rosters)-1].Roster
+	return w.rosters[len(w.rosters)-1].Roster
 }
 
 // opening returns the log's last entry if that is a roll call's or a founding's entry
@@ -106,12 +109,12 @@ func (w *logTail) opening() *Entry {
 	return nil
 }
 
-// listed reports whether a slot is seated in the last committed roster or in any later
+// listed reports whether a slot is a seated member of the last committed roster or of any later
 // roster. As far as this log can tell, such a slot may have been voting. An uncommitted
 // vacancy does not unlist a slot, because that vacancy may never commit.
 func (w *logTail) listed(slot Slot) bool {
-	return w.committed.Roster.Seats[slot] != 0 ||
-		slices.ContainsFunc(w.rosters, func(e *Entry) bool { return e.Roster.Seats[slot] != 0 })
+	return w.committed.Roster.seatsMember(slot) ||
+		slices.ContainsFunc(w.rosters, func(e *Entry) bool { return e.Roster.seatsMember(slot) })
 }
 
 func (w *logTail) append(e *Entry) {

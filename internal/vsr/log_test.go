@@ -30,7 +30,7 @@ func randomLogs(random *rand.Rand) (logs [][]*Entry) {
 			e := Entry{Point: Point{View: view}, Kind: KindOperations, Commit: Index(committed), Time: random.Int64(), Age: time.Duration(random.Int64())}
 			if random.IntN(4) == 0 {
 				e.Kind = KindSeat
-				e.Roster = &Roster{}
+				e.Roster = &Roster{Members: FirstSlots(3)}
 				e.Roster.Seats[random.IntN(3)] = Incarnation(random.Uint64())
 			}
 			log = extend(log, e, make([]byte, random.IntN(50)))

@@ -11,7 +11,7 @@ import (
 // operator may have raised, and which a busy machine stretches threefold.
 func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 	const election = 3 * time.Second
-	r := New(Config{Slot: 1, Slots: 3, Tuning: Tuning{Election: election}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
+	r := New(Config{Slot: 1, Founding: Membership{Members: FirstSlots(3)}, Tuning: Tuning{Election: election}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
 	now := time.Duration(0)
 	for ; r.Err() == nil && now < 100*election; now += 50 * time.Millisecond {
 		r.SetTime(now, 0, 0)
@@ -29,7 +29,7 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 func TestAFastClockDoesNotShortenTheWaitForAPredecessor(t *testing.T) {
 	tuning := Tuning{}.WithDefaults()
 	for _, speed := range []time.Duration{1, 2, 10, 100} {
-		r := New(Config{Slot: 1, Slots: 3, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
+		r := New(Config{Slot: 1, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{}, 0)
 		trueTime := time.Duration(0)
 		for ; r.Err() == nil && trueTime < 2*tuning.Taken; trueTime += tuning.Heartbeat / speed {
 			r.SetTime(speed*trueTime, 0, 0)
@@ -47,7 +47,7 @@ func TestAFastClockDoesNotShortenTheWaitForAPredecessor(t *testing.T) {
 func TestAReplicaOnAnotherClustersDiskExits(t *testing.T) {
 	ours, theirs := LogID{1}, LogID{2}
 	base := Base{Point: Point{Index: 1}, Roster: Roster{Log: ours}}
-	r := New(Config{Slot: 2, Slots: 3, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: base}, 0)
+	r := New(Config{Slot: 2, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: base}, 0)
 	r.Tick()
 	r.Drain()
 

@@ -11,6 +11,8 @@ type State struct {
 	Commit          Point  // the last entry known to be committed
 	ReadableThrough Index  // entries through this index are committed, and can be read from disk
 	Roster          Roster // the latest roster in the log, committed or not
+	// Membership is the cluster as this log shows it; see [Replica.Membership].
+	Membership Membership
 
 	// InTouch says that the replica is a working primary, or has lately heard from one.
 	InTouch            bool
@@ -49,7 +51,7 @@ func (r *Replica) State() State {
 	return State{
 		ReadableThrough: stored, PrimaryIncarnation: primary,
 		Sender: r.Self(), HardState: r.hardState,
-		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(),
+		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(), Membership: r.Membership(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
 		MustPull:         r.recovery.pulling && r.recovery.knowsView && r.lead == nil && r.call == nil,

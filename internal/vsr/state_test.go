@@ -13,7 +13,7 @@ func TestReadingTheLogInMemory(t *testing.T) {
 		log = extend(log, Entry{Kind: KindOperations})
 	}
 	size := int64(len(log[0].Encoded()))
-	r := New(Config{Slots: 3, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: baseOf(log[:2]), Tail: log[2:]}, 0)
+	r := New(Config{Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: baseOf(log[:2]), Tail: log[2:]}, 0)
 	r.Learn(log[:6])
 
 	for name, c := range map[string]struct{ got, want []*Entry }{

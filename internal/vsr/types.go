@@ -4,15 +4,16 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// MaxSlots is the size of the largest cluster.
-const MaxSlots = 7
+// MaxSlots bounds the number of a cluster's replicas, members and standbys together.
+const MaxSlots = 16
 
-// A Slot is a replica's fixed number in the cluster, from 0 to n-1. A machine's
+// A Slot is a replica's fixed number in the cluster, below MaxSlots. A machine's
 // certificate proves its slot.
 type Slot uint8
 
@@ -24,7 +25,8 @@ type Incarnation uint64
 func (i Incarnation) String() string { return fmt.Sprintf("%016x", uint64(i)) }
 
 // A View is a period with at most one primary: Raft's term. Only the replica in
-// slot v mod n can be the primary of view v.
+// slot v mod MaxSlots can be the primary of view v. That rule does not depend on the
+// membership, so replicas that disagree about the members agree about a view's owner.
 type View uint64
 
 // An Index numbers the log's entries from 1: the paper's op-number. An entry
@@ -65,27 +67,31 @@ func (p Point) Beats(q Point) bool {
 
 func (p Point) String() string { return fmt.Sprintf("%d@v%d", p.Index, p.View) }
 
-// A Roster says which incarnation may vote in each slot. It plays the part of Raft's
-// configuration, and only entries in the log change it.
+// A Roster says which slots make up the cluster, and which incarnation may vote in each.
+// It plays the part of Raft's configuration, and only entries in the log change it.
 type Roster struct {
-	Log   LogID                 // the log that the roster belongs to
-	Seats [MaxSlots]Incarnation // by slot; zero where the seat is vacant
+	Log      LogID                 // the log that the roster belongs to
+	Members  SlotSet               // the 3, 5 or 7 slots that count toward a quorum
+	Standbys SlotSet               // the other slots of the cluster, which hold everything and never count
+	Epoch    uint64                // how often Members or Standbys have changed since the founding
+	Version  uint32                // the cluster version, which the protocol only carries
+	Seats    [MaxSlots]Incarnation // by slot; zero where the seat is vacant
 }
+
+// Slots returns the members and the standbys.
+func (r Roster) Slots() SlotSet { return r.Members | r.Standbys }
 
 // Has reports whether the roster seats this incarnation in this slot.
 func (r Roster) Has(slot Slot, incarnation Incarnation) bool {
 	return incarnation != 0 && r.Seats[slot] == incarnation
 }
 
-// Seated returns the number of slots that are not vacant.
-func (r Roster) Seated() int {
-	n := 0
-	for _, incarnation := range r.Seats {
-		if incarnation != 0 {
-			n++
-		}
-	}
-	return n
+// seatsMember reports whether a slot is a member, and is not vacant.
+func (r Roster) seatsMember(slot Slot) bool { return r.Members.Has(slot) && r.Seats[slot] != 0 }
+
+// Seated returns the slots that are not vacant.
+func (r Roster) Seated() SlotSet {
+	return FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.Seats[slot] != 0 })
 }
 
 // A Base summarises a committed prefix of the log, like the metadata of a Raft
@@ -131,20 +137,35 @@ func readPoint(r *wire.Reader) Point {
 	return p
 }
 
-const rosterBytes = len(LogID{}) + 8*MaxSlots
+// maxRosterBytes bounds an encoded roster.
+const maxRosterBytes = len(LogID{}) + 5*binary.MaxVarintLen64 + 8*MaxSlots
 
+// append encodes the roster. A vacant seat takes no space.
 func (r Roster) append(out []byte) []byte {
+	seated := r.Seated()
 	out = append(out, r.Log[:]...)
-	for _, incarnation := range r.Seats {
-		out = binary.LittleEndian.AppendUint64(out, uint64(incarnation))
+	out = wire.AppendUvarints(out, uint64(r.Version), r.Epoch, uint64(r.Members), uint64(r.Standbys), uint64(seated))
+	for slot := range seated.All {
+		out = binary.LittleEndian.AppendUint64(out, uint64(r.Seats[slot]))
 	}
 	return out
 }
 
 func readRoster(r *wire.Reader) (roster Roster) {
 	r.Fill(roster.Log[:])
-	for slot := range roster.Seats {
+	version := r.Uvarint()
+	r.Require(version <= math.MaxUint32)
+	roster.Version, roster.Epoch = uint32(version), r.Uvarint()
+	roster.Members, roster.Standbys = readSlotSet(r), readSlotSet(r)
+	for slot := range readSlotSet(r).All {
 		roster.Seats[slot] = Incarnation(r.Uint64())
+		r.Require(roster.Seats[slot] != 0)
 	}
 	return roster
+}
+
+func readSlotSet(r *wire.Reader) SlotSet {
+	set := r.Uvarint()
+	r.Require(set < 1<<MaxSlots)
+	return SlotSet(set)
 }

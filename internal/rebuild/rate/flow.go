@@ -34,6 +34,7 @@ type Report struct {
 type Flow struct {
 	Window
 	near   bool // the donor is in the receiver's site
+	gone   bool // the donor has left the cluster
 	active bool // the flow has a share of the total rate
 
 	report       Report        // the donor's latest
@@ -41,6 +42,9 @@ type Flow struct {
 	busyUntil    time.Duration // until then the donor counts as busy: its path was jittery, or its commits slow
 	suspectUntil time.Duration // until then the donor is in the Suspect class
 }
+
+// Place says whether the donor is in the receiver's site, and whether it has left the cluster.
+func (f *Flow) Place(near, gone bool) { f.near, f.gone = near, gone }
 
 // Fresh reports whether the donor has answered a recent poll.
 func (f *Flow) Fresh(now time.Duration) bool { return now < f.freshUntil }

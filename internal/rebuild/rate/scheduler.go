@@ -99,7 +99,7 @@ func (s *Scheduler) Observe(now time.Duration, f *Flow, report Report) bool {
 
 // AllPolled reports whether every donor has either answered a poll or had time to.
 func (s *Scheduler) AllPolled(now time.Duration) bool {
-	return now-s.startedAt >= s.timeout || !slices.ContainsFunc(s.flows, func(f *Flow) bool { return !f.Fresh(now) })
+	return now-s.startedAt >= s.timeout || !slices.ContainsFunc(s.flows, func(f *Flow) bool { return !f.Fresh(now) && !f.gone })
 }
 
 // anyFresh reports whether some flow with a fresh report matches.

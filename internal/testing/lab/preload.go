@@ -167,8 +167,7 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 }
 
 func (r preloadSpec) fill(f *preloader) error {
-	// View v is slot v mod n's, so the roll call's view is not fixed by this one.
-	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled"))}
+	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots)}
 	for slot := range r.Slots {
 		roster.Seats[slot] = vsr.Incarnation(slot + 1)
 	}

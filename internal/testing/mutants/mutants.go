@@ -122,15 +122,15 @@ var mutants = []mutant{
 	}},
 	{name: "reseated-answerer-confirms", patches: []patch{{"vsr/rollcall.go", ` || report.from.Voter {`, ` {`}}},
 	{name: "pending-vacate-unlists-a-slot", patches: []patch{
-		{"vsr/log.go", `return w.committed.Roster.Seats[slot] != 0 ||`, `return w.roster().Seats[slot] != 0 || false &&`},
+		{"vsr/log.go", `return w.committed.Roster.seatsMember(slot) ||`, `return w.roster().seatsMember(slot) || false &&`},
 	}},
 	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if report.History && report.Head.Beats(r.log.head()) {`, `if report.History && false {`}}},
 	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `if r.lacks(report.Commit) {`, `if false {`}}},
-	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster, r.quorum())`, `return true`}}},
-	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e == opening && !covers(e.Roster, r.quorum()) {`}}},
-	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster, r.quorum()) {`, `if e != opening && !covers(e.Roster, r.quorum()) {`}}},
+	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster)`, `return true`}}},
+	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster) {`, `if e == opening && !covers(e.Roster) {`}}},
+	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster) {`, `if e != opening && !covers(e.Roster) {`}}},
 	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offeredToVote || s.readyToVote && !s.pulling`, `return s != nil`}}},
-	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `covers(opening.Roster, r.slots)`, `covers(opening.Roster, r.quorum())`}}},
+	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `witnesses(opening.Roster) == opening.Roster.Seated()`, `covers(opening.Roster)`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
 	// Reads, and what clients are told.
@@ -171,7 +171,7 @@ var mutants = []mutant{
 	// Clocks.
 	{name: "primary-dates-by-its-own-clock", patches: []patch{{"replica/shared.go", `s.clock.Time(), s.ageClock.elapsed`, `s.env.Wall().UnixNano(), s.ageClock.elapsed`}}},
 	{name: "f-clocks-set-the-time", patches: []patch{{"clock/clock.go", `clocks[len(clocks)-1-c.faults]`, `clocks[len(clocks)-c.faults]`}}},
-	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(append(holdovers, c.own.Holdover)))`, `c.reached(walls); _ = holdovers`}}},
+	{name: "bare-quorum-follows-its-slowest-clock", patches: []patch{{"clock/clock.go", `max(c.reached(walls), c.reached(holdovers))`, `c.reached(walls); _ = holdovers`}}},
 	{name: "log-ages-by-the-time-of-day", patches: []patch{{"vsr/primary.go", `e.Age = r.ageClock + r.lead.ageOffset`, `e.Age = time.Duration(e.Time)`}}},
 	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/ageclock.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
@@ -214,13 +214,11 @@ var mutants = []mutant{
 	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.readyToVote && !holds(r.slot)`, `!holds(r.slot)`}}},
 	{name: "roll-call-ignores-a-restart", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.now < r.lead.followers[slot].claim.expires`, `false`}}},
 	{name: "one-death-ends-a-roll-call", stalls: true, patches: []patch{{"vsr/rollcall.go", ` && r.now < r.lead.followers[slot].claim.expires`, ``}}},
-	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {
-		return covers(opening.Roster, r.slots)`, `if true {
-		return covers(opening.Roster, opening.Roster.Seated())`}}},
+	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {`, `if true {`}}},
 	{name: "first-offer-ends-the-pull", stalls: true, patches: []patch{{"rebuild/pull.go", `l.peers.allPolled(now) && !l.peers.anyHasEntry`, `!l.peers.anyHasEntry`}}},
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.matched, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
-	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/copy.go", `>= quorum {`, `>= min(quorum, 1) {`}}},
+	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/peers.go", `return membership.HasQuorum(holders)`, `return membership.Members&holders != 0`}}},
 	{name: "catch-up-throttle-never-ends", stalls: true, patches: []patch{
 		{"flow/catchup.go", "\t\tc.pauseOwed = 0\n", ""}, {"flow/catchup.go", `max(c.pauseOwed-elapsed, 0)`, `max(c.pauseOwed, 0)`},
 	}},

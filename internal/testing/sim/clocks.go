@@ -163,7 +163,7 @@ func (w *world) appendTimeOf(e *vsr.Entry) appendTime {
 func (w *world) checkTimes(e *vsr.Entry) {
 	o, f := &w.oracle.times, w.plan.slots/2
 	switch {
-	case e.Kind.SetsRoster() && e.Roster.Seated() == w.plan.slots:
+	case e.Kind.SetsRoster() && e.Roster.Seated().Len() == w.plan.slots:
 		o.coldStart = false
 	case e.Kind == vsr.KindRollCall:
 		o.coldStart = true

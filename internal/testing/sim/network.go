@@ -195,11 +195,11 @@ func (w *world) arrive(p *packet) {
 }
 
 // A slotSet has a bit for each slot.
-type slotSet uint8
+type slotSet uint16
 
 func only(slot vsr.Slot) slotSet         { return 1 << slot }
 func (s slotSet) has(slot vsr.Slot) bool { return s&only(slot) != 0 }
-func (s slotSet) size() int              { return bits.OnesCount8(uint8(s)) }
+func (s slotSet) size() int              { return bits.OnesCount16(uint16(s)) }
 
 func (s slotSet) each(yield func(vsr.Slot) bool) {
 	for slot := range vsr.Slot(vsr.MaxSlots) {

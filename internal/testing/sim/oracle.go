@@ -296,7 +296,7 @@ func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
 		}
 		most = max(most, holders)
 	}
-	if most <= w.plan.slots/2 || e.Kind == vsr.KindFounding && most < e.Roster.Seated() {
+	if most <= w.plan.slots/2 || e.Kind == vsr.KindFounding && most < e.Roster.Seated().Len() {
 		violate(noQuorum, "%v committed the %v entry %v, which only %d seated incarnations vouch for", p, e.Kind, e.Point, most)
 	}
 }
