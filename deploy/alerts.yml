@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had files repaired. Check its disk."
 
+      - alert: LedgerlogScrubOverdue
+        expr: ledgerlog_scrub_age_seconds > 2 * ledgerlog_scrub_period_seconds
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has not finished checking its disk for two scrub periods, so corruption may go unnoticed."
+
       - alert: LedgerlogUnreadableSectors
         # This does not use increase(), which would miss the unreadable blocks that a replica finds while it starts.
         expr: ledgerlog_unreadable_blocks_total > 0

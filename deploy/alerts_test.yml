@@ -135,6 +135,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogDiskFilling"}', value: 2 }
 
+  - name: one scrubber is on time, and another is days late
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_scrub_period_seconds{cluster="c",slot="0"}', values: 86400x20 }
+      - { series: 'ledgerlog_scrub_period_seconds{cluster="c",slot="1"}', values: 86400x20 }
+      - { series: 'ledgerlog_scrub_age_seconds{cluster="c",slot="0"}', values: 90000x20 }
+      - { series: 'ledgerlog_scrub_age_seconds{cluster="c",slot="1"}', values: 180000x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogScrubOverdue"}', value: 1 }
+
   - name: the disks are full
     interval: 1m
     input_series:

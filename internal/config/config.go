@@ -82,7 +82,9 @@ type Storage struct {
 	Memory      Size `toml:"memory,omitempty"`       // for history that is not yet in a segment
 	IndexMemory Size `toml:"index_memory,omitempty"` // for the id index
 	WALFileSize Size `toml:"wal_file_size,omitempty"`
-	ScrubRate   Size `toml:"scrub_rate,omitempty"` // bytes a second that are read again to find corruption
+
+	ScrubPeriod Duration `toml:"scrub_period,omitempty"` // the time in which everything is read again to find corruption
+	ScrubRate   Size     `toml:"scrub_rate,omitempty"`   // the least bytes a second of that reading
 }
 
 // Rebuild bounds the rate of copying, in bytes a second.

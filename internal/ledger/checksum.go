@@ -38,16 +38,18 @@ func (a *Accounts) expectedChecksum() checksum {
 
 // A verification is the progress of [Snapshot.Verify].
 type verification struct {
-	expected, found checksum
-	accounts        int // how many have been added to found
+	expected, found  checksum
+	accounts, shards int // how many have been added to found
 }
 
-// Verify reads the next count accounts. The call that reaches the last account also reads the
-// table, and returns an error if the snapshot's memory has been corrupted.
+// smallTableAccounts is the size up to which a table takes under a millisecond to read.
+const smallTableAccounts = 1 << 16
+
+// Verify reads the next count accounts, and the same share of the table. The call that reaches
+// the last account returns an error if the snapshot's memory has been corrupted.
 //
-// One call reads the whole table, because a secret seed decides where each cell lies. If several
-// calls shared the table, that seed would decide whether a fault between two calls is seen, and a
-// simulation could not be repeated.
+// A small table is read wholly by that last call, so that a simulation can be repeated. A secret seed
+// decides where each cell lies, and so would decide whether a fault between two calls is seen.
 func (s *Snapshot) Verify(count int) error {
 	v := &s.verification
 	for end := min(v.accounts+count, s.count); v.accounts < end; v.accounts++ {
@@ -56,11 +58,11 @@ func (s *Snapshot) Verify(count int) error {
 		v.found.balances += uint64(s.balances[page][row])
 		v.found.attributes += s.pages[page][row].checksum(o)
 	}
+	for due := s.shardsDue(); v.shards < due; v.shards++ {
+		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))
+	}
 	if v.accounts < s.count {
 		return nil
-	}
-	for i := range s.table.shards {
-		v.found.table += s.table.shards[i].Load().sum(Ordinal(s.count))
 	}
 	switch {
 	case v.found.balances != v.expected.balances:
@@ -71,6 +73,18 @@ func (s *Snapshot) Verify(count int) error {
 		return errors.New("the table of accounts in memory fails its checksum")
 	}
 	return nil
+}
+
+// shardsDue returns how many of the table's shards Verify should have read by now.
+func (s *Snapshot) shardsDue() int {
+	switch done := s.verification.accounts; {
+	case done == s.count:
+		return shardCount
+	case s.count <= smallTableAccounts:
+		return 0
+	default:
+		return done * shardCount / s.count
+	}
 }
 
 // VerifyParties checks the ids that [StoredRecord.Expand] has given a record. The table must map

@@ -72,6 +72,24 @@ func TestFaultInTheTableBetweenStepsIsFoundInAnyShard(t *testing.T) {
 	}
 }
 
+func TestEachStepReadsItsShareOfALargeTable(t *testing.T) {
+	const accounts, steps = 2 * smallTableAccounts, 16
+	a := openedAccounts(accounts)
+	for _, corrupt := range []bool{false, true} {
+		if first := &(*a.directory.table.shards[0].Load())[0]; corrupt {
+			first.Store(first.Load() ^ 1<<40)
+		}
+		s := a.Snapshot()
+		for step := 1; step <= steps; step++ {
+			err := s.Verify(accounts / steps)
+			if read := s.verification.shards; read != step*shardCount/steps || (err != nil) != (corrupt && step == steps) {
+				t.Fatalf("step %d ended at shard %d, with error %v", step, read, err)
+			}
+		}
+		s.Release()
+	}
+}
+
 func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
 	a := openedAccounts(10)
 	s := a.Snapshot()

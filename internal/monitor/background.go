@@ -6,6 +6,8 @@ func (s scrape) background() {
 	seconds := func(name, help, class string, value float64) {
 		s.out <- prometheus.MustNewConstMetric(s.describe(name, help, "class", class), prometheus.CounterValue, value)
 	}
+	s.gauge("scrub_age_seconds", "The time since the scrubber last finished reading everything.", s.Scrub.Age.Seconds())
+	s.gauge("scrub_period_seconds", "The longest that a round of the scrubber should take.", s.Scrub.Period.Seconds())
 	for _, io := range s.BackgroundIO {
 		seconds("background_io_seconds_total", "How long jobs of the class have run.", io.Class, io.Busy.Seconds())
 		seconds("background_io_throttled_seconds_total", "How long the background I/O budget has allowed the class no job.", io.Class, io.Throttled.Seconds())

@@ -57,13 +57,12 @@ func (r *Receiver) shouldAbandonCopy() bool {
 // updateHeldBlobs brings the copy up to date with the blobs that are on the disk.
 func (r *Receiver) updateHeldBlobs() {
 	c := &r.copy
-	for !c.hasSegments() && r.blobs.Has(c.plan.Segments[c.heldSegments]) {
-		c.heldSegments++
-	}
+	c.plan.dropHeld(r.blobs)
 	r.startIndexing()
 	r.releaseExpiredSegments()
 	manifestVanished := c.awaitsPlan() && r.vanished(c.target.Manifest)
-	if manifestVanished || !c.hasSegments() && r.vanished(c.plan.Segments[c.heldSegments]) {
+	queuedMore := c.plan.queueMore(len(r.downloads.list))
+	if queuedMore || manifestVanished || !c.hasSegments() && r.vanished(c.plan.missing[0]) {
 		r.refreshDownloads()
 	}
 }
@@ -168,7 +167,7 @@ func (r *Receiver) targetUnavailable() bool {
 		if c.awaitsPlan() {
 			return ref == c.target.Manifest
 		}
-		return !r.repairs.contains(ref) || slices.Contains(c.plan.Segments, ref)
+		return !r.repairs.contains(ref) || c.plan.hasSegment(ref)
 	})
 }
 
@@ -232,7 +231,7 @@ func (r *Receiver) requestCheckpoint() checkpointRequest {
 
 // copyNearlyDone reports whether the target is pinned, or is likely to be within checkpointTime.
 func (r *Receiver) copyNearlyDone() bool {
-	return r.copy.pinned || float64(r.downloads.bytesLeft()) < r.progress.throughput.Rate()*checkpointTime.Seconds()
+	return r.copy.pinned || float64(r.blobBytesLeft()) < r.progress.throughput.Rate()*checkpointTime.Seconds()
 }
 
 // setTarget starts to fetch the manifest of a new target.
@@ -253,14 +252,15 @@ func (r *Receiver) announceNeeds() {
 // startPlanning has the store read the target's manifest, on the Receive lane.
 func (r *Receiver) startPlanning() {
 	r.copy.enter(planning)
-	target := r.copy.target
+	target, earlier := r.copy.target, r.copy.plan.Segments
 	r.host.Go(work.Receive, func() func() {
-		plan, err := r.store.BeginInstall(target)
+		listed, err := r.store.BeginInstall(target)
+		plan := newCopyPlan(listed, earlier, r.blobs)
 		return func() { r.onPlanned(plan, err) }
 	})
 }
 
-func (r *Receiver) onPlanned(plan storage.Plan, err error) {
+func (r *Receiver) onPlanned(plan copyPlan, err error) {
 	c := &r.copy
 	if err != nil {
 		c.enter(fetchingManifest)
@@ -272,12 +272,10 @@ func (r *Receiver) onPlanned(plan storage.Plan, err error) {
 	// lost, its plan is too old to judge by.
 	if len(c.plan.Segments) > 0 && !c.lostTarget {
 		r.host.Probe("rebuild: moved to a newer checkpoint")
-		firstOld := slices.Index(plan.Segments, c.plan.Segments[0])
-		c.pinned = c.pinned || firstOld < 0 || r.holdsAll(plan.Segments[firstOld:])
+		c.pinned = c.pinned || r.holdsAll(plan.missing[plan.newMissing:])
 	}
 	c.plan = plan
 	c.planned = c.target
-	c.heldSegments = 0
 	c.lostTarget = false
 	c.indexer.due = true
 	if c.pinned {
@@ -308,7 +306,6 @@ func (r *Receiver) onCopyError(err error) {
 	if !c.awaitsPlan() {
 		c.enter(fetchingManifest)
 	}
-	c.heldSegments = 0
 	r.refreshDownloads()
 }
 
@@ -345,7 +342,7 @@ func (r *Receiver) startIndexing() {
 // No indexing job is running then, and none starts during the install.
 func (r *Receiver) installIfComplete() {
 	c := &r.copy
-	if c.indexer.running || c.indexer.due {
+	if c.indexer.running || c.indexer.due || !c.plan.allQueued() {
 		return
 	}
 	if slices.ContainsFunc(r.downloads.list, func(d *download) bool { return !r.repairs.contains(d.ref) }) {

@@ -82,9 +82,8 @@ type checkpointCopy struct {
 	pinned bool // the copy means to install the target, and no longer follows the latest checkpoint
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
-	plan         storage.Plan       // the blobs of the planned checkpoint
-	planned      storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
-	heldSegments int                // how many of the plan's segments, from the newest, are known to be on the disk
+	plan    copyPlan           // the blobs of the planned checkpoint
+	planned storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased
@@ -128,7 +127,7 @@ func (c *checkpointCopy) final() bool { return c.phase == copyingState || c.phas
 func (c *checkpointCopy) hasPlan() bool { return c.planned != noCheckpoint }
 
 // hasSegments reports whether all the plan's segments are known to be on the disk.
-func (c *checkpointCopy) hasSegments() bool { return c.heldSegments == len(c.plan.Segments) }
+func (c *checkpointCopy) hasSegments() bool { return len(c.plan.missing) == 0 }
 
 // lease returns the checkpoint that donors are asked to keep, or noCheckpoint.
 func (c *checkpointCopy) lease() storage.Checkpoint {
@@ -138,14 +137,14 @@ func (c *checkpointCopy) lease() storage.Checkpoint {
 	return noCheckpoint
 }
 
-// wantedBlobs lists the blobs that the copy needs in its present phase, most urgent first.
-// The list includes blobs that are already on the disk.
+// wantedBlobs lists the blobs that the copy needs in its present phase, most urgent first, as far as
+// the plan has queued its segments. The list may include blobs that are already on the disk.
 func (c *checkpointCopy) wantedBlobs() (refs []blob.Ref) {
 	if c.awaitsPlan() {
 		refs = append(refs, c.target.Manifest)
 	}
-	refs = slices.Concat(refs, c.plan.Shared, c.plan.Segments)
-	if c.final() {
+	refs = slices.Concat(refs, c.plan.Shared, c.plan.missing[:c.plan.queued])
+	if c.final() && c.plan.allQueued() {
 		refs = append(refs, c.plan.State...)
 	}
 	return refs
@@ -157,7 +156,7 @@ func (c *checkpointCopy) onDownloaded(d *download) {
 	x := &c.indexer
 	x.due = true
 	contents := d.contents()
-	if contents != nil && len(x.inMemory) < maxCachedBlobs && slices.Contains(c.plan.Segments, d.ref) {
+	if contents != nil && len(x.inMemory) < maxCachedBlobs && c.plan.hasSegment(d.ref) {
 		if x.inMemory == nil {
 			x.inMemory = storage.InMemorySegments{}
 		}

@@ -55,15 +55,18 @@ func (r *Receiver) reportedPhase() status.Phase {
 	return status.Idle
 }
 
+// blobBytesLeft returns the size of what is in the download queue, and of the segments that wait to enter it.
+func (r *Receiver) blobBytesLeft() int64 { return r.downloads.bytesLeft() + r.copy.plan.unqueuedBytes }
+
 // bytesLeft estimates how much is still to be fetched. It counts blobs exactly, and the log by
 // the average size of an entry.
 func (r *Receiver) bytesLeft() int64 {
 	c := &r.copy
-	left := r.downloads.bytesLeft()
+	left := r.blobBytesLeft()
 	switch {
 	case c.active() && !c.hasPlan():
 		left += c.target.Bytes
-	case !c.final(): // the state is not yet in the download queue
+	case !c.final() || !c.plan.allQueued(): // the state is not yet in the download queue
 		for _, ref := range c.plan.State {
 			if !r.blobs.Has(ref) && !slices.Contains(c.plan.Shared, ref) {
 				left += ref.Size

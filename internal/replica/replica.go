@@ -86,7 +86,9 @@ type Config struct {
 	Store    statemachine.Options
 	Rebuild  rebuild.Config // Open fills in Self, Sites and Repairs
 
-	// ScrubBytesPerSecond is how fast stored data is reread in search of corruption. Default 8 MiB/s.
+	// ScrubPeriod is the time in which all stored data is reread in search of corruption. Default 24 h.
+	ScrubPeriod time.Duration
+	// ScrubBytesPerSecond is the least rate of that reading. Default 8 MiB/s.
 	ScrubBytesPerSecond int64
 	// ScrubPause is the pause between rounds of scrubbing. Default 10 s.
 	ScrubPause time.Duration
@@ -141,6 +143,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		return nil, fmt.Errorf("slot %d of %d replicas: a cluster has 3, 5 or 7, numbered from 0", config.Slot, n)
 	}
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
+	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, 24*time.Hour)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
 	config.Flow.Tick = TickInterval
@@ -182,7 +185,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 
 	r.wire()
 	r.followMembership()
-	if err := r.space.open(); err != nil {
+	if err := errors.Join(r.space.open(), r.scrubber.open()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	r.logEvent("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.EverSeated, "executed", r.applied())
@@ -219,7 +222,7 @@ func (r *Replica) wire() {
 		flush: task{class: flow.FlushIO, lane: work.Flush}, compaction: task{class: flow.CompactionIO, lane: work.Compact},
 		checkpoint: r.machineState.Checkpoint.Base.Index,
 	}
-	r.scrubber = scrubber{shared: s, agent: r.agent, askForCheckpoint: r.askForCheckpoint}
+	r.scrubber = scrubber{shared: s, agent: r.agent, space: &r.space, askForCheckpoint: r.askForCheckpoint}
 	r.replayBound = replayBound{shared: s, askForCheckpoint: r.askForCheckpoint}
 }
 

@@ -7,43 +7,93 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// scrubStepBytes is the least that one step reads.
-const scrubStepBytes = 256 << 10
+const (
+	// scrubStepBytes is the least that one step reads.
+	scrubStepBytes = 256 << 10
+	// scrubSaveInterval is how often the scrubber stores its place, and so how much work a restart repeats.
+	scrubSaveInterval = time.Minute
+)
 
-// The scrubber rereads stored data at a limited rate, to find corruption before the data is needed.
-// Each round covers the store, and then the log since the newest checkpoint. The store keeps a
-// list of what is corrupt in it, which the rebuild agent repairs from peers.
+// The scrubber rereads stored data, to find corruption before the data is needed. Each round covers the
+// store, and then the log since the newest checkpoint. Its rate is what a round in [Config.ScrubPeriod]
+// takes. The store keeps a list of what is corrupt in it, which the rebuild agent repairs from peers.
 type scrubber struct {
 	*shared
 	agent            *rebuild.Agent
+	space            *diskSpace
 	askForCheckpoint func()
 
-	running    bool
-	nextStepAt time.Duration
-	nextEntry  vsr.Index // the next log entry to check; zero while the round is in the store
+	running   bool
+	steppedAt time.Duration // when the last step began; after a round, when the pause ends
+	savedAt   time.Duration // when the place was last stored
+
+	// The next and the last log entry to check. They are zero while the round is in the store.
+	nextEntry, lastEntry vsr.Index
+	// roundEndedAt is when the last whole round ended, or when the first round on this disk began.
+	roundEndedAt time.Time
+}
+
+// open resumes the round of an earlier process.
+func (s *scrubber) open() (err error) {
+	s.steppedAt, s.savedAt = s.now-time.Hour, s.now
+	s.roundEndedAt, err = s.machine.ResumeScrub()
+	if s.roundEndedAt.IsZero() {
+		s.roundEndedAt = s.env.Wall()
+	}
+	return err
+}
+
+// rate returns the bytes a second to read. A small store is read faster than its period demands,
+// except while a rebuild needs the disk's spare time.
+func (s *scrubber) rate() float64 {
+	needed := float64(s.machine.ScrubRoundBytes()) / s.config.ScrubPeriod.Seconds()
+	if s.agent.CopyingAtSpeed() {
+		return needed
+	}
+	return max(needed, float64(s.config.ScrubBytesPerSecond))
 }
 
 // tick starts a step if one is due. It is given the entry of the newest checkpoint.
 func (s *scrubber) tick(checkpoint vsr.Index) {
-	// A rebuild gets the disk's spare time instead, and verifies all that it reads anyway.
-	rebuilding := s.agent.Copying() || s.agent.CopyingAtSpeed()
-	if s.running || s.now < s.nextStepAt || rebuilding || !s.ioAllows(flow.ScrubIO) {
+	// A replica that is copying verifies all that it stores.
+	if s.running || s.agent.Copying() || !s.ioAllows(flow.ScrubIO) {
+		return
+	}
+	if s.now-s.savedAt >= scrubSaveInterval && !s.space.report.Short() {
+		s.savePlace()
 		return
 	}
 	// Steps begin only at ticks, so a high rate needs longer steps.
-	stepBytes := max(scrubStepBytes, s.config.ScrubBytesPerSecond/int64(time.Second/(4*TickInterval)))
-	gap := time.Duration(float64(stepBytes) / float64(s.config.ScrubBytesPerSecond) * float64(time.Second))
-	s.nextStepAt = s.now + gap
+	rate := s.rate()
+	dueBytes := rate * (s.now - s.steppedAt).Seconds()
+	if dueBytes < scrubStepBytes {
+		return
+	}
+	s.steppedAt = s.now
 	if s.nextEntry == 0 {
-		s.scrubStore(stepBytes)
+		s.scrubStore(int64(min(dueBytes, scrubStepBytes+rate*(4*TickInterval).Seconds())))
 	} else {
 		s.scrubLog(checkpoint)
 	}
+}
+
+func (s *scrubber) savePlace() {
+	s.running, s.savedAt = true, s.now
+	roundEndedAt := s.roundEndedAt
+	s.goBackground(flow.ScrubIO, work.Scrub, func() func() {
+		err := s.machine.SaveScrub(roundEndedAt)
+		if vfs.IsNoSpace(err) {
+			err = nil // an older place will do
+		}
+		return s.then("store the scrubber's place", err, func() { s.running = false })
+	})
 }
 
 func (s *scrubber) scrubStore(stepBytes int64) {
@@ -53,7 +103,7 @@ func (s *scrubber) scrubStore(stepBytes int64) {
 		return s.then("scrub the store", err, func() {
 			s.running = false
 			if finished {
-				s.nextEntry = 1
+				s.nextEntry, s.lastEntry = 1, s.state.ReadableThrough
 			}
 		})
 	})
@@ -62,10 +112,8 @@ func (s *scrubber) scrubStore(stepBytes int64) {
 // scrubLog does not repair a corrupt entry. It asks the cluster for a checkpoint, after which
 // nobody needs that entry.
 func (s *scrubber) scrubLog(checkpoint vsr.Index) {
-	from, through := max(s.nextEntry, checkpoint+1), s.state.ReadableThrough
-	// If a checkpoint has overtaken the scrubber, the log is growing faster than it can be scrubbed.
-	overtaken := s.nextEntry > 1 && from > s.nextEntry
-	if from > through || overtaken {
+	from, through := max(s.nextEntry, checkpoint+1), min(s.lastEntry, s.state.ReadableThrough)
+	if from > through {
 		s.endRound()
 		return
 	}
@@ -92,6 +140,11 @@ func (s *scrubber) scrubLog(checkpoint vsr.Index) {
 }
 
 func (s *scrubber) endRound() {
-	s.nextEntry = 0
-	s.nextStepAt = s.now + s.config.ScrubPause
+	s.nextEntry, s.lastEntry = 0, 0
+	s.steppedAt = s.now + s.config.ScrubPause
+	s.roundEndedAt = s.env.Wall()
+}
+
+func (s *scrubber) describe() status.Scrub {
+	return status.Scrub{Age: max(s.env.Wall().Sub(s.roundEndedAt), 0), Period: s.config.ScrubPeriod}
 }

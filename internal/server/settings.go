@@ -45,7 +45,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			MemoryBytes: int64(c.Storage.Memory),
 			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},
 		},
-		ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
+		ScrubPeriod: c.Storage.ScrubPeriod.Duration, ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
 		Rebuild: rebuild.Config{
 			MaxRate: int64(c.Rebuild.MaxRate), MinRate: int64(c.Rebuild.MinRate), Unthrottled: c.Rebuild.Unthrottled,
 		},

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -15,10 +17,19 @@ func (m *Machine) Flush() error { return m.store.Flush() }
 // Compact does one bounded step of work on the id index. Call it while [State.CompactDue].
 func (m *Machine) Compact() error { return m.store.Compact() }
 
-// Scrub verifies about budgetBytes of the disk, and reports whether it has finished a pass.
+// Scrub verifies about budgetBytes of the disk, and reports whether it has finished a round.
 func (m *Machine) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	return m.store.Scrub(budgetBytes)
 }
+
+// ScrubRoundBytes returns about how much one round of Scrub reads.
+func (m *Machine) ScrubRoundBytes() int64 { return m.store.ScrubRoundBytes() }
+
+// SaveScrub stores the scrubber's place. See [storage.Store.SaveScrub].
+func (m *Machine) SaveScrub(roundEndedAt time.Time) error { return m.store.SaveScrub(roundEndedAt) }
+
+// ResumeScrub returns the scrubber to its stored place. See [storage.Store.ResumeScrub].
+func (m *Machine) ResumeScrub() (roundEndedAt time.Time, err error) { return m.store.ResumeScrub() }
 
 // Damaged lists the blobs that await repair. See [storage.Store.Damaged].
 func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }

@@ -8,3 +8,10 @@ type BackgroundIO struct {
 	Busy      time.Duration `json:"busy_ns"`      // the time that its jobs have run
 	Throttled time.Duration `json:"throttled_ns"` // the time for which the budget allowed it no job
 }
+
+// Scrub is the progress of the search for corruption on a replica's disk.
+type Scrub struct {
+	// Age is the time since the last whole round ended, or since the first round on this disk began.
+	Age    time.Duration `json:"age_ns"`
+	Period time.Duration `json:"period_ns"` // the longest that a round should take
+}

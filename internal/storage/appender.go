@@ -43,6 +43,9 @@ func (a *Appender) addWritten(written checkpoint.Segment) *sealedSegment {
 }
 
 func (a *Appender) add(sealed *sealedSegment) {
+	if n := len(a.sealed); n > 0 {
+		sealed.offset = a.sealed[n-1].offset + a.sealed[n-1].Size
+	}
 	a.sealed = append(a.sealed, sealed)
 	a.sealedBytes += sealed.Size
 }
@@ -101,7 +104,7 @@ func (a *Appender) Expire(r Retention, logAge time.Duration) {
 		count++
 	}
 	if count > 0 {
-		a.sealed = slices.Clone(a.sealed[count:])
+		a.sealed = a.sealed[count:] // a later append moves the rest, and so frees the expired
 		a.store.options.Probe("store: segments expired")
 	}
 }

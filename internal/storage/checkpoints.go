@@ -52,14 +52,21 @@ type OpenCheckpoint struct {
 	// Loader reads the state. During an install it may already hold most of the state, and
 	// passes from each target to the next.
 	Loader *checkpoint.Loader
+
+	segmentStarts map[blob.Hash]Position // the first position of each segment
 }
 
 func (s *Store) newOpenCheckpoint(ref blob.Ref, m *checkpoint.Manifest) *OpenCheckpoint {
+	starts := make(map[blob.Hash]Position, len(m.Segments))
+	for _, each := range m.Segments {
+		starts[each.Ref.Hash] = each.First
+	}
 	return &OpenCheckpoint{
-		Checkpoint: CheckpointOf(ref, m),
-		Contents:   m,
-		StateBlobs: append([]blob.Ref{ref}, m.State()...),
-		Loader:     checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows, s.options.Scheduler),
+		segmentStarts: starts,
+		Checkpoint:    CheckpointOf(ref, m),
+		Contents:      m,
+		StateBlobs:    append([]blob.Ref{ref}, m.State()...),
+		Loader:        checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows, s.options.Scheduler),
 	}
 }
 
@@ -188,7 +195,8 @@ func (s *Store) collect() error {
 	if err := checkpoint.Sweep(s.fs, markers); err != nil {
 		return err
 	}
-	needed := s.neededSegments(&set)
+	needed, released := s.neededSegments(&set)
+	s.blobs.MarkDamaged(released...)
 	if set.target != nil {
 		roots = append(roots, set.target)
 	}
@@ -207,6 +215,10 @@ func (s *Store) collect() error {
 	if err := s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] }); err != nil {
 		return err
 	}
+	for _, ref := range released {
+		needed[ref.Hash] = true // the mark is needed, in case the install is abandoned
+	}
+	s.blobs.ForgetMarks(func(hash blob.Hash) bool { return needed[hash] })
 	s.forgetReleased(set.firstUnreleased())
 	return nil
 }
@@ -225,26 +237,25 @@ func (s *Store) forgetReleased(before Position) {
 }
 
 // neededSegments returns the segments of the newest checkpoint, all segments written since, and
-// the segments of the install's target. It leaves out a segment that ReleaseBefore has released,
+// the segments of the install's target. It lists apart a segment that ReleaseBefore has released,
 // if the target has expired it too. So a segment is deleted only when a manifest on this disk
 // records its expiry.
-func (s *Store) neededSegments(set *checkpointSet) map[blob.Hash]bool {
-	needed := map[blob.Hash]bool{}
-	released := func(end Position) bool { return end <= set.firstUnreleased() }
-	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
-		if c == nil {
-			continue
-		}
-		for _, each := range c.Contents.Segments {
-			if !released(each.End()) {
+func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, released []blob.Ref) {
+	needed = make(map[blob.Hash]bool, s.history.Load().SealedCount())
+	add := func(segments []checkpoint.Segment) {
+		for _, each := range segments {
+			if each.End() <= set.firstUnreleased() {
+				released = append(released, each.Ref)
+			} else {
 				needed[each.Ref.Hash] = true
 			}
 		}
 	}
-	for _, each := range s.flusher.sinceCheckpoint {
-		if !released(each.End()) {
-			needed[each.ref.Load().Hash] = true
+	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
+		if c != nil {
+			add(c.Contents.Segments)
 		}
 	}
-	return needed
+	add(listed(s.flusher.sinceCheckpoint))
+	return needed, released
 }

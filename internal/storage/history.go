@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -29,12 +30,14 @@ type History struct {
 // set before its image is dropped, so a reader that finds no image always finds a ref.
 type sealedSegment struct {
 	segment.Span
-	image atomic.Pointer[segment.Image]
-	ref   atomic.Pointer[blob.Ref]
+	offset int64 // bytes from the start of some earlier segment; only differences matter
+	image  atomic.Pointer[segment.Image]
+	ref    atomic.Pointer[blob.Ref]
 }
 
 // listed returns segments as a manifest lists them. All must be on disk.
 func listed(sealed []*sealedSegment) (list []checkpoint.Segment) {
+	list = slices.Grow(list, len(sealed))
 	for _, each := range sealed {
 		list = append(list, checkpoint.Segment{Span: each.Span, Ref: *each.ref.Load()})
 	}
@@ -66,10 +69,8 @@ func (h *History) Bytes() int64 { return h.sealedBytes + h.open.Size }
 
 // BytesBefore returns the size of the segments that begin before a position.
 func (h *History) BytesBefore(p Position) (total int64) {
-	for _, each := range h.sealed {
-		if each.First < p {
-			total += each.Size
-		}
+	if count := h.countBefore(p); count > 0 {
+		total = h.bytesThrough(h.sealed[count-1])
 	}
 	if h.open.First < p {
 		total += h.open.Size
@@ -77,14 +78,26 @@ func (h *History) BytesBefore(p Position) (total int64) {
 	return total
 }
 
+// bytesThrough returns the size of a retained segment and all that are older.
+func (h *History) bytesThrough(last *sealedSegment) int64 {
+	return last.offset + last.Size - h.sealed[0].offset
+}
+
+// countBefore returns the number of sealed segments that begin before a position.
+func (h *History) countBefore(p Position) int {
+	return sort.Search(len(h.sealed), func(i int) bool { return h.sealed[i].First >= p })
+}
+
+// countWritten returns the number of sealed segments that Flush has written so far.
+func (h *History) countWritten() int {
+	return sort.Search(len(h.sealed), func(i int) bool { return h.sealed[i].ref.Load() == nil })
+}
+
 // SealedCount returns the number of sealed segments.
 func (h *History) SealedCount() int { return len(h.sealed) }
 
 // Written lists the sealed segments that Flush has written so far, oldest first.
-func (h *History) Written() []checkpoint.Segment {
-	count := sort.Search(len(h.sealed), func(i int) bool { return h.sealed[i].ref.Load() == nil })
-	return listed(h.sealed[:count])
-}
+func (h *History) Written() []checkpoint.Segment { return listed(h.sealed[:h.countWritten()]) }
 
 // Corruption returns the record of failed checksums in this history's memory.
 func (h *History) Corruption() *Corruption { return h.corruption }
@@ -151,12 +164,12 @@ func (r Retention) keeps(newerBytes int64, age time.Duration) bool {
 // FirstRetained returns the first position that r would keep, once moreBytes of records have
 // been appended and the log has reached logAge.
 func (h *History) FirstRetained(r Retention, moreBytes int64, logAge time.Duration) Position {
-	newerBytes := h.sealedBytes + h.open.SealedSize() + moreBytes
-	for _, each := range h.sealed {
-		newerBytes -= each.Size
-		if r.keeps(newerBytes, logAge-each.LastAge) {
-			return each.First
-		}
+	totalBytes := h.sealedBytes + h.open.SealedSize() + moreBytes
+	expired := sort.Search(len(h.sealed), func(i int) bool {
+		return r.keeps(totalBytes-h.bytesThrough(h.sealed[i]), logAge-h.sealed[i].LastAge)
+	})
+	if expired < len(h.sealed) {
+		return h.sealed[expired].First
 	}
 	if r.keeps(0, logAge-h.open.LastAge) {
 		return h.open.First

@@ -56,7 +56,8 @@ type Thresholds struct {
 	// The default is 256 KiB.
 	ParallelIndexBytes int64
 	// ParallelReadBytes is the size from which the records that a search needs from a segment
-	// on disk are read in parallel. The default is 1 MiB.
+	// on disk are read in parallel. The default is 32 KiB: a read costs the same in a small segment
+	// as in a large, so only the tiny segments of tests are read in turn.
 	ParallelReadBytes int64
 	// A search for duplicates is split among goroutines if it covers ParallelSearchPositions of
 	// history, with one more goroutine for every ParallelSearchIDs ids. The defaults are
@@ -85,7 +86,7 @@ func (o Options) WithDefaults() Options {
 	t.ParallelRestoreRows = cmp.Or(t.ParallelRestoreRows, 1<<16)
 	t.WarmIndexPositions = cmp.Or(t.WarmIndexPositions, 1<<20)
 	t.ParallelIndexBytes = cmp.Or(t.ParallelIndexBytes, 1<<18)
-	t.ParallelReadBytes = cmp.Or(t.ParallelReadBytes, 1<<20)
+	t.ParallelReadBytes = cmp.Or(t.ParallelReadBytes, 32<<10)
 	t.ParallelSearchPositions = cmp.Or(t.ParallelSearchPositions, 1<<20)
 	t.ParallelSearchIDs = cmp.Or(t.ParallelSearchIDs, 1024)
 	t.SampleStrideIDs = cmp.Or(t.SampleStrideIDs, 64)

@@ -1,84 +1,52 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
-	"slices"
-	"sort"
+	"hash/crc32"
+	iofs "io/fs"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A damageList caches the answer of Damaged, which takes a look at every segment to compute.
-type damageList struct {
-	damageKey
-	refs []blob.Ref
-}
+// scrubFile holds the scrubber's place, so that a restart does not begin the round again.
+const scrubFile = "scrub"
 
-// A damageKey is all that the answer of Damaged depends on.
-type damageKey struct {
-	changes        uint64 // see [blob.Store.Changes]
-	oldest         Position
-	newest, target *OpenCheckpoint
-}
-
-// Damaged lists the retained segments, and the blobs of the newest checkpoint, that are known to
-// be corrupt or missing. A blob leaves the list as soon as the blob store holds it again.
-func (s *Store) Damaged() []blob.Ref { return slices.Clone(s.damaged()) }
-
-// DamagedCount returns len(s.Damaged()), without a copy.
-func (s *Store) DamagedCount() int { return len(s.damaged()) }
-
-func (s *Store) damaged() []blob.Ref {
-	for {
-		key, h := s.damageKey()
-		if last := s.damage.Load(); last != nil && last.damageKey == key {
-			return last.refs
-		}
-		var refs []blob.Ref
-		if key.newest != nil {
-			refs = slices.DeleteFunc(slices.Clone(key.newest.StateBlobs), s.blobs.Has)
-		}
-		for _, each := range h.sealed {
-			if ref := each.ref.Load(); ref != nil && !key.target.expired(each.End()) && !s.blobs.Has(*ref) {
-				refs = append(refs, *ref)
-			}
-		}
-		// If the key has changed, garbage collection may have deleted a blob, which is no damage.
-		if now, _ := s.damageKey(); len(refs) == 0 || now == key {
-			s.damage.Store(&damageList{damageKey: key, refs: refs})
-			return refs
-		}
-	}
-}
-
-func (s *Store) damageKey() (damageKey, *History) {
-	changes := s.blobs.Changes()
-	newest, target := s.newestAndTarget()
-	h := s.history.Load()
-	return damageKey{changes: changes, oldest: h.Oldest(), newest: newest, target: target}, h
-}
-
-// A scrubber is a cursor in a pass over the newest checkpoint, then the segments, and then the
-// index. All three change during a pass, so the cursor holds no lists.
+// A scrubber is a cursor in a round over the newest checkpoint, then the segments, and then the
+// index. All three change during a round, so the cursor holds no lists.
+//
+// The segments are read from the newest to the oldest. So a round covers only the history that
+// existed when it began, and ends however fast the log grows. No time goes to segments that are about to expire.
 type scrubber struct {
-	part  int      // index of the checkpoint's next blob
-	next  Position // the next segment starts here or later
-	index bool     // the pass has reached the id index
+	part   int      // index of the checkpoint's next blob
+	before Position // the next segment starts before this; zero while the round is in the checkpoint
+	index  bool     // the round has reached the id index
 
-	blob  blob.Ref // the blob that is being read
-	chunk int      // index of its next chunk
+	blob        blob.Ref // the blob that is being read
+	chunk       int      // index of its next chunk
+	creditBytes int64    // what is left of the budgets so far; negative after a chunk that exceeded them
 }
 
-// Scrub reads about budgetBytes from the disk and verifies them. It reports whether it has
-// finished a pass over everything. The corruption that it finds appears in Damaged.
+// ScrubRoundBytes returns about how much one round of Scrub reads. It errs on the high side.
+func (s *Store) ScrubRoundBytes() int64 {
+	h := s.history.Load()
+	return max(s.Status().Checkpoint.Bytes, h.Bytes()) + idindex.DiskBytes(int64(h.End()-h.Oldest()))
+}
+
+// Scrub reads budgetBytes from the disk, on average, and verifies them. It reports whether it has
+// finished a round. The corruption that it finds appears in Damaged.
 func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	c := &s.scrubber
-	for spent := int64(0); !c.index; {
+	for c.creditBytes += budgetBytes; !c.index; {
 		if c.chunk >= c.blob.Chunks() || !s.blobs.Has(c.blob) {
 			c.index = !s.nextToScrub()
 			continue
 		}
-		if spent > 0 && spent >= budgetBytes {
+		if c.creditBytes <= 0 {
 			return false, nil
 		}
 		_, length := c.blob.Chunk(c.chunk)
@@ -88,8 +56,9 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 			return false, err
 		}
 		c.chunk++
-		spent += int64(length)
+		c.creditBytes -= int64(length)
 	}
+	c.creditBytes = 0
 	wrapped = true
 	if index := s.Index(); index != nil {
 		wrapped, err = index.Scrub(budgetBytes) // Compact rebuilds any file that this drops
@@ -103,17 +72,46 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 // nextToScrub moves the scrubber to the next blob, and reports false if there is none.
 func (s *Store) nextToScrub() bool {
 	c := &s.scrubber
-	if newest := s.Newest(); c.next == 0 && newest != nil && c.part < len(newest.StateBlobs) {
+	if newest := s.Newest(); c.before == 0 && newest != nil && c.part < len(newest.StateBlobs) {
 		c.blob, c.chunk = newest.StateBlobs[c.part], 0
 		c.part++
 		return true
 	}
-	sealed := s.history.Load().sealed
-	i := sort.Search(len(sealed), func(i int) bool { return sealed[i].First >= c.next })
-	if i == len(sealed) || sealed[i].ref.Load() == nil {
+	h := s.history.Load()
+	count := h.countWritten()
+	if c.before != 0 {
+		count = min(count, h.countBefore(c.before))
+	}
+	if count == 0 {
 		return false
 	}
-	c.blob, c.chunk = *sealed[i].ref.Load(), 0
-	c.next = sealed[i].End()
+	next := h.sealed[count-1]
+	c.blob, c.chunk, c.before = *next.ref.Load(), 0, next.First
 	return true
+}
+
+// SaveScrub stores the scrubber's place, and when its last round ended. It belongs on Scrub's lane.
+func (s *Store) SaveScrub(roundEndedAt time.Time) error {
+	b := binary.AppendUvarint(nil, uint64(s.scrubber.before))
+	b = binary.AppendVarint(b, roundEndedAt.Unix())
+	return vfs.WriteFileAtomic(s.fs, scrubFile, binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+// ResumeScrub returns the scrubber to the place that was saved last, and returns the time that was saved
+// with it. If the file is missing or corrupt, the round starts afresh, and the time is zero.
+func (s *Store) ResumeScrub() (roundEndedAt time.Time, err error) {
+	b, err := vfs.ReadFile(s.fs, scrubFile)
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return time.Time{}, err
+	}
+	size := len(b) - crc32.Size
+	if size < 0 || crc32.ChecksumIEEE(b[:size]) != binary.LittleEndian.Uint32(b[size:]) {
+		return time.Time{}, nil
+	}
+	r := wire.NewReader(b[:size])
+	before, seconds := Position(r.Uvarint()), r.Varint()
+	if before != 0 {
+		s.scrubber.before = before + 1 // the segment that was being read is read again
+	}
+	return time.Unix(seconds, 0), nil
 }

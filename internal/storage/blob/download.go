@@ -71,9 +71,6 @@ func (d *Download) prepare(resumed bool) error {
 			return err
 		}
 	}
-	if d.store.state(d.ref) == absent {
-		return nil
-	}
 	err := d.store.read(d.ref, vfs.Direct, func(r *reader) error { return d.scanIntactChunks(r.file, d.writeChunk) })
 	if errors.Is(err, ErrMissing) {
 		return nil

@@ -139,7 +139,7 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 			return r, nil
 		}
 	}
-	held := s.held[ref] != absent
+	held := s.held[ref]
 	readerDrops := s.readerDrops
 	s.mu.Unlock()
 	if !held {

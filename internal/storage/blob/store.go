@@ -13,6 +13,7 @@
 //
 // Start reading at ref.go for the names. write.go makes new blobs, download.go copies them from
 // peers, read.go and stream.go read them, and store.go lists and deletes them.
+// marks.go keeps the set of those that are corrupt or missing.
 package blob
 
 import (
@@ -48,22 +49,13 @@ type Store struct {
 
 	// mu guards the remaining fields. It is never held during I/O.
 	mu          sync.Mutex
-	held        map[Ref]blobState // the blobs that have a file
-	writing     map[string]bool   // the paths of open Writers and Downloads
-	tempCount   int               // temporary files made so far, which numbers them
-	readers     []*reader         // an LRU cache of open files, least recently used first
-	changes     uint64            // counts the changes to held
-	readerDrops int               // counts the calls of dropReaders
+	held        map[Ref]bool // the blobs that have a file
+	marks       Marks
+	writing     map[string]bool // the paths of open Writers and Downloads
+	tempCount   int             // temporary files made so far, which numbers them
+	readers     []*reader       // an LRU cache of open files, least recently used first
+	readerDrops int             // counts the calls of dropReaders
 }
-
-// A blobState is what the store knows about one blob.
-type blobState uint8
-
-const (
-	absent blobState = iota
-	intact           // no read has found corruption so far
-	damaged
-)
 
 // Open lists the blobs in fs. It reads none of them.
 func Open(fs vfs.FS) (*Store, error) {
@@ -77,10 +69,10 @@ func Open(fs vfs.FS) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the %s directory: %w", dir, err)
 	}
-	s := &Store{fs: fs, held: make(map[Ref]blobState, len(names)), writing: map[string]bool{}}
+	s := &Store{fs: fs, held: make(map[Ref]bool, len(names)), writing: map[string]bool{}}
 	for _, name := range names {
 		if ref, ok := parseName(name); ok {
-			s.held[ref] = intact
+			s.held[ref] = true
 		}
 	}
 	return s, nil
@@ -88,32 +80,10 @@ func Open(fs vfs.FS) (*Store, error) {
 
 // Has reports whether the store holds a blob and knows of no damage to it. It
 // never waits for the disk.
-func (s *Store) Has(ref Ref) bool { return s.state(ref) == intact }
-
-// Changes returns a counter that rises whenever Has may start to give a different answer for some
-// blob.
-func (s *Store) Changes() uint64 {
+func (s *Store) Has(ref Ref) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.changes
-}
-
-func (s *Store) state(ref Ref) blobState {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.held[ref]
-}
-
-// MarkDamaged makes Has false until the blob is stored again. The blob's intact chunks can still be
-// read, so two replicas with corruption in different chunks can repair each other. The mark is only
-// in memory: a later process must find the corruption again.
-func (s *Store) MarkDamaged(ref Ref) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.held[ref] == intact {
-		s.held[ref] = damaged
-		s.changes++
-	}
+	return s.held[ref] && !s.marks.Has(ref)
 }
 
 // Collect is garbage collection. It deletes each blob and partial download that keep rejects, each
@@ -145,7 +115,7 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 		return nil
 	}
 	if named && !partial {
-		s.replaced(ref, absent)
+		s.replaced(ref, false)
 	}
 	if err := s.fs.Remove(path); !errors.Is(err, iofs.ErrNotExist) {
 		return err
@@ -186,18 +156,21 @@ func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 	if err := s.fs.SyncDir(dir); err != nil {
 		return err
 	}
-	s.replaced(ref, intact)
+	s.replaced(ref, true)
 	return nil
 }
 
 // replaced records that a blob's file was replaced or is being deleted, and closes the cached
 // readers of the old file.
-func (s *Store) replaced(ref Ref, now blobState) {
+func (s *Store) replaced(ref Ref, stored bool) {
 	s.mu.Lock()
-	s.changes++
-	s.held[ref] = now
-	if now == absent {
+	if stored {
+		s.held[ref] = true
+	} else {
 		delete(s.held, ref)
+	}
+	if stored && s.marks.Has(ref) {
+		s.unmark(func(marked Ref) bool { return marked == ref })
 	}
 	s.mu.Unlock()
 	s.dropReaders(func(r *reader) bool { return r.ref == ref })

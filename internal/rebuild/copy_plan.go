@@ -1,0 +1,70 @@
+package rebuild
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+)
+
+// queueWindow is how many of a plan's segments enter the download queue at a time. More enter
+// when the queue is shorter than that, so the active downloads never run out.
+const queueWindow = 2 * maxOpenDownloads
+
+// A copyPlan is a checkpoint's blobs, and a sliding window over the segments that the disk lacks.
+//
+// 2 TB is 32,000 segments. The plan is made off the replica's loop, and the loop handles only the
+// window. A segment that goes bad after it was seen on the disk is found by the next plan, which a failed
+// install also prompts.
+type copyPlan struct {
+	storage.Plan
+	segments map[blob.Ref]bool // Plan.Segments as a set
+
+	missing       []blob.Ref // the segments that are not known to be on the disk, newest first
+	queued        int        // how many of missing, from the first, belong in the download queue
+	unqueuedBytes int64      // the size of the rest
+	newMissing    int        // when the plan was made, how many of missing were newer than the earlier plan
+}
+
+// newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
+func newCopyPlan(listed storage.Plan, earlier []blob.Ref, blobs *blob.Store) copyPlan {
+	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments))}
+	isNew := true
+	for _, ref := range listed.Segments {
+		p.segments[ref] = true
+		isNew = isNew && (len(earlier) == 0 || ref != earlier[0])
+		if blobs.Has(ref) {
+			continue
+		}
+		p.missing = append(p.missing, ref)
+		p.unqueuedBytes += ref.Size
+		if isNew {
+			p.newMissing++
+		}
+	}
+	p.queueMore(0)
+	return p
+}
+
+func (p *copyPlan) hasSegment(ref blob.Ref) bool { return p.segments[ref] }
+
+func (p *copyPlan) allQueued() bool { return p.queued == len(p.missing) }
+
+// dropHeld moves the start of the window past the segments that have arrived.
+func (p *copyPlan) dropHeld(blobs *blob.Store) {
+	for p.queued > 0 && blobs.Has(p.missing[0]) {
+		p.missing = p.missing[1:]
+		p.queued--
+	}
+}
+
+// queueMore moves the end of the window if the window or the download queue is short, and reports whether it did.
+func (p *copyPlan) queueMore(queueLength int) bool {
+	if p.allQueued() || min(queueLength, p.queued) >= queueWindow {
+		return false
+	}
+	end := min(p.queued+queueWindow, len(p.missing))
+	for _, ref := range p.missing[p.queued:end] {
+		p.unqueuedBytes -= ref.Size
+	}
+	p.queued = end
+	return true
+}

@@ -1,0 +1,217 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// segmentsIn2TB is the number of segments of the default size in 2 TB.
+const segmentsIn2TB = 32_000
+
+// A longHistory is a store with many segments of one record each, and no ids in its index.
+type longHistory struct {
+	testing.TB
+	*Store
+	fs       *memfs.FS
+	appender *Appender
+	entry    vsr.Index
+}
+
+func newLongHistory(t testing.TB, segments int) *longHistory {
+	l := reopenLongHistory(t, memfs.New())
+	_, err := l.OpenIndex(vsr.LogID{1})
+	l.must(err)
+	l.grow(segments, Retention{Bytes: 1 << 60, Age: time.Hour})
+	return l
+}
+
+func reopenLongHistory(t testing.TB, fs *memfs.FS) *longHistory {
+	s, err := Open(fs, fixedFormat, Options{MemoryBytes: 1})
+	l := &longHistory{TB: t, Store: s, fs: fs}
+	l.must(err)
+	t.Cleanup(func() { _ = s.Close() })
+	l.appender = s.NewAppender(nil)
+	_, err = s.Resume(func(c *OpenCheckpoint) error {
+		l.appender, l.entry = s.NewAppender(c.Contents), c.Base.Index
+		return nil
+	})
+	l.must(err)
+	s.Publish(new(l.appender.Snapshot()))
+	return l
+}
+
+func (l *longHistory) must(err error) {
+	l.Helper()
+	if err != nil {
+		l.Fatal(err)
+	}
+}
+
+// grow adds segments, and then a checkpoint.
+func (l *longHistory) grow(segments int, keep Retention) {
+	a := l.appender
+	for range segments {
+		var record fixedRecord
+		binary.BigEndian.PutUint64(record[:], uint64(a.Open().Span().First))
+		buffer, _ := a.Open().BeginRecord()
+		a.Open().EndRecord(append(buffer, record[:]...), 0)
+		a.Seal(64)
+	}
+	a.Expire(keep, 0)
+	l.entry++
+	base := vsr.Base{Point: vsr.Point{Index: l.entry}, Roster: vsr.Roster{Log: vsr.LogID{1}}}
+	a.StageCheckpoint(checkpoint.Manifest{Base: base}, &byteTable{}, 64)
+	l.Publish(new(a.Snapshot()))
+	a.Submit()
+	for l.Status().FlushDue {
+		l.must(l.Flush())
+	}
+}
+
+func (l *longHistory) ref(i int) blob.Ref { return *l.history.Load().sealed[i].ref.Load() }
+
+func (l *longHistory) corrupt(i int) {
+	file, err := l.fs.Open(l.ref(i).Path(), vfs.Cached)
+	l.must(err)
+	_, err = file.WriteAt([]byte("bad"), 0)
+	l.must(errors.Join(err, file.Close()))
+}
+
+// scrubSegment takes a step of one segment, and reports whether the round has ended.
+func (l *longHistory) scrubSegment() bool {
+	wrapped, err := l.Scrub(l.ref(0).Size)
+	l.must(err)
+	return wrapped
+}
+
+// BenchmarkQueriesOfTheLoop times what a replica's loop asks of the store just after a blob was made,
+// while one segment is damaged and the index has a gap. The time must not follow the number of segments.
+func BenchmarkQueriesOfTheLoop(b *testing.B) {
+	for _, segments := range []int{32, segmentsIn2TB} {
+		b.Run(fmt.Sprint(segments, " segments"), func(b *testing.B) {
+			l := newLongHistory(b, segments)
+			l.blobs.MarkDamaged(l.ref(segments / 2))
+			h := l.history.Load()
+			for n := 0; b.Loop(); n++ {
+				_, err := l.blobs.Put(fmt.Append(nil, n), 64)
+				l.must(err)
+				l.DamagedCount()
+				l.CompactDue(h)
+				h.FirstRetained(Retention{Bytes: h.Bytes() / 2, Age: time.Hour}, 0, 0)
+			}
+		})
+	}
+}
+
+func TestGapsAreFoundWithoutVisitingCoveredSegments(t *testing.T) {
+	l := newLongHistory(t, 0)
+	gaps := []int{segmentsIn2TB - 1, 20_001, 20_000, 7, 0}
+	first := 0
+	for _, gap := range slices.Backward(gaps) {
+		l.must(l.Index().ScanSegment(uint64(first+1), gap-first, func(take func([][16]byte)) error {
+			ids := make([][16]byte, gap-first)
+			for i := range ids {
+				binary.LittleEndian.PutUint64(ids[i][:], uint64(first+i))
+			}
+			take(ids)
+			return nil
+		}))
+		first = gap + 1
+	}
+	visits := 0
+	found := slices.Collect(l.uncovered(segmentsIn2TB, func(i int) segment.Span {
+		visits++
+		return segment.Span{First: Position(i + 1), Count: 1}
+	}))
+	if !slices.Equal(found, gaps) || visits > 16*len(gaps) {
+		t.Errorf("found %v in %d visits", found, visits)
+	}
+}
+
+func TestDamagedAgreesWithALookAtEverySegment(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	l := newLongHistory(t, 40)
+	keep := Retention{Bytes: l.history.Load().Bytes(), Age: time.Hour}
+	contents := map[blob.Ref][]byte{}
+	for step := range 400 {
+		ref := l.ref(random.IntN(l.history.Load().SealedCount()))
+		if data, err := l.blobs.ReadAll(ref); err == nil {
+			contents[ref] = data
+		}
+		switch random.IntN(6) {
+		case 0:
+			l.blobs.MarkDamaged(ref)
+		case 1:
+			_ = l.fs.Remove(ref.Path()) // it may have gone already
+			l = reopenLongHistory(t, l.fs.Clone())
+		case 2:
+			l.grow(random.IntN(3), keep)
+		default:
+			_, err := l.blobs.Put(contents[ref], 64)
+			l.must(err)
+		}
+		var want []blob.Ref
+		for _, each := range l.history.Load().Written() {
+			if !l.blobs.Has(each.Ref) {
+				want = append(want, each.Ref)
+			}
+		}
+		if got := l.Damaged(); !slices.Equal(got, want) {
+			t.Fatalf("step %d: damaged are %v, want %v", step, got, want)
+		}
+	}
+}
+
+func TestARoundOfScrubbingEndsHoweverFastTheLogGrows(t *testing.T) {
+	const segments = 30
+	for _, growth := range []int{0, 1, 2, 5} {
+		l := newLongHistory(t, segments)
+		keep := Retention{Bytes: l.history.Load().Bytes(), Age: time.Hour}
+		for steps := 0; !l.scrubSegment(); steps++ {
+			if steps > 4*segments { // the manifest is as large as a few dozen of these segments
+				t.Fatalf("no round ends while the log grows %d times as fast as it is scrubbed", growth)
+			}
+			l.grow(growth, keep)
+		}
+	}
+}
+
+func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
+	l := newLongHistory(t, 30)
+	l.corrupt(25)
+	l.corrupt(5)
+	for l.DamagedCount() == 0 {
+		l.scrubSegment()
+	}
+	l.scrubSegment()
+	l.scrubSegment()
+	endedAt := time.Unix(1_800_000_000, 0)
+	l.must(l.SaveScrub(endedAt))
+
+	l = reopenLongHistory(t, l.fs.Clone())
+	if at, err := l.ResumeScrub(); err != nil || !at.Equal(endedAt) {
+		t.Fatalf("the last round ended at %v: %v", at, err)
+	}
+	for !l.scrubSegment() {
+	}
+	if got := l.Damaged(); !slices.Equal(got, []blob.Ref{l.ref(5)}) {
+		t.Errorf("the rest of the round found %v, want only the older segment", got)
+	}
+
+	l.must(vfs.WriteFileAtomic(l.fs, scrubFile, []byte("garbage")))
+	if at, err := l.ResumeScrub(); err != nil || !at.IsZero() {
+		t.Errorf("a corrupt file gave %v: %v", at, err)
+	}
+}
