@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/load"
@@ -69,6 +70,9 @@ func (v *runVerb) Run(ctx context.Context) error {
 	if !v.Quiet {
 		options.Progress = os.Stderr
 	}
+	if options.Baseline, err = v.runBaseline(ctx, scenario.Baseline, options); err != nil {
+		return err
+	}
 	report, err := lab.Run(ctx, scenario, options)
 	if report == nil {
 		return err
@@ -82,4 +86,23 @@ func (v *runVerb) Run(ctx context.Context) error {
 		err = errors.Join(err, errors.New("the scenario failed"))
 	}
 	return err
+}
+
+// runBaseline runs the scenario with further overrides, and without its targets. If there are no overrides, it does nothing.
+func (v *runVerb) runBaseline(ctx context.Context, overrides []string, options lab.Options) (*lab.Report, error) {
+	if len(overrides) == 0 {
+		return nil, nil
+	}
+	scenario, err := lab.ReadScenario(v.Scenario, slices.Concat(v.Set, overrides)...)
+	if err != nil {
+		return nil, err
+	}
+	scenario.Name += "-baseline"
+	scenario.Targets = nil
+	options.OutDir = filepath.Join(options.OutDir, "baseline")
+	report, err := lab.Run(ctx, scenario, options)
+	if err == nil && !report.Passed {
+		err = fmt.Errorf("the baseline failed; its report is in %s", options.OutDir)
+	}
+	return report, err
 }

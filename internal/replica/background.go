@@ -32,3 +32,8 @@ func (s *shared) describeBackgroundIO() (classes []status.BackgroundIO) {
 	}
 	return classes
 }
+
+func (s *shared) countDiskWork() status.DiskCounters {
+	m := &s.diskMeter
+	return status.DiskCounters{Reads: m.Reads.Load(), ReadBytes: m.ReadBytes.Load(), WrittenBytes: m.WrittenBytes.Load()}
+}

@@ -156,7 +156,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		r.probe = func(string) {}
 	}
 	r.repairs = repair.NewRecorder(r.logger)
-	r.config.FS = repair.UnreadableAsCorrupt(config.FS, r.repairs)
+	r.config.FS = repair.UnreadableAsCorrupt(r.diskMeter.Wrap(config.FS), r.repairs)
 	r.config.Log.Repairs, r.config.Store.Repairs, r.config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
 	r.config.Rebuild.Self, r.config.Rebuild.Sites = config.Slot, config.Sites
 

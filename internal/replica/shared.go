@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -30,10 +31,11 @@ type shared struct {
 	logger *slog.Logger
 	probe  func(string)
 
-	protocol *vsr.Replica
-	log      *wal.Log
-	machine  *statemachine.Machine
-	repairs  *repair.Recorder
+	protocol  *vsr.Replica
+	log       *wal.Log
+	machine   *statemachine.Machine
+	repairs   *repair.Recorder
+	diskMeter vfs.Meter
 
 	now      time.Duration // the monotonic clock, as of the input being handled
 	clock    *clock.Clock

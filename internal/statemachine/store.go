@@ -34,6 +34,9 @@ func (m *Machine) ResumeScrub() (roundEndedAt time.Time, err error) { return m.s
 // Damaged lists the blobs that await repair. See [storage.Store.Damaged].
 func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }
 
+// Segments returns the number of sealed segments that are retained.
+func (m *Machine) Segments() int { return m.snapshot.Load().history.SealedCount() }
+
 // Blobs returns the files that a rebuild serves and fills.
 func (m *Machine) Blobs() *blob.Store { return m.store.Blobs() }
 

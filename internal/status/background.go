@@ -15,3 +15,10 @@ type Scrub struct {
 	Age    time.Duration `json:"age_ns"`
 	Period time.Duration `json:"period_ns"` // the longest that a round should take
 }
+
+// DiskCounters are totals over all the files of a replica, since the process started.
+type DiskCounters struct {
+	Reads        int64 `json:"reads"` // including those that the page cache answered
+	ReadBytes    int64 `json:"read_bytes"`
+	WrittenBytes int64 `json:"written_bytes"`
+}

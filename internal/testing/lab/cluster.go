@@ -51,6 +51,8 @@ type cluster struct {
 
 // A member is one slot, with the faults that are in force on it.
 type member struct {
+	diskGauge diskGauge // only the timeline uses it
+
 	slot   int
 	site   string
 	dir    string

@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -36,23 +37,27 @@ type Preload struct {
 	// until it is reached. If Size is zero, the cluster starts blank, and is founded and filled
 	// through the API.
 	Size config.Size `toml:"size"`
+	// SegmentSize is the size of the history's segments, if that differs from the size of new segments.
+	SegmentSize config.Size `toml:"segment_size"`
 }
 
 // Preloaded describes a finished preload.
 type Preloaded struct {
 	Operations   uint64 `json:"operations"`
+	Segments     int    `json:"segments"`
 	SegmentBytes int64  `json:"segment_bytes"`
 	StateBytes   int64  `json:"state_bytes"` // of one checkpoint, without its segments
 }
 
 // A preloadSpec is everything that a preload's files depend on.
 type preloadSpec struct {
-	Shape       recording.Shape
-	Slots       int
-	Bytes       int64
-	Settings    statemachine.Settings
-	IndexMemory int64
-	Format      string
+	Shape        recording.Shape
+	Slots        int
+	Bytes        int64
+	SegmentBytes int64 // zero for that of Settings
+	Settings     statemachine.Settings
+	IndexMemory  int64
+	Format       string
 }
 
 const (
@@ -65,7 +70,7 @@ const (
 // the cache holds it.
 func (l *lab) preload(ctx context.Context, dirs []string) (p Preloaded, err error) {
 	s := l.scenario
-	r := preloadSpec{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
+	r := preloadSpec{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), int64(s.Preload.SegmentSize), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
 	if r.Format, err = formatFingerprint(ctx, l.workspace.path("fingerprint")); err != nil {
 		return p, err
 	}
@@ -162,7 +167,7 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 		return p, err
 	}
 	err = log.Write(vsr.Write{HardState: vsr.HardState{View: state.Applied.View, EverSeated: true}})
-	p = Preloaded{uint64(state.Position), state.RetainedBytes, state.Checkpoint.Bytes - state.RetainedBytes}
+	p = Preloaded{uint64(state.Position), store.Segments(), state.RetainedBytes, state.Checkpoint.Bytes - state.RetainedBytes}
 	return p, errors.Join(err, log.Close())
 }
 
@@ -174,6 +179,7 @@ func (r preloadSpec) fill(f *preloader) error {
 	// Checkpoints on the way would only cost time.
 	filling := r.Settings
 	filling.CheckpointBytes = 1 << 40
+	filling.SegmentBytes = cmp.Or(r.SegmentBytes, filling.SegmentBytes)
 	if err := f.apply(vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, filling.Encode()); err != nil {
 		return err
 	}
@@ -183,7 +189,7 @@ func (r preloadSpec) fill(f *preloader) error {
 	if r.Settings.RetainBytes > 0 {
 		full = min(full, r.Settings.RetainBytes)
 	}
-	batch := min(preloadBatch, max(1, uint64(r.Settings.SegmentBytes)/8/uint64(64+r.Shape.MemoBytes)))
+	batch := min(preloadBatch, max(1, uint64(filling.SegmentBytes)/8/uint64(64+r.Shape.MemoBytes)))
 	for body := range encodeAhead(ctx, script, batch) {
 		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
 			return err
@@ -193,7 +199,7 @@ func (r preloadSpec) fill(f *preloader) error {
 		}
 	}
 	wanted := f.store.State().Settings.Successor(0)
-	wanted.CheckpointBytes = r.Settings.CheckpointBytes
+	wanted.CheckpointBytes, wanted.SegmentBytes = r.Settings.CheckpointBytes, r.Settings.SegmentBytes
 	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, wanted.Encode()); err != nil {
 		return err
 	}

@@ -46,6 +46,9 @@ type Report struct {
 	Capacity float64           `json:"capacity,omitempty"` // the best rate of a climb
 	Climb    []ClimbStep       `json:"climb,omitempty"`
 
+	// Baseline is the report of the run that the targets compare with, if the scenario has one.
+	Baseline *Report `json:"baseline,omitempty"`
+
 	Steps    []Taken            `json:"steps"`
 	Coverage []checker.Coverage `json:"coverage"`
 	Notes    []string           `json:"notes,omitempty"`
@@ -74,6 +77,8 @@ type Phase struct {
 	// second. A second is abnormal if it has no answer, or if its p99 is more than twice that of
 	// the phase called "steady".
 	NormalAfterSeconds float64 `json:"normal_after_seconds"`
+
+	DiskWork
 
 	Cores        []float64 `json:"cores"` // by slot
 	BusiestCores float64   `json:"busiest_cores"`
@@ -174,6 +179,7 @@ func (l *lab) summarize(stats *load.Stats, verdict *checker.Report) {
 	r.points = plotPoints(stats, end)
 
 	r.Failures = append([]string{}, l.failures...)
+	r.Baseline = l.options.Baseline
 	r.evaluateTargets(l.scenario.Targets)
 	r.Passed = len(r.Violations) == 0 && len(r.Failures) == 0
 }
@@ -207,6 +213,7 @@ func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 			}
 		}
 	}
+	p.DiskWork = diskWork(during, p.primary)
 	p.Cores = cores(during, len(l.members))
 	p.BusiestCores = slices.Max(p.Cores)
 }

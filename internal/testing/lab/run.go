@@ -48,6 +48,8 @@ type Options struct {
 	Unchecked bool
 	Profile   []string // phases in which to profile each replica
 	Progress  io.Writer
+	// Baseline is the report of a run with the overrides in [Scenario.Baseline].
+	Baseline *Report
 }
 
 // A lab is the state of one run.

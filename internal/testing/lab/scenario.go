@@ -38,6 +38,10 @@ type Scenario struct {
 	// ResumeWithin is how long a healthy cluster may take to commit again.
 	ResumeWithin config.Duration `toml:"resume_within"`
 
+	// Baseline lists overrides. If there are any, the scenario is first run with them, and the targets
+	// may refer to the report of that run as "baseline".
+	Baseline []string `toml:"baseline"`
+
 	// Names gives selectors a name. Each is resolved when it is first used, and
 	// means the same replicas from then on.
 	Names   map[string]string `toml:"names"`

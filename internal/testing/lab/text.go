@@ -57,7 +57,7 @@ func formatBytes(bytes int64) string {
 
 // tables returns the parts of the report that have any rows.
 func (r *Report) tables() []*table {
-	tables := []*table{r.phaseTable(), r.climbTable(), r.rebuildTable(), r.replicaTable(), r.promiseTable(), r.targetTable()}
+	tables := []*table{r.phaseTable(), r.diskWorkTable(), r.climbTable(), r.rebuildTable(), r.replicaTable(), r.promiseTable(), r.targetTable()}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 

@@ -36,6 +36,8 @@ type replicaSample struct {
 	disk   int64
 	lag    uint64  // entries that it knows to be committed, and has not executed
 	copied float64 // the share of its rebuild that is done
+
+	diskTotals diskSample
 }
 
 // keepTimeline samples the replicas until ctx ends, and prints the progress.
@@ -57,7 +59,7 @@ func (l *lab) takeSample() sample {
 	for slot, m := range l.members {
 		var dir string
 		l.locked(func() { dir = m.dir })
-		now.replicas[slot].disk = diskBytes(dir)
+		now.replicas[slot].disk = m.diskGauge.bytes(dir)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -70,6 +72,7 @@ func (l *lab) takeSample() sample {
 		g := &now.replicas[slot]
 		if s := &m.instance.status; m.running() {
 			g.lag = s.Commit - min(s.Applied, s.Commit)
+			g.diskTotals = sampleDisk(s)
 		}
 		g.role = m.role()
 		if m.instance.rebuilding() {
