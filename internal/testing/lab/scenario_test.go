@@ -43,6 +43,9 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}
 		}
+		if len(s.Baseline) > 0 {
+			r.Baseline = new(*r)
+		}
 		r.evaluateTargets(s.Targets)
 		for _, outcome := range r.Targets {
 			if outcome.Error != "" {
