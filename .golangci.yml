@@ -148,7 +148,7 @@ linters:
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
         storage-engines: # files, logs and indexes, whatever the bytes in them mean
-          files: ["**/internal/storage/{idindex,wal,blob,datadir,repair}/*.go", "!$test"]
+          files: ["**/internal/storage/{idindex,wal,blob,datadir,repair,watermark}/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd

@@ -14,6 +14,11 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	if r.dirLock, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.repairs); err != nil {
 		return disk, err
 	}
+	r.watermark.shared = &r.shared
+	mark, err := r.watermark.open()
+	if err != nil {
+		return disk, err
+	}
 	scan, err := r.openStore()
 	if err != nil {
 		return disk, fmt.Errorf("open the store: %w", err)
@@ -21,6 +26,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	if r.log, disk, err = scan.Open(r.config.Log); err != nil {
 		return disk, fmt.Errorf("open the log: %w", err)
 	}
+	disk.Watermark = mark
 	if lost := r.log.Stranded(); lost > 0 {
 		r.repairs.Record("wal", fmt.Sprintf("the log is torn or damaged; the %d entries after the damage will be fetched from peers", lost))
 	}

@@ -80,6 +80,11 @@ type Config struct {
 	Logger  *slog.Logger      // may be nil
 	Probe   func(name string) // told when a rare branch is reached; may be nil
 
+	// WatermarkFS and WatermarkName say where the watermark is kept. That must be on another
+	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
+	WatermarkFS   vfs.FS
+	WatermarkName string
+
 	Protocol vsr.Tuning
 	Flow     flow.Tuning // Open fills in Tick
 	Log      wal.Options
@@ -122,6 +127,7 @@ type Replica struct {
 	replayBound replayBound
 	space       diskSpace
 	divergence  divergence
+	watermark   watermarkWriter
 
 	logAge        logAge
 	revocationLag revocationLag
@@ -176,6 +182,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
 		Slot: config.Slot, Founding: config.founding(), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
+		KeepsWatermark: config.WatermarkFS != nil,
 	}, disk, began)
 	r.state = r.protocol.State()
 	r.machineState = r.machine.State()
@@ -189,6 +196,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 		return nil, errors.Join(err, r.Close())
 	}
 	r.logEvent("started", "incarnation", r.state.Incarnation, "view", disk.View, "head", r.state.Head, "history", r.state.EverSeated, "executed", r.applied())
+	r.watermark.logStart()
 	return r, nil
 }
 
@@ -234,6 +242,7 @@ func (r *Replica) Close() error {
 		r.gateway.Close()
 		r.reader.abandon(func(*read) bool { return true })
 		r.agent.Close()
+		r.watermark.writeLast()
 	}
 	if r.log != nil {
 		errs = append(errs, r.log.Close())
@@ -267,6 +276,7 @@ func (r *Replica) Step() {
 
 	// 3. Carry out the protocol's output, which includes those proposals. The jobs are started
 	// before the messages are sent, so that the disk and the network work at the same time.
+	r.watermark.step()
 	sends, write := r.protocol.Drain()
 	if write != nil {
 		r.space.measureIfBallastInTheWay()
@@ -397,6 +407,12 @@ func (r *Replica) Found(settings statemachine.Settings, done func(vsr.LogID, err
 	}
 	r.readClock()
 	r.protocol.Found(settings.Encode(), func(err error) { done(r.protocol.Self().Log, err) })
+}
+
+// Resume plans or begins a roll call without some slots. See [vsr.Replica.Resume].
+func (r *Replica) Resume(without vsr.SlotSet, token string) (vsr.ResumePlan, error) {
+	r.readClock()
+	return r.protocol.Resume(without, token)
 }
 
 // Stop begins a graceful shutdown. The replica takes no new requests, and a primary hands over.

@@ -6,6 +6,8 @@ type HardState struct {
 	View View
 	// EverSeated says that this disk has been seated since it was last blank.
 	EverSeated bool
+	// Vouched says that a [Watermark] was being kept up to date for this disk.
+	Vouched bool
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the
@@ -26,6 +28,9 @@ type Disk struct {
 	HardState
 	Base Base     // the prefix that a checkpoint or a later entry's Commit shows to be committed
 	Tail []*Entry // the entries after Base, which may or may not be committed
+
+	// Watermark is what the other device holds. It is nil if the watermark is missing or damaged.
+	Watermark *Watermark
 }
 
 // Head returns the end of the log.

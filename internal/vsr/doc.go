@@ -25,6 +25,8 @@
 //	statetransfer.go             catching up from peers
 //	fulldisk.go                  running out of space
 //	rollcall.go, founding.go     starting when there are no voters
+//	watermark.go                 noticing that a disk has gone back
+//	coldstart.go, resume.go      starting without every machine
 //	disk.go, state.go            what the host stores, and what it can see
 //	message.go, codec.go         what goes over the network
 package vsr

@@ -80,7 +80,7 @@ type Entry struct {
 	Time   int64         // the cluster time in Unix nanoseconds; rises with every entry
 	Age    time.Duration // how long the log had been in service, outages not counted; never falls
 	Roster *Roster       // the new roster, if the kind sets one
-	Body   []byte        // opaque to the protocol
+	Body   []byte        // opaque to the protocol, except that a roll call's lists the slots that it went without
 
 	encoded []byte // the whole entry, as sent and stored; Body is its tail
 }

@@ -20,6 +20,8 @@ type logTail struct {
 	committed Base     // the committed prefix
 	rosters   []*Entry // the uncommitted entries that set a roster, in order
 
+	lastShortCall *Entry // see ColdStart.LastShortCall
+
 	durable Index  // the log is on disk through this index
 	writing Index  // what durable will be when the write in flight completes
 	reset   *Point // set from resetTo until the next write, which discards the log on disk
@@ -164,6 +166,9 @@ func (w *logTail) commit(through Index) {
 		w.committed.Advance(e)
 		if e.Kind.SetsRoster() {
 			w.rosters = w.rosters[1:]
+		}
+		if e.Absent() != 0 {
+			w.lastShortCall = e
 		}
 	}
 }

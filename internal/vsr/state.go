@@ -44,12 +44,8 @@ func (r *Replica) State() State {
 	if r.lead != nil {
 		primary = r.incarnation
 	}
-	stored := min(r.log.durable, r.log.committed.Index)
-	if r.log.reset != nil || r.write != nil && r.write.resets {
-		stored = 0 // the disk still holds the log that a checkpoint has replaced
-	}
 	return State{
-		ReadableThrough: stored, PrimaryIncarnation: primary,
+		ReadableThrough: r.readableThrough(), PrimaryIncarnation: primary,
 		Sender: r.Self(), HardState: r.hardState,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(), Membership: r.Membership(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
@@ -60,6 +56,14 @@ func (r *Replica) State() State {
 		UnwrittenBytes:   r.log.bytesAfter(r.log.durable),
 		UncommittedBytes: r.log.bytesAfter(r.log.committed.Index),
 	}
+}
+
+// readableThrough returns the index through which the log is both committed and on disk.
+func (r *Replica) readableThrough() Index {
+	if r.log.reset != nil || r.write != nil && r.write.resets {
+		return 0 // the disk still holds the log that a checkpoint has replaced
+	}
+	return min(r.log.durable, r.log.committed.Index)
 }
 
 // HeadTime returns the last entry's timestamp, which is the highest in the log.

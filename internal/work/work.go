@@ -14,19 +14,20 @@ type Lane uint8
 
 // The lanes of a replica.
 const (
-	Log      Lane = iota // writes and syncs the log
-	Apply                // executes committed entries
-	Prefetch             // looks up the ids of entries before those entries commit
-	Precheck             // checks on disk whether new requests are duplicates of old operations
-	Read                 // answers balance reads
-	Lookup               // answers look-ups by id, which may touch the disk
-	Flush                // writes segments and checkpoints
-	Compact              // flushes and compacts the id index
-	Scrub                // rereads stored data to find corruption
-	Serve                // reads bulk data for a peer, and verifies what comes from one
-	Receive              // stores bulk data from a peer
-	Index                // indexes the ids of copied segments
-	Space                // measures free space
+	Log       Lane = iota // writes and syncs the log
+	Apply                 // executes committed entries
+	Prefetch              // looks up the ids of entries before those entries commit
+	Precheck              // checks on disk whether new requests are duplicates of old operations
+	Read                  // answers balance reads
+	Lookup                // answers look-ups by id, which may touch the disk
+	Flush                 // writes segments and checkpoints
+	Compact               // flushes and compacts the id index
+	Scrub                 // rereads stored data to find corruption
+	Serve                 // reads bulk data for a peer, and verifies what comes from one
+	Receive               // stores bulk data from a peer
+	Index                 // indexes the ids of copied segments
+	Space                 // measures free space
+	Watermark             // writes the watermark, which is on another device
 
 	Lanes // the number of lanes
 )

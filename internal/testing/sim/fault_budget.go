@@ -13,7 +13,8 @@ import (
 
 // A disk is a data directory, together with the faults that the simulator has injected into it.
 type disk struct {
-	fs *memfs.FS
+	fs        *memfs.FS
+	watermark *memfs.FS // in an image, the machine's other device at the same moment
 
 	damage              []damagedFile // corruption that may not have been repaired yet
 	everDamaged         bool          // a sector has been corrupted or made unreadable
@@ -104,6 +105,7 @@ func (w *world) image(m *machine) *disk {
 	image := *m.disk
 	image.fs = m.disk.fs.Crash(w.rand)
 	image.fs.SetCapacity(0)
+	image.watermark = w.afterCrash(m.watermark, powerLost)
 	return &image
 }
 

@@ -284,7 +284,8 @@ func (w *world) corruptDonor(t *task, m *machine) {
 }
 
 func (w *world) twinSlot(t *task, m *machine) {
-	if !w.mayForget(m.slot) || w.twins[m.slot] != nil {
+	// A machine whose twin has voted has forgotten, and its watermark can't show that.
+	if !w.mayForget(m.slot) || w.twins[m.slot] != nil || w.plan.shortWait() {
 		return
 	}
 	d := &disk{fs: memfs.New()}

@@ -80,6 +80,9 @@ func (w *world) endClusterFaults() {
 // endMachineFaults ends the faults of one machine, and leaves the machine running.
 func (w *world) endMachineFaults(m *machine) {
 	m.disk.fs.SetCapacity(0)
+	if m.watermark != nil {
+		m.watermark.FailAfter(0, nil)
+	}
 	m.diskFull, m.corruptsBulk = false, false
 	m.endSlowness()
 	if p := m.process; p != nil && (p.crashAtCall > 0 || p.stopping) {

@@ -37,8 +37,8 @@ type ballot struct {
 	view  vsr.View
 }
 
-// A roll records which slots have answered one roll call, and which of those slots had no history.
-type roll struct{ answered, blank slotSet }
+// A roll records which slots have answered one roll call, and the states of their disks.
+type roll struct{ answered, blank, vouched slotSet }
 
 // observed is what the oracle last saw of a process.
 type observed struct {
@@ -105,6 +105,8 @@ func (w *world) checkFrame(packet *packet) {
 		call.answered |= only(p.slot)
 		if !m.History || m.Log != o.committed.Roster.Log {
 			call.blank |= only(p.slot)
+		} else if m.Vouched {
+			call.vouched |= only(p.slot)
 		}
 		o.calls[m.Caller] = call
 		if m.View > p.disk.promised {
@@ -229,12 +231,13 @@ func (o *oracle) lastCommittedRoster(p *process) *vsr.Entry {
 }
 
 // checkRoll checks that a roll call has heard every slot of the last roster in its
-// log that has committed, whether or not the caller knows that it has.
+// log that has committed, whether or not the caller knows that it has. A short call needs
+// only a quorum of trusted disks in that roster.
 func (w *world) checkRoll(p *process, head vsr.Point) {
 	o := &w.oracle
 	for e := o.entries[head.Hash]; e != nil; e = o.entries[e.Parent] {
 		if e.Kind.SetsRoster() && e.Index <= o.committed.Index && o.log[e.Index-1].Point == e.Point {
-			if silent := seatsOf(e.Roster) &^ o.calls[p.state.Incarnation].answered &^ only(p.slot); silent != 0 {
+			if silent := seatsOf(e.Roster) &^ o.calls[p.state.Incarnation].answered &^ only(p.slot); silent != 0 && !w.mayGoWithout(p, e.Roster) {
 				violate(noQuorum, "%v closed a roll call without hearing from %v, seated by %v", p, silent, e.Point)
 			}
 			return

@@ -24,6 +24,8 @@ type plan struct {
 	replica  replica.Config
 	settings statemachine.Settings
 
+	watermarks bool // each machine keeps a watermark
+
 	network      networkConditions
 	jobTime      [work.Lanes]time.Duration // the mean time of a job, by lane
 	steady       bool                      // every job takes exactly its mean time

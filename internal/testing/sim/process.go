@@ -24,6 +24,8 @@ type machine struct {
 	images  []*disk  // old copies of the disk, which an operator might restore
 	process *process // nil while it is down
 
+	watermark *memfs.FS // the other device; nil if it is blank
+
 	corruptsBulk bool // the machine flips bits in the bulk data that it sends
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration
@@ -53,6 +55,9 @@ type process struct {
 	paused      int      // the number of faults that have paused the process
 	backlog     []func() // the inputs that arrived during the pause
 	dirty       bool     // the process has had input since its last Step
+
+	resumed       bool // an operator has told the process to resume
+	calledVouched bool // its disk was vouched for when it last called the roll
 
 	// The process's monotonic clock reads offset plus the simulated time, or offset plus stoppedAt
 	// if that is set.
@@ -122,6 +127,9 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Store.Scheduler = p.choose
+	if device := w.watermarkDevice(m); device != nil {
+		config.WatermarkFS, config.WatermarkName = watchedFS{device, p}, watermarkName
+	}
 	opened, err := replica.Open(config, p)
 	switch {
 	case p.crashed():
@@ -131,6 +139,10 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 		w.stopped(p, err)
 	default:
 		p.replica = opened
+		if !w.checkDiskState(p) {
+			w.start(m, 0)
+			return
+		}
 		p.disk.damage = slices.DeleteFunc(slices.Clone(p.disk.damage), damagedFile.inLog)
 		p.inheritCorruption()
 		w.checkStart(p)
@@ -150,6 +162,9 @@ func (p *process) probe(name string) {
 		p.w.probes["sim: compaction overtakes a copy"]++
 	}
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
+	if name == "roll call begins" {
+		p.calledVouched = p.state.Vouched
+	}
 	p.followCorruption(name)
 	p.w.traceProbe(p, name)
 	p.w.fireTriggers(p, name)
@@ -311,11 +326,18 @@ func (w *world) kill(m *machine, how crashKind) {
 			}
 		}
 	}
-	if how == powerLost {
-		m.disk.fs = m.disk.fs.Crash(w.rand)
-	} else {
-		m.disk.fs = m.disk.fs.Clone()
+	m.disk.fs, m.watermark = w.afterCrash(m.disk.fs, how), w.afterCrash(m.watermark, how)
+}
+
+// afterCrash returns what a device holds after a crash. The device may be nil.
+func (w *world) afterCrash(device *memfs.FS, how crashKind) *memfs.FS {
+	switch {
+	case device == nil:
+		return nil
+	case how == powerLost:
+		return device.Crash(w.rand)
 	}
+	return device.Clone()
 }
 
 // handleExit handles a process that died by itself, so that no fault is waiting to restart it.

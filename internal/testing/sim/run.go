@@ -17,6 +17,7 @@
 //	clocks.go                  wrong clocks, and checks of the log against true time
 //	space.go                   disks of finite size
 //	memory.go                  corrupt memory
+//	coldstart.go               watermarks, and starting without every machine
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
 //	oracle.go, reference.go    checks that need global knowledge
@@ -53,6 +54,7 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
 	plan := drawPlan(random)
 	plan.drawThresholds(seed)
+	plan.drawColdStart(seed)
 	w := newWorld(plan, random, trace)
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)
@@ -113,6 +115,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.05) {
 		w.requireServiceWithFullDisks()
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.chance(0.2) {
+		w.requireShortColdStart()
 		w.heal()
 		w.requireRecovery()
 	}

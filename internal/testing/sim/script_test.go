@@ -54,6 +54,7 @@ type script struct {
 	writes map[string]*operation
 	names  []string // of the writes, in order
 	rules  map[string]*rule
+	token  string // of the latest plan to resume
 }
 
 func (s *script) play(words []string) {
@@ -129,7 +130,9 @@ func (s *script) newCluster(words []string) {
 	if slices.Contains(words, "narrow") {
 		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1
 	}
+	p.applyColdStartOptions(words)
 	s.world = newWorld(p, rand.New(rand.NewPCG(1, 1)), &s.output)
+	s.silenceIsBounded = true // a script answers for that itself
 	s.trace.untimed = true
 	s.writes, s.rules, s.names = map[string]*operation{}, map[string]*rule{}, nil
 	s.quietly(func() {
@@ -171,7 +174,7 @@ func (s *script) command(verb string, words []string) {
 		})
 		s.note("healed: every replica votes, and holds %s", s.holdings(s.machines[0].process))
 	default:
-		if !s.clientCommand(verb, words) && !s.networkCommand(verb, words) && !s.greyCommand(verb, words) {
+		if !s.clientCommand(verb, words) && !s.networkCommand(verb, words) && !s.coldStartCommand(verb, words) && !s.greyCommand(verb, words) {
 			for slot := range s.slots(words[0]).each {
 				s.machineCommand(verb, s.machines[slot], words[1:])
 			}
@@ -442,6 +445,8 @@ func (s *script) condition(words []string) func() bool {
 			}
 			return false
 		}
+	case "vouched":
+		return func() bool { return s.allVouched(s.slots(words[1])) }
 	case "ready":
 		return func() bool { return s.process(words[1]).replica.Ready() }
 	case "follows": // it has the log with which its view began

@@ -53,6 +53,8 @@ func TestSeeds(t *testing.T) {
 		"primary with a full disk hands over", "voter with a full disk gives up its vote", "rebuild: a full replica follows a manifest",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
 		"sim: unreadable sector",
+		"disk has gone back", "watermark is out of date", "sim: watermark is fooled", "roll call goes without a listed slot",
+		"operator resumes the cluster", "sim: writes resume without a machine",
 		"replica is outvoted", "diverged replica is repaired",
 		"sim: entry is dated despite wrong clocks", "sim: history expires by age despite wrong clocks",
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",

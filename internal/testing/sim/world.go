@@ -35,6 +35,8 @@ type world struct {
 	supervised   bool // a supervisor restarts processes that stop by themselves
 	faultsEnded  bool // the cluster is being healed, so no new fault may start
 
+	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f
+
 	memoryEverCorrupted bool          // in any replica
 	corruptPrimaryAt    time.Duration // see noteCorruptPrimary
 

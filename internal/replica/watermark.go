@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A watermarkWriter stores the protocol's watermarks, on a lane of its own. The protocol decides
+// when. A failed write does not stop the replica, since the data disk is not affected.
+type watermarkWriter struct {
+	*shared
+	file    *watermark.File // nil if the replica keeps no watermark
+	failing bool            // the last write failed, and that has been logged
+}
+
+// open returns the watermark that the process starts with, or nil.
+func (w *watermarkWriter) open() (found *vsr.Watermark, err error) {
+	if w.config.WatermarkFS != nil {
+		owner := watermark.Owner{Cluster: w.config.Cluster, Slot: w.config.Slot}
+		w.file, found, err = watermark.Open(w.config.WatermarkFS, w.config.WatermarkName, owner)
+	}
+	return found, err
+}
+
+// logStart warns if the comparison with the watermark has exposed the disk.
+func (w *watermarkWriter) logStart() {
+	if w.protocol.DiskState() == vsr.GoneBack {
+		w.logger.Warn("the data directory holds less than its watermark records: it was put back from an old image, or its log is damaged; " +
+			"it counts as blank until it has caught up")
+	}
+}
+
+// step begins a write if one is due.
+func (w *watermarkWriter) step() {
+	mark := w.protocol.NextWatermark()
+	if mark == nil {
+		return
+	}
+	w.env.Go(work.Watermark, func() func() {
+		err := w.file.Store(*mark)
+		return func() {
+			w.readClock()
+			w.noteResult(err)
+			w.protocol.WatermarkWritten(err == nil)
+		}
+	})
+}
+
+// writeLast brings the watermark up to date when the process stops. No job may be running.
+func (w *watermarkWriter) writeLast() {
+	if mark, due := w.protocol.Watermark(); due {
+		w.noteResult(w.file.Store(mark))
+	}
+}
+
+func (w *watermarkWriter) noteResult(err error) {
+	if err != nil && !w.failing {
+		w.logger.Warn("cannot write the watermark, so this disk will not be vouched for; check the watermark's device", "error", err)
+	}
+	w.failing = err != nil
+}

@@ -1,0 +1,27 @@
+package main
+
+// The watermark, the short cold start, and the operator's commands that go with them.
+func init() {
+	mutants = append(mutants, []mutant{
+		{name: "watermark-is-ignored", patches: []patch{{"vsr/watermark.go", `if ours && state.EverSeated && !r.reaches(*found) {`, `if false {`}}},
+		{name: "gone-back-is-not-stored", patches: []patch{{"vsr/watermark.go", `keeper.wentBack = true`, `keeper.wentBack = true; defer func() { r.syncedHardState = *state }()`}}},
+		{name: "watermark-compared-by-index", patches: []patch{{"vsr/watermark.go", `!r.lacks(mark.Stored)`, `r.log.head().Index >= mark.Stored.Index`}}},
+		{name: "watermark-before-the-sync", patches: []patch{{"vsr/watermark.go", `through := r.readableThrough()`, `through := r.log.committed.Index`}}},
+		{name: "non-voter-begins-a-watermark", patches: []patch{{"vsr/watermark.go", ` && (r.voter || r.hardState.Vouched)`, ``}}},
+		{name: "missing-watermark-vouches", patches: []patch{{"vsr/watermark.go", `state.Vouched && state.EverSeated && ours`, `state.Vouched && state.EverSeated`}}},
+		{name: "watermark-may-go-stale", patches: []patch{{"vsr/watermark.go", `r.hardState.Vouched = false`, ``}}},
+		{name: "first-vote-needs-no-watermark", patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return false && `}}},
+		{name: "hung-watermark-blocks-the-vote", stalls: true, patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return r.watermark.kept && `}}},
+
+		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", `report.diskState() >= trusts`, `report.History`}}},
+		{name: "silent-slot-is-a-witness", patches: []patch{{"vsr/rollcall.go", ` &^ opening.Absent()`, ``}}},
+		{name: "short-call-skips-committed-roster", patches: []patch{{"vsr/coldstart.go", `return hasQuorum(&r.log.committed.Roster)`, `return hasQuorum(new(r.log.roster()))`}}},
+		{name: "short-call-skips-pending-rosters", patches: []patch{{"vsr/coldstart.go", `if !hasQuorum(e.Roster) {`, `if e == nil {`}}},
+		{name: "cold-start-does-not-wait", patches: []patch{{"vsr/coldstart.go", `r.waitLeft(slot) > 0`, `false`}}},
+		{name: "answer-does-not-restart-the-wait", patches: []patch{{"vsr/coldstart.go", "\ta.silentSince[slot] = r.witnessedTime\n\n", "\n"}}},
+		{name: "cold-start-is-short-by-default", patches: []patch{{"vsr/coldstart.go", `r.tuning.ColdStart > 0 && `, ``}}},
+
+		{name: "resume-accepts-any-token", patches: []patch{{"vsr/resume.go", `if token != plan.Token {`, `if false {`}}},
+		{name: "resume-token-outlives-a-restart", patches: []patch{{"vsr/resume.go", `uint64(report.from.Incarnation))`, `min(uint64(report.from.Incarnation), 1))`}}},
+	}...)
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// applyColdStartOptions applies a script's options that concern the cold start.
+func (p *plan) applyColdStartOptions(words []string) {
+	if slices.Contains(words, "short-wait") {
+		p.replica.Protocol.ColdStart = 15 * election
+	}
+	p.watermarks = p.shortWait() || slices.Contains(words, "watermarks")
+	p.replica.Protocol.Watermark = election
+}
+
+// coldStartCommand runs a command that concerns watermarks or `resume`, and reports whether the
+// verb was one of those.
+func (s *script) coldStartCommand(verb string, words []string) bool {
+	each := func(do func(*machine)) {
+		for slot := range s.slots(words[0]).each {
+			s.quietly(func() { do(s.machines[slot]) })
+		}
+	}
+	switch verb {
+	case "restore-machine":
+		each(func(m *machine) {
+			if !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
+				s.failScript("more disks would have forgotten than the promises allow")
+			}
+			s.restoreMachine(m, m.images[0])
+		})
+	case "lose-watermark":
+		each(func(m *machine) { m.watermark = nil })
+	case "hang-watermark":
+		each(func(m *machine) { m.process.hang(work.Watermark) })
+	case "plan-resume": // SLOT without SET
+		plan, err := s.resume(s.process(words[0]), s.slots(words[2]), "")
+		if err != nil {
+			s.note("plan at replica %s: %v", words[0], err)
+			break
+		}
+		s.token = plan.Token
+		s.note("plan at replica %s: %d replicas take part", words[0], len(plan.Answers))
+	case "confirm-resume": // SLOT without SET
+		if _, err := s.resume(s.process(words[0]), s.slots(words[2]), s.token); err != nil {
+			s.note("confirmation at replica %s: %v", words[0], err)
+		}
+	case "disks":
+		var states []string
+		for _, m := range s.machines {
+			state := "down"
+			if m.process != nil {
+				state = m.process.replica.Protocol().DiskState().String()
+			}
+			states = append(states, state)
+		}
+		s.note("disks: %s", strings.Join(states, ", "))
+	default:
+		return false
+	}
+	return true
+}
+
+// allVouched reports whether some replicas are all running, on disks that are vouched for.
+func (s *script) allVouched(set slotSet) bool {
+	for slot := range set.each {
+		if p := s.machines[slot].process; p == nil || p.replica.Protocol().DiskState() != vsr.Vouched {
+			return false
+		}
+	}
+	return true
+}
