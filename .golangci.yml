@@ -173,6 +173,7 @@ linters:
             - $gostd
             - github.com/ledgerlog/ledgerlog/internal/statemachine
             - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/storage/idindex
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has disk space for less than three days of writes, or less than a tenth of its disk is left for writes."
 
+      - alert: LedgerlogRetentionTooLarge
+        expr: ledgerlog_outgrown_in_seconds < 7 * 86400
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Within a week, history will outgrow the {{ $labels.resource }} of replica {{ $labels.slot }} of {{ $labels.cluster }}, or it already has. `ledgerlog status` says how much is needed."
+
       - alert: LedgerlogReplicaDown
         expr: up{job="ledgerlog"} == 0
         for: 2m

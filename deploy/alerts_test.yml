@@ -149,6 +149,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogScrubOverdue"}', value: 1 }
 
+  - name: history will outgrow the memory in five days, and the disk in a month
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_outgrown_in_seconds{cluster="c",slot="0",resource="memory"}', values: 432000x20 }
+      - { series: 'ledgerlog_outgrown_in_seconds{cluster="c",slot="0",resource="disk"}', values: 2592000x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname, resource) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogRetentionTooLarge",resource="memory"}', value: 1 }
+
   - name: the disks are full
     interval: 1m
     input_series:

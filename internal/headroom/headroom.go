@@ -19,7 +19,7 @@
 //
 // The package only computes. Package replica measures the disk, and acts on the results. Start
 // reading at [Needs] for the sizes, [Gauge] for one disk's state, and [Judge] for the primary's
-// decision.
+// decision. [Forecast] looks days ahead, at the disk and at the memory of the id index.
 package headroom
 
 import (

@@ -119,6 +119,9 @@ func (s scrape) disk() {
 		untilFull = math.Inf(1)
 	}
 	s.gauge("disk_until_full_seconds", "How long until only the headroom is left, at the pace of the last hour.", untilFull)
+	const outgrown = "How long until history outgrows the resource, at the pace of the last day; +Inf if retention will stop it first."
+	s.gauge("outgrown_in_seconds", outgrown, s.Outlook.Memory.Seconds(), "resource", "memory")
+	s.gauge("outgrown_in_seconds", outgrown, s.Outlook.Disk.Seconds(), "resource", "disk")
 	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", boolValue(s.NoSpace))
 	s.counter("no_space_operations_total", "Operations that were refused for lack of disk space.", s.Counters.RefusedForSpace)
 }

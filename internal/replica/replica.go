@@ -126,6 +126,7 @@ type Replica struct {
 	scrubber    scrubber
 	replayBound replayBound
 	space       diskSpace
+	outlook     outlook
 	divergence  divergence
 	watermark   watermarkWriter
 
@@ -230,6 +231,7 @@ func (r *Replica) wire() {
 		flush: task{class: flow.FlushIO, lane: work.Flush}, compaction: task{class: flow.CompactionIO, lane: work.Compact},
 		checkpoint: r.machineState.Checkpoint.Base.Index,
 	}
+	r.outlook = outlook{shared: s, agent: r.agent}
 	r.scrubber = scrubber{shared: s, agent: r.agent, space: &r.space, askForCheckpoint: r.askForCheckpoint}
 	r.replayBound = replayBound{shared: s, askForCheckpoint: r.askForCheckpoint}
 }
@@ -309,6 +311,7 @@ func (r *Replica) Tick() {
 
 	// Disk space comes first, since the rebuild, execution and maintenance all ask whether the disk is full.
 	r.space.tick()
+	r.outlook.tick(r.space.report.RoomBytes())
 	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
 	r.tickGateway()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"os"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
@@ -32,6 +33,7 @@ func foundingSettings(c *config.Cluster) (statemachine.Settings, error) {
 // replicaConfig maps the configuration file's keys to a replica's options. In both, zero means
 // the default.
 func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
+	storage := withMemoryDefaults(c.Storage, usableMemory(os.DirFS("/")))
 	return replica.Config{
 		Cluster: c.Name, Slot: slot, Sites: c.Sites(),
 		Protocol: vsr.Tuning{
@@ -42,8 +44,8 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration},
 		Log:  wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
 		Store: statemachine.Options{
-			MemoryBytes: int64(c.Storage.Memory),
-			Index:       idindex.Options{MemoryBytes: int64(c.Storage.IndexMemory), Secret: rand.Uint64()},
+			MemoryBytes: int64(storage.Memory),
+			Index:       idindex.Options{MemoryBytes: int64(storage.IndexMemory), Secret: rand.Uint64()},
 		},
 		ScrubPeriod: c.Storage.ScrubPeriod.Duration, ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
 		Rebuild: rebuild.Config{

@@ -78,6 +78,16 @@ func (h *History) BytesBefore(p Position) (total int64) {
 	return total
 }
 
+// BytesSince finds the first segment that ended when the log had reached an age, or later. If there is none,
+// it takes the last that ended. It returns the size of all later history, and the log's age at that segment's end.
+func (h *History) BytesSince(age time.Duration) (bytes int64, since time.Duration) {
+	if len(h.sealed) == 0 {
+		return h.open.Size, 0
+	}
+	from := h.sealed[sort.Search(len(h.sealed)-1, func(i int) bool { return h.sealed[i].LastAge >= age })]
+	return h.Bytes() - h.bytesThrough(from), from.LastAge
+}
+
 // bytesThrough returns the size of a retained segment and all that are older.
 func (h *History) bytesThrough(last *sealedSegment) int64 {
 	return last.offset + last.Size - h.sealed[0].offset

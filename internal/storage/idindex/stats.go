@@ -15,6 +15,8 @@ type Stats struct {
 	IDs           int64 // ids held, including expired ids in runs that have not wholly expired
 	MemoryBytes   int64 // memory of memtables, shared filters, and the filters of finished runs
 	DiskBytes     int64 // size of the finished runs
+	// RandomShare is the fraction of the ids in runs that are not ordered by time.
+	RandomShare float64
 
 	Finds        int64 // ids looked up
 	FilterChecks int64 // checks of one id against one run or one shared filter
@@ -37,9 +39,11 @@ func (x *Index) Stats() Stats {
 		stats.IDs += t.count.Load()
 		stats.MemoryBytes += t.bytes()
 	}
+	var randomIDs, runIDs int64
 	for _, r := range x.runs {
+		randomIDs += r.sections[random].ids
+		runIDs += r.sections[random].ids + r.sections[timeOrdered].ids
 		stats.DiskBytes += r.blocks() * int64(r.blockBytes)
-		stats.IDs += r.sections[random].ids + r.sections[timeOrdered].ids
 		for _, p := range r.filterRefs(nil) {
 			stats.MemoryBytes += int64(len(p.filter().bytes))
 			if !p.filter().resident() {
@@ -47,5 +51,7 @@ func (x *Index) Stats() Stats {
 			}
 		}
 	}
+	stats.IDs += runIDs
+	stats.RandomShare = float64(randomIDs) / float64(max(runIDs, 1))
 	return stats
 }

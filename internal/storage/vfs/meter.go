@@ -17,7 +17,9 @@ func (fs meteredFS) Create(name string, mode Mode) (File, error) {
 	return fs.wrap(fs.FS.Create(name, mode))
 }
 
-func (fs meteredFS) Open(name string, mode Mode) (File, error) { return fs.wrap(fs.FS.Open(name, mode)) }
+func (fs meteredFS) Open(name string, mode Mode) (File, error) {
+	return fs.wrap(fs.FS.Open(name, mode))
+}
 
 func (fs meteredFS) wrap(file File, err error) (File, error) {
 	if err != nil {

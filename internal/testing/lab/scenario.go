@@ -200,6 +200,7 @@ func decodeScenario(tables map[string]any, overrides []string) (*Scenario, error
 		return nil, err
 	}
 	s := &Scenario{Seed: 1, Load: load.Harborline(), ResumeWithin: config.Duration{Duration: 10 * time.Second}}
+	s.Replica.Storage.IndexMemory = 1536 << 20 // the replicas share this machine, so none may size itself by the machine
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
 		return nil, explain(err)
 	}

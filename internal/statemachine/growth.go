@@ -1,0 +1,39 @@
+package statemachine
+
+import "time"
+
+const (
+	// paceWindow is the span of the log's age over which the pace of writes is taken. A whole day evens out its peaks.
+	paceWindow = 24 * time.Hour
+	// leastPaceSpan keeps a short burst from being taken for the pace of days.
+	leastPaceSpan = 10 * time.Minute
+)
+
+// Growth describes history, how fast it grows, and what limits it. It comes from the stored
+// segments, so a process knows it as soon as it starts.
+type Growth struct {
+	Bytes, IDs     int64   // that are retained
+	RandomShare    float64 // the fraction of the ids that are not ordered by time
+	BytesPerSecond float64 // over the last day, or all history if that is shorter; 0 if it is too short to tell
+
+	RetainBytes      int64
+	RetainAge        time.Duration
+	IndexMemoryBytes int64 // 0 if it is left to the index's default
+}
+
+// Growth returns the figures from which the size of history is forecast.
+func (m *Machine) Growth() Growth {
+	snap := m.snapshot.Load()
+	g := Growth{
+		Bytes: snap.history.Bytes(), IDs: int64(snap.history.End() - snap.history.Oldest()),
+		RetainBytes: snap.settings.RetainBytes, RetainAge: snap.settings.RetainAge, IndexMemoryBytes: m.options.Index.MemoryBytes,
+	}
+	bytes, since := snap.history.BytesSince(snap.applied.Age - paceWindow)
+	if span := snap.applied.Age - since; span >= leastPaceSpan {
+		g.BytesPerSecond = float64(bytes) / span.Seconds()
+	}
+	if index := m.store.Index(); index != nil {
+		g.RandomShare = index.Stats().RandomShare
+	}
+	return g
+}

@@ -1,0 +1,89 @@
+package status
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// outgrownSoon is how long before a shortage the status begins to warn.
+const outgrownSoon = 7 * 24 * time.Hour
+
+// An Outlook says whether the history that retention allows will fit a replica's disk and memory.
+type Outlook struct {
+	FinalBytes int64   `json:"final_bytes"`  // the size at which history will stop growing; 0 if no limit is known
+	ReadsPerID float64 `json:"reads_per_id"` // the disk reads that a new id should cost now, once the index has settled
+
+	// Memory is short when a new id costs half a disk read. Its NeededBytes is a value for index_memory.
+	Memory Shortage `json:"memory"`
+	// Disk is short when only its headroom is left. Its NeededBytes is the space to add.
+	Disk Shortage `json:"disk"`
+}
+
+// A Shortage is the forecast for one resource.
+type Shortage struct {
+	Expected    bool          `json:"expected"`     // history will outgrow the resource, or has
+	In          time.Duration `json:"in_ns"`        // when, at the pace of the last day; 0 if it has
+	NeededBytes int64         `json:"needed_bytes"` // what would avoid the shortage; 0 if history has no limit
+}
+
+// Seconds returns the time until the shortage, which is infinite if none is expected.
+func (s Shortage) Seconds() float64 {
+	if !s.Expected {
+		return math.Inf(1)
+	}
+	return s.In.Seconds()
+}
+
+func (s Shortage) soon() bool { return s.Expected && s.In < outgrownSoon }
+
+func (s Shortage) when() string {
+	switch hours := int(math.Ceil(s.In.Hours())); {
+	case hours == 0:
+		return "has outgrown"
+	case hours <= 48:
+		return fmt.Sprintf("will, within %d h, outgrow", hours)
+	default:
+		return fmt.Sprintf("will, within %d days, outgrow", (hours+23)/24)
+	}
+}
+
+// remedy names the resource to add, if some amount of it would do.
+func (s Shortage) remedy(add string) string {
+	if s.NeededBytes <= 0 {
+		return "Limit history with `ledgerlog set retention`"
+	}
+	size := fmt.Sprintf("%dMiB", s.NeededBytes>>20+1)
+	if s.NeededBytes > 4<<30 {
+		size = fmt.Sprintf("%dGiB", s.NeededBytes>>30+1)
+	}
+	return fmt.Sprintf(add, size) + ", or keep less history with `ledgerlog set retention`"
+}
+
+// adviseOnOutlook names the replicas whose memory or disk history will soon outgrow.
+func (o *Overview) adviseOnOutlook() {
+	if slots, first := o.soonShort(func(r *Replica) Shortage { return r.Outlook.Memory }); len(slots) > 0 {
+		o.advise("History %s the id index's memory on %s, and writes slow down beyond that. %s.",
+			first.when(), Name(slots), first.remedy("Raise index_memory to %s"))
+	}
+	// A disk that is already short has advice of its own.
+	if slots, first := o.soonShort(func(r *Replica) Shortage { return r.Outlook.Disk }); len(slots) > 0 && first.In > 0 {
+		o.advise("History %s the disk of %s. %s.", first.when(), Name(slots), first.remedy("Add %s of space"))
+	}
+}
+
+// soonShort lists the replicas that expect a shortage soon, and returns the earliest shortage.
+func (o *Overview) soonShort(shortageOf func(*Replica) Shortage) (slots []int, first Shortage) {
+	for _, report := range o.Replicas {
+		if report.Replica == nil || !o.includes(report.Replica) {
+			continue
+		}
+		if s := shortageOf(report.Replica); s.soon() {
+			slots = append(slots, report.Slot)
+			if s.Seconds() < first.Seconds() {
+				first = s
+			}
+		}
+	}
+	return slots, first
+}
