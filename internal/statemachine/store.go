@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -36,6 +37,9 @@ func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }
 
 // Segments returns the number of sealed segments that are retained.
 func (m *Machine) Segments() int { return m.snapshot.Load().history.SealedCount() }
+
+// Index returns the id index, or nil if no id has been executed or copied yet.
+func (m *Machine) Index() *idindex.Index { return m.store.Index() }
 
 // Blobs returns the files that a rebuild serves and fills.
 func (m *Machine) Blobs() *blob.Store { return m.store.Blobs() }

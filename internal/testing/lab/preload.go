@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -194,6 +195,9 @@ func (r preloadSpec) fill(f *preloader) error {
 		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
 			return err
 		}
+		if r.SegmentBytes > 0 {
+			f.awaitMerges()
+		}
 		if state := f.store.State(); uint64(state.Position) >= r.Shape.Accounts && state.RetainedBytes >= full {
 			break
 		}
@@ -244,11 +248,12 @@ func encode(script *recording.Script, first, count uint64) []byte {
 // A preloader applies entries to a state machine, and runs its flushes and compactions as a
 // replica's lanes would.
 type preloader struct {
-	ctx   context.Context
-	store *statemachine.Machine
-	last  vsr.Point
-	done  chan struct{}
-	lanes chan error
+	ctx      context.Context
+	store    *statemachine.Machine
+	last     vsr.Point
+	segments int // sealed, when awaitMerges last looked
+	done     chan struct{}
+	lanes    chan error
 }
 
 func startPreloader(ctx context.Context, store *statemachine.Machine) *preloader {
@@ -289,6 +294,18 @@ func (f *preloader) apply(e vsr.Entry, body []byte) error {
 		}
 	}
 	return context.Cause(f.ctx)
+}
+
+// awaitMerges lets the index catch up after each new segment. Small segments would otherwise come faster
+// than their runs are merged, and every later id would search thousands of runs.
+func (f *preloader) awaitMerges() {
+	if segments := f.store.Segments(); segments > f.segments {
+		f.segments = segments
+		f.store.Index().MarkCheckpointed(math.MaxInt64) // a preload is never rolled back
+		for segments%16 == 0 && f.store.State().CompactDue && f.ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 // finish waits until everything is on disk.

@@ -160,8 +160,8 @@ func (r *Report) caveats() []string {
 	}
 	if p := r.Preload; p.Operations > 0 {
 		caveats = append(caveats, fmt.Sprintf(
-			"Preloaded with %s operations: %s of segments and %s of state, shared by hard link. A rebuilder's copy is its own.",
-			formatNumber(float64(p.Operations)), formatBytes(p.SegmentBytes), formatBytes(p.StateBytes)))
+			"Preloaded with %s operations: %s in %s segments and %s of state, shared by hard link. A rebuilder's copy is its own.",
+			formatNumber(float64(p.Operations)), formatBytes(p.SegmentBytes), formatNumber(float64(p.Segments)), formatBytes(p.StateBytes)))
 	}
 	if e := r.Emulator; e != nil {
 		caveats = append(caveats, fmt.Sprintf(
