@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -59,7 +60,9 @@ func (r *Receiver) requestPiece(p *peer) bool {
 		r.host.Probe("rebuild: took a piece from a slow donor")
 	}
 	r.credit.spend(d.pieceSize(piece.number))
-	if !d.opened() {
+	if d.small() {
+		r.credit.spentBytes += 2 * vfs.BlockSize // its table, and padding
+	} else if !d.opened() {
 		// Storing the table creates the file at its full length, and not every file system has sparse files.
 		r.credit.spentBytes += d.ref.Size
 	}
@@ -95,6 +98,10 @@ func (r *Receiver) onPiece(p *peer, m pieceReply) {
 		r.storingBytes -= m.size()
 		r.onPieceStored(p, d, m.Piece, missing, complete, err)
 		r.fillWindows()
+	}
+	if d.small() {
+		r.onSmallBlob(m, func(err error) { done(nil, err == nil, err) })
+		return
 	}
 	if m.Piece == tablePiece {
 		r.writePiece(d, done, func() (err error) {

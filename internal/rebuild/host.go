@@ -141,6 +141,8 @@ type Config struct {
 
 	// Repairs, if set, is told of each file that is repaired from a peer.
 	Repairs *repair.Recorder
+	// Scheduler runs concurrent writes. A server leaves it nil.
+	Scheduler work.Scheduler
 }
 
 func (c Config) withDefaults() Config {

@@ -36,6 +36,7 @@ type Receiver struct {
 	pull    logPull        // the entries that are being fetched
 
 	downloads    downloadQueue // the blobs that the copy and the repairs still need
+	small        smallBlobs    // the small blobs that have arrived, and are not yet on the disk
 	storingBytes int           // the size of the pieces that have arrived, and are not yet on the disk
 	credit       diskCredit    // how much more may be requested before the disk is measured again
 

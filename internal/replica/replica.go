@@ -166,6 +166,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.config.FS = repair.UnreadableAsCorrupt(r.diskMeter.Wrap(config.FS), r.repairs)
 	r.config.Log.Repairs, r.config.Store.Repairs, r.config.Rebuild.Repairs = r.repairs, r.repairs, r.repairs
 	r.config.Rebuild.Self, r.config.Rebuild.Sites = config.Slot, config.Sites
+	r.config.Rebuild.Scheduler = config.Store.Scheduler
 
 	began := env.Now()
 	disk, err := r.openDisk()

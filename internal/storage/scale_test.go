@@ -215,3 +215,38 @@ func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
 		t.Errorf("a corrupt file gave %v: %v", at, err)
 	}
 }
+
+func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
+	const segments = 8 * leastGroups
+	donor, receiver := newLongHistory(t, segments), newLongHistory(t, 0)
+	target := donor.Newest()
+	fetch := func(ref blob.Ref) {
+		data, err := donor.blobs.ReadAll(ref)
+		donor.must(err)
+		verified, err := blob.Verify(ref, data)
+		donor.must(errors.Join(err, receiver.blobs.PutAll([]blob.Verified{verified}, nil)))
+	}
+	fetch(target.Manifest)
+	plan, err := receiver.BeginInstall(target.Checkpoint, func(*checkpoint.Manifest) error { return nil })
+	receiver.must(err)
+	steps := 0
+	for _, ref := range plan.Segments {
+		fetch(ref)
+		for waiting := 1; waiting > 0; steps += waiting {
+			waiting, err = receiver.IndexCopied(nil)
+			receiver.must(err)
+		}
+	}
+	if steps > leastGroups || !receiver.covers(1, segments+1) {
+		t.Fatalf("after %d steps, the index covers everything: %v", steps, receiver.covers(1, segments+1))
+	}
+	for position := uint64(1); position <= segments; position++ {
+		var id [16]byte
+		binary.BigEndian.PutUint64(id[:], position)
+		found := false
+		receiver.must(receiver.Index().Find(1, segments, [][16]byte{id}, func(_ int, at uint64) { found = found || at == position }))
+		if !found {
+			t.Fatalf("the id at position %d is not found", position)
+		}
+	}
+}

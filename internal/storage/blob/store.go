@@ -44,8 +44,8 @@ type Store struct {
 	fs vfs.FS
 
 	// namesMu is held while a file is created, renamed or collected, so that the collection and the
-	// commit of one blob cannot interleave. It is taken before mu.
-	namesMu sync.Mutex
+	// commit of one blob cannot interleave. Files may be created side by side. It is taken before mu.
+	namesMu sync.RWMutex
 
 	// mu guards the remaining fields. It is never held during I/O.
 	mu          sync.Mutex
@@ -125,8 +125,8 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 
 // create opens a file for writing, and protects the file from collection until [Store.release].
 func (s *Store) create(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	s.namesMu.Lock()
-	defer s.namesMu.Unlock()
+	s.namesMu.RLock()
+	defer s.namesMu.RUnlock()
 	file, err := open()
 	if err == nil {
 		s.mu.Lock()
@@ -145,18 +145,35 @@ func (s *Store) release(path string) {
 // publish syncs and closes a finished file, and durably renames it to its blob's name.
 func (s *Store) publish(file vfs.File, path string, ref Ref) error {
 	defer s.release(path)
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := syncAndClose(file); err != nil {
 		return err
 	}
+	return s.rename(finishedFile{path, ref})
+}
+
+func syncAndClose(file vfs.File) error { return errors.Join(file.Sync(), file.Close()) }
+
+// A finishedFile holds a whole blob durably, under a temporary name.
+type finishedFile struct {
+	path string
+	ref  Ref
+}
+
+// rename gives files their blobs' names, durably.
+func (s *Store) rename(files ...finishedFile) error {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	if err := s.fs.Rename(path, ref.Path()); err != nil {
-		return err
+	for _, f := range files {
+		if err := s.fs.Rename(f.path, f.ref.Path()); err != nil {
+			return err
+		}
 	}
 	if err := s.fs.SyncDir(dir); err != nil {
 		return err
 	}
-	s.replaced(ref, true)
+	for _, f := range files {
+		s.replaced(f.ref, true)
+	}
 	return nil
 }
 

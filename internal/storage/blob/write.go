@@ -28,11 +28,14 @@ type Writer struct {
 
 // Create starts a blob whose name is not yet known.
 func (s *Store) Create(chunkBytes int) (*Writer, error) {
+	return s.newWriter(s.newTempPath(), chunkBytes, s.fs.Create)
+}
+
+func (s *Store) newTempPath() string {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.tempCount++
-	path := tempPath(fmt.Sprint(s.tempCount))
-	s.mu.Unlock()
-	return s.newWriter(path, chunkBytes, s.fs.Create)
+	return tempPath(fmt.Sprint(s.tempCount))
 }
 
 // Draft is Create for a blob that a later process may resume. A draft's temporary file has a name
