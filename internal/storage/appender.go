@@ -20,6 +20,8 @@ type Appender struct {
 	open        *segment.Builder
 	corruption  *Corruption
 	staged      []task // not yet submitted to Flush
+
+	memtableBytes int64 // of the segments that have been sealed since the index's memtable was
 }
 
 // NewAppender continues history from a checkpoint's manifest, or starts it if the manifest is nil.
@@ -82,8 +84,12 @@ func (a *Appender) StageWrites(chunkBytes int) {
 
 // Seal ends the open segment, which must not be empty, and opens the next.
 func (a *Appender) Seal(chunkBytes int) {
-	a.store.Index().Seal()
 	a.open.Seal()
+	a.memtableBytes += a.open.Span().Size
+	if a.memtableBytes >= a.store.options.Thresholds.IndexSealBytes {
+		a.memtableBytes = 0
+		a.store.Index().Seal()
+	}
 	ended := &sealedSegment{Span: a.open.Span()}
 	ended.image.Store(new(a.open.Image()))
 	a.add(ended)

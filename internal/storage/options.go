@@ -64,6 +64,9 @@ type Thresholds struct {
 	// 1,048,576 and 1,024.
 	ParallelSearchPositions Position
 	ParallelSearchIDs       int
+	// IndexSealBytes is how much history must have been sealed before the index's memtable is sealed
+	// too. By default that happens with every segment.
+	IndexSealBytes int64
 	// SampleStrideIDs is the distance between the ids that a search looks for first, to detect a
 	// batch that was sent again. A search of less than two strides takes no sample. The default is 64.
 	SampleStrideIDs int

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -153,7 +152,11 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 	if err != nil {
 		return p, err
 	}
-	store, err := statemachine.Open(disk, statemachine.Options{Index: idindex.Options{MemoryBytes: r.IndexMemory}})
+	options := statemachine.Options{Index: idindex.Options{MemoryBytes: r.IndexMemory}}
+	if r.SegmentBytes > 0 {
+		options.Thresholds.IndexSealBytes = r.Settings.SegmentBytes // the index is that of segments of full size
+	}
+	store, err := statemachine.Open(disk, options)
 	if err != nil {
 		return p, err
 	}
@@ -195,9 +198,6 @@ func (r preloadSpec) fill(f *preloader) error {
 		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
 			return err
 		}
-		if r.SegmentBytes > 0 {
-			f.awaitMerges()
-		}
 		if state := f.store.State(); uint64(state.Position) >= r.Shape.Accounts && state.RetainedBytes >= full {
 			break
 		}
@@ -207,6 +207,7 @@ func (r preloadSpec) fill(f *preloader) error {
 	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, wanted.Encode()); err != nil {
 		return err
 	}
+	f.store.Index().Seal()
 	return f.apply(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
 }
 
@@ -248,12 +249,11 @@ func encode(script *recording.Script, first, count uint64) []byte {
 // A preloader applies entries to a state machine, and runs its flushes and compactions as a
 // replica's lanes would.
 type preloader struct {
-	ctx      context.Context
-	store    *statemachine.Machine
-	last     vsr.Point
-	segments int // sealed, when awaitMerges last looked
-	done     chan struct{}
-	lanes    chan error
+	ctx   context.Context
+	store *statemachine.Machine
+	last  vsr.Point
+	done  chan struct{}
+	lanes chan error
 }
 
 func startPreloader(ctx context.Context, store *statemachine.Machine) *preloader {
@@ -294,18 +294,6 @@ func (f *preloader) apply(e vsr.Entry, body []byte) error {
 		}
 	}
 	return context.Cause(f.ctx)
-}
-
-// awaitMerges lets the index catch up after each new segment. Small segments would otherwise come faster
-// than their runs are merged, and every later id would search thousands of runs.
-func (f *preloader) awaitMerges() {
-	if segments := f.store.Segments(); segments > f.segments {
-		f.segments = segments
-		f.store.Index().MarkCheckpointed(math.MaxInt64) // a preload is never rolled back
-		for segments%16 == 0 && f.store.State().CompactDue && f.ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-	}
 }
 
 // finish waits until everything is on disk.
