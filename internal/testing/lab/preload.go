@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -198,6 +199,9 @@ func (r preloadSpec) fill(f *preloader) error {
 		if err := f.apply(vsr.Entry{Kind: vsr.KindOperations}, <-body); err != nil {
 			return err
 		}
+		if r.SegmentBytes > 0 {
+			f.awaitMerges()
+		}
 		if state := f.store.State(); uint64(state.Position) >= r.Shape.Accounts && state.RetainedBytes >= full {
 			break
 		}
@@ -294,6 +298,19 @@ func (f *preloader) apply(e vsr.Entry, body []byte) error {
 		}
 	}
 	return context.Cause(f.ctx)
+}
+
+// awaitMerges keeps the index as it would be in a running cluster. The index merges only what a checkpoint
+// has made final, and a preload has no checkpoint until its end.
+func (f *preloader) awaitMerges() {
+	const everyEntries = 256
+	if f.last.Index%everyEntries != 0 {
+		return
+	}
+	f.store.Index().MarkCheckpointed(math.MaxInt64) // a preload is never rolled back
+	for f.store.State().CompactDue && f.ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // finish waits until everything is on disk.
