@@ -90,6 +90,12 @@ Some conventions hold throughout:
   [rolls back](confirmed-checkpoints.md) and does not stop.
 - [The cluster keeps headroom on its disks, and takes writes only while a quorum has room](disk-headroom.md).
   The cluster refuses writes before its disks are full, so that it can still restart and delete history. **Current.**
+- [The loop never visits all segments, and small segments are copied in groups](no-walks-over-all-segments.md).
+  What cost time in proportion to 32,000 segments, and the lab's scale model that shows it. **Current.**
+- [The scrubber reads from the newest segment to the oldest, in a set period](scrub-in-rounds-that-end.md).
+  A round could chase the log for ever. Now it ends, survives a restart, and alerts when it is late. **Current.**
+- [Memory follows the machine, and each replica forecasts whether its retention will fit](retention-outlook.md).
+  The id index used to outgrow its memory after hours, without a word. **Current.**
 - [An unreadable sector is turned into corruption, in one place](unreadable-sectors-are-corruption.md).
   A read error is repaired in the same way as a bad checksum, and no longer stops the replica. **Current.**
 - [Intact data that this release cannot read stops the process, and is never treated as damage](unknown-formats.md).
@@ -124,6 +130,8 @@ Some conventions hold throughout:
   An overloaded gateway refuses only the calls that need a disk read, and the primary keeps one spare replica close. **Current.**
 - [Clients back off together, and the primary throttles itself while a replica catches up](client-backpressure-and-catch-up-throttle.md).
   With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Current.**
+- [All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing](background-io-budget.md).
+  One hierarchical token bucket replaces two duty cycles and holds the turns. Three other limiters stay, and the entry says why. **Current.**
 
 ## The client and the ports
 
@@ -162,6 +170,7 @@ Some conventions hold throughout:
   [eight times](client-memory-quota.md) the memory to scan, and not four.
 - [Replicas stagger their background writes](staggered-maintenance.md).
   Each replica writes segments and checkpoints in its own 10 ms turn, so that they are not all slow at once. **Current.**
+  The turns are now part of [the background I/O budget](background-io-budget.md).
 
 ## Settings, time and operations
 

@@ -58,6 +58,7 @@ The checker now calls that an incomplete record. The run fails either way.
 
 **A restarted replica took 50 and 60 s to vote,** in `rot-in-the-dark` with three replicas, while the other two kept up. It passed. It was not traced.
 The likely cause is that segments under 1 MiB, which that scenario uses, are searched one read at a time, and the disk was busy.
+[A later entry](no-walks-over-all-segments.md#the-slow-restart) tests that guess.
 
 **Planted faults.**
 

@@ -3,10 +3,8 @@ package storage
 import (
 	"fmt"
 	"iter"
-	"slices"
 	"sort"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
@@ -61,76 +59,4 @@ func (s *Store) whyUnindexed(h *History) error {
 		}
 	}
 	return ErrBusy
-}
-
-const (
-	// Copied segments are indexed in groups, and each group becomes one run of the index. A segment of
-	// the usual size is a group by itself. Small segments are joined until a group has maxJoinedIDs, or a
-	// leastGroups'th of history. So the work follows the number of ids, and not the number of segments.
-	maxJoinedIDs = 1 << 18
-	leastGroups  = 256
-	// Segments arrive newest first. So the search for groups ends after this many that have not arrived.
-	maxAwaitedSegments = 256
-	// It also ends after this many groups, which is enough to show that indexing is behind.
-	maxListedGroups = 64
-)
-
-// joinedIDs returns the size up to which a checkpoint's small segments are joined for indexing.
-func joinedIDs(m *checkpoint.Manifest) int {
-	return min(int(m.End()-m.Oldest)/leastGroups, maxJoinedIDs)
-}
-
-// A gapGroup is adjacent gaps, newest first.
-type gapGroup struct {
-	gaps    []*gap
-	ids     int
-	bytes   int64
-	awaited bool // one of its segments is not on the disk yet
-}
-
-// accepts reports whether the next older gap belongs in the group. limit is the most ids to join.
-func (g *gapGroup) accepts(next segment.Span, limit int) bool {
-	return len(g.gaps) == 0 || next.End() == g.gaps[len(g.gaps)-1].First && g.ids+next.Count <= limit
-}
-
-// copiedGroups lists the groups of a checkpoint's segments that have arrived and are not indexed, newest first.
-func (s *Store) copiedGroups(m *checkpoint.Manifest, fresh InMemorySegments) (ready []gapGroup) {
-	var group gapGroup
-	awaited := 0
-	for i := range s.uncovered(len(m.Segments), func(i int) segment.Span { return m.Segments[i].Span }) {
-		each := m.Segments[i]
-		if !group.accepts(each.Span, joinedIDs(m)) {
-			if !group.awaited {
-				ready = append(ready, group)
-			}
-			group = gapGroup{}
-		}
-		if !s.blobs.Has(each.Ref) {
-			group.awaited = true
-			awaited++
-		}
-		if awaited > maxAwaitedSegments || len(ready) == maxListedGroups {
-			return ready
-		}
-		group.gaps = append(group.gaps, &gap{Span: each.Span, ref: each.Ref, contents: fresh[each.Ref]})
-		group.ids += each.Count
-		group.bytes += each.Size
-	}
-	if len(group.gaps) > 0 && !group.awaited {
-		ready = append(ready, group)
-	}
-	return ready
-}
-
-// indexGroup adds the ids of a group to the index, as if they were one segment's.
-func (s *Store) indexGroup(group gapGroup) error {
-	oldest := group.gaps[len(group.gaps)-1]
-	return s.Index().ScanSegment(uint64(oldest.First), group.ids, func(take func([][16]byte)) error {
-		for _, g := range slices.Backward(group.gaps) {
-			if err := s.scanGap(g, take); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }

@@ -217,7 +217,7 @@ func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
 }
 
 func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
-	const segments = 8 * leastGroups
+	const segments = 8 * leastGaps
 	donor, receiver := newLongHistory(t, segments), newLongHistory(t, 0)
 	target := donor.Newest()
 	fetch := func(ref blob.Ref) {
@@ -237,7 +237,7 @@ func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
 			receiver.must(err)
 		}
 	}
-	if steps > leastGroups || !receiver.covers(1, segments+1) {
+	if steps > leastGaps || !receiver.covers(1, segments+1) {
 		t.Fatalf("after %d steps, the index covers everything: %v", steps, receiver.covers(1, segments+1))
 	}
 	for position := uint64(1); position <= segments; position++ {

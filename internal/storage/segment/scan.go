@@ -18,7 +18,7 @@ import (
 // format as [ErrDamaged] too. A [File] can tell the two apart.
 func Scan(r io.Reader, span Span, decode Decoder, verified func() error) error {
 	window := int(min(span.Size, int64(maxBlockBytes)))
-	in := bufio.NewReaderSize(r, 8*window)
+	in := bufio.NewReaderSize(r, int(min(span.Size, 8*int64(window))))
 	for done := 0; done < span.Count; done += BlockRecords {
 		block, err := in.Peek(window)
 		if err != nil && !errors.Is(err, io.EOF) {

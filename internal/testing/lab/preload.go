@@ -211,7 +211,10 @@ func (r preloadSpec) fill(f *preloader) error {
 	if err := f.apply(vsr.Entry{Kind: vsr.KindSettings}, wanted.Encode()); err != nil {
 		return err
 	}
-	f.store.Index().Seal()
+	if r.SegmentBytes > 0 {
+		f.awaitIndex() // while a memtable is being written, Seal may leave the next one open
+		f.store.Index().Seal()
+	}
 	return f.apply(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
 }
 
@@ -308,6 +311,10 @@ func (f *preloader) awaitMerges() {
 		return
 	}
 	f.store.Index().MarkCheckpointed(math.MaxInt64) // a preload is never rolled back
+	f.awaitIndex()
+}
+
+func (f *preloader) awaitIndex() {
 	for f.store.State().CompactDue && f.ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}

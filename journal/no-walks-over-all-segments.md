@@ -1,0 +1,5 @@
+# The loop never visits all segments, and small segments are copied in groups
+
+**Status: current.**
+
+## The slow restart
