@@ -16,11 +16,10 @@ import (
 
 // The client's own refusals are built in advance, since they are needed when CPU is short.
 var (
-	errQueueFull       = callError(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
-	errOverLimit       = callError(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
-	errBacklog         = callError(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
-	errOldRetryRefused = callError(false, fmt.Errorf("%w: this may be an old retry, and the disks have no time for it", ErrOverloaded))
-	errTooLate         = callError(false, context.DeadlineExceeded)
+	errQueueFull = callError(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
+	errOverLimit = callError(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
+	errBacklog   = callError(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
+	errTooLate   = callError(false, context.DeadlineExceeded)
 )
 
 // A batcher gathers calls into batches, sends the batches on the links that the balancer

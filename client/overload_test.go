@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"sync"
 	"testing"
 	"time"
 
@@ -10,93 +9,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
-// A burst is calls of two transfers each, made at one moment. Every fourth ends with a retry.
-type burst struct {
-	calls [][]client.Op
-	errs  []error
-	ended sync.WaitGroup
-}
-
-func (w *world) newBurst(c *client.Client) *burst {
-	f := &burst{calls: make([][]client.Op, 200), errs: make([]error, 200)}
-	for i := range f.calls {
-		f.calls[i] = []client.Op{payment().Op(), payment().Op()}
-		if i%4 == 0 {
-			_, err := c.Submit(w.Context(), f.calls[i][1:])
-			w.must(err)
-		}
-	}
-	return f
-}
-
-func (f *burst) send(w *world, c *client.Client) {
-	for i, ops := range f.calls {
-		f.ended.Add(1)
-		c.SubmitAsync(time.Time{}, ops, func(receipts []client.Receipt, err error) {
-			defer f.ended.Done()
-			f.errs[i] = err
-			if err == nil && receipts[0].Position != w.position(ops[0].ID) {
-				w.Errorf("call %d has another's receipt, %+v", i, receipts[0])
-			}
-		})
-	}
-}
-
-// refused counts the calls that were refused. It checks that each held a retry and committed nothing.
-func (f *burst) refused(w *world) (count int) {
-	f.ended.Wait()
-	time.Sleep(time.Second) // for anything that should not commit
-	for i, err := range f.errs {
-		if (err == nil) != (w.position(f.calls[i][0].ID) != 0) || err != nil && i%4 != 0 {
-			w.Errorf("call %d ended with %v, and is at position %d", i, err, w.position(f.calls[i][0].ID))
-		}
-		if err != nil {
-			w.wantFailure(err, client.ErrRefused, client.ErrOverloaded)
-			count++
-		}
-	}
-	return count
-}
-
 // overload has a refusal reach a caller, and waits until the client tries the cluster again.
 func (w *world) overload(c *client.Client) {
 	w.machines[0].Set(apitest.Overloaded)
 	_, err := c.Transfer(w.Context(), payment())
 	w.wantFailure(err, client.ErrOverloaded)
 	time.Sleep(300 * time.Millisecond)
-}
-
-func TestOnlyUnderOverloadIsAnOldRetryRefusedAlone(t *testing.T) {
-	inWorld(t, alone, func(w *world) {
-		c := w.connected(client.Options{})
-		calm, overloaded := w.newBurst(c), w.newBurst(c)
-		w.machines[0].Set(apitest.RefusesRetries)
-		calm.send(w, c)
-		if calm.refused(w) > 0 {
-			w.Error("calls were refused with no overload")
-		}
-		w.overload(c)
-		w.machines[0].Set(apitest.RefusesRetries)
-		overloaded.send(w, c)
-		if overloaded.refused(w) < 25 {
-			w.Errorf("only %d of the retries were refused", overloaded.refused(w))
-		}
-	})
-}
-
-func TestABatchInDoubtGoesWhole(t *testing.T) {
-	inWorld(t, alone, func(w *world) {
-		c := w.connected(client.Options{})
-		f := w.newBurst(c)
-		w.overload(c)
-		w.machines[0].Set(apitest.LosesOutcomes)
-		f.send(w, c)
-		time.Sleep(20 * time.Millisecond)
-		w.machines[0].Set(apitest.RefusesRetries)
-		if f.refused(w) > 0 {
-			w.Error("calls that had committed were refused")
-		}
-	})
 }
 
 func TestTheConcurrencyLimitTakesCallsAgainAsSoonAsOneEnds(t *testing.T) {

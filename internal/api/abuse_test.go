@@ -162,7 +162,7 @@ func TestASmallAnswerIsNotChargedForAnotherClientsLargeBuffer(t *testing.T) {
 	var most atomic.Int64
 	observe := func() { most.Store(max(most.Load(), held.Load())) }
 	onWrite.Store(&observe)
-	page, _ := d.replica.Tail(t.Context(), 1, 0)
+	page, _ := d.replica.Records(1, 0)
 	ids := []byte(strings.Repeat(string(page[0].Op.ID[:]), streamcodec.MaxIDs/2))
 	for range 50 {
 		d.ask(reader, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: ids})

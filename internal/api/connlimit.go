@@ -3,6 +3,8 @@ package api
 import (
 	"container/list"
 	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 )
 
 // extraConnections is how many connections may be open beyond the limit. They leave room for
@@ -30,7 +32,7 @@ type connLimiter struct {
 // A connSet groups connections by tenant. Each tenant's list is ordered oldest first.
 type connSet struct {
 	byTenant map[string]*list.List
-	count    int // connections, over all tenants
+	quota    flow.FairQuota[string] // the lengths of those lists
 }
 
 // A connEntry records where a connection is in the limiter. The limiter's lock guards it.
@@ -50,7 +52,7 @@ func (l *connLimiter) add(c *clientConn) (evicted *clientConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pending.add(c)
-	if l.pending.count+l.admitted.count > l.limit+extraConnections {
+	if l.pending.quota.Total()+l.admitted.quota.Total() > l.limit+extraConnections {
 		evicted = l.pending.largest().Front().Value.(*clientConn)
 		evicted.entry.remove()
 	}
@@ -74,12 +76,10 @@ func (l *connLimiter) admit(c *clientConn) (ok bool, evicted *clientConn) {
 	if c.entry.set != &l.pending {
 		return c.entry.set != nil, nil
 	}
-	if l.admitted.count >= l.limit {
-		most, own := l.admitted.largest(), 0
-		if conns := l.admitted.byTenant[c.tenant]; conns != nil {
-			own = conns.Len()
-		}
-		if own+1 >= most.Len() {
+	if quota := &l.admitted.quota; quota.Total() >= l.limit {
+		// Swapping two connections gains nothing unless it makes the shares more equal.
+		most := l.admitted.largest()
+		if quota.Held(c.tenant)+1 >= most.Len() {
 			return false, nil
 		}
 		evicted = most.Back().Value.(*clientConn)
@@ -101,18 +101,11 @@ func (s *connSet) add(c *clientConn) {
 		s.byTenant[c.tenant] = list.New()
 	}
 	c.entry = connEntry{s, c.tenant, s.byTenant[c.tenant].PushBack(c)}
-	s.count++
+	s.quota.Add(c.tenant, 1)
 }
 
 // largest returns the connections of the tenant that has the most.
-func (s *connSet) largest() (largest *list.List) {
-	for _, conns := range s.byTenant {
-		if largest == nil || conns.Len() > largest.Len() {
-			largest = conns
-		}
-	}
-	return largest
-}
+func (s *connSet) largest() *list.List { return s.byTenant[s.quota.Largest()] }
 
 // remove takes the connection out of its set, and reports whether it was still in one.
 func (e *connEntry) remove() bool {
@@ -125,7 +118,7 @@ func (e *connEntry) remove() bool {
 	if conns.Len() == 0 {
 		delete(s.byTenant, e.tenant)
 	}
-	s.count--
+	s.quota.Add(e.tenant, -1)
 	*e = connEntry{}
 	return true
 }

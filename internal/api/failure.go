@@ -25,7 +25,8 @@ func writeFailure(err error) *pb.Failure {
 	case errors.Is(err, replica.ErrNotReady):
 		return failf(pb.Reason_REASON_NOT_READY, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
-		return failf(pb.Reason_REASON_OVERLOADED, "%v", err)
+		_, here := errors.AsType[replica.OverloadedHereError](err)
+		return &pb.Failure{Reason: pb.Reason_REASON_OVERLOADED, Message: err.Error(), TryAnother: here}
 	case errors.Is(err, replica.ErrNoSpace):
 		return failf(pb.Reason_REASON_NO_SPACE, "%v", err)
 	case errors.Is(err, replica.ErrStale):

@@ -7,6 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 )
 
 // A quota shares a fixed amount of memory among tenants, and enforces the limit by evicting from
@@ -24,9 +29,12 @@ import (
 type quota struct {
 	limit  int64 // bytes
 	logger *slog.Logger
-	held   *atomic.Int64              // bytes, over all tenants
-	ticks  atomic.Int64               // a coarse clock that is cheap to read: one tick for each healthPeriod
-	inUse  [numResources]atomic.Int64 // units in use, over all tenants
+	held   *atomic.Int64 // bytes, over all tenants
+	ticks  atomic.Int64  // a coarse clock that is cheap to read: one tick for each healthPeriod
+
+	usageMu sync.Mutex // taken after any other lock
+	bytes   flow.FairQuota[*tenant]
+	inUse   [numResources]flow.FairQuota[*tenant]
 
 	mu          sync.Mutex
 	tenants     map[string]*tenant // by name; a tenant exists while it has a reservation
@@ -36,9 +44,13 @@ type quota struct {
 // A tenant is the usage of one certificate identity, or of one address without a certificate.
 type tenant struct {
 	name         string
-	held         atomic.Int64               // bytes
-	inUse        [numResources]atomic.Int64 // units in use
-	reservations map[*reservation]struct{}  // guarded by the quota's lock
+	id           flow.Tenant               // the same name, for the replica
+	nextReader   *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
+	reservations map[*reservation]struct{} // guarded by the quota's lock
+
+	since      time.Time // the origin of the pacer's clock
+	refusalsMu sync.Mutex
+	refusals   flow.RefusalPacer
 }
 
 // A reservation is the memory that is charged to one connection, session or call. It implements
@@ -69,7 +81,10 @@ func (q *quota) open(name string, socket io.Closer) *reservation {
 	defer q.mu.Unlock()
 	t := q.tenants[name]
 	if t == nil {
-		t = &tenant{name: name, reservations: map[*reservation]struct{}{}}
+		t = &tenant{
+			name: name, id: flow.TenantOf(name), since: time.Now(),
+			nextReader: semaphore.NewWeighted(1), reservations: map[*reservation]struct{}{},
+		}
 		q.tenants[name] = t
 	}
 	r := &reservation{quota: q, tenant: t, socket: socket}
@@ -114,8 +129,10 @@ func (r *reservation) addLocked(bytes int64) {
 		r.since = r.quota.ticks.Load()
 	}
 	r.held += bytes
-	r.tenant.held.Add(bytes)
 	r.quota.held.Add(bytes)
+	r.quota.usageMu.Lock()
+	defer r.quota.usageMu.Unlock()
+	r.quota.bytes.Add(r.tenant, int(bytes))
 }
 
 // cancel releases all of the reservation's bytes, and makes later calls of Take fail.
@@ -135,7 +152,11 @@ func (r *reservation) weight() int64 {
 }
 
 // tenantOverHalf reports whether the reservation's tenant holds more than half of the quota.
-func (r *reservation) tenantOverHalf() bool { return r.tenant.held.Load() > r.quota.limit/2 }
+func (r *reservation) tenantOverHalf() bool {
+	r.quota.usageMu.Lock()
+	defer r.quota.usageMu.Unlock()
+	return int64(r.quota.bytes.Held(r.tenant)) > r.quota.limit/2
+}
 
 // evict closes connections if the quota is over its limit. It goes on until a sixteenth of the
 // quota is free, so that the costly sorting is seldom needed.
@@ -147,7 +168,10 @@ func (q *quota) evict() {
 	}
 	queues := map[*tenant][]*reservation{}
 	for q.held.Load() > q.limit-q.limit/16 {
-		t := q.largest()
+		t, bytes := q.largest()
+		if t == nil {
+			return
+		}
 		if queues[t] == nil {
 			queues[t] = t.heaviestFirst()
 		}
@@ -156,7 +180,7 @@ func (q *quota) evict() {
 		}
 		if now := q.ticks.Load(); now >= q.nextWarning {
 			q.nextWarning = now + warningGap
-			q.logger.Warn("clients hold too much memory: closing connections of the client that holds the most", "client", t.name, "bytes", t.held.Load())
+			q.logger.Warn("clients hold too much memory: closing connections of the client that holds the most", "client", t.name, "bytes", bytes)
 		}
 		victim := queues[t][0]
 		queues[t] = queues[t][1:]
@@ -165,13 +189,12 @@ func (q *quota) evict() {
 	}
 }
 
-func (q *quota) largest() (largest *tenant) {
-	for _, t := range q.tenants {
-		if largest == nil || t.held.Load() > largest.held.Load() {
-			largest = t
-		}
-	}
-	return largest
+// largest returns the tenant that holds the most, or nil if nothing is held.
+func (q *quota) largest() (t *tenant, bytes int) {
+	q.usageMu.Lock()
+	defer q.usageMu.Unlock()
+	t = q.bytes.Largest()
+	return t, q.bytes.Held(t)
 }
 
 func (t *tenant) heaviestFirst() (sorted []*reservation) {
@@ -195,23 +218,23 @@ const (
 	numResources
 )
 
-const (
-	// maxLogReaders bounds the users of each resource. The same number again is kept for tenants
-	// that use at most smallTenantReaders, so that one tenant cannot keep the others from reading
-	// the log.
-	maxLogReaders      = 1024
-	smallTenantReaders = 16
-)
+// maxLogReaders is the limit of each resource.
+const maxLogReaders = 1024
 
-// acquire takes one unit of a resource, and reports whether that is within the limits. The caller
-// must call release whatever the result.
+// acquire takes one unit of a resource, unless the tenant has its fair share already.
 func (r *reservation) acquire(kind resource) bool {
-	all, own := r.quota.inUse[kind].Add(1), r.tenant.inUse[kind].Add(1)
-	smallTenant := own <= smallTenantReaders
-	return all <= maxLogReaders || smallTenant && all <= 2*maxLogReaders
+	r.quota.usageMu.Lock()
+	defer r.quota.usageMu.Unlock()
+	admitted := r.quota.inUse[kind].Admits(r.tenant, maxLogReaders)
+	if admitted {
+		r.quota.inUse[kind].Add(r.tenant, 1)
+	}
+	return admitted
 }
 
+// release gives back a unit that acquire took.
 func (r *reservation) release(kind resource) {
-	r.quota.inUse[kind].Add(-1)
-	r.tenant.inUse[kind].Add(-1)
+	r.quota.usageMu.Lock()
+	defer r.quota.usageMu.Unlock()
+	r.quota.inUse[kind].Add(r.tenant, -1)
 }

@@ -75,7 +75,7 @@ func unreadTails(d *harness, config *tls.Config) {
 
 func unreadAnswers(d *harness, config *tls.Config) {
 	stream := rpc.NewLedgerServiceClient(d.h2(config), "https://"+d.address, connect.WithGRPC()).Stream(d.Context())
-	page, _ := d.replica.Tail(d.Context(), 1, 0)
+	page, _ := d.replica.Records(1, 0)
 	_ = stream.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_LOOKUPS, Payload: bytes.Repeat(page[0].Op.ID[:], streamcodec.MaxIDs/2)})
 	stream.ResponseHeader()
 }

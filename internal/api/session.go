@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -25,6 +26,9 @@ const (
 	// holds one more request, and HTTP/2 buffers further data behind it.
 	waitingCost = maxMessageBytes + 1<<20
 )
+
+// maxTimeoutMicros keeps a request's timeout from overflowing. It is over an hour.
+const maxTimeoutMicros = 1 << 32
 
 // A session is one client's batch stream: pipelined requests, answered in any order, under a
 // flow-control window of sessionBytes.
@@ -94,17 +98,18 @@ func (s *Server) serve(stream messageStream, role pki.Role, memory *reservation)
 // handle starts one request. It answers pings and invalid requests itself.
 func (s *session) handle(request *pb.StreamRequest) {
 	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
-	payload := request.GetPayload()
+	payload, tenant := request.GetPayload(), s.memory.tenant.id
+	timeout := time.Duration(min(request.GetTimeoutMicros(), maxTimeoutMicros)) * time.Microsecond
 	r.failure = s.check(request)
 	if r.failure == nil {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
-			r.failure = s.submit(r.tag, replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Calls: request.GetCalls()})
+			r.failure = s.submit(r.tag, replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Tenant: tenant, Timeout: timeout})
 		case pb.Verb_VERB_PROBE:
-			s.commit(r.tag, replica.Write{}) // an empty write, by which a client tests that this replica can commit
+			s.commit(r.tag, replica.Write{Tenant: tenant}) // an empty write, by which a client tests that this replica can commit
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
-			r.failure = s.read(r.tag, r.verb, payload)
+			r.failure = s.read(r.tag, r.verb, payload, timeout)
 		case pb.Verb_VERB_READ_LOG:
 			r.failure = s.readLog(r.tag, payload)
 		default:
@@ -121,7 +126,7 @@ func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 	ours, theirs := s.server.health.Load().GetLogId(), request.GetLogId()
 	writes := request.GetVerb() == pb.Verb_VERB_SUBMIT || request.GetVerb() == pb.Verb_VERB_PROBE
 	switch {
-	case len(request.GetPayload())+len(request.GetCalls()) > streamcodec.MaxPayloadBytes:
+	case len(request.GetPayload()) > streamcodec.MaxPayloadBytes:
 		return failf(pb.Reason_REASON_INVALID, "the payload is over %d bytes: send smaller batches", streamcodec.MaxPayloadBytes)
 	case writes && !s.role.Allows(pki.RoleWrite):
 		return roleFailure(pki.RoleWrite, s.role)
@@ -149,14 +154,15 @@ func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
 }
 
 func (s *session) commit(tag uint64, w replica.Write) {
-	if cost := requestCost + len(w.Ops) + len(w.Calls); s.charge(cost) {
+	if cost := requestCost + len(w.Ops); s.charge(cost) {
+		arrivedAt, timeout := time.Now(), w.Timeout
 		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
-			s.post(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err})
+			s.postPaced(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err}, arrivedAt, timeout)
 		})
 	}
 }
 
-func (s *session) read(tag uint64, verb pb.Verb, payload []byte) *pb.Failure {
+func (s *session) read(tag uint64, verb pb.Verb, payload []byte, timeout time.Duration) *pb.Failure {
 	const idBytes = len(ledger.ID{})
 	count := len(payload) / idBytes
 	if count == 0 || count > streamcodec.MaxIDs || len(payload)%idBytes != 0 {
@@ -170,9 +176,11 @@ func (s *session) read(tag uint64, verb pb.Verb, payload []byte) *pb.Failure {
 	if verb == pb.Verb_VERB_LOOKUPS {
 		query, each = replica.Query{Operations: ids}, recordCost
 	}
+	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
 	if cost := requestCost + count*each; s.charge(cost) {
+		arrivedAt := time.Now()
 		s.server.backend.Read(query, func(answer replica.Answer, err error) {
-			s.post(reply{tag: tag, verb: verb, cost: cost, answer: &answer, err: err})
+			s.postPaced(reply{tag: tag, verb: verb, cost: cost, answer: &answer, err: err}, arrivedAt, timeout)
 		})
 	}
 	return nil
@@ -187,7 +195,7 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	// been read. Most readers wait at the end of the log, and hold no memory meanwhile.
 	if s.awaitWindow(pageCost) {
 		go func() {
-			records, err := s.server.readPage(s.server.closed, s.memory, ledger.Position(from), packedPageBytes)
+			records, err := s.server.readPage(s.server.closed, s.memory, ledger.Position(from), packedPages)
 			if used := min(requestCost+costOfPage(records), pageCost); s.take(used) {
 				s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, unused: pageCost - used, records: records, err: err})
 			}

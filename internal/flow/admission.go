@@ -4,39 +4,46 @@ import "time"
 
 // These were tuned with the lab scenarios "overload" and "thin-links".
 const (
-	admissionMinBytes = 16 << 10
-	admissionMaxBytes = 32 << 20
-	// burstBytes absorbs a burst of writes, or a change of primary, in a cluster that was keeping
-	// up. Once spent, the allowance comes back over burstRefill.
-	burstBytes  = 3 << 20
-	burstRefill = 8 * time.Second
+	admissionMinBytes = 64 << 10
+	admissionMaxBytes = 48 << 20
+	// The burst allowance absorbs a burst of writes, or a change of primary, in a cluster that was
+	// keeping up. It is what arrives in burstDelays target delays, within these bounds. Once spent,
+	// it comes back over burstRefill.
+	minBurstBytes = 3 << 20
+	maxBurstBytes = 16 << 20
+	burstDelays   = 6
+	burstRefill   = 8 * time.Second
 	// A batch did not wait in a queue if the log grew by less than unqueuedBytes, besides the batch
-	// itself, while it was in flight. This exceeds the minimum limits of all gateways together. So if
-	// gateways mistake a slow cluster for a queue and lower their limits, their batches come to
+	// itself, while it was in flight. This exceeds the minimum limit. So if
+	// gateways mistake a slow cluster for a queue and lower the limit, their batches come to
 	// count as unqueued, and the latency of those batches corrects the baseline.
 	unqueuedBytes = 128 << 10
 	// periodsPerTargetDelay is how many times in one target delay the throughput is measured.
 	periodsPerTargetDelay = 6
+	// deadlineUse is the part of a caller's remaining time that a write may be expected to take.
+	// The rest is a margin for variation, and for the way to and from the caller.
+	deadlineUse = 0.5
 )
 
-// Admission is a gateway's admission control: an adaptive limit on the bytes of unanswered writes.
+// Admission is an adaptive limit on the bytes of unanswered writes in the whole cluster. Each gateway
+// estimates it from what it sees, and [Shares] divides it.
 //
-// The limit is what the cluster gets through for this gateway within the target delay. By Little's
-// law that bounds the queueing delay to about the target, whatever the bottleneck is and however
-// much is offered. The gateway refuses the rest at once, so no work is done for callers who will
-// have given up. The limit has two additions:
+// The limit is what the cluster commits within the target delay. By Little's law that bounds the
+// queueing delay to about the target, whatever the bottleneck is and however much is offered. The
+// gateways refuse the rest at once, so no work is done for callers who will have given up. The limit
+// has two additions:
 //
 //   - Only a busy cluster shows its capacity. So until a queue forms, there is a burst allowance.
 //   - A cluster that is far away, or has slow disks, answers slowly even without a queue. So the
 //     target delay comes on top of this baseline latency.
 type Admission struct {
 	targetDelay time.Duration
-	replicas    int
 
-	ownBytes       float64 // smoothed: bytes answered to this gateway in one target delay
-	evenBytes      float64 // smoothed: the log's growth in one target delay, divided among all gateways
+	doneBytes      float64 // smoothed: what the cluster commits in one target delay
+	latestBytes    float64 // the same, by the last period alone
 	burstLeftBytes float64 // what is left of the burst allowance
 	period         period
+	saturatedUntil time.Duration // until then, the throughput is known to be the cluster's capacity
 
 	syncs, executions jobTimer
 	modelledLatency   time.Duration // the baseline that round trips, syncs and executions add up to
@@ -62,18 +69,44 @@ type Batch struct {
 }
 
 // NewAdmission returns the admission control for one of a cluster's gateways.
-func NewAdmission(t Tuning, replicas int) Admission {
-	return Admission{targetDelay: t.QueueDelayTarget, replicas: replicas, burstLeftBytes: burstBytes}
+func NewAdmission(t Tuning) Admission {
+	return Admission{targetDelay: t.QueueDelayTarget, burstLeftBytes: minBurstBytes}
 }
 
-// Limit returns how many bytes of writes may be unanswered.
-//
-// Every gateway may count on an even share of the cluster's throughput. Otherwise the gateway
-// that had most in flight when an overload began would keep its lead until the overload ended.
+// Limit returns how many bytes of writes the cluster may have unanswered.
 func (a *Admission) Limit() int {
-	share := max(a.ownBytes, a.evenBytes) * (1 + a.inTargetDelays(a.baseline()))
-	return min(max(int(share+a.burstLeftBytes), admissionMinBytes), admissionMaxBytes)
+	return min(max(int(a.steadyBytes()+a.burstLeftBytes), admissionMinBytes), admissionMaxBytes)
 }
+
+// steadyBytes returns the limit without the burst allowance.
+func (a *Admission) steadyBytes() float64 { return a.doneBytes * (1 + a.inTargetDelays(a.baseline())) }
+
+// Burst returns the part of the limit that is burst allowance.
+func (a *Admission) Burst() int { return int(a.burstLeftBytes) }
+
+// TimeToCommit returns how long some bytes take to commit, at the recent throughput.
+func (a *Admission) TimeToCommit(bytes int) time.Duration {
+	delays := float64(bytes) / max(a.doneBytes, a.latestBytes, admissionMinBytes)
+	return time.Duration(delays * float64(a.targetDelay))
+}
+
+// ProgressedAt returns about when the cluster was last seen to commit anything.
+func (a *Admission) ProgressedAt() time.Duration { return a.period.began }
+
+// FractionFor returns the fraction of the limit at which a write is answered well within a given
+// time. It returns 1 unless the cluster is saturated, since only then is its capacity known.
+func (a *Admission) FractionFor(now, timeLeft time.Duration) float64 {
+	if now >= a.saturatedUntil {
+		return 1
+	}
+	// The queue gets a part of what the baseline leaves, so that a short limit keeps the cluster busy.
+	latency := a.baseline() + time.Duration(deadlineUse*float64(timeLeft-a.baseline()))
+	return min(max(a.doneBytes, a.latestBytes)*a.inTargetDelays(latency)/float64(a.Limit()), 1)
+}
+
+// StillSaturated notes that a write was refused by a fraction of the limit. Such refusals can keep
+// the queue too short to show, although the cluster is as busy as before.
+func (a *Admission) StillSaturated(now time.Duration) { a.saturatedUntil = now + a.targetDelay }
 
 // Answered notes that a batch has committed, when the log has a given length.
 func (a *Admission) Answered(now time.Duration, b Batch, logBytes int64) {
@@ -128,7 +161,7 @@ func (a *Admission) ObserveExecution(queuedAt, now time.Duration) {
 func (a *Admission) ShowsQueue(age time.Duration) bool { return a.isQueueing(age - a.modelledLatency) }
 
 // Reset drops the limit to its minimum. It is for when the primary is in touch but no answers come.
-func (a *Admission) Reset() { a.ownBytes, a.evenBytes, a.burstLeftBytes = 0, 0, 0 }
+func (a *Admission) Reset() { a.doneBytes, a.latestBytes, a.burstLeftBytes = 0, 0, 0 }
 
 // baseline returns the latency of a batch that meets no queue.
 func (a *Admission) baseline() time.Duration { return max(a.modelledLatency, a.observedLatency) }
@@ -148,30 +181,34 @@ func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duratio
 	firstDelayed := a.isQueueing(wait) && !a.isQueueing(a.period.minWait)
 	a.period.minWait = min(a.period.minWait, wait)
 	if length := now - a.period.began; length >= a.targetDelay/periodsPerTargetDelay || firstDelayed {
+		if a.isQueueing(a.period.minWait) {
+			a.StillSaturated(now)
+		}
 		a.endPeriod(length, max(logBytes-a.period.logBytes, 0))
 		a.period = period{began: now, logBytes: logBytes, minWait: wait}
 	}
 }
 
-// endPeriod updates the throughputs and the burst allowance.
+// endPeriod updates the throughput and the burst allowance.
 func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
-	own := float64(a.period.answeredBytes)
-	even := float64(logGrowthBytes) / float64(a.replicas)
+	// A follower that lags sees the log grow more slowly than it does. It may even see more of its
+	// own writes answered.
+	done := max(float64(a.period.answeredBytes), float64(logGrowthBytes))
 	delays := a.inTargetDelays(length)
-	a.ownBytes = a.ownBytes*max(1-delays, 0) + own/max(delays, 1)
-	a.evenBytes = a.evenBytes*max(1-delays, 0) + even/max(delays, 1)
+	a.doneBytes = a.doneBytes*max(1-delays, 0) + done/max(delays, 1)
+	a.latestBytes = done / max(delays, 1.0/periodsPerTargetDelay)
 
-	done := max(own, even)
 	if a.isQueueing(a.period.minWait) {
 		// A queue stood throughout, so the capacity is known. Allow at most two target delays'
 		// work, but keep enough for the bursts of a light load.
-		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.ownBytes, a.evenBytes), unqueuedBytes/2))
+		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.doneBytes), unqueuedBytes))
 	}
-	if a.period.minWait > a.targetDelay/2 {
+	switch full := min(max(burstDelays*a.doneBytes, minBurstBytes), maxBurstBytes); {
+	case a.period.minWait > a.targetDelay/2:
 		// The queue is long. Charge completed work to the allowance, so that the queue drains.
 		a.burstLeftBytes = max(a.burstLeftBytes-done, 0)
-	} else {
-		a.burstLeftBytes = min(a.burstLeftBytes+burstBytes*length.Seconds()/burstRefill.Seconds(), burstBytes)
+	case a.burstLeftBytes < full:
+		a.burstLeftBytes = min(a.burstLeftBytes+full*length.Seconds()/burstRefill.Seconds(), full)
 	}
 }
 

@@ -13,7 +13,7 @@ var tuning = Tuning{Tick: tick}.WithDefaults()
 // Rates are in batches a tick. It describes the batches of the last two of ten seconds.
 func runQueue(offered, capacity int) (served, refused int, worstLatency time.Duration) {
 	const batchBytes, warmUp, end = 4 << 10, 8 * time.Second, 10 * time.Second
-	a := NewAdmission(tuning, 1)
+	a := NewAdmission(tuning)
 	var queue []Batch
 	var logBytes int64
 	for now := tick; now <= end; now += tick {
@@ -59,7 +59,7 @@ func TestAdmissionRefusesNothingBelowCapacity(t *testing.T) {
 }
 
 func TestAdmissionResetsToItsMinimum(t *testing.T) {
-	a := NewAdmission(tuning, 5)
+	a := NewAdmission(tuning)
 	a.Reset()
 	if a.Limit() != admissionMinBytes {
 		t.Errorf("the limit is %d bytes", a.Limit())

@@ -7,6 +7,9 @@
 // At each gateway:
 //
 //	admission.go    how many bytes of writes may be unanswered; start reading here
+//	shares.go       how that limit is divided among tenants and gateways
+//	fair.go         max-min fairness, for that limit and for every other
+//	refusals.go     how soon a client hears of a refusal
 //	spacing.go      how long to gather a batch (the primary uses this too)
 //
 // At the primary, each of these can hold back the next entry:
@@ -35,6 +38,8 @@ type Tuning struct {
 	// OverloadHold is how long a replica counts as overloaded after it has refused a write.
 	// A refused client backs off for a while, so refusals come in bursts.
 	OverloadHold time.Duration
+	// UsagePeriod is the time between a gateway's reports for [Shares].
+	UsagePeriod time.Duration
 
 	// PrecheckWait is the longest expected wait for which a write joins the duplicate pre-check.
 	PrecheckWait time.Duration
@@ -44,8 +49,10 @@ type Tuning struct {
 	// BatchOverdue is how long a gateway waits for an answer before it suspects that a batch was lost.
 	BatchOverdue time.Duration
 	// BatchLifetime is how long a gateway waits for an answer before it fails a batch.
+	// It is also the deadline of a write whose caller gave none, or gave a later one.
 	BatchLifetime time.Duration
-	// QueueLifetime is how long a batch may wait at the primary to be proposed.
+	// QueueLifetime is the most time that one attempt is given at the primary. It is shorter than
+	// BatchLifetime, so that a refusal reaches the gateway while the gateway still waits.
 	QueueLifetime time.Duration
 	// ReadLifetime is how long a read may wait to be started.
 	ReadLifetime time.Duration
@@ -79,6 +86,7 @@ func (t Tuning) WithDefaults() Tuning {
 	target := t.QueueDelayTarget
 
 	set(&t.OverloadHold, time.Second)
+	set(&t.UsagePeriod, 2*t.Tick)
 	set(&t.PrecheckWait, target/3)
 	set(&t.PrecheckStall, target*2/3)
 	set(&t.BatchOverdue, target*8/3)

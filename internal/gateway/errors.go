@@ -1,6 +1,9 @@
 package gateway
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // These errors are refusals: the attempt has certainly not committed, and never will.
 var (
@@ -9,6 +12,26 @@ var (
 	ErrStale      = errors.New("history from this request's horizon on is expiring; send the request again")
 	ErrNoSpace    = errors.New("the cluster's disks are nearly full, so it takes no new writes; an operator must lower retention or add space")
 )
+
+// These are the causes of [ErrOverloaded]. They are built in advance, since a refusal must be cheap.
+var (
+	errOverShare    = overloaded("this certificate has its fair share of writes in progress")
+	errPrecheckFull = overloaded("too many retries of old operations await this replica's disk")
+	errPrimaryFull  = overloaded("the primary's queue is full")
+	// ErrDeadline is the refusal of a request that would have been answered too late.
+	ErrDeadline = overloaded("the answer would come after the request's deadline")
+	// ErrBacklog is the refusal of a request that could not be queued for the replica's loop.
+	ErrBacklog = overloaded("too many requests await this replica's processor")
+)
+
+func overloaded(cause string) error { return fmt.Errorf("%w (%s)", ErrOverloaded, cause) }
+
+// An OverloadedHereError is a refusal by a replica that keeps refusing while most others do not.
+// The caller should use another replica.
+type OverloadedHereError struct{ Refusal error }
+
+func (e OverloadedHereError) Error() string { return e.Refusal.Error() + "; other replicas have room" }
+func (e OverloadedHereError) Unwrap() error { return e.Refusal }
 
 // ErrUnknown means that the attempt may have committed, or may yet commit.
 var ErrUnknown = errors.New("the outcome is unknown; retry with the same id")

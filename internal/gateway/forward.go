@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ type batch struct {
 	count     int      // of operations
 	arrivedAt time.Duration
 	horizon   ledger.Position // the earliest of its requests' horizons
+	deadline  time.Duration   // the latest of its requests' deadlines
+	charged   bool            // it counts against its tenants' shares
 
 	serial   uint64   // of the latest attempt; zero before the first
 	view     vsr.View // of the latest attempt; zero if the batch must be sent in any view
@@ -38,7 +39,7 @@ func (b *batch) accepts(kind vsr.Kind, bytes int) bool {
 func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 	if n := len(g.batches); n == 0 || !g.batches[n-1].accepts(kind, len(req.ops)) {
 		g.serial++
-		g.batches = append(g.batches, &batch{id: g.serial, kind: kind, arrivedAt: g.host.Now(), horizon: req.horizon})
+		g.batches = append(g.batches, &batch{id: g.serial, kind: kind, arrivedAt: g.host.Now(), horizon: req.horizon, charged: true})
 	}
 	b := g.batches[len(g.batches)-1]
 	b.requests = append(b.requests, req)
@@ -46,11 +47,12 @@ func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 	b.Bytes += len(req.ops)
 	b.count += req.count
 	b.horizon = min(b.horizon, req.horizon)
-	g.bytes += len(req.ops)
+	b.deadline = max(b.deadline, req.deadline)
+	g.shares.Add(req.tenant, len(req.ops))
 	g.unsent = true
 }
 
-// SendDue sends every batch that the current primary has not been sent.
+// SendDue sends every batch that the current primary has not been sent, unless its callers have given up.
 //
 // A follower spaces its batches, so that they grow with load. But if piggyback is set, another
 // frame is leaving anyway and sending costs next to nothing, so the batches go at once.
@@ -65,6 +67,8 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 	g.unsent = false
 	g.lastSentAt = now
 
+	g.abandon(ErrDeadline, func(b *batch) bool { return b.view != state.View && now >= b.deadline })
+
 	// On the primary, sending can finish a batch at once, and so change g.batches.
 	var due []*batch
 	for _, b := range g.batches {
@@ -78,11 +82,12 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		b.inFlight = true
 		b.serial = g.serial
 		b.view = state.View
+		g.charge(b, true)
 		b.SentAt = now
 		b.LogBytes = replicatedBytes(state)
 		g.host.Forward(Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
-			Horizon: b.horizon, Kind: b.kind, Count: b.count,
+			Horizon: b.horizon, TimeLeft: min(b.deadline-now, g.tuning.QueueLifetime), Kind: b.kind, Count: b.count,
 		}, b.parts)
 	}
 }
@@ -125,10 +130,6 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 		// A refusal of an earlier attempt says nothing about the latest, so the batch goes on waiting.
 	case m.Verdict == NotPrimary:
 		b.inFlight = false // the batch waits for the next view
-	case m.Verdict == NoSpace:
-		b.inFlight = false
-		g.remove(i)
-		g.fail(b, ErrNoSpace)
 	case m.Verdict == Stale && !b.inDoubt:
 		g.remove(i)
 		g.resubmitStale(now, b)
@@ -136,15 +137,18 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 		// An earlier attempt may have committed, so a later horizon could run the batch twice.
 		g.remove(i)
 		g.fail(b, ErrUnknown)
-	default: // Overloaded
+	default:
 		b.inFlight = false
 		g.remove(i)
-		g.fail(b, ErrOverloaded)
+		g.fail(b, refusals[m.Verdict])
 	}
 }
 
+// refusals gives the error for each verdict that ends a batch.
+var refusals = map[Verdict]error{Overloaded: errPrimaryFull, NoSpace: ErrNoSpace, Late: ErrDeadline}
+
 func (g *Gateway) remove(i int) {
-	g.bytes -= g.batches[i].Bytes
+	g.charge(g.batches[i], false)
 	g.batches = slices.Delete(g.batches, i, i+1)
 }
 
@@ -167,10 +171,7 @@ func (g *Gateway) fail(b *batch, refusal error) {
 		refusal = ErrUnknown
 		g.counters.Unknown += int64(b.count)
 	} else {
-		g.counters.Refused += int64(b.count)
-	}
-	if errors.Is(refusal, ErrNoSpace) {
-		g.counters.RefusedForSpace += int64(b.count)
+		g.countRefused(b.count, refusal)
 	}
 	for _, req := range b.requests {
 		req.done(nil, refusal)
@@ -178,7 +179,7 @@ func (g *Gateway) fail(b *batch, refusal error) {
 }
 
 // abandon removes and fails the batches that match.
-func (g *Gateway) abandon(matches func(*batch) bool) {
+func (g *Gateway) abandon(refusal error, matches func(*batch) bool) {
 	var failed []*batch
 	g.batches = slices.DeleteFunc(g.batches, func(b *batch) bool {
 		if matches(b) {
@@ -188,7 +189,7 @@ func (g *Gateway) abandon(matches func(*batch) bool) {
 		return false
 	})
 	for _, b := range failed {
-		g.bytes -= b.Bytes
-		g.fail(b, ErrNotReady)
+		g.charge(b, false)
+		g.fail(b, refusal)
 	}
 }

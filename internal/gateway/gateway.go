@@ -1,19 +1,18 @@
 // Package gateway takes the writes of one replica's clients and forwards them to the primary.
 // Every replica has a gateway, and the primary's own forwards to itself.
 //
-//	gateway.go         admission control, and the way in; start reading here
-//	precheck.go        answers old retries from the local disk, before they reach the log
-//	partialrefusal.go  under overload, refuses old retries without the rest of their request
-//	forward.go         batches requests, sends them, and handles the results
-//	horizon.go         keeps a long-delayed copy of a request from running twice
-//	messages.go        what a gateway and the primary say to each other
+//	gateway.go   the way in; start reading here
+//	admit.go     admission control: fair shares and deadlines
+//	precheck.go  answers old retries from the local disk, before they reach the log
+//	forward.go   batches requests, sends them, and handles the results
+//	horizon.go   keeps a long-delayed copy of a request from running twice
+//	messages.go  what gateways and the primary say to each other
 //
 // A gateway runs on its replica's loop. It is given the time and the protocol's state as
 // arguments, and does everything else through a [Host].
 package gateway
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -38,6 +37,8 @@ type Host interface {
 	// Forward sends a batch to the primary, with its body in parts. If this replica is the
 	// primary, it may call [Gateway.OnResult] before it returns.
 	Forward(m Forward, body [][]byte)
+	// Report sends this gateway's usage to every other replica.
+	Report(m Usage)
 	// LookUp searches local history for operations, off the loop. It later calls done on the
 	// loop, with a receipt for each operation. A zero receipt means that none is known.
 	LookUp(ops []*ledger.Op, done func([]ledger.Receipt))
@@ -49,9 +50,8 @@ type Host interface {
 
 // Config describes a gateway's replica and cluster.
 type Config struct {
-	ID       uint64 // must differ in every process
-	Replicas int
-	Tuning   flow.Tuning
+	ID     uint64 // must differ in every process
+	Tuning flow.Tuning
 }
 
 // A Gateway is a forwarding proxy with at-least-once delivery. It holds each write until the primary
@@ -65,17 +65,20 @@ type Gateway struct {
 	tuning flow.Tuning
 	id     uint64
 
-	serial       uint64   // the last number given to a batch or an attempt
-	batches      []*batch // unanswered, oldest first
-	bytes        int      // in those batches
-	overdueBytes int      // in those of them that may have been lost
-	unsent       bool     // some batch may need sending
-	lastSentAt   time.Duration
+	serial     uint64   // the last number given to a batch or an attempt
+	batches    []*batch // unanswered, oldest first
+	unsent     bool     // some batch may need sending
+	lastSentAt time.Duration
 
-	admission flow.Admission
-	overload  flow.OverloadSignal
-	precheck  precheck
-	horizon   horizon
+	admission  flow.Admission
+	shares     flow.Shares
+	early      earlyRefusals
+	overload   flow.OverloadSignal
+	reportedAt time.Duration // when usage was last due to be reported
+	notAloneAt time.Duration // when this gateway last had room, or many others had none
+
+	precheck precheck
+	horizon  horizon
 
 	worstLatency time.Duration // of any commit since the last tick
 	counters     status.Counters
@@ -88,13 +91,16 @@ type Write struct {
 	// The write runs only while all history from Horizon on is retained. If Horizon is zero, the
 	// gateway chooses it. That covers delays from this replica on, but not delays on the way here.
 	Horizon ledger.Position
-	// If Calls is set, some calls may be refused while the rest commit. Their receipts are then zero.
-	Calls Calls
+	Tenant  flow.Tenant
+	// Timeout is how long the caller will still wait. Zero means [flow.Tuning.BatchLifetime].
+	Timeout time.Duration
 }
 
 // A PreparedWrite is a write for which the work that needs no loop has been done.
 type PreparedWrite struct {
 	Write // with Ops in the log's short form
+	// ArrivedAt is the time from which the write's timeout runs.
+	ArrivedAt time.Duration
 	// PossibleDuplicates are the operations that may be retries of old operations, in order.
 	PossibleDuplicates []statemachine.PossibleDuplicate
 }
@@ -103,6 +109,8 @@ type PreparedWrite struct {
 type request struct {
 	ops        []byte
 	count      int // of operations
+	tenant     flow.Tenant
+	deadline   time.Duration // after which no attempt may be proposed
 	horizon    ledger.Position
 	maxHorizon ledger.Position // the latest that may replace a horizon that has expired
 	done       func([]ledger.Receipt, error)
@@ -111,49 +119,38 @@ type request struct {
 
 // New returns an empty gateway. Call [Gateway.RenewHorizon] before the first write.
 func New(config Config, host Host) *Gateway {
-	return &Gateway{
+	g := &Gateway{
 		host:      host,
 		tuning:    config.Tuning,
 		id:        config.ID,
-		admission: flow.NewAdmission(config.Tuning, config.Replicas),
+		admission: flow.NewAdmission(config.Tuning),
+		shares:    flow.NewShares(config.Tuning),
 		overload:  flow.NewOverloadSignal(config.Tuning),
 	}
+	g.early.full.Store(new([]flow.Tenant))
+	g.shares.Tick(0, g.admission.Limit())
+	return g
 }
 
 // Submit admits a write or refuses it as overloaded. It calls done with a receipt for each
 // operation, or an error. executed is the last position that this replica has executed.
 func (g *Gateway) Submit(now time.Duration, executed ledger.Position, w PreparedWrite, done func([]ledger.Receipt, error)) {
-	switch req := g.newRequest(w.Write, executed, done); {
-	case g.AtAdmissionLimit():
-		g.refuseOverloaded(now, req)
+	req := g.newRequest(w, executed, done)
+	switch refusal := g.admit(now, &req); {
+	case refusal != nil:
+		g.refuse(now, req, refusal)
 	case len(w.PossibleDuplicates) == 0:
 		g.enqueue(vsr.KindOperations, req)
 	default:
-		g.submitWithLookups(now, req, w.Calls, w.PossibleDuplicates)
-	}
-}
-
-func (g *Gateway) submitWithLookups(now time.Duration, req request, calls Calls, possible []statemachine.PossibleDuplicate) {
-	rest, refusedSome := g.refuseCallsWithLookups(now, req, calls, possible)
-	switch {
-	case refusedSome:
-		g.enqueue(vsr.KindOperations, rest)
-	case g.precheck.full(g.tuning.PrecheckWait):
-		g.refuseOverloaded(now, req)
-	default:
-		g.precheck.add(req, possible)
+		g.submitToPrecheck(now, req, w.PossibleDuplicates)
 	}
 }
 
 // SubmitEntry commits a change of settings or a request for a checkpoint. Those are small and
 // rare, so admission control does not apply. executed is as for [Gateway.Submit].
 func (g *Gateway) SubmitEntry(executed ledger.Position, kind vsr.Kind, body []byte, done func(error)) {
-	g.enqueue(kind, g.newRequest(Write{Ops: body}, executed, func(_ []ledger.Receipt, err error) { done(err) }))
-}
-
-// AtAdmissionLimit reports whether admission control would refuse any write now.
-func (g *Gateway) AtAdmissionLimit() bool {
-	return g.bytes-g.overdueBytes+g.precheck.bytes > g.admission.Limit()
+	w := PreparedWrite{Write: Write{Ops: body}, ArrivedAt: g.host.Now()}
+	g.enqueue(kind, g.newRequest(w, executed, func(_ []ledger.Receipt, err error) { done(err) }))
 }
 
 // RecentlyShed reports whether this replica has lately refused a write of its own accord, for overload.
@@ -176,24 +173,8 @@ func (g *Gateway) WorstLatency() time.Duration { return g.worstLatency }
 // Counters returns the counters of writes. The other counters are zero.
 func (g *Gateway) Counters() status.Counters { return g.counters }
 
-// CountRefused counts operations that were refused, here or before they reached the gateway.
-func (g *Gateway) CountRefused(now time.Duration, count int, refusal error) {
-	switch {
-	case errors.Is(refusal, ErrOverloaded):
-		g.overload.Raise(now)
-	case errors.Is(refusal, ErrNoSpace):
-		g.counters.RefusedForSpace += int64(count)
-	}
-	g.counters.Refused += int64(count)
-}
-
 // CountCommitted counts retries that the replica answered without the gateway.
 func (g *Gateway) CountCommitted(count int) { g.counters.Committed += int64(count) }
-
-func (g *Gateway) refuseOverloaded(now time.Duration, req request) {
-	g.CountRefused(now, req.count, ErrOverloaded)
-	req.done(nil, ErrOverloaded)
-}
 
 // A Route is the state of the way from a gateway to a quorum.
 type Route struct {
@@ -213,8 +194,9 @@ func (g *Gateway) Tick(now time.Duration, state *vsr.State, route Route) {
 	if state.InTouch {
 		g.tickAdmission(now, state, route)
 	}
-	g.abandon(func(b *batch) bool { return route.Lost || now-b.arrivedAt > g.tuning.BatchLifetime })
+	g.abandon(ErrNotReady, func(b *batch) bool { return route.Lost || now-b.arrivedAt > g.tuning.BatchLifetime })
 	g.discountOverdue(now, state)
+	g.tickShares(now, state.Membership.Members.Len())
 }
 
 func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route) {
@@ -228,19 +210,23 @@ func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route
 	g.admission.Tick(logBytes, !state.MustPull)
 }
 
-// discountOverdue deals with batches that have gone unanswered for long, though the primary is in touch.
+// discountOverdue deals with batches that have gone unanswered for much longer than the cluster's
+// queue explains, though the primary is in touch.
 //
-// Such a batch is probably in a queue, so it is not sent again, and the admission limit drops to
-// its minimum. But the batch may have been lost, and only the answer to a later batch can show
-// that. So its bytes stop counting against the limit, which lets a few more writes through.
+// Such a batch may be in a queue on this replica's own link, so it is not sent again, and the admission
+// limit drops to its minimum. But the batch may have been lost, and only the answer to a later batch can
+// show that. So its bytes stop counting against the limit, which lets a few more writes through.
 func (g *Gateway) discountOverdue(now time.Duration, state *vsr.State) {
-	g.overdueBytes = 0
+	overdue := g.tuning.BatchOverdue
+	if now-g.admission.ProgressedAt() < overdue {
+		overdue = max(overdue, 2*g.admission.TimeToCommit(g.shares.ClusterBytes()))
+	}
 	for _, b := range g.batches {
-		if !state.InTouch || b.view != state.View || now-b.SentAt <= g.tuning.BatchOverdue {
+		if !state.InTouch || b.view != state.View || b.charged && now-b.SentAt <= overdue {
 			break
 		}
 		g.admission.Reset()
-		g.overdueBytes += b.Bytes
+		g.charge(b, false)
 	}
 }
 
@@ -256,5 +242,5 @@ func replicatedBytes(state *vsr.State) int64 {
 // Close fails every unanswered write.
 func (g *Gateway) Close() {
 	g.releaseLookups(len(g.precheck.queue))
-	g.abandon(func(*batch) bool { return true })
+	g.abandon(ErrNotReady, func(*batch) bool { return true })
 }

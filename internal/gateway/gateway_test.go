@@ -30,6 +30,7 @@ type fakeHost struct{ f *fixture }
 
 func (h fakeHost) Now() time.Duration            { return h.f.now }
 func (h fakeHost) LocalHorizon() ledger.Position { return h.f.horizon }
+func (h fakeHost) Report(Usage)                  {}
 func (h fakeHost) Probe(string)                  {}
 
 func (h fakeHost) Forward(m Forward, body [][]byte) {
@@ -47,7 +48,7 @@ const executed = 100
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: time.Minute, horizon: 10}
 	f.state.InTouch, f.state.View = true, 1
-	f.Gateway = New(Config{ID: 7, Replicas: 3, Tuning: tuning}, fakeHost{f})
+	f.Gateway = New(Config{ID: 7, Tuning: tuning}, fakeHost{f})
 	f.RenewHorizon()
 	return f
 }
@@ -81,6 +82,7 @@ func receiptsAt(positions ...ledger.Position) (receipts []ledger.Receipt) {
 
 func (f *fixture) submit(w PreparedWrite) *outcome {
 	o := &outcome{}
+	w.ArrivedAt = f.now
 	f.Submit(f.now, executed, w, func(receipts []ledger.Receipt, err error) {
 		o.calls++
 		o.err = err
@@ -126,8 +128,8 @@ func TestWritesShareABatchAndGetTheirOwnReceipts(t *testing.T) {
 	f.answer(m, Committed, 101, 102, 103) // the network repeats it
 	f.expect(first, nil, 101, 102)
 	f.expect(second, nil, 103)
-	if !f.Idle() || f.bytes != 0 || f.Counters().Committed != 3 {
-		t.Errorf("%d bytes are unanswered, and %d operations committed", f.bytes, f.Counters().Committed)
+	if !f.Idle() || f.shares.LocalBytes() != 0 || f.Counters().Committed != 3 {
+		t.Errorf("%d bytes are unanswered, and %d operations committed", f.shares.LocalBytes(), f.Counters().Committed)
 	}
 }
 
@@ -169,7 +171,7 @@ func TestLosingThePrimaryRefusesOnlyWhatWasNotSent(t *testing.T) {
 
 func TestAFullGatewayRefusesAtOnce(t *testing.T) {
 	f := newFixture(t)
-	for !f.AtAdmissionLimit() {
+	for f.shares.Admits(0, 0, 1) {
 		f.submit(prepare(100))
 	}
 	f.expect(f.submit(prepare(1)), ErrOverloaded)
@@ -223,14 +225,4 @@ func TestAStalledPrecheckLetsAFewThroughAndRefusesTheRest(t *testing.T) {
 		t.Errorf("%d operations went on, want %d", got, want)
 	}
 	f.lookups[0](make([]ledger.Receipt, lookupsPerJob)) // the late result must find nothing to release
-}
-
-func TestPartialRefusalDropsOnlyTheCallsWithLookups(t *testing.T) {
-	f := newFixture(t)
-	f.precheck.nextWholeAt = f.now + 1
-	w := prepare(8, 3)
-	w.Calls = Calls{0b0101_0101} // four calls of two operations
-	o := f.submit(w)
-	f.answer(f.forward(), Committed, 101, 102, 103, 104, 105, 106)
-	f.expect(o, nil, 101, 102, 0, 0, 103, 104, 105, 106)
 }

@@ -53,11 +53,13 @@ func (g *Gateway) observePrimaryHorizon(p ledger.Position) {
 // newRequest gives the recommended horizon to a write that names none. If that horizon expires,
 // the gateway may choose a later one, up to the first position that this replica had not executed
 // when the write arrived. A copy of the write may have committed there, through another replica.
-func (g *Gateway) newRequest(w Write, executed ledger.Position, done func([]ledger.Receipt, error)) request {
+func (g *Gateway) newRequest(w PreparedWrite, executed ledger.Position, done func([]ledger.Receipt, error)) request {
 	maxHorizon := cmp.Or(w.Horizon, executed+1)
 	return request{
 		ops:        w.Ops,
 		count:      w.Count,
+		tenant:     w.Tenant,
+		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
 		horizon:    cmp.Or(w.Horizon, min(g.Horizon(), maxHorizon)),
 		maxHorizon: maxHorizon,
 		done:       done,

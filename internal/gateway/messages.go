@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"encoding/binary"
+	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -22,9 +24,11 @@ type Forward struct {
 	To      vsr.Incarnation // only this incarnation may propose or refuse the batch
 	View    vsr.View        // the batch may be proposed only in this view
 	Horizon ledger.Position // the batch may run only while all history from here on is retained
-	Kind    vsr.Kind
-	Count   int // of operations; it is not sent, but counted again from Body
-	Body    []byte
+	// TimeLeft is how long the batch's callers will still wait. It is relative, so clocks need not agree.
+	TimeLeft time.Duration
+	Kind     vsr.Kind
+	Count    int // of operations; it is not sent, but counted again from Body
+	Body     []byte
 }
 
 // A Verdict is what became of an attempt. All but Committed mean that the attempt was never proposed.
@@ -37,6 +41,7 @@ const (
 	NotPrimary         // the recipient does not lead the attempt's view
 	Stale              // history at the attempt's horizon has expired, or is about to
 	NoSpace            // too few disks have room
+	Late               // the batch would have been answered after its deadline
 )
 
 // Result answers a [Forward].
@@ -55,7 +60,7 @@ func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint
 
 // AppendHeader encodes all but the body, which must follow as the rest of the frame.
 func (m Forward) AppendHeader(b []byte) []byte {
-	return wire.AppendUvarints(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Horizon), uint64(m.Kind))
+	return wire.AppendUvarints(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Horizon), uint64(m.TimeLeft), uint64(m.Kind))
 }
 
 // ReadForward decodes a Forward, and leaves any error in the reader. It checks the body too,
@@ -63,6 +68,7 @@ func (m Forward) AppendHeader(b []byte) []byte {
 func ReadForward(r *wire.Reader) Forward {
 	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint())}
 	m.Horizon = ledger.Position(r.Uvarint())
+	m.TimeLeft = time.Duration(r.Uvarint())
 	m.Kind = vsr.Kind(r.Byte())
 	m.Body = r.Take(r.Len())
 	var err error
@@ -100,7 +106,7 @@ func (m Result) Append(b []byte) []byte {
 // ReadResult decodes a Result, and leaves any error in the reader.
 func ReadResult(r *wire.Reader) Result {
 	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Horizon: ledger.Position(r.Uvarint())}
-	r.Require(m.Verdict <= NoSpace)
+	r.Require(m.Verdict <= Late)
 	m.Receipts = make([]ledger.Receipt, r.Count(3))
 	var last ledger.Receipt
 	for i := range m.Receipts {
@@ -109,6 +115,30 @@ func ReadResult(r *wire.Reader) Result {
 		last.Position += ledger.Position(r.Varint())
 		last.Time += r.Varint()
 		m.Receipts[i] = last
+	}
+	return m
+}
+
+// Usage tells the other gateways what this gateway's tenants hold. See [flow.Shares].
+type Usage flow.Usage
+
+// Append encodes the report.
+func (m Usage) Append(b []byte) []byte {
+	b = wire.AppendUvarints(wire.AppendBool(b, m.Shedding), uint64(len(m.Holdings)))
+	for _, h := range m.Holdings {
+		b = wire.AppendUvarints(b, uint64(h.Tenant), uint64(h.Bytes))
+	}
+	return b
+}
+
+// ReadUsage decodes a Usage, and leaves any error in the reader.
+func ReadUsage(r *wire.Reader) Usage {
+	m := Usage{Shedding: r.Bool()}
+	m.Holdings = make([]flow.Holding, r.Count(2))
+	for i := range m.Holdings {
+		tenant, bytes := r.Uvarint(), r.Uvarint()
+		r.Require(bytes < 1<<40)
+		m.Holdings[i] = flow.Holding{Tenant: flow.Tenant(tenant), Bytes: int(bytes)}
 	}
 	return m
 }

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -19,7 +21,7 @@ func (n *Node) enqueue(bytes int, request func()) error {
 	cost := int64(bytes) + 256
 	if n.backlog.Add(cost) > maxBacklog {
 		n.backlog.Add(-cost)
-		return replica.ErrOverloaded
+		return replica.ErrBacklog
 	}
 	if !n.loop.put(func() { n.backlog.Add(-cost); request() }) {
 		return replica.ErrNotReady
@@ -27,27 +29,24 @@ func (n *Node) enqueue(bytes int, request func()) error {
 	return nil
 }
 
-// CountIfOverloaded is early admission control: it reports whether the replica is refusing all
-// writes as overloaded, so that the caller need not decode one. If so, it counts this many
-// operations as refused.
-func (n *Node) CountIfOverloaded(count int) bool {
-	full := n.atAdmissionLimit.Load()
-	if full {
-		n.refusedOps.Add(int64(count))
-	}
-	return full
+// RefuseEarly returns [replica.Replica.RefuseEarly].
+func (n *Node) RefuseEarly(tenant flow.Tenant, count int) error {
+	return n.replica.RefuseEarly(tenant, count)
 }
 
 // Submit passes a write to [replica.Replica.Submit]. It first runs [replica.Replica.Prepare] on
 // the caller's goroutine, to spare the loop. Submit never blocks, and done must not block either.
 func (n *Node) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	defer crashOnPanic()
-	if n.CountIfOverloaded(w.Count) {
-		done(nil, replica.ErrOverloaded)
+	if err := n.RefuseEarly(w.Tenant, w.Count); err != nil {
+		done(nil, err)
 		return
 	}
 	prepared := n.replica.Prepare(w)
 	if err := n.enqueue(len(prepared.Ops), func() { n.replica.Submit(prepared, done) }); err != nil {
+		if errors.Is(err, replica.ErrBacklog) {
+			n.replica.CountBacklogRefusal(w.Count)
+		}
 		done(nil, err)
 	}
 }
@@ -60,33 +59,28 @@ func (n *Node) Read(q replica.Query, done func(replica.Answer, error)) {
 	}
 }
 
-// Tail returns [replica.Replica.Records] from a position on, and waits until there is at least one.
-// It reads on the caller's goroutine, so a slow reader does not delay the loop.
-func (n *Node) Tail(ctx context.Context, from ledger.Position, maxBytes int) ([]ledger.Record, error) {
-	defer crashOnPanic()
+// AwaitRecord waits until [Node.Records] has a record at a position, or the replica is not ready.
+func (n *Node) AwaitRecord(ctx context.Context, at ledger.Position) error {
 	for {
 		advanced := n.advanced.next()
 		if !n.published.Load().status.Ready {
-			return nil, replica.ErrNotReady
+			return replica.ErrNotReady
 		}
-		if records, err := n.readPage(from, maxBytes); err != nil || len(records) > 0 {
-			return records, err
+		if at <= n.replica.ConfirmedPosition() {
+			return nil
 		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
 
-// maxPageReads bounds the number of log pages that are being read at once. A page takes up to a
-// few megabytes, and the API's quota is charged for it only after it has been read.
-const maxPageReads = 8
-
-func (n *Node) readPage(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
-	n.pageReads <- struct{}{}
-	defer func() { <-n.pageReads }()
+// Records returns [replica.Replica.Records]. It reads on the caller's goroutine, so a slow reader
+// does not delay the loop.
+func (n *Node) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
+	defer crashOnPanic()
 	return n.replica.Records(from, maxBytes)
 }
 

@@ -15,11 +15,11 @@ import (
 
 const plantedPanic = "planted by the test"
 
-// A panickingFS panics when a call of Tail opens a file.
+// A panickingFS panics when a call of Records opens a file.
 type panickingFS struct{ vfs.FS }
 
 func (fs panickingFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
-	if strings.Contains(string(debug.Stack()), "(*Node).Tail") {
+	if strings.Contains(string(debug.Stack()), "(*Node).Records") {
 		panic(plantedPanic)
 	}
 	return fs.FS.Open(name, mode)
@@ -57,7 +57,8 @@ var panics = map[string]func(*cluster){
 		check(c.t, c.nodes[2].Shutdown(c.t.Context()))
 		c.nodes[2] = c.start(2, panickingFS{c.disks[2]}, c.listen(c.addresses[2]))
 		c.awaitVotes()
-		recovering(func() { _, _ = c.nodes[2].Tail(c.t.Context(), 1, 1<<20) })
+		check(c.t, c.nodes[2].AwaitRecord(c.t.Context(), 1))
+		recovering(func() { _, _ = c.nodes[2].Records(1, 1<<20) })
 	},
 }
 

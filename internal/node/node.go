@@ -54,11 +54,6 @@ type Node struct {
 	frames  chan struct{}  // a semaphore with one token for each peer's frame that waits for the loop
 	backlog atomic.Int64   // bytes of client requests that wait for the loop
 
-	pageReads chan struct{} // one token for each page of the log that is being read
-
-	atAdmissionLimit atomic.Bool  // at the end of the last turn, the replica was refusing all writes
-	refusedOps       atomic.Int64 // operations refused by CountIfOverloaded since the last tick
-
 	published atomic.Pointer[snapshot]
 	advanced  signal // notified when the confirmed position or the readiness changes
 
@@ -89,7 +84,6 @@ func Start(config Config) (*Node, error) {
 	}
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
-	n.pageReads = make(chan struct{}, maxPageReads)
 	n.wall = config.Wall
 	if n.wall == nil {
 		n.wall = time.Now
@@ -174,15 +168,11 @@ func (n *Node) tick() {
 // other goroutines. It returns false if the loop must stop.
 func (n *Node) endTurn() bool {
 	if n.tickDue {
-		if count := n.refusedOps.Swap(0); count > 0 {
-			n.replica.CountOverloadRefusals(int(count))
-		}
 		n.replica.Tick()
 		n.ticks++
 	}
 	n.replica.Step()
 	n.revoker.follow(n.replica.Store())
-	n.atAdmissionLimit.Store(n.replica.AtAdmissionLimit())
 	statusDue := n.tickDue && n.ticks%5 == 0
 	if statusDue || n.replica.Ready() != n.published.Load().status.Ready {
 		n.publish()

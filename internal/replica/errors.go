@@ -13,6 +13,12 @@ var (
 	ErrNoSpace    = gateway.ErrNoSpace
 )
 
+// ErrBacklog is the kind of [ErrOverloaded] for a request that could not be queued for the loop.
+var ErrBacklog = gateway.ErrBacklog
+
+// An OverloadedHereError is a kind of [ErrOverloaded] that says to use another replica.
+type OverloadedHereError = gateway.OverloadedHereError
+
 // ErrUnknown means that the attempt may have committed, or may yet commit.
 var ErrUnknown = gateway.ErrUnknown
 

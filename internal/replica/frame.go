@@ -25,6 +25,7 @@ const (
 	resultChannel
 	beaconChannel
 	rebuildChannel
+	usageChannel
 )
 
 // Rebuild is a message between rebuild agents.
@@ -40,7 +41,7 @@ func (r *Replica) timedHeader(c channel, from vsr.Sender) []byte {
 }
 
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
-// [gateway.Forward], [gateway.Result], [health.Beacon] or [Rebuild]. It shares the frame's memory.
+// [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon] or [Rebuild]. It shares the frame's memory.
 func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err error) {
 	from, _, message, err = decodeFrame(slot, frame)
 	return from, message, err
@@ -61,6 +62,8 @@ func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Re
 		message = gateway.ReadForward(r)
 	case resultChannel:
 		message = gateway.ReadResult(r)
+	case usageChannel:
+		message = gateway.ReadUsage(r)
 	case beaconChannel:
 		message = health.ReadBeacon(r)
 	case rebuildChannel:
@@ -114,6 +117,10 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		}
 	case gateway.Result:
 		r.gateway.OnResult(r.now, &r.state, m)
+	case gateway.Usage:
+		if sameLog {
+			r.gateway.OnUsage(r.now, slot, m)
+		}
 	case Rebuild:
 		if sameLog {
 			err = r.agent.Receive(r.now, r.local(), slot, m)

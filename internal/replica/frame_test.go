@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -21,6 +22,8 @@ func encodeFrame(from vsr.Sender, message any) []byte {
 		return append(m.AppendHeader(header(forwardChannel, from)), m.Body...)
 	case gateway.Result:
 		return m.Append(header(resultChannel, from))
+	case gateway.Usage:
+		return m.Append(header(usageChannel, from))
 	case health.Beacon:
 		return m.Append(clock.Reading{}.Append(header(beaconChannel, from)))
 	case Rebuild:
@@ -41,7 +44,7 @@ func sampleMessages() []any {
 	report := vsr.Report{Nonce: 1, View: 3, Log: sender.Log, Head: entry.Point, Commit: point, History: true, Leading: true}
 	attempt := gateway.Attempt{GatewayID: 1, Batch: 2, Serial: 3}
 	return []any{
-		gateway.Forward{Attempt: attempt, To: 4, View: 5, Horizon: 6, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
+		gateway.Forward{Attempt: attempt, To: 4, View: 5, Horizon: 6, TimeLeft: 7, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
 		gateway.Result{Attempt: attempt, Verdict: gateway.Committed, Horizon: 4, Receipts: []ledger.Receipt{
 			{Position: 9, Time: 100, Outcome: ledger.Applied},
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},
@@ -55,6 +58,7 @@ func sampleMessages() []any {
 		health.Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, FallingBehind: true,
 		}},
+		gateway.Usage{Shedding: true, Holdings: []flow.Holding{{Tenant: 1 << 63, Bytes: 900}, {Tenant: 2, Bytes: 1}}},
 		Rebuild("opaque"),
 		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
 		progress,

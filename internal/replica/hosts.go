@@ -31,6 +31,15 @@ func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 	r.env.Send(r.state.Primary, append([][]byte{m.AppendHeader(header(forwardChannel, r.state.Sender))}, body...)...)
 }
 
+// Report uses the urgent connection, since usage matters most when the other connection is congested.
+func (h gatewayHost) Report(m gateway.Usage) {
+	r := h.r
+	frame := m.Append(header(usageChannel, r.state.Sender))
+	for slot := range r.peers.slots.All {
+		r.env.SendUrgent(slot, frame)
+	}
+}
+
 func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
 	r := h.r
 	epoch := r.divergence.epoch.current()

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/ledgerlog/ledgerlog/internal/vsr"
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
 
 // The pipeline is a queue of the entries that this replica has proposed and not yet executed.
 // [flow.ExecutionWindow] limits its size.
@@ -11,9 +15,10 @@ type pipeline struct {
 
 // A proposedEntry remembers whom to answer when an entry has been executed.
 type proposedEntry struct {
-	point   vsr.Point
-	bytes   int
-	batches []forwardedBatch // without their bodies
+	point      vsr.Point
+	bytes      int
+	proposedAt time.Duration
+	batches    []forwardedBatch // without their bodies
 }
 
 func (p *pipeline) push(e proposedEntry) {

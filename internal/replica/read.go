@@ -26,6 +26,8 @@ const (
 // A Query asks for accounts, and for operations by id.
 type Query struct {
 	Accounts, Operations []ledger.ID
+	Tenant               flow.Tenant
+	Timeout              time.Duration // how long the caller will still wait; zero if it has not said
 
 	internal bool // no client asked, so it is not counted as a read
 }
@@ -56,10 +58,9 @@ type reader struct {
 	epoch    *repairEpoch
 	lifetime time.Duration // how long a read may wait
 
-	waiting         []*read // oldest first
-	pendingAccounts int     // ids that are waiting or being read
-	pendingLookups  int
-	answered        int64 // ids that clients have read since the process started
+	waiting           []*read                     // oldest first
+	accounts, lookups flow.FairQuota[flow.Tenant] // of the ids that are waiting or being read
+	answered          int64                       // ids that clients have read since the process started
 }
 
 // A read is a query in progress.
@@ -75,19 +76,23 @@ type read struct {
 	err    error
 }
 
-func (s *reader) begin(q Query, done func(Answer, error)) {
-	maxLookups := maxPendingLookups
+// maxLookups returns the present limit on the ids of operations that are waiting or being read.
+func (s *reader) maxLookups() int {
 	if s.gateway.RecentlyShed(s.now) {
-		maxLookups = maxPendingLookupsOverloaded
+		return maxPendingLookupsOverloaded
 	}
-	tooManyAccounts := len(q.Accounts) > 0 && s.pendingAccounts > maxPendingAccounts
-	tooManyLookups := len(q.Operations) > 0 && s.pendingLookups > maxLookups
+	return maxPendingLookups
+}
+
+func (s *reader) begin(q Query, done func(Answer, error)) {
+	tooManyAccounts := len(q.Accounts) > 0 && !s.accounts.Admits(q.Tenant, maxPendingAccounts)
+	tooManyLookups := len(q.Operations) > 0 && !s.lookups.Admits(q.Tenant, s.maxLookups())
 	if tooManyAccounts || tooManyLookups {
 		done(Answer{}, ErrOverloaded)
 		return
 	}
-	s.pendingAccounts += len(q.Accounts)
-	s.pendingLookups += len(q.Operations)
+	s.accounts.Add(q.Tenant, len(q.Accounts))
+	s.lookups.Add(q.Tenant, len(q.Operations))
 	s.waiting = append(s.waiting, &read{Query: q, done: done, arrivedAt: s.env.Now(), ticket: s.protocol.BeginRead()})
 }
 
@@ -99,12 +104,14 @@ func (s *reader) step() {
 	for confirmed < len(s.waiting) && s.waiting[confirmed].ticket <= ticket {
 		confirmed++
 	}
-	var balances, lookups []*read
+	var balances, lookups, late []*read
 	kept := slices.DeleteFunc(s.waiting[:confirmed], func(q *read) bool {
 		if !q.confirmed {
 			q.confirmed, q.index = true, index
 		}
 		switch {
+		case q.Timeout > 0 && s.now-q.arrivedAt > q.Timeout:
+			late = append(late, q)
 		case q.index > s.applied() || !s.state.Voter:
 			return false
 		case len(q.Operations) == 0:
@@ -117,6 +124,10 @@ func (s *reader) step() {
 		return true
 	})
 	s.waiting = slices.Delete(s.waiting, len(kept), confirmed)
+	for _, q := range late {
+		q.err = gateway.ErrDeadline
+		s.finish(q)
+	}
 	if len(balances) > 0 {
 		s.env.Go(work.Read, s.job(balances))
 	}
@@ -149,15 +160,15 @@ func (s *reader) job(reads []*read) work.Job {
 }
 
 func (s *reader) finish(q *read) {
-	s.pendingAccounts -= len(q.Accounts)
-	s.pendingLookups -= len(q.Operations)
+	s.accounts.Add(q.Tenant, -len(q.Accounts))
+	s.lookups.Add(q.Tenant, -len(q.Operations))
 	switch {
 	case q.err == nil && q.internal:
 		q.done(q.answer, nil)
 	case q.err == nil:
 		s.answered += int64(len(q.Accounts) + len(q.Operations))
 		q.done(q.answer, nil)
-	case errors.Is(q.err, ErrNotReady):
+	case errors.Is(q.err, ErrNotReady), errors.Is(q.err, ErrOverloaded):
 		q.done(Answer{}, q.err)
 	default:
 		if !isTemporary(q.err) {

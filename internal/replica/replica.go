@@ -210,7 +210,7 @@ func (r *Replica) wire() {
 	r.health = health.NewMonitor(health.Config{
 		Slot: config.Slot, Sites: config.Sites, Tick: TickInterval, Heartbeat: r.tuning.Heartbeat, Election: r.tuning.Election,
 	})
-	r.gateway = gateway.New(gateway.Config{ID: config.Rand.Uint64(), Replicas: len(config.Sites), Tuning: limits}, gatewayHost{r})
+	r.gateway = gateway.New(gateway.Config{ID: config.Rand.Uint64(), Tuning: limits}, gatewayHost{r})
 	r.gateway.RenewHorizon()
 	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.machine, r.log)
 
@@ -301,6 +301,9 @@ func (r *Replica) Step() {
 	// 5. Execute what is committed, and start the reads that execution has caught up with.
 	r.executor.step()
 	r.reader.step()
+
+	// 6. Let other goroutines refuse the writes that would be refused here.
+	r.gateway.PublishLimits(r.Ready())
 }
 
 // Tick runs the timers. They mostly update state and start jobs; the next [Replica.Step] acts on the result.

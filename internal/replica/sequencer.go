@@ -36,6 +36,7 @@ type sequencer struct {
 	pipeline    pipeline
 
 	lastProposedAt time.Duration
+	lastTook       time.Duration     // from the proposal of an entry to its execution, for the latest
 	lastSettings   vsr.Point         // the last change of settings that this replica proposed
 	lastAttempts   []gateway.Attempt // the latest from each gateway that has been heard lately
 }
@@ -102,10 +103,7 @@ func (s *sequencer) step(diverged bool) {
 		s.queue, s.queuedBytes = nil, 0
 		return
 	}
-	for len(s.queue) > 0 && s.now-s.queue[0].arrivedAt > s.limits.QueueLifetime {
-		s.probe("batch that waited too long is refused")
-		s.refuseFirst(gateway.Overloaded)
-	}
+	s.refuseLate()
 	if diverged {
 		return
 	}
@@ -120,6 +118,7 @@ func (s *sequencer) step(diverged bool) {
 		if !s.checkSpace() || !s.proposeEntry() {
 			return
 		}
+		s.refuseLate()
 	}
 }
 
@@ -165,7 +164,7 @@ func (s *sequencer) proposeEntry() bool {
 	maxSize := min(entryBytes, s.windowRoom())
 	for _, p := range s.queue {
 		fits := len(batches) == 0 || kind == vsr.KindOperations && size+len(p.Body) <= maxSize
-		if p.Kind != kind || !fits {
+		if p.Kind != kind || !fits || s.wouldBeLate(&p) {
 			break
 		}
 		retained := s.willRetain(p.Horizon)
@@ -194,7 +193,7 @@ func (s *sequencer) proposeEntry() bool {
 		return len(stale) > 0
 	}
 	entry := s.protocol.Propose(kind, parts...)
-	s.pipeline.push(proposedEntry{entry.Point, size, batches})
+	s.pipeline.push(proposedEntry{point: entry.Point, bytes: size, batches: batches, proposedAt: s.now})
 	s.lastProposedAt = s.now
 	if kind == vsr.KindSettings {
 		s.lastSettings = entry.Point
@@ -222,6 +221,7 @@ func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
 		if e.point != point {
 			continue
 		}
+		s.lastTook = s.now - e.proposedAt
 		for _, p := range e.batches {
 			s.answer(p, gateway.Committed, receipts[:p.Count:p.Count])
 			receipts = receipts[p.Count:]

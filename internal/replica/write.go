@@ -3,17 +3,14 @@ package replica
 import (
 	"errors"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
-type (
-	// A Write is a client's request to commit operations.
-	Write = gateway.Write
-	// Calls says how a write divides into its callers' calls.
-	Calls = gateway.Calls
-)
+// A Write is a client's request to commit operations.
+type Write = gateway.Write
 
 // Prepare does the part of a write's handling that needs no loop. It finds the operations that may
 // be old retries, and puts all operations in the log's short form. It reads only memory, and may
@@ -21,7 +18,7 @@ type (
 func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
 	possible := r.machine.PossibleDuplicates(w.Ops)
 	w.Ops = r.machine.Shorten(w.Ops)
-	return gateway.PreparedWrite{Write: w, PossibleDuplicates: possible}
+	return gateway.PreparedWrite{Write: w, ArrivedAt: r.env.Now(), PossibleDuplicates: possible}
 }
 
 // Submit commits a write from [Replica.Prepare], and calls done with a receipt for each operation.
@@ -44,14 +41,14 @@ func (r *Replica) refuse(count int, refusal error, done func([]ledger.Receipt, e
 	done(nil, refusal)
 }
 
-// AtAdmissionLimit reports whether any write would be refused as overloaded. The caller may then refuse writes
-// by itself, before it spends anything on them, and report them to [Replica.CountOverloadRefusals].
-func (r *Replica) AtAdmissionLimit() bool { return r.Ready() && r.gateway.AtAdmissionLimit() }
-
-// CountOverloadRefusals counts operations that were refused because the replica was [Replica.AtAdmissionLimit].
-func (r *Replica) CountOverloadRefusals(count int) {
-	r.gateway.CountRefused(r.now, count, ErrOverloaded)
+// RefuseEarly returns a refusal if a tenant's write would be refused anyway, so that the caller need
+// spend nothing on the write. It may be called from any goroutine. See [gateway.Gateway.RefuseEarly].
+func (r *Replica) RefuseEarly(tenant flow.Tenant, count int) error {
+	return r.gateway.RefuseEarly(tenant, count)
 }
+
+// CountBacklogRefusal counts operations that were refused with [ErrBacklog]. It may be called from any goroutine.
+func (r *Replica) CountBacklogRefusal(count int) { r.gateway.CountBacklogRefusal(count) }
 
 // Horizon returns the position that requests should name now. It may be called from any goroutine.
 func (r *Replica) Horizon() ledger.Position { return r.gateway.Horizon() }
@@ -62,7 +59,7 @@ func (r *Replica) Horizon() ledger.Position { return r.gateway.Horizon() }
 func (r *Replica) submitWithoutSpace(w Write, done func([]ledger.Receipt, error)) {
 	// An empty write is a client's test of whether this replica can commit, and holds no retry.
 	// These look-ups must also leave most of the capacity to clients' own look-ups.
-	if w.Count == 0 || r.reader.pendingLookups > maxPendingLookups/4 {
+	if w.Count == 0 || r.reader.lookups.Total() > maxPendingLookups/4 {
 		r.refuse(w.Count, ErrNoSpace, done)
 		return
 	}
@@ -70,7 +67,7 @@ func (r *Replica) submitWithoutSpace(w Write, done func([]ledger.Receipt, error)
 	if err != nil {
 		panic(errors.Join(errors.New("replica: asked to submit operations that were not checked"), err))
 	}
-	query := Query{Operations: make([]ledger.ID, len(ops)), internal: true}
+	query := Query{Operations: make([]ledger.ID, len(ops)), Tenant: w.Tenant, Timeout: w.Timeout, internal: true}
 	for i := range ops {
 		query.Operations[i] = ops[i].ID
 	}

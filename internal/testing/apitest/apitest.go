@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -82,26 +83,6 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 	}
 	close(l.grown)
 	l.grown = make(chan struct{})
-	return receipts
-}
-
-// commitNewCalls commits the calls of a write that hold only new ids. It refuses the other calls,
-// by giving them zero receipts.
-func (l *Log) commitNewCalls(w replica.Write) (receipts []ledger.Receipt) {
-	var call []byte
-	var known bool
-	for place, op := range ledger.Split(w.Ops) {
-		call, known = append(call, op...), known || l.Position(ledger.IDOf(op)) != 0
-		if place+1 < w.Count && !w.Calls.Begins(place+1) {
-			continue
-		}
-		if known {
-			receipts = append(receipts, make([]ledger.Receipt, place+1-len(receipts))...)
-		} else {
-			receipts = append(receipts, l.Commit(call)...)
-		}
-		call, known = nil, false
-	}
 	return receipts
 }
 
@@ -183,7 +164,7 @@ const (
 	Hung                // it holds requests until its mode changes, and then acts on them
 	Degraded            // it is healthy, but says that its link is slow
 	HungReads           // it is healthy for writes, and hung for reads
-	RefusesRetries      // it refuses each call that holds a retry, if the write marks its calls
+	OverloadedHere      // it refuses requests as overloaded, and says that other replicas have room
 )
 
 // A Replica is a fake api.Backend, whose behaviour its [Mode] sets.
@@ -199,6 +180,8 @@ type Replica struct {
 	requests int      // writes that have arrived
 	ops      int      // operations in those writes
 	maxRate  int64
+
+	lastWrite replica.Write
 }
 
 // Set changes the mode, and runs the held requests again.
@@ -229,12 +212,14 @@ func (r *Replica) act(request func(error)) {
 	}
 	r.mu.Unlock()
 	switch mode {
-	case Healthy, Degraded, HungReads, RefusesRetries:
+	case Healthy, Degraded, HungReads:
 		request(nil)
 	case Recovering, Electing, FalselyReady:
 		request(replica.ErrNotReady)
 	case Overloaded:
 		request(replica.ErrOverloaded)
+	case OverloadedHere:
+		request(replica.OverloadedHereError{Refusal: replica.ErrOverloaded})
 	case OutOfSpace:
 		request(replica.ErrNoSpace)
 	case LosesOutcomes:
@@ -243,25 +228,34 @@ func (r *Replica) act(request func(error)) {
 	}
 }
 
-// TurnsAway implements api.Backend.
-func (r *Replica) CountIfOverloaded(int) bool {
+// RefuseEarly implements api.Backend.
+func (r *Replica) RefuseEarly(flow.Tenant, int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.mode == Overloaded
+	if r.mode == Overloaded {
+		return replica.ErrOverloaded
+	}
+	return nil
+}
+
+// LastWrite returns the latest write that has arrived, without its operations.
+func (r *Replica) LastWrite() replica.Write {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastWrite
 }
 
 // Submit implements api.Backend.
 func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.mu.Lock()
 	r.requests, r.ops = r.requests+1, r.ops+w.Count
-	refusesRetries := r.mode == RefusesRetries && len(w.Calls) > 0
+	r.lastWrite = w
+	r.lastWrite.Ops = nil
 	r.mu.Unlock()
 	r.act(func(err error) {
 		switch {
 		case err == nil && r.Log.lacks(w.Horizon):
 			done(nil, replica.ErrStale)
-		case err == nil && refusesRetries:
-			done(r.Log.commitNewCalls(w), nil)
 		case err == nil:
 			done(r.Log.Commit(w.Ops), nil)
 		case errors.Is(err, replica.ErrUnknown):
@@ -286,20 +280,26 @@ func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
 	}
 }
 
-// Tail implements api.Backend.
-func (r *Replica) Tail(ctx context.Context, from ledger.Position, _ int) ([]ledger.Record, error) {
+// AwaitRecord implements api.Backend.
+func (r *Replica) AwaitRecord(ctx context.Context, at ledger.Position) error {
 	for r.Status().Ready {
-		records, grown, err := r.Log.page(from)
+		records, grown, err := r.Log.page(at)
 		if err != nil || len(records) > 0 {
-			return records, err
+			return nil // Records reports any error
 		}
 		select {
 		case <-grown:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return nil, replica.ErrNotReady
+	return replica.ErrNotReady
+}
+
+// Records implements api.Backend.
+func (r *Replica) Records(from ledger.Position, _ int) ([]ledger.Record, error) {
+	records, _, err := r.Log.page(from)
+	return records, err
 }
 
 // Status implements api.Backend.

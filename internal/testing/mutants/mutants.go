@@ -144,7 +144,6 @@ var mutants = []mutant{
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
 	{name: "precheck-trusts-stale-history", patches: []patch{{"gateway/precheck.go", ` && position >= q.horizon`, ``}}},
-	{name: "refused-call-goes-on", patches: []patch{{"gateway/gateway.go", `g.enqueue(vsr.KindOperations, rest)`, `rest.ops, rest.count = append(rest.ops, req.ops...), rest.count+req.count; g.enqueue(vsr.KindOperations, rest)`}}},
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -36,7 +37,6 @@ type request struct {
 	at       *process
 	began    time.Duration
 	horizon  ledger.Position
-	calls    replica.Calls
 	ended    bool
 	settled  bool // the receipts have been checked, so this attempt cannot explain a later execution
 	err      error
@@ -118,23 +118,28 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 
 // write sends a request as a stock client would, with no horizon.
 func (w *world) write(p *process, ops ...*operation) *request {
-	return w.writeWithin(0, nil, p, ops...)
+	return w.writeWith(replica.Write{}, p, ops...)
 }
 
-func (w *world) writeWithin(horizon ledger.Position, calls replica.Calls, p *process, ops ...*operation) *request {
+// writeWith sends a request with the horizon, the tenant and the timeout of write. The request
+// takes the same steps as in a real process.
+func (w *world) writeWith(write replica.Write, p *process, ops ...*operation) *request {
 	r, oldest := w.begin(p), w.oracle.reference.oldest()
-	r.horizon, r.calls = horizon, calls
-	var body []byte
+	r.horizon, write.Count = write.Horizon, len(ops)
 	for _, o := range ops {
-		body, o.open = o.Append(body), append(o.open, r)
+		write.Ops, o.open = o.Append(write.Ops), append(o.open, r)
+	}
+	done := func(receipts []ledger.Receipt, err error) {
+		w.clients.horizon = p.replica.Horizon()
+		r.receipts = slices.Clone(receipts)
+		w.end(r, err, func() { w.checkWrite(r, ops, oldest) })
 	}
 	p.input(func() {
-		write := replica.Write{Ops: body, Count: len(ops), Horizon: horizon, Calls: calls}
-		p.replica.Submit(p.replica.Prepare(write), func(receipts []ledger.Receipt, err error) {
-			w.clients.horizon = p.replica.Horizon()
-			r.receipts = slices.Clone(receipts)
-			w.end(r, err, func() { w.checkWrite(r, ops, oldest) })
-		})
+		if err := p.replica.RefuseEarly(write.Tenant, write.Count); err != nil {
+			done(nil, err)
+			return
+		}
+		p.replica.Submit(p.replica.Prepare(write), done)
 	})
 	return r
 }
@@ -166,16 +171,16 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	if w.excusedWrite(r) {
 		w.probes["sim: write is answered while memory is corrupt"]++
 		// Corrupt memory excuses a wrong receipt, but not a lost write.
-		for i, o := range ops {
+		for _, o := range ops {
 			hasID := func(record ledger.Record) bool { return record.Op.ID == o.ID }
-			if r.receipts[i] != (ledger.Receipt{}) && len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.reference.records, hasID) {
+			if len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.reference.records, hasID) {
 				violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
 			}
 		}
 		return
 	}
 	w.probes["sim: write acknowledged"]++
-	r.settled, ops = true, r.dropShed(ops)
+	r.settled = true
 	for i, receipt := range r.receipts {
 		switch o := ops[i]; {
 		case receipt.Position < oldest:
@@ -203,24 +208,6 @@ func (o *operation) refusedBy(r *request) {
 	if len(o.open) == 0 && len(o.receipts) > 0 {
 		violate(exactlyOnce, "%v refused %v, which is committed", r.at, o.ID)
 	}
-}
-
-// dropShed checks the calls that were refused individually, and removes them from the request. It
-// returns the remaining operations.
-func (r *request) dropShed(ops []*operation) (rest []*operation) {
-	shed := func(receipt ledger.Receipt) bool { return receipt == ledger.Receipt{} }
-	for i, o := range ops {
-		if !r.calls.Begins(i) && shed(r.receipts[i]) != (len(r.calls) > 0 && shed(r.receipts[max(i-1, 0)])) {
-			violate(order, "%v refused a part of a call, at %v", r.at, o.ID)
-		}
-		if shed(r.receipts[i]) {
-			o.refusedBy(r)
-		} else {
-			rest = append(rest, o)
-		}
-	}
-	r.receipts = slices.DeleteFunc(r.receipts, shed)
-	return rest
 }
 
 // checkBatchOrder checks that each operation which a request put in the log follows all the
@@ -383,10 +370,9 @@ func (w *world) anyHorizon(draw int) ledger.Position {
 	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
 }
 
-// anyCalls chooses how a request is divided into calls: not at all, into calls of one operation, or
-// into calls of up to three.
-func anyCalls(draw, count int) replica.Calls {
-	return bytes.Repeat([][]byte{nil, {0xff}, {0b1001_1011}}[draw%3], (count+7)/8)
+// anyTimeout returns no timeout, or one that may be too short for the request.
+func anyTimeout(draw int) time.Duration {
+	return [...]time.Duration{0, 0, 0, 0, tick / 4, 2 * tick, 2 * election}[draw%7]
 }
 
 func (w *world) anyRequest(p *process) {
@@ -399,7 +385,7 @@ func (w *world) anyRequest(p *process) {
 		for i := range ops {
 			ops[i] = w.newOperation()
 		}
-		w.writeWithin(w.anyHorizon(draw), anyCalls(draw, len(ops)), p, ops...)
+		w.writeWith(replica.Write{Horizon: w.anyHorizon(draw), Tenant: flow.Tenant(draw % 3), Timeout: anyTimeout(draw)}, p, ops...)
 	case draw < 80:
 		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
 	case draw < 95:

@@ -276,36 +276,6 @@ func TestAStormOfOldRetriesIsAnsweredInTimeOrRefused(t *testing.T) {
 	}
 }
 
-func TestOldRetriesDoNotHoldUpTheCallsBesideThem(t *testing.T) {
-	c := newOverloadCluster(func(p *plan) {
-		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*time.Millisecond
-		p.replica.Store = steadyPlan(3).replica.Store
-	})
-	c.next = func() *operation { return c.transfer(0) }
-	c.offer(5000, time.Second)
-	c.offer(0, time.Second)
-	var requests []*request
-	for i := range 500 {
-		ops := []*operation{c.clients.sent[i]}
-		for len(ops) < 16 {
-			ops = append(ops, c.next())
-		}
-		requests = append(requests, c.writeWithin(0, replica.Calls{0xff, 0xff}, c.primary(), ops...))
-		c.runFor(4 * time.Millisecond)
-	}
-	c.offer(0, time.Second)
-	whole, receipts := 0, 0
-	for _, r := range requests {
-		receipts += len(r.receipts)
-		if len(r.receipts) == 16 {
-			whole++
-		}
-	}
-	if whole < 5 || whole > len(requests)/5 || receipts < 14*len(requests) {
-		t.Errorf("%d of %d requests went whole, and they had %d receipts in all", whole, len(requests), receipts)
-	}
-}
-
 func TestLookupsYieldWhileWritesAreRefused(t *testing.T) {
 	c := newOverloadCluster(func(*plan) {})
 	burst := func() (taken int) {

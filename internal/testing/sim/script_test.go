@@ -192,7 +192,7 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		if slices.Contains(words, "guarded") {
 			horizon = s.process(words[2]).replica.Horizon()
 		}
-		r := s.writeWithin(horizon, nil, s.process(words[2]), s.named(words[0]))
+		r := s.writeWith(replica.Write{Horizon: horizon}, s.process(words[2]), s.named(words[0]))
 		if verb == "write" {
 			s.report("write "+words[0], r, func() string { return fmt.Sprintf("saved at position %d", r.receipts[0].Position) })
 		}
@@ -201,11 +201,7 @@ func (s *script) clientCommand(verb string, words []string) bool {
 		for name := range strings.SplitSeq(words[0], ",") {
 			ops = append(ops, s.named(name))
 		}
-		var calls replica.Calls
-		if slices.Contains(words, "paired") {
-			calls = replica.Calls{0b0101_0101}
-		}
-		r := s.writeWithin(0, calls, s.process(words[2]), ops...)
+		r := s.write(s.process(words[2]), ops...)
 		if slices.Contains(words, "async") {
 			break
 		}

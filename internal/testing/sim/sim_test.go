@@ -43,7 +43,7 @@ func TestSeeds(t *testing.T) {
 		"checkpoint replaces the log", "rebuild: the target became unavailable", "rebuild: repaired a blob",
 		"catch-up throttle begins", "writes wait for the catch-up throttle",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found corruption", "store: damaged checkpoint passed over",
-		"old retry is refused without the rest of its request",
+		"batch that would miss its deadline is refused",
 		"sim: late or repeated change of settings commits", "sim: change of settings is told of a conflict",
 		"sim: replaced change of settings is told that it was made",
 		"store: skipped to a bookmark", "store: bookmark passed over",

@@ -184,7 +184,8 @@ const (
 	Reason_REASON_OUTCOME_UNKNOWN Reason = 1
 	// This replica cannot serve the request now. Try another replica, or this one later.
 	Reason_REASON_NOT_READY Reason = 2
-	// Admission control refused the request. Back off, and try again.
+	// Admission control refused the request, or the request could not have been answered before its
+	// deadline. Back off, and try again.
 	Reason_REASON_OVERLOADED Reason = 3
 	// The request is malformed or too large. Correct it.
 	Reason_REASON_INVALID Reason = 4
@@ -301,17 +302,10 @@ type StreamRequest struct {
 	//   - The second copy's horizon must not be beyond the position that was next in the log when
 	//     you sent the first copy.
 	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	// For VERB_SUBMIT, and optional: marks where each of the application's calls begins in the
-	// batch, so that an overloaded replica can refuse some calls and commit the rest. A client sets
-	// it while its writes are being refused as overloaded.
-	//
-	// It is a bitmap with one bit for each operation, lowest bit first. A set bit marks the first
-	// operation of a call. The replica may then refuse a call whose check for duplicates would need
-	// a read from disk. Each operation of a refused call has 0x00 in place of its receipt, and was
-	// certainly not run by this attempt.
-	//
-	// These bytes count toward the payload's limit of 1 MiB.
-	Calls         []byte `protobuf:"bytes,6,opt,name=calls,proto3" json:"calls,omitempty"`
+	// Optional: how long the caller will still wait for the response, in microseconds. It does what
+	// grpc-timeout does for a single call. A write or a read that could not be answered in that time
+	// is refused with REASON_OVERLOADED. Zero means the replica's default.
+	TimeoutMicros uint64 `protobuf:"varint,6,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,11 +375,11 @@ func (x *StreamRequest) GetHorizon() uint64 {
 	return 0
 }
 
-func (x *StreamRequest) GetCalls() []byte {
+func (x *StreamRequest) GetTimeoutMicros() uint64 {
 	if x != nil {
-		return x.Calls
+		return x.TimeoutMicros
 	}
-	return nil
+	return 0
 }
 
 type StreamResponse struct {
@@ -565,7 +559,10 @@ type Failure struct {
 	// With REASON_EXPIRED: the first position that is retained.
 	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// With REASON_WRONG_FOUNDER: the slot of the replica to ask instead.
-	Slot          uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// With REASON_OVERLOADED: this replica has been refusing writes for a while, and most of the
+	// others are not. Use another replica.
+	TryAnother    bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,18 +625,25 @@ func (x *Failure) GetSlot() uint32 {
 	return 0
 }
 
+func (x *Failure) GetTryAnother() bool {
+	if x != nil {
+		return x.TryAnother
+	}
+	return false
+}
+
 var File_ledgerlog_v1_stream_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19ledgerlog/v1/stream.proto\x12\fledgerlog.v1\"\xaa\x01\n" +
+	"\x19ledgerlog/v1/stream.proto\x12\fledgerlog.v1\"\xbb\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x12.ledgerlog.v1.VerbR\x04verb\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\fR\x05logId\x12\x18\n" +
-	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x14\n" +
-	"\x05calls\x18\x06 \x01(\fR\x05calls\"\xd1\x01\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12%\n" +
+	"\x0etimeout_micros\x18\x06 \x01(\x04R\rtimeoutMicros\"\xd1\x01\n" +
 	"\x0eStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +
@@ -651,12 +655,14 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1a\n" +
-	"\bdegraded\x18\x04 \x01(\bR\bdegraded\"}\n" +
+	"\bdegraded\x18\x04 \x01(\bR\bdegraded\"\x9e\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slot*\x84\x01\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1f\n" +
+	"\vtry_another\x18\x05 \x01(\bR\n" +
+	"tryAnother*\x84\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tVERB_PING\x10\x01\x12\x0f\n" +

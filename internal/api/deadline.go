@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+)
+
+// timeoutOf returns the time that is left of a call's grpc-timeout or Connect-Timeout-Ms, or
+// zero if the call has neither.
+func timeoutOf(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return 0
+	}
+	return max(time.Until(deadline), time.Nanosecond)
+}
+
+// grpcTimeUnits gives the unit for the last letter of a grpc-timeout.
+var grpcTimeUnits = map[byte]time.Duration{
+	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
+}
+
+// timeoutIn is [timeoutOf] for a call that the RPC library has not seen yet.
+func timeoutIn(header http.Header) time.Duration {
+	digits, unit := header.Get("Connect-Timeout-Ms"), time.Millisecond
+	if text := header.Get("Grpc-Timeout"); text != "" {
+		digits, unit = text[:len(text)-1], grpcTimeUnits[text[len(text)-1]]
+	}
+	count, _ := strconv.ParseUint(digits, 10, 32) // zero if it is malformed
+	return time.Duration(min(float64(count)*float64(unit), float64(time.Hour)))
+}
+
+// refusalPause returns how long to hold back the answer to a request that ended with err.
+// See [flow.RefusalPacer].
+func (t *tenant) refusalPause(err error, timeLeft time.Duration) time.Duration {
+	if err == nil || !errors.Is(err, replica.ErrOverloaded) {
+		return 0
+	}
+	t.refusalsMu.Lock()
+	defer t.refusalsMu.Unlock()
+	return t.refusals.Pause(time.Since(t.since)+time.Hour, timeLeft) // a new tenant has its whole burst
+}
+
+// holdRefusal waits for [tenant.refusalPause], or until the caller has gone.
+func (t *tenant) holdRefusal(ctx context.Context, err error, timeLeft time.Duration) {
+	if pause := t.refusalPause(err, timeLeft); pause > 0 {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// postPaced is [session.post] for the reply to a request that the backend may have refused. It never blocks.
+func (s *session) postPaced(r reply, arrivedAt time.Time, timeout time.Duration) {
+	if r.err != nil && timeout > 0 {
+		timeout = max(timeout-time.Since(arrivedAt), time.Nanosecond)
+	}
+	if pause := s.memory.tenant.refusalPause(r.err, timeout); pause > 0 {
+		held := r // so that only a refusal is copied to the heap
+		time.AfterFunc(pause, func() { s.post(held) })
+		return
+	}
+	s.post(r)
+}

@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// earlyRefusals lets other goroutines refuse writes without the loop, and before decoding them.
+type earlyRefusals struct {
+	full    atomic.Pointer[[]flow.Tenant] // the tenants that have their share, in ascending order
+	scratch []flow.Tenant                 // for the loop to compute the next such list
+	alone   atomic.Bool                   // this gateway keeps refusing, and most others do not
+
+	overShare, backlog atomic.Int64 // operations refused since the last tick
+}
+
+// RefuseEarly returns a refusal if a tenant had its whole share at the end of the last step. It then
+// counts this many operations as refused. It may be called from any goroutine.
+func (g *Gateway) RefuseEarly(tenant flow.Tenant, count int) error {
+	if _, full := slices.BinarySearch(*g.early.full.Load(), tenant); !full {
+		return nil
+	}
+	g.early.overShare.Add(int64(count))
+	return g.advise(errOverShare)
+}
+
+// CountBacklogRefusal counts operations that were refused with [ErrBacklog]. It may be called from any goroutine.
+func (g *Gateway) CountBacklogRefusal(count int) { g.early.backlog.Add(int64(count)) }
+
+// PublishLimits brings [Gateway.RefuseEarly] up to date. It must be called at the end of each step.
+// A replica that is not ready must say so, and therefore refuses nothing early.
+func (g *Gateway) PublishLimits(ready bool) {
+	e := &g.early
+	e.scratch = e.scratch[:0]
+	if ready {
+		e.scratch = g.shares.AppendFull(e.scratch)
+	}
+	if !slices.Equal(e.scratch, *e.full.Load()) {
+		e.full.Store(new(slices.Clone(e.scratch)))
+	}
+}
+
+// advise marks a refusal for overload, if the caller would do better at another replica.
+func (g *Gateway) advise(refusal error) error {
+	if g.early.alone.Load() {
+		return OverloadedHereError{refusal}
+	}
+	return refusal
+}
+
+// admit is admission control. It returns the refusal for a request that is over its
+// tenant's share, or that would be answered after its deadline.
+func (g *Gateway) admit(now time.Duration, req *request) error {
+	if !g.shares.Admits(req.tenant, len(req.ops), 1) {
+		return errOverShare
+	}
+	timeLeft := req.deadline - now
+	if timeLeft <= g.expectedLatency(now) {
+		return ErrDeadline
+	}
+	// Callers whose deadlines are near the usual latency would fill the queue until all of them
+	// were late. They get a smaller limit, and so make a shorter queue.
+	if fraction := g.admission.FractionFor(now, timeLeft); fraction < 1 && !g.shares.Admits(req.tenant, len(req.ops), fraction) {
+		g.admission.StillSaturated(now)
+		return ErrDeadline
+	}
+	return nil
+}
+
+// expectedLatency estimates how long a write would take now, by Little's law. That law needs the
+// cluster's capacity, which an idle cluster does not show. So the estimate is never more
+// than some batch has actually waited.
+func (g *Gateway) expectedLatency(now time.Duration) time.Duration {
+	if len(g.batches) == 0 || !g.batches[0].inFlight {
+		return 0
+	}
+	return min(now-g.batches[0].SentAt, g.admission.TimeToCommit(g.shares.ClusterBytes()))
+}
+
+// refuse ends a request that has not been sent.
+func (g *Gateway) refuse(now time.Duration, req request, refusal error) {
+	g.CountRefused(now, req.count, refusal)
+	req.done(nil, g.advise(refusal))
+}
+
+// CountRefused counts operations that were refused, here or before they reached the gateway.
+func (g *Gateway) CountRefused(now time.Duration, count int, refusal error) {
+	// A deadline may be too near on any cluster, so it shows no overload.
+	if errors.Is(refusal, ErrOverloaded) && !errors.Is(refusal, ErrDeadline) {
+		g.overload.Raise(now)
+	}
+	g.countRefused(count, refusal)
+}
+
+func (g *Gateway) countRefused(count int, refusal error) {
+	c := &g.counters
+	reason := &c.RefusedBy.NotReady
+	switch refusal { //nolint:errorlint // these are our own, and not wrapped
+	case errOverShare:
+		reason = &c.RefusedBy.FairShare
+	case ErrDeadline:
+		reason = &c.RefusedBy.Deadline
+	case errPrecheckFull:
+		reason = &c.RefusedBy.OldRetries
+	case errPrimaryFull:
+		reason = &c.RefusedBy.PrimaryQueue
+	case ErrBacklog:
+		reason = &c.RefusedBy.Backlog
+	case ErrStale:
+		reason = &c.RefusedBy.Stale
+	case ErrNoSpace:
+		reason = &c.RefusedForSpace
+	}
+	*reason += int64(count)
+	c.Refused += int64(count)
+}
+
+// tickShares counts the early refusals, divides the limit anew, and reports to the other gateways.
+func (g *Gateway) tickShares(now time.Duration, replicas int) {
+	if count := g.early.overShare.Swap(0); count > 0 {
+		g.CountRefused(now, int(count), errOverShare)
+	}
+	if count := g.early.backlog.Swap(0); count > 0 {
+		g.CountRefused(now, int(count), ErrBacklog)
+	}
+	g.shares.Tick(now, g.admission.Limit())
+
+	// In a cluster-wide overload, the gateways begin and cease to refuse at slightly different times.
+	shedding := g.RecentlyShed(now)
+	if !shedding || !g.shares.MostPeersHaveRoom(replicas) {
+		g.notAloneAt = now
+	}
+	g.early.alone.Store(now-g.notAloneAt > g.tuning.OverloadHold)
+
+	if now-g.reportedAt >= g.tuning.UsagePeriod {
+		g.reportedAt = now
+		if holdings := g.shares.TakeHoldings(); len(holdings) > 0 || shedding {
+			g.host.Report(Usage{Shedding: shedding, Holdings: holdings})
+		}
+	}
+}
+
+// OnUsage takes in the report of another replica's gateway.
+func (g *Gateway) OnUsage(now time.Duration, from vsr.Slot, m Usage) {
+	g.shares.Observe(now, int(from), flow.Usage(m))
+}
+
+// charge counts a batch against its tenants' shares, or ceases to.
+func (g *Gateway) charge(b *batch, charged bool) {
+	if b.charged == charged {
+		return
+	}
+	b.charged = charged
+	for i := range b.requests {
+		if req := &b.requests[i]; charged {
+			g.shares.Add(req.tenant, len(req.ops))
+		} else {
+			g.shares.Add(req.tenant, -len(req.ops))
+		}
+	}
+}
+
+// Limits returns the present limits, and how much of each is in use.
+func (g *Gateway) Limits(now time.Duration) status.Admission {
+	return status.Admission{
+		LimitBytes: g.admission.Limit(), ShareBytes: g.shares.Level(), BurstBytes: g.admission.Burst(),
+		UnansweredBytes: g.shares.LocalBytes(), ExpectedLatency: g.expectedLatency(now),
+		OldRetries: g.precheck.quota.Total(), MaxOldRetries: g.precheck.limit(g.tuning.PrecheckWait),
+	}
+}

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func (f *fixture) tick(elapsed time.Duration) {
+	f.now += elapsed
+	f.Tick(f.now, &f.state, Route{})
+	f.PublishLimits(true)
+}
+
+func (f *fixture) submitWithin(timeout time.Duration) *outcome {
+	w := prepare(1)
+	w.Timeout = timeout
+	return f.submit(w)
+}
+
+func TestABatchCarriesItsLatestDeadline(t *testing.T) {
+	f := newFixture(t)
+	f.submitWithin(500 * time.Millisecond)
+	f.submitWithin(100 * time.Millisecond)
+	f.now += 50 * time.Millisecond
+	if m := f.forward(); m.TimeLeft != 450*time.Millisecond {
+		t.Errorf("the batch has %v left", m.TimeLeft)
+	}
+	f.submitWithin(0)
+	if m := f.forward(); m.TimeLeft != tuning.QueueLifetime {
+		t.Errorf("a batch without a deadline has %v left", m.TimeLeft)
+	}
+}
+
+func TestAnExpiredBatchIsNotSentAndIsRefusedOnlyIfItNeverWas(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitWithin(time.Second)
+	f.forward()
+	unsent := f.submitWithin(time.Second)
+	f.now += time.Second
+	f.changeView()
+	f.sent = nil
+	f.SendDue(f.now, &f.state, true)
+	f.expect(sent, ErrUnknown)
+	f.expect(unsent, ErrDeadline)
+	if len(f.sent) > 0 || f.Counters().RefusedBy.Deadline != 1 {
+		t.Errorf("%d batches were sent, and the refusals are %+v", len(f.sent), f.Counters().RefusedBy)
+	}
+}
+
+func TestAWriteThatWouldMissItsDeadlineIsRefusedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.submit(prepare(5000))
+	f.forward()
+	f.now += 200 * time.Millisecond
+	f.expect(f.submitWithin(100*time.Millisecond), ErrDeadline)
+	if o := f.submitWithin(time.Second); o.calls > 0 {
+		t.Errorf("a write with time enough ended with %v", o.err)
+	}
+}
+
+func TestOnlyAGatewayThatRefusesAloneSaysToTryAnother(t *testing.T) {
+	for _, peersShed := range []bool{false, true} {
+		f := newFixture(t)
+		f.state.Membership = vsr.Membership{Members: vsr.FirstSlots(3)}
+		f.tick(0)
+		for f.RefuseEarly(0, 0) == nil {
+			f.submit(prepare(1000))
+			f.PublishLimits(true)
+		}
+		if err := f.RefuseEarly(flow.TenantOf("another"), 1); err != nil {
+			t.Errorf("another tenant got %v", err)
+		}
+		for elapsed := time.Duration(0); elapsed < tuning.OverloadHold+5*tuning.Tick; elapsed += tuning.Tick {
+			if _, advised := errors.AsType[OverloadedHereError](f.RefuseEarly(0, 1)); advised != (!peersShed && elapsed > tuning.OverloadHold) {
+				t.Fatalf("peers shedding %v, after %v: advised %v", peersShed, elapsed, advised)
+			}
+			f.OnUsage(f.now, 1, Usage{Shedding: peersShed})
+			f.tick(tuning.Tick)
+		}
+	}
+}
