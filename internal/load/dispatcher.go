@@ -51,7 +51,7 @@ func (d *dispatcher) take(pacer int, spent []scheduledCall, until time.Duration)
 		due, connection := s.advance()
 		if to := d.pacerOf[connection]; to >= 0 {
 			call := s.call()
-			d.queues[to] = append(d.queues[to], scheduledCall{due, call.Subject, int32(connection), call.Kind, call.Body, call.Retry, s.waits()})
+			d.queues[to] = append(d.queues[to], scheduledCall{due, call.Subject, int32(connection), call.Kind, call.Body, call.Retry, s.waits() && connection < int(s.connections)})
 			fullest = max(fullest, len(d.queues[to]))
 		}
 	}

@@ -64,7 +64,7 @@ func (g *generator) connect(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(128) // below the backlog of a listening socket
 	total := g.plan.Workload.Connections
-	for i := g.part; i < total; i += g.parts {
+	for i := g.part; i < total+len(g.plan.Workload.Neighbours); i += g.parts {
 		c, site, err := g.dialCaller(i, total)
 		if err != nil {
 			return errors.Join(err, group.Wait())
@@ -100,12 +100,12 @@ func (p *Plan) pacers(parts int) int {
 
 func (g *generator) makePacers() error {
 	w := g.plan.Workload
-	count := min(g.plan.pacers(g.parts), len(g.connections))
+	count, total := min(g.plan.pacers(g.parts), len(g.connections)), w.Connections+len(w.Neighbours)
 	g.dispatcher = &dispatcher{
 		schedule: newSchedule(w, g.script, g.plan.Preloaded),
-		pacerOf:  slices.Repeat([]int{-1}, w.Connections), queues: make([][]scheduledCall, count),
+		pacerOf:  slices.Repeat([]int{-1}, total), queues: make([][]scheduledCall, count),
 	}
-	connections := make([]*connection, w.Connections)
+	connections := make([]*connection, total)
 	for i, c := range g.connections {
 		connections[g.part+i*g.parts], g.dispatcher.pacerOf[g.part+i*g.parts] = c, i%count
 	}

@@ -31,6 +31,7 @@ const (
 // A caller is the Go client, or a [stockClient]. Each method copies its operations or ids before it returns.
 type caller interface {
 	Connect(context.Context) error
+	Submit(ctx context.Context, ops []client.Op) ([]client.Receipt, error)
 	SubmitAsync(deadline time.Time, ops []client.Op, done func([]client.Receipt, error))
 	BalancesAsync(deadline time.Time, ids []client.ID, done func([]*client.Account, uint64, error))
 	LookupsAsync(deadline time.Time, ids []client.ID, done func([]*client.Record, uint64, error))

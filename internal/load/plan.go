@@ -50,6 +50,11 @@ func (p Plan) validate() error {
 			return fmt.Errorf("clients in site %q have no route to the replicas; is it misspelt?", site)
 		}
 	}
+	for _, n := range p.Workload.Neighbours {
+		if p.Certificates == "" || len(p.Routes[n.Site]) != len(p.ReplicaSites) {
+			return fmt.Errorf("neighbour %q needs TLS, and a site that has other clients", n.Certificate)
+		}
+	}
 	return nil
 }
 
@@ -135,14 +140,32 @@ func (d dialer) dialNth(i, n int) (c *client.Client, site string, err error) {
 	return c, site, err
 }
 
-// dialCaller is like dialNth, but makes the kind of client that the workload asks for.
-func (d dialer) dialCaller(i, n int) (c caller, site string, err error) {
-	if !d.plan.Workload.StockGRPC {
-		return d.dialNth(i, n)
+// dialCaller is like dialNth, but makes the kind of client that the workload asks for. The
+// neighbours follow the n clients.
+func (d dialer) dialCaller(i, n int) (c caller, label string, err error) {
+	w := &d.plan.Workload
+	if i >= n {
+		return d.dialNeighbour(w.Neighbours[i-n], i-n)
 	}
-	site = d.plan.siteOf(i, n)
-	c, err = newStockClient(d.plan.addresses(site, i), d.tls)
-	return c, site, err
+	site := d.plan.siteOf(i, n)
+	if c, err = d.dialKind(d.plan.addresses(site, i)); err != nil || w.Resend.Timeout.Duration == 0 {
+		return c, site, err
+	}
+	return &resender{caller: c, Resend: w.Resend, idleSessions: int(w.Sessions) / n}, site, nil
+}
+
+func (d dialer) dialNeighbour(n Neighbour, i int) (c caller, label string, err error) {
+	if d.tls, err = client.LoadTLS(d.plan.Certificates, n.Certificate); err == nil {
+		c, err = d.dialKind(d.plan.addresses(n.Site, i))
+	}
+	return c, n.Certificate, err
+}
+
+func (d dialer) dialKind(addresses []string) (caller, error) {
+	if d.plan.Workload.StockGRPC {
+		return newStockClient(addresses, d.tls)
+	}
+	return d.dial(addresses...)
 }
 
 // An optionalRecorder is a recorder that does nothing if the plan records nothing.

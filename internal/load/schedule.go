@@ -18,6 +18,7 @@ import (
 type schedule struct {
 	script      *recording.Script
 	connections uint64
+	neighbours  []Neighbour // their connections are numbered after the others
 	batched     float64
 	key         uint64
 	gaps        *rand.Rand
@@ -36,6 +37,7 @@ func newSchedule(w Workload, script *recording.Script, preloaded uint64) *schedu
 	s := &schedule{
 		script:      script,
 		connections: uint64(w.Connections),
+		neighbours:  w.Neighbours,
 		batched:     w.Batched,
 		key:         recording.Hash(w.Seed, 4),
 		gaps:        rand.New(rand.NewPCG(w.Seed, 5)), //nolint:gosec // it must be repeatable
@@ -76,8 +78,23 @@ func (s *schedule) advance() (due time.Duration, connection int) {
 	}
 	s.due += s.gaps.ExpFloat64() * 1e9 / (rate * s.calls)
 	s.number++
+	if n := s.neighbour(rate); n >= 0 {
+		return time.Duration(s.due), int(s.connections) + n
+	}
 	session := recording.Below(recording.Hash(s.key+1, s.number), s.script.Shape.Sessions)
 	return time.Duration(s.due), int(uint32(session) % uint32(s.connections))
+}
+
+// neighbour returns which neighbour makes the current call, or -1. rate is the whole load's.
+func (s *schedule) neighbour(rate float64) int {
+	// A first-time transfer has a draw in the last 1/s.calls of the range, and the neighbours take the very last.
+	for i, share := 0, 0.0; i < len(s.neighbours); i++ {
+		share += s.neighbours[i].Rate / rate
+		if 1-s.draw(s.number) <= min(share, 1)/s.calls {
+			return i
+		}
+	}
+	return -1
 }
 
 func (s *schedule) draw(number uint64) float64 {

@@ -47,8 +47,27 @@ type Workload struct {
 	// StockGRPC makes each call a unary call through the stock gRPC library, in place of the Go client.
 	StockGRPC bool `toml:"stock_grpc"`
 
+	// Resend, if it has a timeout, makes sessions resend each write until it is answered or Deadline has passed.
+	Resend Resend `toml:"resend"`
+	// Neighbours send a part of the transfers, each with a certificate and a connection of its own.
+	Neighbours []Neighbour `toml:"neighbour"`
+
 	Readers      int `toml:"readers"`       // clients that tail the log
 	StuckReaders int `toml:"stuck_readers"` // clients that start a tail and never read from it
+}
+
+// Resend says how sessions treat a write that is refused or not answered in time.
+type Resend struct {
+	Timeout config.Duration `toml:"timeout"`  // of each attempt
+	BackOff bool            `toml:"back_off"` // otherwise the next attempt follows at once
+}
+
+// A Neighbour is another application on the same cluster. It sends only first-time transfers, and never
+// resends one. [Stats] count its calls under the name of its certificate, in place of a site.
+type Neighbour struct {
+	Certificate string  `toml:"certificate"`
+	Site        string  `toml:"site"`
+	Rate        float64 `toml:"rate"` // transfers a second, which are a part of the workload's rate
 }
 
 // A Mix gives the number of other calls that are made for each first-time transfer.
@@ -106,6 +125,10 @@ func (w Workload) Validate() error {
 		return errors.New("batched is a share, between 0 and 1")
 	case w.Deadline.Duration <= 0:
 		return errors.New(`deadline must be above zero, such as "10s"`)
+	case w.Resend.Timeout.Duration < 0:
+		return errors.New("resend.timeout cannot be negative")
+	case slices.ContainsFunc(w.Neighbours, func(n Neighbour) bool { return n.Certificate == "" || !(n.Rate > 0) }):
+		return errors.New("each neighbour needs a certificate, and a rate above zero")
 	case w.Connections < 1 || uint64(w.Connections) > w.Sessions:
 		return errors.New("connections must be between 1 and the number of sessions")
 	case w.Processes < 0 || w.Processes > min(w.Connections, 256):

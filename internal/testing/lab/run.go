@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/load"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
@@ -172,6 +173,11 @@ func (l *lab) setUp(ctx context.Context) error {
 	}
 	if s.ClientTLS {
 		l.plan.Certificates = l.workspace.path("certs")
+	}
+	for _, n := range s.Load.Neighbours {
+		if err := pki.IssueClient(l.workspace.path("certs"), n.Certificate, pki.RoleWrite); err != nil {
+			return err
+		}
 	}
 	var err error
 	if !l.options.Unchecked {

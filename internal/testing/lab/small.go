@@ -33,6 +33,9 @@ func (s *Scenario) Shrink() {
 	s.Load.Accounts = max(s.Load.Accounts/shrinkCheckpoint, 100)
 	s.Load.HotAccounts = min(s.Load.HotAccounts, s.Load.Accounts)
 	s.Load.Connections, s.Load.Processes = min(s.Load.Connections, 10), min(s.Load.Processes, 2)
+	for i := range s.Load.Neighbours {
+		s.Load.Neighbours[i].Rate /= shrinkRate
+	}
 	for i := range s.Load.Steps {
 		s.Load.Steps[i].Rate /= shrinkRate
 		shorten(&s.Load.Steps[i].At)
