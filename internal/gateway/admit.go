@@ -101,20 +101,20 @@ func (g *Gateway) CountRefused(now time.Duration, count int, refusal error) {
 func (g *Gateway) countRefused(count int, refusal error) {
 	c := &g.counters
 	reason := &c.RefusedBy.NotReady
-	switch refusal { //nolint:errorlint // these are our own, and not wrapped
-	case errOverShare:
+	switch {
+	case errors.Is(refusal, errOverShare):
 		reason = &c.RefusedBy.FairShare
-	case ErrDeadline:
+	case errors.Is(refusal, ErrDeadline):
 		reason = &c.RefusedBy.Deadline
-	case errPrecheckFull:
+	case errors.Is(refusal, errPrecheckFull):
 		reason = &c.RefusedBy.OldRetries
-	case errPrimaryFull:
+	case errors.Is(refusal, errPrimaryFull):
 		reason = &c.RefusedBy.PrimaryQueue
-	case ErrBacklog:
+	case errors.Is(refusal, ErrBacklog):
 		reason = &c.RefusedBy.Backlog
-	case ErrStale:
+	case errors.Is(refusal, ErrStale):
 		reason = &c.RefusedBy.Stale
-	case ErrNoSpace:
+	case errors.Is(refusal, ErrNoSpace):
 		reason = &c.RefusedForSpace
 	}
 	*reason += int64(count)

@@ -71,8 +71,12 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 	points := []point{
 		{200 * ms, 500, 8, 400 * ms},
 		{time.Second, 500, 8, 2 * time.Second},
-		{100 * ms, 500, 4, 400 * ms}, {300 * ms, 4000, 1, 400 * ms}, {500 * ms, 100, 40, 800 * ms},
-		{time.Second, 4000, 1, 1500 * ms}, {5 * time.Second, 500, 8, 400 * ms}, {300 * ms, 500, 8, 5 * time.Second},
+		{100 * ms, 500, 4, 400 * ms},
+		{300 * ms, 4000, 1, 400 * ms},
+		{500 * ms, 100, 40, 800 * ms},
+		{time.Second, 4000, 1, 1500 * ms},
+		{5 * time.Second, 500, 8, 400 * ms},
+		{300 * ms, 500, 8, 5 * time.Second},
 	}
 	sweep(t, 2, points, func(t *testing.T, p point) {
 		c := newOverloadCluster(func(plan *plan) { plan.replica.Protocol.Election = p.election })
@@ -107,8 +111,10 @@ func TestCertificatesShareCapacityFairly(t *testing.T) {
 	points := []point{
 		{everySlot, []vsr.Slot{0}, 8, linkCapacity / 3},
 		{[]vsr.Slot{0, 1}, []vsr.Slot{2}, 8, 2 * linkCapacity},
-		{everySlot, []vsr.Slot{1}, 8, 2 * linkCapacity}, {everySlot, []vsr.Slot{1}, 200, linkCapacity / 20},
-		{[]vsr.Slot{0}, []vsr.Slot{0}, 8, linkCapacity / 20}, {[]vsr.Slot{1}, []vsr.Slot{2}, 50, linkCapacity / 3},
+		{everySlot, []vsr.Slot{1}, 8, 2 * linkCapacity},
+		{everySlot, []vsr.Slot{1}, 200, linkCapacity / 20},
+		{[]vsr.Slot{0}, []vsr.Slot{0}, 8, linkCapacity / 20},
+		{[]vsr.Slot{1}, []vsr.Slot{2}, 50, linkCapacity / 3},
 		{[]vsr.Slot{1}, everySlot, 8, 2 * linkCapacity},
 	}
 	sweep(t, 2, points, func(t *testing.T, p point) {
