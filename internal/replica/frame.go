@@ -79,6 +79,7 @@ func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Re
 
 // A pollReply is the way back to the process that sent a poll. That process may be a second one on
 // its slot, at an address that nobody dials, and it needs to be told that the slot is taken.
+// Or it may have been removed from the cluster, and needs to be told that.
 type pollReply struct {
 	to    vsr.Slot
 	nonce uint64
@@ -98,7 +99,7 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		return
 	}
 	if m, ok := message.(vsr.Message); ok {
-		if poll, ok := m.(vsr.Poll); ok && back != nil && !from.Voter {
+		if poll, ok := m.(vsr.Poll); ok && back != nil && (!from.Voter || !r.peers.slots.Has(slot)) {
 			r.pollReplies = append(r.pollReplies, pollReply{slot, poll.Nonce, back})
 		}
 		r.clock.Observe(int(slot), uint64(from.Incarnation), reading)

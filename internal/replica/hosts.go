@@ -103,7 +103,7 @@ func (r *Replica) local() rebuild.Local {
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
-		AppendedBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum(),
+		AppendedBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum() || r.standby(),
 		Store: r.rebuildStoreState(),
 	}
 }

@@ -33,7 +33,6 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -74,11 +73,17 @@ type Env interface {
 type Config struct {
 	Cluster string
 	Slot    vsr.Slot
-	Sites   []string // by slot, as the cluster file lists them; the cluster's true membership is in the log
-	FS      vfs.FS
-	Rand    *rand.Rand        // must be seeded differently in every process
-	Logger  *slog.Logger      // may be nil
-	Probe   func(name string) // told when a rare branch is reached; may be nil
+
+	// These three are as the cluster file lists them. They found the cluster, and help to find it.
+	// The true membership is in the log.
+	Sites    []string // by slot
+	Standbys vsr.SlotSet
+	Unlisted vsr.SlotSet // the slots below len(Sites) that the file skips
+
+	FS     vfs.FS
+	Rand   *rand.Rand        // must be seeded differently in every process
+	Logger *slog.Logger      // may be nil
+	Probe  func(name string) // told when a rare branch is reached; may be nil
 
 	// WatermarkFS and WatermarkName say where the watermark is kept. That must be on another
 	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
@@ -146,8 +151,8 @@ type Replica struct {
 
 // Open starts a replica on whatever its directory holds, which may be nothing.
 func Open(config Config, env Env) (_ *Replica, err error) {
-	if n := len(config.Sites); n != 3 && n != 5 && n != 7 || int(config.Slot) >= n {
-		return nil, fmt.Errorf("slot %d of %d replicas: a cluster has 3, 5 or 7, numbered from 0", config.Slot, n)
+	if err := config.checkSlots(); err != nil {
+		return nil, err
 	}
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, 24*time.Hour)
@@ -193,7 +198,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.lastContact = r.now
 
 	r.wire()
-	r.followMembership()
+	r.SetClusterFile(config.founding().Slots(), config.Sites)
 	if err := errors.Join(r.space.open(), r.scrubber.open()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -331,6 +336,7 @@ func (r *Replica) Tick() {
 	r.tickBusyTime()
 
 	// Beacons report this replica's condition, so they follow everything that can change it.
+	r.tickPeers()
 	r.tickBeacons()
 	r.tickClock()
 	r.tickHealth()

@@ -46,7 +46,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "1116cc5eae1116dc4c0d7e1a6249daceb524dd6ece057097b07c89f792294450"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "9a0af347ef32d63d37fbaf31c5c3961f74eb25d28e41af1fdb969ed10df7361c"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }

@@ -37,6 +37,8 @@ type Settings struct {
 	MaxAccounts int64
 	// Revoked lists the certificates that replicas refuse.
 	Revoked Revocations
+	// Directory says where the replicas are that operators have added or moved.
+	Directory Directory
 
 	// Version is 1 when the cluster is founded, and each change adds 1.
 	Version uint64
@@ -89,6 +91,7 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendVarint(b, field)
 	}
 	b = wire.AppendBytes(b, []byte(s.Revoked.encoded))
+	b = wire.AppendBytes(b, []byte(s.Directory.encoded))
 	b = binary.AppendUvarint(b, s.Version)
 	for _, id := range s.changes[:s.changeCount()] {
 		b = binary.AppendUvarint(b, uint64(id))
@@ -105,7 +108,7 @@ func DecodeSettings(b []byte) (Settings, error) {
 	s := Settings{
 		SegmentBytes: r.Varint(), CheckpointBytes: r.Varint(), ChunkBytes: r.Varint(),
 		RetainBytes: r.Varint(), RetainAge: time.Duration(r.Varint()), MaxAccounts: r.Varint(),
-		Revoked: readRevocations(r), Version: r.Uvarint(),
+		Revoked: readRevocations(r), Directory: readDirectory(r), Version: r.Uvarint(),
 	}
 	for i := range s.changeCount() {
 		s.changes[i] = ChangeID(r.Uvarint())

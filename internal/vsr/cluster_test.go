@@ -14,13 +14,14 @@ const tickInterval = 10 * time.Millisecond
 // a slice for each disk. Messages and disk writes take no time and complete in the
 // order in which they began, unless a rule holds them back or drops them.
 type cluster struct {
-	t      *testing.T
-	tuning Tuning
-	now    time.Duration
-	nodes  []*node
-	queue  []event
-	rules  []rule
-	starts uint64 // processes started so far; seeds the next process's random source
+	t        *testing.T
+	founding Membership
+	tuning   Tuning
+	now      time.Duration
+	nodes    []*node
+	queue    []event
+	rules    []rule
+	starts   uint64 // processes started so far; seeds the next process's random source
 
 	safety  *safety
 	printer *printer
@@ -58,8 +59,8 @@ type rule struct {
 	pattern pattern
 }
 
-func newCluster(t *testing.T, slots int, tuning Tuning, p *printer) *cluster {
-	c := &cluster{t: t, tuning: tuning, now: time.Second, safety: newSafety(t, slots), printer: p}
+func newCluster(t *testing.T, slots int, founding Membership, tuning Tuning, p *printer) *cluster {
+	c := &cluster{t: t, founding: founding, tuning: tuning, now: time.Second, safety: newSafety(t), printer: p}
 	for slot := range Slot(slots) {
 		c.nodes = append(c.nodes, &node{slot: slot})
 	}
@@ -80,7 +81,7 @@ func (c *cluster) start(n *node) {
 	}
 	c.starts++
 	n.replica = New(Config{
-		Slot: n.slot, Founding: Membership{Members: FirstSlots(len(c.nodes))}, Tuning: c.tuning,
+		Slot: n.slot, Founding: c.founding, Tuning: c.tuning,
 		Rand:  rand.New(rand.NewPCG(c.starts, 0)),
 		Probe: func(name string) { c.printer.probe(c.now, n.slot, name) },
 	}, found, c.now)

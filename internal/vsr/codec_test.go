@@ -63,6 +63,12 @@ func sampleMessages() []Message {
 		RollAnswer{Caller: 0x1111, Report: report},
 		Keepalive{View: 5, Sent: 1000},
 		KeepaliveOK{View: 5, Sent: 1000},
+		Progress{Vouched: true},
+		Poll{Blank: true},
+		Report{Membership: Membership{Members: SetOf(0, 1, 15), Standbys: SetOf(2, 3), Outgoing: SetOf(0, 1, 2)}},
+		ChangeRequest{View: 5, Nonce: 6, Change: Change{Epoch: 7, Add: 1, Remove: 2, Promote: 4, Demote: 8, AllowSiteMajority: true}},
+		ChangeRequest{Change: Change{DryRun: true}},
+		ChangeReply{Nonce: 6, Refusal: Refusal{Uninformed, SetOf(3)}},
 	}
 }
 

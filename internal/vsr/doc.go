@@ -22,6 +22,8 @@
 //	read.go                      linearizable reads
 //	poll.go, viewchange.go       replacing a primary
 //	recovery.go, seats.go        gaining and losing a vote
+//	change.go, swap.go           changing the members, and swapping a standby in
+//	changerequest.go, refusal.go an operator's request for a change, and why it may be refused
 //	statetransfer.go             catching up from peers
 //	fulldisk.go                  running out of space
 //	rollcall.go, founding.go     starting when there are no voters

@@ -24,10 +24,13 @@ const (
 	KindSeat                       // fills or vacates one slot
 	KindRollCall                   // begins a roll call's view, and seats the answerers that have history
 	KindFounding                   // seats every replica; its body is the first settings
+	KindMembership                 // changes the members or the standbys
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
-func (k Kind) SetsRoster() bool { return k == KindSeat || k == KindRollCall || k == KindFounding }
+func (k Kind) SetsRoster() bool {
+	return k == KindSeat || k == KindRollCall || k == KindFounding || k == KindMembership
+}
 
 // replacesRoster reports whether an entry of this kind replaces the whole roster.
 // There are no voters to commit such an entry, so the incarnations that it seats do.
@@ -42,6 +45,7 @@ var kindNames = [...]string{
 	KindSeat:       "seat",
 	KindRollCall:   "roll-call",
 	KindFounding:   "founding",
+	KindMembership: "membership",
 }
 
 // known reports whether this build knows what an entry of this kind means.

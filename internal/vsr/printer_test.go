@@ -128,8 +128,14 @@ func (p *printer) entry(e *Entry) string {
 
 func (p *printer) roster(roster Roster) string {
 	var seats []string
-	for _, seat := range roster.Seats[:p.slots] {
-		seats = append(seats, p.names[seat]+when(seat == 0, "-"))
+	for slot, seat := range roster.Seats[:p.slots] {
+		name := p.names[seat] + when(seat == 0, "-")
+		switch {
+		case roster.Standbys.Has(Slot(slot)):
+			seats = append(seats, "("+name+")")
+		case roster.Members.Has(Slot(slot)) || roster.Members == 0:
+			seats = append(seats, name)
+		}
 	}
 	return "{" + words(seats...) + "}"
 }
@@ -177,6 +183,8 @@ func (p *printer) fields(message Message) string {
 		return fmt.Sprintf("read=%d commit=%v", m.Ticket, m.Commit)
 	case Poll:
 		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d", m.View))
+	case ChangeReply:
+		return when(m.Reason == 0, "accepted") + when(m.Reason != 0, "refused")
 	case Report:
 		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d head=%v", m.View, m.Head), when(!m.History, "no-history"),
 			when(m.Leading, "primary"), when(m.InTouch && !m.Leading, "has-primary"), when(m.Taken, "slot-taken"))
@@ -212,6 +220,8 @@ func (p *printer) status(now time.Duration, n *node) {
 	switch {
 	case s.Leading:
 		role = "primary"
+	case s.Voter && !s.Roster.Members.Has(s.Slot):
+		role = "standby"
 	case s.Voter:
 		role = "voter"
 	}

@@ -91,6 +91,9 @@ func (r *Replica) Membership() Membership {
 	return m
 }
 
+// isMember reports whether this replica is a member of its latest roster, and not a standby.
+func (r *Replica) isMember() bool { return r.Membership().Members.Has(r.slot) }
+
 // quorumOf reports whether a quorum agrees, by the latest seats in this replica's
 // log. agrees returns the voter in a slot that agrees, or the zero voterID.
 func (r *Replica) quorumOf(agrees func(Slot) voterID) bool {

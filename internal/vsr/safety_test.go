@@ -8,8 +8,7 @@ import (
 // safety checks the protocol's invariants after every input to every replica. A
 // violation stops the test, even with -rewrite, so new expected output cannot hide it.
 type safety struct {
-	t      *testing.T
-	quorum int
+	t *testing.T
 
 	entries   map[Hash]*Entry // every entry that any replica has held
 	committed []*Entry        // the one committed log, from index 1
@@ -28,9 +27,9 @@ type read struct {
 	committed Index
 }
 
-func newSafety(t *testing.T, slots int) *safety {
+func newSafety(t *testing.T) *safety {
 	return &safety{
-		t: t, quorum: slots/2 + 1,
+		t:       t,
 		entries: map[Hash]*Entry{}, primaries: map[View]Incarnation{}, votes: map[View][]Sender{},
 	}
 }
@@ -106,15 +105,12 @@ func (s *safety) checkCommit(n *node, state State, nodes []*node) {
 		return
 	}
 	s.require(state.Commit.View == state.View, n, "an earlier view's entry commits only behind one of the current view")
-	witnesses := 0
-	for _, peer := range nodes {
-		if peer.disk.has(state.Commit) || s.forgotten[peer.slot] {
-			witnesses++
-		}
-	}
-	s.require(witnesses >= s.quorum, n, "an entry commits only when it is durable on a quorum")
-	s.require(log[len(log)-1].Kind != KindFounding || witnesses == len(nodes), n, "a founding commits only on every disk")
 	for _, e := range log[common:] {
+		witnesses := FirstSlots(len(nodes)).Where(func(slot Slot) bool { return nodes[slot].disk.has(e.Point) || s.forgotten[slot] })
+		before, after := s.rosterAt(e.Parent), s.rosterAt(e.Hash)
+		s.require(mostOf(after, witnesses), n, "an entry commits only when it is durable on a quorum")
+		s.require(e.Kind != KindMembership || mostOf(before, witnesses), n, "a change commits only on a quorum of the old members too")
+		s.require(e != log[len(log)-1] || e.Kind != KindFounding || witnesses.Len() == len(nodes), n, "a founding commits only on every disk")
 		s.committed = append(s.committed, e)
 		s.commitIn = append(s.commitIn, state.View)
 	}
@@ -134,13 +130,19 @@ func (s *safety) checkPrimary(n *node, state State) {
 	if log.log[state.Head.Index-1].Kind != KindNoop {
 		return // a roll call, not an election
 	}
-	voted := map[Slot]bool{}
+	var voted SlotSet
 	for _, from := range append(s.votes[state.View], state.Sender) {
 		if from.Voter && state.Roster.Seats[from.Slot] == from.Incarnation {
-			voted[from.Slot] = true
+			voted |= SetOf(from.Slot)
 		}
 	}
-	s.require(len(voted) >= s.quorum, n, "a primary is elected by a quorum of the incarnations in its roster")
+	s.require(mostOf(state.Roster, voted), n, "a primary is elected by a quorum of the incarnations in its roster")
+	s.require(mostOf(s.rosterAt(state.Commit.Hash), voted), n, "a primary is elected by a quorum of the committed members too")
+}
+
+// mostOf reports whether some slots include more than half of a roster's members.
+func mostOf(roster Roster, slots SlotSet) bool {
+	return (slots & roster.Members).Len() > roster.Members.Len()/2
 }
 
 func (s *safety) checkVoter(n *node, state State) {

@@ -31,6 +31,8 @@ type State struct {
 	// Taken says that peers have reported another live process in this slot for longer
 	// than a dead predecessor could seem alive.
 	Taken bool
+	// Outsider says that the primary does not list this slot, which has yet to be added to the cluster.
+	Outsider bool
 
 	AppendedBytes    int64 // bytes appended since the start; falls only when entries are replaced
 	UnwrittenBytes   int64 // bytes of the entries after Durable
@@ -52,6 +54,7 @@ func (r *Replica) State() State {
 		RollCall:         !r.voter && r.inRollCall(),
 		MustPull:         r.recovery.pulling && r.recovery.knowsView && r.lead == nil && r.call == nil,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
+		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),
 		UnwrittenBytes:   r.log.bytesAfter(r.log.durable),
 		UncommittedBytes: r.log.bytesAfter(r.log.committed.Index),

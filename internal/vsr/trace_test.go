@@ -45,7 +45,11 @@ func startCluster(t *testing.T, d *datadriven.TestData) *cluster {
 	slots, tuning := 3, Tuning{Vacate: 3 * time.Second}
 	d.MaybeScanArgs(t, "slots", &slots)
 	d.MaybeScanArgs(t, "window-bytes", &tuning.WindowBytes)
-	c := newCluster(t, slots, tuning, &printer{slots: slots, names: map[Incarnation]string{}})
+	var standbys int
+	d.MaybeScanArgs(t, "standbys", &standbys)
+	founding := Membership{Members: FirstSlots(slots), Standbys: FirstSlots(slots+standbys) &^ FirstSlots(slots)}
+	slots += standbys
+	c := newCluster(t, slots, founding, tuning, &printer{slots: slots, names: map[Incarnation]string{}})
 	if !d.HasArg("blank") {
 		c.step("init", []string{"A"})
 		c.step("run", []string{"20ms"})
@@ -132,6 +136,12 @@ func (c *cluster) nodeStep(verb string, n *node, args []string) {
 			c.safety.noteRead(r, ticket)
 			c.printer.note(c.now, n.slot, "begins read %d", ticket)
 		})
+	case "change":
+		c.input(n, func(r *Replica) {
+			r.ChangeMembership(c.parseChange(r.log.committed.Roster.Epoch, args), func(err error) {
+				c.printer.note(c.now, n.slot, "change %s", when(err == nil, "succeeds")+when(err != nil, "fails: %v", err))
+			})
+		})
 	case "hand-over":
 		c.input(n, func(r *Replica) { r.HandOver(peer().slot, "asked to") })
 	case "peer-down":
@@ -165,6 +175,21 @@ func (c *cluster) nodeStep(verb string, n *node, args []string) {
 	default:
 		c.t.Fatalf("unknown step %q", verb)
 	}
+}
+
+// parseChange reads words such as "promote D E" and "promote D demote B". No trace keeps watermarks.
+func (c *cluster) parseChange(epoch uint64, args []string) Change {
+	change := Change{Epoch: epoch, AllowUnvouched: true}
+	sets := map[string]*SlotSet{"add": &change.Add, "remove": &change.Remove, "promote": &change.Promote, "demote": &change.Demote}
+	var set *SlotSet
+	for _, arg := range args {
+		if sets[arg] != nil {
+			set = sets[arg]
+		} else {
+			*set |= SetOf(c.named([]string{arg})[0].slot)
+		}
+	}
+	return change
 }
 
 // runUntil runs the cluster to the end of the tick in which a probe fires.

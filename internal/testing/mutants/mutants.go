@@ -207,7 +207,7 @@ var mutants = []mutant{
 	{name: "bookmark-is-ahead-of-the-log", stalls: true, patches: []patch{{"replica/open.go", `p.Index <= disk.Base.Index && r.log.Has(p)`, `p.Index > 0`}}},
 	{name: "second-unwritten-checkpoint", stalls: true, patches: []patch{{"replica/checkpoint.go", `if r.checkpointUnderWay() {`, `if false {`}}},
 	{name: "no-roll-call", stalls: true, patches: []patch{{"vsr/poll.go", "\t\tr.considerRollCall()\n", ""}}},
-	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View {`, `if false {`}}},
+	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View &&`, `if false &&`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `blank.Has(slot) || holds`, `false && blank.Has(slot) || holds`}}},
 	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.recovery.readyToVote && !holds(r.slot)`, `!holds(r.slot)`}}},

@@ -66,9 +66,9 @@ func (w *world) clockJump(_ *task, m *machine) {
 // same machines throughout a run, so the log's time must stay correct.
 func (w *world) wrongClocks(t *task, m *machine) {
 	victims := w.oracle.times.wrong()
-	if victims.size() < w.plan.slots/2 {
+	if victims.size() < w.membership.leastTolerance {
 		victims |= only(m.slot)
-		victims |= w.some(w.plan.slots/2-victims.size(), w.everyone()&^victims)
+		victims |= w.some(w.membership.leastTolerance-victims.size(), w.everyone()&^victims)
 	}
 	jump, length, racing := w.drawJump(), 2*w.faultDuration(), w.chance(0.25)
 	wrong := pick(w.rand, wallClock{offset: jump}, wallClock{offset: jump}, wallClock{offset: -jump}, wallClock{drift: -1}, wallClock{drift: 100})
@@ -161,7 +161,7 @@ func (w *world) appendTimeOf(e *vsr.Entry) appendTime {
 // checkTimes checks that a committed entry's operations are dated correctly, as long as no
 // more than f replicas have had wrong clocks.
 func (w *world) checkTimes(e *vsr.Entry) {
-	o, f := &w.oracle.times, w.plan.slots/2
+	o, f := &w.oracle.times, w.membership.leastTolerance
 	switch {
 	case e.Kind.SetsRoster() && e.Roster.Seated().Len() == w.plan.slots:
 		o.coldStart = false
@@ -176,13 +176,14 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	if o.fastTimers != 0 {
 		allowed += timeSlack
 	}
-	if (o.earlyWalls|o.fastTimers).size() <= f && lead > allowed {
+	counted := w.membership.everMembers // a standby's clock has no say
+	if ((o.earlyWalls|o.fastTimers)&counted).size() <= f && lead > allowed {
 		violate(timeliness, "entry %v is dated %v ahead of the true time", e.Point, lead)
 	}
 	// In a bare quorum, one clock that is behind looks the same as f clocks that are ahead, unless
 	// the monotonic clocks have been running since more replicas were present.
 	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
-	mustBeCurrent := o.wrong().size() <= f && !ambiguous && !born.justResumed
+	mustBeCurrent := (o.wrong()&counted).size() <= f && !ambiguous && !born.justResumed
 	if mustBeCurrent && -lead > 2*timeSlack {
 		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
 	}
@@ -206,7 +207,7 @@ func (w *world) checkExpiry(e *vsr.Entry, state statemachine.State) {
 	if o.fastTimers != 0 {
 		owed -= timeSlack
 	}
-	if s.RetainAge == 0 || age < owed && o.fastTimers.size() <= w.plan.slots/2 {
+	if s.RetainAge == 0 || age < owed && o.fastTimers.size() <= w.membership.leastTolerance {
 		violate(exactlyOnce, "position %d expired at entry %v, after %v of service, though %+v retains it", newest, e.Point, age, s)
 	}
 	// Timers that jump on most machines can age the log too fast. Even then, the ages that the log

@@ -100,7 +100,7 @@ func (w *world) mayGoWithout(caller *process, roster *vsr.Roster) bool {
 	case caller.state.Vouched || caller.calledVouched:
 		trusted |= only(caller.slot)
 	}
-	return (trusted & seatsOf(roster)).size() > w.plan.slots/2
+	return mostOf(roster, trusted&seatsOf(roster))
 }
 
 // badWatermark deletes, corrupts, hangs or breaks a machine's watermark.
@@ -201,7 +201,7 @@ func (w *world) requireShortColdStart() {
 			faulty |= only(m.slot)
 		}
 	}
-	for slot := range w.some(w.plan.slots/2-faulty.size(), w.everyone()&^faulty).each {
+	for slot := range w.some(w.membership.tolerance-faulty.size(), w.everyone()&^faulty).each {
 		switch m := w.machines[slot]; {
 		case gone == 0 || w.chance(0.4):
 			gone |= only(slot)

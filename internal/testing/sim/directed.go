@@ -170,7 +170,7 @@ func (w *world) forgottenVote(t *task, m *machine) {
 	if primary == nil || primary.slot == m.slot {
 		return
 	}
-	voters := w.some(max(w.plan.slots/2-1, 1), w.everyone()&^only(primary.slot)&^only(m.slot))
+	voters := w.some(max(w.members().size()/2-1, 1), w.everyone()&^only(primary.slot)&^only(m.slot))
 	votes := w.intercept(func(p *packet) bool {
 		return kindOf(p.message) == "DoViewChange" && p.from.slot != m.slot && voters.has(p.from.slot)
 	})
@@ -209,7 +209,7 @@ func (w *world) forgetfulQuorum(t *task, _ *machine) {
 	if primary == nil {
 		return
 	}
-	f := w.plan.slots / 2
+	f := w.membership.tolerance
 	stragglers := w.some(f, w.everyone()&^only(primary.slot))
 	holders := w.everyone() &^ stragglers
 	reconnectStragglers := w.isolate(stragglers)

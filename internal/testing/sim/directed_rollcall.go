@@ -48,7 +48,7 @@ func (w *world) answerInTurn(t *task, caller *process, calls *rule) {
 	w.awaitWrite(t)
 
 	others := w.everyone() &^ only(caller.slot)
-	images := w.some(w.plan.slots/2, others)
+	images := w.some(w.membership.tolerance, others)
 	answer := func(slot vsr.Slot) {
 		w.start(w.machines[slot], 0)
 		w.release(calls, func(p *packet) bool { return p.to == slot })

@@ -109,7 +109,7 @@ func (w *world) unseatUnnoticed(t *task, m *machine) {
 // forceElection isolates a bare quorum that includes the given slots, and drops heartbeats until
 // that quorum has had time to elect a primary.
 func (w *world) forceElection(t *task, including slotSet) {
-	quorum := including | w.some(w.plan.slots/2+1-including.size(), w.everyone()&^including)
+	quorum := including | w.some(w.members().size()/2+1-including.size(), w.members()&^including)
 	reconnect := w.isolate(quorum)
 	heartbeats := w.intercept(func(p *packet) bool {
 		kind := kindOf(p.message)

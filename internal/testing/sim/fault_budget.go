@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -14,7 +15,8 @@ import (
 // A disk is a data directory, together with the faults that the simulator has injected into it.
 type disk struct {
 	fs        *memfs.FS
-	watermark *memfs.FS // in an image, the machine's other device at the same moment
+	watermark *memfs.FS     // in an image, the machine's other device at the same moment
+	takenAt   time.Duration // in an image, that moment
 
 	damage              []damagedFile // corruption that may not have been repaired yet
 	everDamaged         bool          // a sector has been corrupted or made unreadable
@@ -46,13 +48,19 @@ type amnesia struct {
 
 // mayForget reports whether the budget allows a slot to forget.
 func (w *world) mayForget(slot vsr.Slot) bool {
-	others := 0
-	for other := range (w.everyone() &^ only(slot)).each {
-		if w.amnesia[other].forgot || w.machines[other].disk.isDamaged() {
-			others++
+	return w.forgetfulAmong(w.everyone()&^only(slot)).size() < w.membership.tolerance
+}
+
+// forgetful returns the slots that count against the budget.
+func (w *world) forgetful() slotSet { return w.forgetfulAmong(w.everyone()) }
+
+func (w *world) forgetfulAmong(slots slotSet) (forgetful slotSet) {
+	for slot := range slots.each {
+		if w.amnesia[slot].forgot || w.machines[slot].disk.isDamaged() {
+			forgetful |= only(slot)
 		}
 	}
-	return others < w.plan.slots/2
+	return forgetful
 }
 
 func (w *world) forget(slot vsr.Slot) { w.amnesia[slot] = amnesia{forgot: true, since: w.incarnations} }
@@ -105,12 +113,19 @@ func (w *world) image(m *machine) *disk {
 	image := *m.disk
 	image.fs = m.disk.fs.Crash(w.rand)
 	image.fs.SetCapacity(0)
+	image.takenAt = w.now
 	image.watermark = w.afterCrash(m.watermark, powerLost)
 	return &image
 }
 
 // restore silently puts an old image back, and leaves the machine down.
 func (w *world) restore(m *machine, image *disk) {
+	if image.takenAt < w.membership.grewAt {
+		// The larger budget does not cover such an image unless a watermark exposes it, and random
+		// faults destroy watermarks. The script "growth-and-images" tests that case.
+		w.wipe(m)
+		return
+	}
 	w.kill(m, killed)
 	w.note("disk %d is put back from an old image", m.slot)
 	w.probes["sim: old image"]++

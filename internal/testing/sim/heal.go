@@ -124,11 +124,14 @@ func (w *world) requireQuorumProgress() {
 			voters |= only(m.slot)
 		}
 	}
-	quorum := w.plan.slots/2 + 1
-	core := w.some(quorum, voters)
+	quorum := w.members().size()/2 + 1
+	core := w.some(quorum, voters&w.members())
 	// A roster change or a roll call that is under way may still unseat one of these voters.
 	broken := func() bool {
 		for a := range core.each {
+			if w.seated(a) && !w.quorumByOwnLog(a, core) {
+				return true // the members are changing
+			}
 			for b := range core.each {
 				if !w.seated(a) || !w.seated(b) || !w.machines[a].process.state.Roster.Has(b, w.machines[b].process.state.Incarnation) {
 					return true

@@ -98,7 +98,7 @@ func (w *world) send(p *packet) {
 	w.fireTriggers(p.from, p.message)
 
 	net, link := &w.net, &w.net.links[p.from.slot][p.to]
-	if link.cuts > 0 || w.chance(net.loss) {
+	if link.cuts > 0 || p.target == nil && !p.from.hasAddress(p.to) || w.chance(net.loss) {
 		w.traceFrame(p, "lost")
 		return
 	}

@@ -25,6 +25,9 @@ type oracle struct {
 	acks      map[ballot]vsr.Index
 	calls     map[vsr.Incarnation]roll // by caller
 
+	votersAcks map[vsr.Incarnation]vsr.Index // the most that each incarnation has acknowledged as a voter, in any view
+	swaps      map[vsr.View]int              // the swaps that each view's primary has begun by itself, and that have not committed
+
 	reference *reference
 	times     timeOracle
 	// Checks have their own source of randomness, so that adding a check changes no run.
@@ -53,6 +56,7 @@ func newOracle(p plan) oracle {
 	return oracle{
 		entries: map[vsr.Hash]*vsr.Entry{}, seats: map[vsr.Incarnation]vsr.Index{}, calls: map[vsr.Incarnation]roll{},
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
+		votersAcks: map[vsr.Incarnation]vsr.Index{}, swaps: map[vsr.View]int{},
 		times:     timeOracle{appended: map[entryID]appendTime{}},
 		reference: newReference(p.replica.Store.Thresholds.PartRows), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
 	}
@@ -71,6 +75,9 @@ func (w *world) checkFrame(packet *packet) {
 	case vsr.Prepare:
 		for _, e := range m.Entries {
 			o.entries[e.Hash] = e
+			if e.Kind.SetsRoster() {
+				w.membership.everMembers |= slotSet(e.Roster.Members)
+			}
 			if !from.Voter && e.View == m.View && !seatsNonVoters(e) {
 				violate(noEarlyVote, "%v has no vote, and appended the %v entry %v", p, e.Kind, e.Point)
 			}
@@ -80,6 +87,9 @@ func (w *world) checkFrame(packet *packet) {
 		seatsSender := e != nil && seatsNonVoters(e) && e.Roster.Has(p.slot, from.Incarnation)
 		if !from.Voter && !seatsSender {
 			violate(noEarlyVote, "%v has no vote, and acknowledged %v", p, m.Durable)
+		}
+		if from.Voter {
+			o.votersAcks[from.Incarnation] = max(o.votersAcks[from.Incarnation], m.Durable.Index)
 		}
 		key := ballot{from.Incarnation, m.View}
 		if m.Durable.Index > o.acks[key] {
@@ -194,25 +204,22 @@ func (w *world) checkElection(p *process, before vsr.State) {
 		w.checkRoll(p, before.Head)
 		return
 	}
-	if votes := o.votesFor(p, &state.Roster); votes <= w.plan.slots/2 {
-		violate(noQuorum, "%v leads view %d with the votes of only %d seated incarnations", p, state.View, votes)
+	if votes := o.votesFor(p, &state.Roster); !mostOf(&state.Roster, votes) {
+		violate(noQuorum, "%v leads view %d with the votes of only the seated incarnations of %v", p, state.View, votes)
 	}
 	// A later roll call may hear only from the committed roster, and must learn of this view from
 	// those replicas.
 	last := o.lastCommittedRoster(p)
-	if votes := o.votesFor(p, last.Roster); votes <= w.plan.slots/2 {
-		violate(noQuorum, "%v leads view %d with only %d votes from the committed roster %v", p, state.View, votes, seatsOf(last.Roster))
+	if votes := o.votesFor(p, last.Roster); !mostOf(last.Roster, votes) {
+		violate(noQuorum, "%v leads view %d with only the votes of %v, of the committed members %v", p, state.View, votes, last.Roster.Members)
 	}
 }
 
-// votesFor counts the incarnations in a roster that have voted in a new primary's view.
-func (o *oracle) votesFor(p *process, roster *vsr.Roster) (votes int) {
-	for _, seat := range roster.Seats {
-		if seat == p.state.Incarnation || o.votes[ballot{seat, p.state.View}] {
-			votes++
-		}
-	}
-	return votes
+// votesFor returns the slots of a roster whose incarnations have voted in a new primary's view.
+func (o *oracle) votesFor(p *process, roster *vsr.Roster) slotSet {
+	return seatsWhere(roster, func(seat vsr.Incarnation) bool {
+		return seat == p.state.Incarnation || o.votes[ballot{seat, p.state.View}]
+	})
 }
 
 // lastCommittedRoster returns the last entry in a voter's log that sets a roster and
@@ -237,7 +244,7 @@ func (w *world) checkRoll(p *process, head vsr.Point) {
 	o := &w.oracle
 	for e := o.entries[head.Hash]; e != nil; e = o.entries[e.Parent] {
 		if e.Kind.SetsRoster() && e.Index <= o.committed.Index && o.log[e.Index-1].Point == e.Point {
-			if silent := seatsOf(e.Roster) &^ o.calls[p.state.Incarnation].answered &^ only(p.slot); silent != 0 && !w.mayGoWithout(p, e.Roster) {
+			if silent := seatsOf(e.Roster) & slotSet(e.Roster.Members) &^ o.calls[p.state.Incarnation].answered &^ only(p.slot); silent != 0 && !w.mayGoWithout(p, e.Roster) {
 				violate(noQuorum, "%v closed a roll call without hearing from %v, seated by %v", p, silent, e.Point)
 			}
 			return
@@ -267,6 +274,14 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 	}
 	for i := range fresh {
 		e := fresh[len(fresh)-1-i]
+		if e.Kind.SetsRoster() {
+			w.checkMembership(e, &o.committed.Roster)
+		}
+		// A change of members needs a quorum of the old members too. A roll call has rules of its own for that.
+		if e.Kind == vsr.KindMembership && !seatsNonVoters(fresh[0]) {
+			w.checkQuorum(p, e, fresh[0].View, &o.committed.Roster, before.Roster)
+			w.checkQuorum(p, e, fresh[0].View, e.Roster, before.Roster)
+		}
 		if fresh[0].Kind == vsr.KindRollCall {
 			w.checkOverlap(p, fresh[0], &o.committed.Roster)
 		}
@@ -283,25 +298,22 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 		w.execute(e)
 		w.checkTimes(e)
 	}
-	w.checkQuorum(p, fresh[0], before.Roster)
+	w.checkQuorum(p, fresh[0], fresh[0].View, &o.committed.Roster, before.Roster)
 }
 
-// checkQuorum counts the acknowledgements behind a new commit point. The primary may have changed
-// its roster in the same step, so a quorum of any of its rosters is accepted.
-func (w *world) checkQuorum(p *process, e *vsr.Entry, earlier vsr.Roster) {
-	most := 0
+// checkQuorum checks that most of one roster's members have acknowledged an entry in a view. The
+// primary may have changed its seats in the same step, so the seats of any of its rosters are accepted.
+func (w *world) checkQuorum(p *process, e *vsr.Entry, view vsr.View, members *vsr.Roster, earlier vsr.Roster) {
+	var holders slotSet
 	for _, roster := range [...]vsr.Roster{earlier, w.oracle.committed.Roster, p.state.Roster} {
-		holders := 0
-		for _, seat := range roster.Seats {
-			if w.oracle.acks[ballot{seat, e.View}] >= e.Index || seat == p.state.Incarnation && p.state.Durable >= e.Index {
-				holders++
-			}
+		holders = seatsWhere(&roster, func(seat vsr.Incarnation) bool {
+			return w.oracle.acks[ballot{seat, view}] >= e.Index || seat == p.state.Incarnation && p.state.Durable >= e.Index
+		})
+		if mostOf(members, holders) && (e.Kind != vsr.KindFounding || holders == seatsOf(e.Roster)) {
+			return
 		}
-		most = max(most, holders)
 	}
-	if most <= w.plan.slots/2 || e.Kind == vsr.KindFounding && most < e.Roster.Seated().Len() {
-		violate(noQuorum, "%v committed the %v entry %v, which only %d seated incarnations vouch for", p, e.Kind, e.Point, most)
-	}
+	violate(noQuorum, "%v committed the %v entry %v, which only %v vouch for, of the members %v", p, e.Kind, e.Point, holders, members.Members)
 }
 
 // checkOverlap checks quorum intersection for a roll-call entry that has just committed. A later
@@ -314,7 +326,7 @@ func (w *world) checkOverlap(p *process, e *vsr.Entry, earlier *vsr.Roster) {
 			witnesses |= only(slot)
 		}
 	}
-	if listed := seatsOf(earlier); (witnesses & listed).size() <= w.plan.slots/2 {
+	if listed := seatsOf(earlier); !mostOf(earlier, witnesses&listed) {
 		violate(durability, "%v committed the roll-call entry %v, and of the earlier roster %v only %v hold it or are blank",
 			p, e.Point, listed, witnesses&listed)
 	}

@@ -20,7 +20,8 @@ import (
 // leaves most kinds of fault out. This is swarm testing (Groce and others, 2012): a run with every
 // kind of fault keeps the cluster so unhealthy that it never reaches the states with the rare bugs.
 type plan struct {
-	slots    int
+	slots    int // machines
+	members  int // how many of them are members at the founding
 	replica  replica.Config
 	settings statemachine.Settings
 
@@ -49,7 +50,7 @@ type plan struct {
 // steadyPlan returns a plan with no faults and no random delays, which retains all history.
 func steadyPlan(slots int) plan {
 	p := plan{
-		slots: slots, steady: true, auditing: 1, batch: 1,
+		slots: slots, members: slots, steady: true, auditing: 1, batch: 1,
 		network:  networkConditions{latency: time.Millisecond / 2, ordered: true},
 		settings: statemachine.Settings{SegmentBytes: 512, CheckpointBytes: 16 << 10, ChunkBytes: 256},
 		replica: replica.Config{
@@ -143,6 +144,6 @@ func (p *plan) String() string {
 	for _, f := range p.faults {
 		names = append(names, f.name)
 	}
-	return fmt.Sprintf("%d replicas, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v\nthresholds %+v",
-		p.slots, p.faultPhase, p.faultGap, strings.Join(names, ", "), p.network, p.replica.Protocol, p.settings, p.replica.Store.Thresholds)
+	return fmt.Sprintf("%d replicas, %d members, for %v, a fault every %v of: %s\nnetwork %+v\nprotocol %+v\nlog %+v\nthresholds %+v",
+		p.slots, p.members, p.faultPhase, p.faultGap, strings.Join(names, ", "), p.network, p.replica.Protocol, p.settings, p.replica.Store.Thresholds)
 }

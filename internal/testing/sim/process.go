@@ -125,6 +125,7 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	config := w.plan.replica
 	config.Slot, config.FS, config.Probe = m.slot, watchedFS{p.fs, p}, p.probe
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
+	config.Unlisted &^= vsr.SetOf(m.slot)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Store.Scheduler = p.choose
 	if device := w.watermarkDevice(m); device != nil {
@@ -164,6 +165,9 @@ func (p *process) probe(name string) {
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
 	if name == "roll call begins" {
 		p.calledVouched = p.state.Vouched
+	}
+	if name == "standby is swapped in" {
+		p.w.oracle.swaps[p.replica.Protocol().State().View]++
 	}
 	p.followCorruption(name)
 	p.w.traceProbe(p, name)
@@ -371,6 +375,7 @@ func (w *world) stopped(p *process, err error) {
 		w.probes["sim: full disk stops a process"]++
 	case errors.Is(err, wal.ErrDamaged) && p.disk.everDamaged:
 		w.probes["sim: corrupt log stops a process"]++
+	case errors.Is(err, vsr.ErrRemoved) && w.membership.everRemoved.has(p.slot):
 	case errors.Is(err, vsr.ErrSlotTaken) && (p.hadTwin || w.someClockStopped()):
 	default:
 		violate(soundness, "%v stopped: %v", p, err)

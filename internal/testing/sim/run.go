@@ -18,9 +18,10 @@
 //	space.go                   disks of finite size
 //	memory.go                  corrupt memory
 //	coldstart.go               watermarks, and starting without every machine
+//	membership.go              standbys, and changes of members
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
-//	oracle.go, reference.go    checks that need global knowledge
+//	oracle*.go, reference.go   checks that need global knowledge
 //	heal.go                    the end of the faults, and the checks of liveness (P5)
 //
 // The scripts in testdata run particular sequences of events in the same simulator.
@@ -54,6 +55,7 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
 	plan := drawPlan(random)
 	plan.drawThresholds(seed)
+	plan.drawMembership(seed)
 	plan.drawColdStart(seed)
 	w := newWorld(plan, random, trace)
 	w.trace.detail = detail
@@ -64,13 +66,16 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 		p.dead = true
 		violation = cmp.Or(violation, w.catchViolation(p.abandonJobs))
 	}
-	return Result{Seed: seed, Replicas: w.plan.slots, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
+	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
 }
 
 func (w *world) runSeed() {
 	w.supervised = true
 	for _, m := range w.machines {
 		w.start(m, 0)
+	}
+	if w.plan.slots > w.plan.members {
+		w.tendMembership()
 	}
 	w.spawn(w.founder)
 	if w.plan.faultsDuringFounding {

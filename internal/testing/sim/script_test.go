@@ -131,6 +131,7 @@ func (s *script) newCluster(words []string) {
 		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1
 	}
 	p.applyColdStartOptions(words)
+	s.applyMembershipOptions(&p, words)
 	s.world = newWorld(p, rand.New(rand.NewPCG(1, 1)), &s.output)
 	s.silenceIsBounded = true // a script answers for that itself
 	s.trace.untimed = true
@@ -139,7 +140,7 @@ func (s *script) newCluster(words []string) {
 		s.play([]string{"start", "all"})
 		if !slices.Contains(words, "blank") {
 			s.play([]string{"init", "0"})
-			s.play([]string{"await", "votes", "all"})
+			s.play([]string{"await", "votes", (s.everyone() &^ slotSet(p.replica.Unlisted)).String()})
 			s.play([]string{"wait", "1"})
 		}
 	})
@@ -163,6 +164,10 @@ func (s *script) command(verb string, words []string) {
 		s.quietly(func() { s.command(words[0], words[1:]) })
 	case "wait":
 		s.runFor(time.Duration(s.number(words[0])) * election)
+	case "admit":
+		s.tendMembership()
+	case "change": // at SLOT ...
+		s.change(s.process(words[1]), words[2:])
 	case "settle":
 		s.runFor(tick / 2)
 	case "show":
@@ -419,6 +424,10 @@ func (s *script) condition(words []string) func() bool {
 		return func() bool { return last(words[1]) < last(words[2]) }
 	case "roster":
 		return func() bool { return seatsOf(&s.oracle.committed.Roster) == s.slots(words[1]) }
+	case "members":
+		return func() bool { return s.members() == s.slots(words[1]) }
+	case "confirmed":
+		return func() bool { return s.process(words[1]).replica.ConfirmedPosition() == s.oracle.reference.position() }
 	case "held":
 		return func() bool { return len(s.rules[words[1]].held) > 0 }
 	case "probe":

@@ -55,6 +55,8 @@ func TestSeeds(t *testing.T) {
 		"sim: unreadable sector",
 		"disk has gone back", "watermark is out of date", "sim: watermark is fooled", "roll call goes without a listed slot",
 		"operator resumes the cluster", "sim: writes resume without a machine",
+		"standby is swapped in", "sim: cluster grows", "sim: cluster shrinks", "sim: removed machine is erased", "removed replica stops",
+		"sim: fault strikes during a change of membership", "standby that was elected hands over", "primary hands over before it is demoted",
 		"replica is outvoted", "diverged replica is repaired",
 		"sim: entry is dated despite wrong clocks", "sim: history expires by age despite wrong clocks",
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",

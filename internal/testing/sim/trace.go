@@ -46,6 +46,8 @@ func role(s *vsr.State) string {
 		return fmt.Sprintf("leads view %d", s.View)
 	case s.Leading:
 		return fmt.Sprintf("opens view %d by roll call", s.View)
+	case s.Voter && s.InTouch && !s.Membership.Members.Has(s.Slot):
+		return fmt.Sprintf("stands by in view %d", s.View)
 	case s.Voter && s.InTouch:
 		return fmt.Sprintf("follows view %d", s.View)
 	case s.Voter:
@@ -91,6 +93,8 @@ func seatsOf(roster *vsr.Roster) (seats slotSet) {
 
 func (w *world) traceCommit(e *vsr.Entry) {
 	switch {
+	case e.Kind == vsr.KindMembership:
+		w.note("committed: members %v, standbys %v", slotSet(e.Roster.Members), slotSet(e.Roster.Standbys))
 	case e.Kind.SetsRoster() && w.tracing(Events):
 		w.note("committed: %v, roster %v", e.Kind, seatsOf(e.Roster))
 	case w.tracing(Internals):
@@ -149,7 +153,7 @@ func (w *world) traceFrame(p *packet, fate string) {
 
 // describeAll describes the state of every slot, for the report of a cluster that is stuck.
 func (w *world) describeAll() string {
-	lines := []string{fmt.Sprintf("committed: %v, roster %v", w.oracle.committed.Point, seatsOf(&w.oracle.committed.Roster))}
+	lines := []string{fmt.Sprintf("committed: %v, roster %v, members %v", w.oracle.committed.Point, seatsOf(&w.oracle.committed.Roster), w.members())}
 	for _, m := range w.machines {
 		p := m.process
 		if p == nil {

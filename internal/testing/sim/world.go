@@ -44,6 +44,7 @@ type world struct {
 	clients clients
 
 	settingsChanges settingsChanges
+	membership      membership
 
 	probes     map[string]int
 	everFinite bool // some disk has had a limit on its size
@@ -57,6 +58,7 @@ func newWorld(p plan, random *rand.Rand, trace io.Writer) *world {
 	w.net.networkConditions = p.network
 	w.oracle = newOracle(p)
 	w.clients = newClients()
+	w.membership = newMembership(&p)
 	for slot := range vsr.Slot(p.slots) {
 		w.machines = append(w.machines, &machine{slot: slot, disk: &disk{fs: memfs.New()}})
 	}

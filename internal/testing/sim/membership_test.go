@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// option returns the value of a word such as "standbys=2", or fallback if there is no such word.
+func option(words []string, key, fallback string) string {
+	for _, word := range words {
+		if value, ok := strings.CutPrefix(word, key+"="); ok {
+			return value
+		}
+	}
+	return fallback
+}
+
+// applyMembershipOptions applies a script's options that concern standbys.
+func (s *script) applyMembershipOptions(p *plan, words []string) {
+	p.addMachines(s.number(option(words, "standbys", "0")), s.number(option(words, "late", "0")))
+	copy(p.replica.Sites, strings.Split(option(words, "sites", ""), ","))
+	if slices.Contains(words, "impatient") {
+		p.replica.Protocol.Vacate = 5 * election
+	}
+}
+
+// change runs the command of that name.
+func (s *script) change(p *process, words []string) {
+	set := func(key string) vsr.SlotSet {
+		if list := option(words, key, ""); list != "" {
+			return vsr.SlotSet(s.slots(list))
+		}
+		return 0
+	}
+	c := vsr.Change{
+		Epoch: s.oracle.committed.Roster.Epoch, Remove: set("remove"), Promote: set("promote"), Demote: set("demote"),
+		AllowSiteMajority: slices.Contains(words, "any-site"), AllowUnvouched: slices.Contains(words, "unvouched"),
+	}
+	if epoch := option(words, "epoch", ""); epoch != "" {
+		c.Epoch = uint64(s.number(epoch))
+	}
+	ended, async := false, slices.Contains(words, "async")
+	s.requestChange(p, c, func(err error) {
+		ended = true
+		if err != nil && !async {
+			reason, _, _ := strings.Cut(err.Error(), ":")
+			s.note("change at %v: %s", p, reason)
+		}
+	})
+	s.runUntil(livenessTimeout, func() bool { return ended || async })
+}

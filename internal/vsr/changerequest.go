@@ -1,0 +1,112 @@
+package vsr
+
+import (
+	"errors"
+	"time"
+)
+
+// A changeRequest is an operator's [Change], at the replica that the operator asked. The request
+// goes to the primary once, and is never resent. So a refusal is final for this request.
+type changeRequest struct {
+	Change
+	nonce    uint64        // echoed in the ChangeReply
+	deadline time.Duration // when to give up
+	done     func(error)   // reports the outcome to the operator
+}
+
+// changeTimeouts is how many election timeouts a request waits for its outcome.
+const changeTimeouts = 4
+
+// ErrChangeUnknown reports that a change has timed out. It is safe to ask again with the same epoch.
+var ErrChangeUnknown = errors.New("the change of membership was not confirmed in time, and may still take effect: ask again")
+
+// ChangeMembership asks the primary for a change, and calls done once. The result is nil once a
+// committed roster is as the change would leave it, whichever request made it so. Otherwise the
+// result is a [Refusal] or [ErrChangeUnknown]. A dry run gets nil if the primary would accept it.
+func (r *Replica) ChangeMembership(c Change, done func(error)) {
+	if !r.voter || !r.inTouch() || r.change != nil {
+		done(Refusal{Reason: Busy})
+		return
+	}
+	r.change = &changeRequest{Change: c, nonce: r.nonce(), deadline: r.now + changeTimeouts*r.tuning.Election, done: done}
+	request := ChangeRequest{View: r.hardState.View, Nonce: r.change.nonce, Change: c}
+	if r.lead != nil {
+		r.onChangeReply(ChangeReply{Nonce: request.Nonce, Refusal: r.decideChange(request)})
+	} else {
+		r.send(r.primaryOf(r.hardState.View), request)
+	}
+}
+
+func (r *Replica) onChangeRequest(from Sender, m ChangeRequest) {
+	r.send(from.Slot, ChangeReply{Nonce: m.Nonce, Refusal: r.decideChange(m)})
+}
+
+// decideChange appends a requested change, or returns why this replica does not.
+func (r *Replica) decideChange(m ChangeRequest) Refusal {
+	if r.lead == nil || m.View != r.hardState.View {
+		return Refusal{Reason: Busy}
+	}
+	if roster := r.log.roster(); m.Epoch < roster.Epoch && m.DoneIn(roster) {
+		r.probe("repeated change of membership is recognised")
+		return Refusal{}
+	}
+	refusal := r.checkChange(m.Change)
+	switch {
+	case refusal.Reason != 0 || m.DryRun:
+		return refusal
+	case m.Demote.Has(r.slot):
+		r.probe("primary hands over before it is demoted")
+		r.HandOver(r.longestLog(r.log.roster().Members&^m.Demote), "it is to be demoted")
+		return Refusal{Reason: HandingOver}
+	}
+	r.appendChange(m.Change)
+	return Refusal{}
+}
+
+// onChangeReply ends a request that was refused, or was only a dry run. Any other request waits
+// for its entry to commit.
+func (r *Replica) onChangeReply(m ChangeReply) {
+	switch {
+	case r.change == nil || m.Nonce != r.change.nonce:
+	case m.Reason != 0:
+		r.endChange(m.Refusal)
+	case r.change.DryRun:
+		r.endChange(nil)
+	}
+}
+
+// tickChange ends a request once a later epoch has committed, or the request has timed out.
+func (r *Replica) tickChange() {
+	c, committed := r.change, &r.log.committed.Roster
+	switch {
+	case c == nil:
+	case committed.Epoch > c.Epoch && c.DoneIn(*committed):
+		r.endChange(nil)
+	case r.now >= c.deadline:
+		r.endChange(ErrChangeUnknown)
+	}
+}
+
+func (r *Replica) endChange(err error) {
+	done := r.change.done
+	r.change = nil
+	done(err)
+}
+
+// ErrRemoved reports that this replica's slot is no longer part of the cluster.
+var ErrRemoved = errors.New("this replica has been removed from the cluster; stop it for good and erase its directory, " +
+	"and add its slot again only with a blank one")
+
+// stopIfRemoved stops a process that has been part of the cluster, if a report shows a working
+// primary whose log lacks this slot. A blank process goes on waiting, because it may be about to be added.
+func (r *Replica) stopIfRemoved(report peerReport) {
+	current := report.Leading && report.from.Voter && report.View >= r.hardState.View && report.Commit.Index >= r.log.committed.Index
+	if !current {
+		return
+	}
+	r.recovery.outsider = !report.Membership.Slots().Has(r.slot)
+	if r.recovery.outsider && r.hardState.EverSeated {
+		r.probe("removed replica learns of it by polling")
+		r.err = ErrRemoved
+	}
+}

@@ -1,0 +1,48 @@
+package vsr
+
+// A rebuild takes as long as its link needs, which may be hours. So when a member is lost, the
+// primary swaps a standby in for it, by an ordinary [Change]. The lost member becomes a standby,
+// and is rebuilt as one. These rules decide only when that change is tried, never whether it is safe.
+
+// proposeSwap appends a swap, if some member is lost and some standby can take its place.
+func (r *Replica) proposeSwap() {
+	roster := r.log.latestRoster()
+	if roster.Standbys == 0 {
+		return
+	}
+	for member := range roster.Members.Where(r.lost).All {
+		if swap, ok := r.bestSwap(member); ok {
+			r.probe("standby is swapped in")
+			r.appendChange(swap)
+			return
+		}
+	}
+}
+
+// lost reports whether a member is not expected to vote again soon. Either a process without
+// history has claimed its vacant seat, or it has not answered as a voter for Tuning.Vacate. A
+// process that has merely restarted has history, and is seated again long before that.
+func (r *Replica) lost(member Slot) bool {
+	f := &r.lead.followers[member]
+	cameBackBlank := r.log.latestRoster().Seats[member] == 0 && f.claim.blank && r.now < f.claim.expires
+	absent := r.now-max(f.ack.heard, r.lead.began) > r.tuning.Vacate
+	return member != r.slot && (cameBackBlank || absent)
+}
+
+// bestSwap returns the swap of a member for the best standby that checkChange allows. That is the
+// standby whose site would then have the fewest members, and one at the member's own site among equals.
+func (r *Replica) bestSwap(member Slot) (best Change, ok bool) {
+	roster := r.log.roster()
+	staying, bestCost := roster.Members&^SetOf(member), 0
+	for standby := range roster.Standbys.All {
+		swap := Change{Epoch: roster.Epoch, Promote: SetOf(standby), Demote: SetOf(member)}
+		cost := 2 * r.sites.beside(standby, staying).Len()
+		if r.sites[standby] != r.sites[member] {
+			cost++
+		}
+		if (!ok || cost < bestCost) && r.checkChange(swap).Reason == 0 {
+			best, bestCost, ok = swap, cost, true
+		}
+	}
+	return best, ok
+}
