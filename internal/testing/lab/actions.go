@@ -71,6 +71,7 @@ func init() { // chaos takes steps, so the table refers to itself
 		"cut-clients":  {needs: emulator, first: (*stepRun).cutClients},
 		"heal":         {needs: emulator, first: (*stepRun).heal},
 		"limit":        {needs: emulator, each: func(d *stepRun, m *member) error { return d.limit(m, d.Shape) }},
+		"set-loss":     {needs: emulator, first: (*stepRun).setLoss},
 		"hold":         {needs: emulator, each: (*stepRun).hold},
 		"release":      {needs: emulator, each: (*stepRun).release},
 		"drop-clients": {needs: emulator, first: (*stepRun).dropClients},

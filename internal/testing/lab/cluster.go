@@ -33,6 +33,8 @@ type cluster struct {
 	routes    map[string][]string // by clients' site, then by slot
 	watchers  sync.WaitGroup
 
+	congestionControl string // the default in the members' network namespaces, if they have any
+
 	// The mutex guards the remaining fields and the members. Only the goroutine that takes the
 	// steps changes a member's faults. Watchers only add their observations.
 	mutex     sync.Mutex
@@ -60,6 +62,8 @@ type member struct {
 	listen config.Replica // where its process listens now
 	pprof  string
 	peers  []config.Replica // every slot, as this one reaches it
+
+	namespace string // the path of its network namespace, if it has one
 
 	instance *instance // the latest process
 	twin     *instance // an earlier process that was replaced while it was alive
@@ -155,20 +159,24 @@ func (c *cluster) startLinks() (err error) {
 	for _, l := range c.scenario.Links {
 		request.Links = append(request.Links, link.Link{Sites: l.Between, Shape: l.emulated()})
 	}
-	if len(request.Links) == 0 && !c.scenario.needs(emulator) {
+	if len(request.Links) == 0 && !c.scenario.needs(emulator) && !c.scenario.Packets {
 		return nil
 	}
 	if c.links, err = spawn(c.logPath("links"), c.options.Self, "links"); err != nil {
 		return err
 	}
-	return c.links.control.Call("Links.Start", request, nil)
+	if err := c.links.control.Call("Links.Start", request, nil); err != nil || !c.scenario.Packets {
+		return err
+	}
+	return c.attachMembers()
 }
 
 // route returns the address at which one node reaches a replica. A route bypasses the emulator if
 // it has no delay and no cap, and no step can affect it.
 func (c *cluster) route(from link.Node, to *member, target string) (address string, err error) {
 	plain := c.scenario.shape(from.Site, to.site) == Shape{} && !c.scenario.needs(emulator)
-	if plain || from == to.node() {
+	asPackets := c.scenario.Packets && target == to.routed.Peer
+	if plain || asPackets || from == to.node() {
 		return target, nil
 	}
 	if address, err = c.workspace.freeAddress(); err != nil {
@@ -225,7 +233,7 @@ func (c *cluster) start(m *member) error {
 		return err
 	}
 	c.note(recording.Up, m)
-	p, err := spawn(c.logPath(slotWord(m.slot)), argv...)
+	p, err := c.spawnFor(m, argv)
 	if err != nil {
 		return err
 	}

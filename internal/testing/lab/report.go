@@ -79,6 +79,8 @@ type Phase struct {
 	NormalAfterSeconds float64 `json:"normal_after_seconds"`
 
 	DiskWork
+	// VoterLag is the most operations by which any voter's execution trailed another's.
+	VoterLag uint64 `json:"voter_lag"`
 
 	Cores        []float64 `json:"cores"` // by slot
 	BusiestCores float64   `json:"busiest_cores"`
@@ -120,6 +122,8 @@ type Emulator struct {
 	LateP99Ms  float64 `json:"late_p99_ms"`
 	LateP999Ms float64 `json:"late_p999_ms"`
 	LatestMs   float64 `json:"latest_ms"`
+	// CongestionControl is the default of the replicas' hosts, if the emulator carried packets.
+	CongestionControl string `json:"congestion_control,omitempty"`
 }
 
 // Machine is what the figures were measured on.
@@ -146,6 +150,7 @@ func (l *lab) describeEmulator() *Emulator {
 		Writes: stats.Writes, Cores: l.links.usage().cpu.Seconds() / l.report.Seconds,
 		LateP50Ms: milliseconds(stats.LateP50), LateP99Ms: milliseconds(stats.LateP99),
 		LateP999Ms: milliseconds(stats.LateP999), LatestMs: milliseconds(stats.Latest),
+		CongestionControl: l.congestionControl,
 	}
 	for _, bytes := range stats.Bytes {
 		e.Bytes += bytes
@@ -208,6 +213,7 @@ func (l *lab) summarizePhase(p *Phase, stats *load.Stats) {
 	for _, m := range l.timeline {
 		if m.at >= p.from && m.at < p.to {
 			during = append(during, m)
+			p.VoterLag = max(p.VoterLag, m.voterLag)
 			for _, g := range m.replicas {
 				p.MemoryBytes, p.DiskBytes = max(p.MemoryBytes, g.memory), max(p.DiskBytes, g.disk)
 			}

@@ -33,6 +33,8 @@ type Scenario struct {
 	Replica ReplicaSettings `toml:"replica"`
 	Preload Preload         `toml:"preload"`
 	Load    load.Workload   `toml:"load"`
+	// Packets runs each replica in its own network namespace, so that links can lose packets.
+	Packets bool `toml:"packets"`
 	// ClientTLS makes clients use TLS too. Replicas always do among themselves.
 	ClientTLS bool `toml:"client_tls"`
 	// ResumeWithin is how long a healthy cluster may take to commit again.
@@ -72,6 +74,8 @@ type Shape struct {
 	Jitter    config.Duration `toml:"jitter"`
 	Bandwidth Bandwidth       `toml:"bandwidth"`
 	Queue     config.Duration `toml:"queue"` // how long a full queue takes to drain
+	Loss      float64         `toml:"loss"`  // of a link: the fraction of packets that it drops
+	MTU       int             `toml:"mtu"`   // of a replica's limit: larger packets vanish
 }
 
 const defaultQueue = 10 * time.Millisecond
@@ -82,7 +86,7 @@ func (s Shape) emulated() link.Shape {
 	}
 	return link.Shape{
 		RoundTrip: s.RoundTrip.Duration, Jitter: s.Jitter.Duration,
-		BytesPerSecond: int64(s.Bandwidth), Queue: s.Queue.Duration,
+		BytesPerSecond: int64(s.Bandwidth), Queue: s.Queue.Duration, Loss: s.Loss, MTU: s.MTU,
 	}
 }
 
@@ -220,7 +224,7 @@ func explain(err error) error {
 
 // validate finds mistakes in a scenario before a long run begins.
 func (s *Scenario) validate() error {
-	problems := []error{s.Load.Validate()}
+	problems := []error{s.Load.Validate(), s.checkPackets()}
 	problem := func(format string, args ...any) { problems = append(problems, fmt.Errorf(format, args...)) }
 	if !slices.Contains([]int{3, 5, 7}, len(s.Sites)) {
 		problem("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))

@@ -39,7 +39,7 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
+		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{}, {}, {}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}
 		}

@@ -167,6 +167,9 @@ func (r *Report) caveats() []string {
 		caveats = append(caveats, fmt.Sprintf(
 			"The link emulator added %.2f ms to a crossing at p50, %.2f at p99 and %.2f at p99.9, and used %.1f cores.",
 			e.LateP50Ms, e.LateP99Ms, e.LateP999Ms, e.Cores))
+		if e.CongestionControl != "" {
+			caveats = append(caveats, fmt.Sprintf("The replicas' hosts had %s as their default congestion control.", e.CongestionControl))
+		}
 	}
 	return append(caveats, r.Notes...)
 }

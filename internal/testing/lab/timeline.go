@@ -27,6 +27,7 @@ const (
 type sample struct {
 	at       time.Duration
 	replicas []replicaSample // by slot
+	voterLag uint64          // operations between the first voter and the last
 }
 
 type replicaSample struct {
@@ -84,8 +85,22 @@ func (l *lab) takeSample() sample {
 			}
 		}
 	}
+	now.voterLag = l.voterLag()
 	l.timeline = append(l.timeline, now)
 	return now
+}
+
+func (c *cluster) voterLag() uint64 {
+	var positions []uint64
+	for _, m := range c.members {
+		if m.role().Votes() {
+			positions = append(positions, m.instance.status.Position)
+		}
+	}
+	if len(positions) == 0 {
+		return 0
+	}
+	return slices.Max(positions) - slices.Min(positions)
 }
 
 func (m sample) String() string {

@@ -59,3 +59,19 @@ func (b *bottleneck) book(ready instant, bytes int) (size int, left, again insta
 	b.empty = max(b.empty, ready) + time.Duration(int64(size)*int64(time.Second)/rate)
 	return size, b.empty, max(ready, b.empty-b.length)
 }
+
+// admit queues one whole packet, and returns when it will have left. It returns false if the queue
+// is full, as a router's drop-tail queue does.
+func (b *bottleneck) admit(ready instant, bytes int) (left instant, ok bool) {
+	rate := b.bytesPerSecond.Load()
+	if rate == 0 {
+		return ready, true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.empty-ready > b.length {
+		return 0, false
+	}
+	b.empty = max(b.empty, ready) + time.Duration(int64(bytes)*int64(time.Second)/rate)
+	return b.empty, true
+}

@@ -13,11 +13,15 @@
 // Go's timers can be a millisecond late, which is a whole crossing of a short
 // link. The proxies therefore run on threads of their own, on epoll and timerfd,
 // and allocate nothing while they pass data. They measure how late they are.
+//
+// With privileges, the same links can carry IP packets between network namespaces
+// instead, and can then lose them. See [Network.Attach].
 package link
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -37,6 +41,10 @@ type Shape struct {
 	Jitter         time.Duration // a random extra of up to this much on the round trip
 	BytesPerSecond int64         // zero means no cap
 	Queue          time.Duration // how long a full queue takes to drain
+
+	// These apply only to attached hosts.
+	Loss float64 // the fraction of a link's packets that are dropped at random
+	MTU  int     // a node's own link silently drops larger packets; zero means no limit
 }
 
 // A Link joins two sites, or a site to itself.
@@ -62,11 +70,13 @@ type Network struct {
 	wires map[[2]string]*wire
 
 	outOfDescriptors atomic.Bool
+	packetLateness   sharedLateness
 
 	mutex     sync.Mutex
 	ports     map[string]*port
 	paths     map[Path]*path
 	moved     map[string]string // a route's first target → its present one
+	machines  []*machine        // kept so that their namespaces stay open
 	listeners []net.Listener
 	accepting sync.WaitGroup
 }
@@ -75,12 +85,19 @@ type Network struct {
 type wire struct {
 	queue         bottleneck
 	delay, jitter time.Duration
+	loss          atomic.Uint64 // the bits of Shape.Loss
 }
 
 // A port is a node's own link.
 type port struct {
 	queue bottleneck
 	delay atomic.Int64 // nanoseconds added to whatever the node sends or receives
+	mtu   atomic.Int64 // Shape.MTU
+}
+
+func (p *port) tooLarge(packetBytes int) bool {
+	mtu := p.mtu.Load()
+	return mtu > 0 && int64(packetBytes) > mtu
 }
 
 // A path is what all flows from one node to another have in common.
@@ -98,11 +115,13 @@ func New(links []Link, seed uint64) (*Network, error) {
 	n := &Network{
 		wires: map[[2]string]*wire{}, ports: map[string]*port{},
 		paths: map[Path]*path{}, moved: map[string]string{},
+		packetLateness: sharedLateness{histogram: newLateness()},
 	}
 	for _, link := range links {
 		for _, way := range [][2]string{link.Sites, {link.Sites[1], link.Sites[0]}} {
 			w := &wire{delay: link.RoundTrip / 2, jitter: link.Jitter / 2}
 			w.queue.set(link.BytesPerSecond, link.Queue)
+			w.loss.Store(math.Float64bits(link.Loss))
 			n.wires[way] = w
 		}
 	}
@@ -236,6 +255,7 @@ func (n *Network) Limit(node string, shape Shape) {
 	defer n.mutex.Unlock()
 	n.port(node).queue.set(shape.BytesPerSecond, shape.Queue)
 	n.port(node).delay.Store(int64(shape.RoundTrip / 2))
+	n.port(node).mtu.Store(int64(shape.MTU))
 }
 
 // Hold delays whatever a node sends on its current connections, even after the node's process has
@@ -298,7 +318,7 @@ type Stats struct {
 
 // Stats returns the figures so far.
 func (n *Network) Stats() Stats {
-	late := newLateness()
+	late := n.packetLateness.copy()
 	for _, l := range n.loops {
 		l.do(func() { late.Merge(l.lateness) })
 	}
@@ -321,6 +341,24 @@ const maxLateness = time.Minute
 
 func newLateness() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, maxLateness.Microseconds(), 2)
+}
+
+// A sharedLateness is a histogram of lateness that many goroutines add to.
+type sharedLateness struct {
+	mutex     sync.Mutex
+	histogram *hdrhistogram.Histogram
+}
+
+func (s *sharedLateness) record(late time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = s.histogram.RecordValue(min(late, maxLateness).Microseconds())
+}
+
+func (s *sharedLateness) copy() *hdrhistogram.Histogram {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return hdrhistogram.Import(s.histogram.Export())
 }
 
 // Close ends every route and connection.

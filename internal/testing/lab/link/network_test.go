@@ -74,7 +74,7 @@ func expectSilence(t *testing.T, conn net.Conn) {
 func TestBytesArriveIntactAndNoFasterThanTheCap(t *testing.T) {
 	for name, inbound := range map[string]int64{"between sites": 0, "at the receiver": gigabit / 4} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t, Shape{4 * time.Millisecond, time.Millisecond, gigabit, 2 * time.Millisecond})
+			b := newBench(t, Shape{RoundTrip: 4 * time.Millisecond, Jitter: time.Millisecond, BytesPerSecond: gigabit, Queue: 2 * time.Millisecond})
 			b.Limit(west.Name, Shape{BytesPerSecond: inbound, Queue: 2 * time.Millisecond})
 			sent := make([]byte, 3<<20)
 			must(rand.Read(sent))
@@ -183,7 +183,7 @@ func TestDropAndRefusal(t *testing.T) {
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, name := range []string{"idle", "flooded"} {
 		b.Run(name, func(b *testing.B) {
-			network := newBench(b, Shape{2 * time.Millisecond, 0, gigabit, 10 * time.Millisecond})
+			network := newBench(b, Shape{RoundTrip: 2 * time.Millisecond, Jitter: 0, BytesPerSecond: gigabit, Queue: 10 * time.Millisecond})
 			near, far := network.connect()
 			if name == "flooded" {
 				source, sink := network.connect()
