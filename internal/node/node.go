@@ -191,6 +191,7 @@ func (n *Node) endTurn() bool {
 
 func (n *Node) publish() {
 	next := &snapshot{status: n.replica.Status(), log: n.replica.Protocol().Self().Log}
+	next.status.Links = n.transport.Links()
 	if last := n.published.Swap(next); last == nil || last.status.Ready != next.status.Ready {
 		n.advanced.notify()
 	}

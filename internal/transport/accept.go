@@ -51,38 +51,52 @@ func (t *Transport) accept(raw net.Conn, limited *preauth.Conn) {
 	}
 	limited.Authenticated()
 	p := t.peers[c.peer]
-	p.accepted.add(socket)
-	defer p.accepted.remove(socket)
+	if c.class == stripeClass {
+		t.acceptStripe(p, c)
+		return
+	}
+	p.accepted.add(c)
+	defer p.accepted.remove(c)
 	signal(p.redial[c.class]) // the peer is reachable again, so dial it without waiting
 	if err := t.serve(p, c); errors.Is(err, errOversized) {
 		t.log.print(slog.LevelError, "dropped a peer's connection", int(p.slot), "peer", p.slot, "error", err)
 	}
 }
 
-// A socketSet is a bounded set of sockets. When it is full, adding a socket closes the oldest.
-// Refusing the newest instead would let a few idle connections lock the real peer out.
-type socketSet struct {
-	limit   int
-	mu      sync.Mutex
-	sockets []*socket
+// A connectionSet is a bounded set of connections. When it is full, adding a connection closes the
+// oldest. Refusing the newest instead would let a few idle connections lock the real peer out.
+type connectionSet struct {
+	limit       int
+	mu          sync.Mutex
+	connections []*connection
 }
 
 var errEvicted = errors.New("closed to make room for a newer connection")
 
-func (set *socketSet) add(s *socket) {
+func (set *connectionSet) add(c *connection) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if len(set.sockets) == set.limit {
-		set.sockets[0].close(errEvicted)
-		set.sockets = slices.Delete(set.sockets, 0, 1)
+	if len(set.connections) == set.limit {
+		set.connections[0].socket.close(errEvicted)
+		set.connections = slices.Delete(set.connections, 0, 1)
 	}
-	set.sockets = append(set.sockets, s)
+	set.connections = append(set.connections, c)
 }
 
-func (set *socketSet) remove(s *socket) {
+func (set *connectionSet) remove(c *connection) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if i := slices.Index(set.sockets, s); i >= 0 {
-		set.sockets = slices.Delete(set.sockets, i, i+1)
+	if i := slices.Index(set.connections, c); i >= 0 {
+		set.connections = slices.Delete(set.connections, i, i+1)
 	}
+}
+
+// find returns the first connection that matches, or nil.
+func (set *connectionSet) find(match func(*connection) bool) *connection {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if i := slices.IndexFunc(set.connections, match); i >= 0 {
+		return set.connections[i]
+	}
+	return nil
 }

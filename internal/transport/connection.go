@@ -10,8 +10,10 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -46,9 +48,18 @@ type connection struct {
 	log    *throttledLog
 	wake   chan struct{} // signals the writer
 
+	link    atomic.Pointer[status.Link] // the latest report of watchLink, if any
+	helpers sync.WaitGroup              // the goroutines that run waits for
+
+	stripes       stripeSet
+	stripesWanted atomic.Bool // the writer should begin striping, or has
+	splitter      *splitter
+	joiner        *joiner
+
 	writing sync.Mutex    // held by the writer, or by push, while it writes a batch
 	records *bufio.Writer // gathers frames into full TLS records
 	batch   []part        // the parts that are being written
+	striped bool          // records go to the splitter
 
 	mu          sync.Mutex
 	queue       []part // the parts that wait to be written
@@ -69,6 +80,7 @@ func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slo
 	return &connection{
 		socket: socket, secure: secure, peer: peer, class: class, log: &t.log,
 		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),
+		splitter: &splitter{fragments: make(chan []byte), closed: socket.closed}, joiner: newJoiner(),
 	}
 }
 
@@ -110,13 +122,17 @@ func (c *connection) push() {
 	if empty {
 		return
 	}
-	if !short || !c.socket.canWriteNonBlocking() || !c.writing.TryLock() {
+	if !short || c.stripesWanted.Load() || !c.socket.canWriteNonBlocking() || !c.writing.TryLock() {
 		signal(c.wake)
 		return
 	}
 	defer c.writing.Unlock()
+	if c.striped {
+		signal(c.wake)
+		return
+	}
 	c.socket.setNonBlocking(true)
-	err := c.writeQueue()
+	err := c.writeQueue(false)
 	if left := c.socket.setNonBlocking(false); err != nil {
 		c.socket.close(err)
 	} else if left {
@@ -127,23 +143,28 @@ func (c *connection) push() {
 // run sends and receives frames until the socket fails or ctx ends, and returns the reason.
 func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error {
 	defer context.AfterFunc(ctx, c.linger)()
-	var writer sync.WaitGroup
-	writer.Go(func() {
+	c.helpers.Go(func() {
 		if err := c.write(ctx); err != nil {
 			c.socket.close(err)
 		}
+		<-c.socket.closed
+		c.joiner.stop()
 	})
-	c.socket.addReadBuffer()
-	err := readFrames(c.secure, func(frame []byte) {
+	c.socket.addReadBuffer(readBufferBytes)
+	deliverUnlessClosing := func(frame []byte) {
 		if ctx.Err() == nil {
 			deliver(frame)
 		}
-	})
+	}
+	err := readFrames(c.secure, deliverUnlessClosing)
+	if errors.Is(err, errStripesFollow) {
+		err = c.readStripes(deliverUnlessClosing)
+	}
 	if errors.Is(err, io.EOF) {
 		err = errors.New("closed by the other end")
 	}
 	c.socket.close(err)
-	writer.Wait()
+	c.helpers.Wait()
 
 	// The receiver may keep a reply function, and so this connection, for long. Drop the frames.
 	c.mu.Lock()
@@ -174,6 +195,9 @@ func readFrames(r io.Reader, deliver func(frame []byte)) error {
 			return err
 		}
 		size := binary.LittleEndian.Uint32(header[:])
+		if size == stripesFollow {
+			return errStripesFollow
+		}
 		if size > MaxFrameBytes {
 			return errOversized
 		}
@@ -207,13 +231,16 @@ func (c *connection) write(ctx context.Context) error {
 		if beat {
 			_, _ = c.records.Write(make([]byte, frameHeaderBytes))
 		}
-		err := c.writeQueue()
+		err := c.writeQueue(true)
 		c.writing.Unlock()
 		if err != nil {
 			return err
 		}
 	}
 	c.writing.Lock() // never unlocked: nothing may be pushed after the close below
+	if c.striped {
+		return c.splitter.end()
+	}
 	// Close only our sending side. The peer closes the connection when it has read everything. If
 	// we closed it first, with the peer's heartbeats unread, the kernel would reset the
 	// connection and discard the data that it has not sent yet.
@@ -222,16 +249,23 @@ func (c *connection) write(ctx context.Context) error {
 
 // writeQueue writes all queued frames. It packs frames into full TLS records, and records into
 // few system calls. It ignores the errors of Write, because a bufio.Writer keeps its first error
-// and Flush returns it.
-func (c *connection) writeQueue() error {
+// and Flush returns it. It begins striping only if it mayBlock.
+func (c *connection) writeQueue(mayBlock bool) error {
 	c.mu.Lock()
 	c.batch, c.queue = c.queue, c.batch[:0]
 	c.mu.Unlock()
 	records, batch := c.records, c.batch
-	c.socket.cork()
+	if !c.striped {
+		c.socket.cork()
+	}
 	written := 0
 	for i, p := range batch {
 		if p.frameBytes > 0 {
+			if mayBlock && !c.striped && c.stripesWanted.Load() {
+				if err := c.beginStriping(); err != nil {
+					return err
+				}
+			}
 			_, _ = records.Write(binary.LittleEndian.AppendUint32(records.AvailableBuffer(), uint32(p.frameBytes)))
 		}
 		_, _ = records.Write(p.data)
@@ -245,7 +279,7 @@ func (c *connection) writeQueue() error {
 			c.mu.Unlock()
 		}
 	}
-	if err := records.Flush(); err != nil {
+	if err := records.Flush(); err != nil || c.striped {
 		return err
 	}
 	return c.socket.uncork()

@@ -162,7 +162,7 @@ func (t *Transport) checkHello(id pki.Identity, b [helloBytes]byte) (hello, erro
 		return h, fmt.Errorf("%v is not a replica; clients must use the client port", id)
 	case !ok:
 		return h, fmt.Errorf("slot %d did not say hello; only replicas may use the peer port", id.Slot)
-	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.class >= numClasses:
+	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.class > stripeClass:
 		return h, fmt.Errorf("slot %d speaks protocol versions %d to %d, and slot %d speaks %d to %d; upgrade one release at a time",
 			id.Slot, h.oldest, h.newest, self, oldestVersion, newestVersion)
 	case int(h.size) != len(t.peers) || id.Slot >= len(t.peers):

@@ -63,7 +63,7 @@ func TestHello(t *testing.T) {
 	speaks := func(oldest, newest uint8) []byte { return hello{oldest: oldest, newest: newest, size: 2}.encode() }
 	good := hello{oldest: oldestVersion, newest: newestVersion, size: 2}
 	unknownClass := good
-	unknownClass.class = numClasses
+	unknownClass.class = stripeClass + 1
 	for name, test := range map[string]struct {
 		holder string
 		hello  []byte

@@ -82,7 +82,7 @@ func (s *socket) closeIfSilent() {
 
 // addReadBuffer makes reads buffered. It is called after the handshake, so that an
 // unauthenticated connection does not cost the buffer's memory.
-func (s *socket) addReadBuffer() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
+func (s *socket) addReadBuffer(bytes int) { s.reader = bufio.NewReaderSize(s.Conn, bytes) }
 
 func (s *socket) Read(p []byte) (int, error) {
 	s.reads.Add(1)
@@ -115,6 +115,14 @@ func (s *socket) uncork() error {
 	defer s.mu.Unlock()
 	s.corked = false
 	return s.flush()
+}
+
+// takePacer returns the socket's pacer, and leaves the socket unpaced.
+func (s *socket) takePacer() (taken pacer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken, s.pacer = s.pacer, pacer{}
+	return taken
 }
 
 func (s *socket) canWriteNonBlocking() bool { return s.raw != nil }

@@ -14,8 +14,12 @@
 // reply. So if two processes hold the same slot's certificate, both can send and both get their
 // replies, but neither can capture the traffic that is meant for the slot's address.
 //
+// A connection is one TCP socket, unless packet loss or small socket buffers keep that socket from
+// filling its path. The connection is then striped over several sockets.
+//
 // Start with [Transport] in this file. dial.go and accept.go make connections, handshake.go
-// authenticates them, and connection.go and socket.go move the bytes.
+// authenticates them, and connection.go and socket.go move the bytes. link.go measures
+// connections, and stripes.go and striping.go stripe them.
 package transport
 
 import (
@@ -64,7 +68,8 @@ type Config struct {
 	// Dial, if set, is used instead of TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
-	sleep func(time.Duration) // replaces pause in tests that control the clock
+	sleep  func(time.Duration)             // replaces pause in tests that control the clock
+	sample func(*socket) (tcpSample, bool) // replaces the kernel's figures in tests
 }
 
 // A trafficClass says which kind of frames a connection carries.
@@ -75,9 +80,12 @@ const (
 	bulkClass
 	urgentClass
 	numClasses
+
+	// stripeClass is for a socket that joins an existing connection. See striping.go.
+	stripeClass = numClasses
 )
 
-func (c trafficClass) String() string { return [...]string{"protocol", "bulk", "urgent"}[c] }
+func (c trafficClass) String() string { return [...]string{"protocol", "bulk", "urgent", "stripe"}[c] }
 
 // A Transport is one replica's connections. It is safe for concurrent use.
 type Transport struct {
@@ -98,7 +106,7 @@ type peer struct {
 	slot     vsr.Slot
 	dialled  [numClasses]atomic.Pointer[connection] // nil while down
 	redial   [numClasses]chan struct{}              // ends the backoff before the next dial
-	accepted socketSet
+	accepted connectionSet
 	bulkRate atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
 
 	mu           sync.Mutex
@@ -121,6 +129,9 @@ func New(config Config) (*Transport, error) {
 	if config.sleep == nil {
 		config.sleep = pause
 	}
+	if config.sample == nil {
+		config.sample = (*socket).sample
+	}
 	t := &Transport{
 		config:          config,
 		server:          tune(config.Credentials.ServerConfig()),
@@ -134,7 +145,7 @@ func New(config Config) (*Transport, error) {
 		if slot == config.Self {
 			continue
 		}
-		p := &peer{slot: slot, accepted: socketSet{limit: maxAcceptedPerPeer}}
+		p := &peer{slot: slot, accepted: connectionSet{limit: maxAcceptedPerPeer}}
 		t.peers[slot] = p
 		for class := range numClasses {
 			p.redial[class] = make(chan struct{}, 1)
@@ -249,6 +260,9 @@ func (t *Transport) serve(p *peer, c *connection) error {
 	// frame shows that the peer has begun to use it.
 	if p.dialled[c.class].Load() == c {
 		announce()
+		if c.class != urgentClass {
+			t.running.Go(func() { t.watchLink(p, c) })
+		}
 	}
 	return c.run(t.ctx, func(frame []byte) {
 		announce()
