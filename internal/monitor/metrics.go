@@ -132,6 +132,8 @@ func (s scrape) rebuild() {
 	r := &s.Rebuild
 	s.gauge("rebuild_active", "Whether this replica is copying from its peers.", boolValue(r.Active()))
 	s.gauge("rebuild_falling_behind", "Whether the log grows faster than the copy advances.", boolValue(r.FallingBehind))
+	s.gauge("rebuild_allowed_bytes_per_second", "What rate control asks of all donors together.", float64(r.AllowedRate))
+	s.gauge("rebuild_backing_off", "Whether the copy is slowing for commits, or for its own disk or index.", boolValue(r.BackingOff))
 	s.gauge("rebuild_remaining_bytes", "What is left to copy.", float64(r.BytesLeft))
 	s.gauge("rebuild_remaining_seconds", "How long that should take; 0 if unknown.", r.TimeLeft.Seconds())
 	s.counter("rebuild_served_bytes_total", "Sent to replicas that were copying.", r.BytesServed)

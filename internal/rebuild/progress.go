@@ -102,6 +102,11 @@ func (r *Receiver) report() status.Rebuild {
 	report.BytesLeft = r.bytesLeft()
 	report.BytesPerSecond = int64(p.throughput.Rate())
 	report.FallingBehind = p.throughput.FallingBehind()
+	for _, donor := range r.peers.all {
+		allowed, backingOff := donor.flow.State()
+		report.AllowedRate += int64(allowed)
+		report.BackingOff = report.BackingOff || backingOff
+	}
 	// The estimate assumes that all of the log's growth must be copied too. It errs on the late
 	// side, because retention may expire old segments as fast as the log adds new ones.
 	if gain := p.throughput.Rate() - r.scheduler.LogRate(r.now); gain > 1 && !report.FallingBehind {

@@ -158,8 +158,7 @@ func (r *Receiver) fillWindows() {
 		first, second = second, first
 	}
 	for _, p := range r.peers.all {
-		// A copy that has once lost its target has no time to see what a near donor can do alone.
-		if !p.flow.Fresh(r.now) || !r.copy.everLostTarget && r.scheduler.MustWait(r.now, p.flow) {
+		if !p.flow.Fresh(r.now) {
 			continue
 		}
 		for p.flow.HasRoom() && r.diskHasRoom() && (first(p) || second(p)) {

@@ -16,6 +16,8 @@ const (
 	baseMemory = 10 * time.Second
 	// jitterSamples is the number of round trips over which the jitter is averaged.
 	jitterSamples = 32
+	// Two answers arrived together if their polls were sent this many times further apart.
+	bunchedRatio = 8
 	// reactionTime, plus one round trip, is about how long a change of rate takes to show in the
 	// round trips. It is also longer than most stalls of a busy processor.
 	reactionTime = 80 * time.Millisecond
@@ -24,10 +26,8 @@ const (
 	// traffic to learn that its path has cleared.
 	MinFlowRate = 64 << 10
 
-	// A cut multiplies the rate by backOff at most, or by yieldingBackOff if the flow is
-	// yielding to a nearer donor.
-	backOff         = 0.95
-	yieldingBackOff = 0.7
+	// A cut multiplies the rate by cutFactor at most.
+	cutFactor = 0.95
 
 	// Growth is a fraction of the rate, per second. It is minGrowth near the last maximum, and
 	// rises by growthSlope times the relative distance from there, up to maxGrowth.
@@ -58,6 +58,7 @@ type Controller struct {
 	lastMax float64 // the rate just before the last cut; zero until the first cut
 
 	trips        [4]time.Duration // the latest round trips, newest first
+	observedAt   time.Duration    // when trips[0] was measured
 	minTrips     [2]time.Duration // the shortest round trip of this period, and of the last period
 	periodAt     time.Duration    // when the period of minTrips[0] began
 	shortestTrip time.Duration    // the shortest round trip ever seen
@@ -97,10 +98,6 @@ func (c *Controller) mayBeNoise() bool {
 // jittery reports whether round trips vary by more than the delay that marks a full path.
 func (c *Controller) jittery() bool { return c.samples == jitterSamples && c.jitter > queueTarget }
 
-// load estimates what the flow costs its donor: the rate, weighted by the jitter. Jitter is
-// mostly the donor's wait for a processor, and commits that need the donor wait just as long.
-func (c *Controller) load() float64 { return c.rate * max(c.jitter, queueTarget).Seconds() }
-
 // observe takes one sample of the round-trip time.
 func (c *Controller) observe(now, trip time.Duration) {
 	trip = max(trip, 1)
@@ -115,6 +112,15 @@ func (c *Controller) observe(now, trip time.Duration) {
 	default:
 		c.minTrips[0] = min(c.minTrips[0], trip)
 	}
+	// TCP delivers in order, so polls that follow a lost packet wait for it to be resent, and then
+	// arrive together. Such a group counts as one sample: its last, which waited least.
+	arrivalGap := now - c.observedAt
+	sendGap := arrivalGap + c.trips[0] - trip
+	c.observedAt = now
+	if arrivalGap < sendGap/bunchedRatio {
+		c.trips[0] = trip
+		return
+	}
 	// A queue changes smoothly and noise doesn't, so the difference between consecutive samples
 	// measures the noise. Each difference is capped, so that one stall can't hide a later queue.
 	if c.trips[0] != 0 && !c.full() {
@@ -126,21 +132,18 @@ func (c *Controller) observe(now, trip time.Duration) {
 	c.trips[0] = trip
 }
 
-// adjust updates the rate for one tick. The rate grows only if the flow is rateLimited, which
-// means that it uses all the rate it has. A yielding flow cuts deeper and recovers more slowly,
-// so that it loses to any other flow at a shared bottleneck.
-func (c *Controller) adjust(now, elapsed time.Duration, rateLimited, yielding bool) {
+// adjust updates the rate for one tick. The usual growth is multiplied by gain, which is zero
+// for a flow that does not use all the rate it has.
+func (c *Controller) adjust(now, elapsed time.Duration, gain float64) {
 	if !c.full() {
 		c.reviewAt = 0
-		if rateLimited {
-			c.rate *= 1 + c.growth(yielding)*elapsed.Seconds()
-		}
+		c.rate *= 1 + min(gain*c.growth(), maxGrowth)*elapsed.Seconds()
 		return
 	}
 	reaction := reactionTime + c.baseTrip()
 	if c.reviewAt == 0 {
 		// The path has just become full. Take back the growth that the samples don't yet show.
-		c.rate = max(c.rate/(1+c.growth(yielding)*reaction.Seconds()), MinFlowRate)
+		c.rate = max(c.rate/(1+c.growth()*reaction.Seconds()), MinFlowRate)
 		c.reviewAt = now
 		c.reviewedExcess = 0
 		if c.mayBeNoise() {
@@ -153,11 +156,7 @@ func (c *Controller) adjust(now, elapsed time.Duration, rateLimited, yielding bo
 	// Unless the queue is already shrinking, cut deeply enough to drain it by the next review,
 	// but by no more than half.
 	if c.excessDelay() > c.reviewedExcess*9/10 {
-		factor := backOff
-		if yielding {
-			factor = yieldingBackOff
-		}
-		c.cut(max(factor-c.excessDelay().Seconds()/reaction.Seconds(), 0.5))
+		c.cut(max(cutFactor-c.excessDelay().Seconds()/reaction.Seconds(), 0.5))
 	}
 	c.reviewAt = now + reaction
 	c.reviewedExcess = c.excessDelay()
@@ -169,17 +168,11 @@ func (c *Controller) cut(factor float64) {
 	c.rate = max(c.rate*factor, MinFlowRate)
 }
 
-// inSlowStart reports whether the flow has yet to find the limit of its path.
-func (c *Controller) inSlowStart() bool { return c.lastMax == 0 }
-
 // growth returns the fraction by which the rate may grow in a second.
-func (c *Controller) growth(yielding bool) float64 {
-	if c.inSlowStart() {
+func (c *Controller) growth() float64 {
+	if c.lastMax == 0 { // slow start: the flow has yet to find the limit of its path
 		return maxGrowth
 	}
-	distance := max(c.rate/c.lastMax-1.01, 0)
-	if !yielding {
-		distance = max(distance, backOff-c.rate/c.lastMax)
-	}
+	distance := max(c.rate/c.lastMax-1.01, cutFactor-c.rate/c.lastMax, 0)
 	return min(minGrowth+growthSlope*distance, maxGrowth)
 }

@@ -1,9 +1,6 @@
 package rate
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// FreshTimeouts is how long a donor's report is believed, in timeouts.
@@ -12,9 +9,13 @@ const (
 	suspectTimeouts = 8
 	// fallbackTime is how long the primary helps followers that were too slow.
 	fallbackTime = time.Minute
-	// outsideQuorumWeight is the share of the work that goes to a donor which no commit waits
-	// for, where any other donor's share is 1.
+
+	// These multiply a donor's weight, which is otherwise 1. Serving a copy delays a donor's own
+	// work a little, so most should come from a donor that no commit waits for
+	// (journal/prefer-donors-outside-the-quorum.md). A donor in the receiver's site saves traffic
+	// between sites.
 	outsideQuorumWeight = 8
+	nearWeight          = 2
 )
 
 // A Report is what a donor says about its own condition when it answers a poll.
@@ -37,9 +38,10 @@ type Flow struct {
 	gone   bool // the donor has left the cluster
 	active bool // the flow has a share of the total rate
 
+	backingOff bool // the rate was told to decay at the last tick
+
 	report       Report        // the donor's latest
 	freshUntil   time.Duration // until then the report is believed
-	busyUntil    time.Duration // until then the donor counts as busy: its path was jittery, or its commits slow
 	suspectUntil time.Duration // until then the donor is in the Suspect class
 }
 
@@ -49,27 +51,27 @@ func (f *Flow) Place(near, gone bool) { f.near, f.gone = near, gone }
 // Fresh reports whether the donor has answered a recent poll.
 func (f *Flow) Fresh(now time.Duration) bool { return now < f.freshUntil }
 
+// State returns the flow's rate, and whether it is backing off. Both are zero for an idle flow.
+func (f *Flow) State() (rate float64, backingOff bool) {
+	if !f.active {
+		return 0, false
+	}
+	return f.controller.rate, f.backingOff
+}
+
 // Distrust puts the donor in the Suspect class for a while.
 func (f *Flow) Distrust(now time.Duration) { f.suspectUntil = now + suspectTimeouts*f.timeout }
 
-// atDonorLimit reports whether the flow has nearly reached the limit that its donor has set.
-func (f *Flow) atDonorLimit() bool {
-	return f.report.MaxRate > 0 && f.controller.rate >= 0.9*float64(f.report.MaxRate)
-}
-
+// weight returns the flow's share of a bottleneck, relative to the other flows' shares.
 func (f *Flow) weight() float64 {
+	weight := 1.0
 	if f.report.OutsideQuorum {
-		return outsideQuorumWeight
+		weight *= outsideQuorumWeight
 	}
-	return 1
-}
-
-func (f *Flow) weightedLoad() float64 { return f.controller.load() / f.weight() }
-
-// canTakeMore reports whether the flow would use a higher rate, and do no harm with it.
-func (f *Flow) canTakeMore(now time.Duration) bool {
-	donorKeepsUp := now >= f.slowUntil && !f.atDonorLimit() && !f.report.CommitsSlow
-	return f.rateLimited(now) && donorKeepsUp && !f.controller.full()
+	if f.near {
+		weight *= nearWeight
+	}
+	return weight
 }
 
 // A Class is a donor's priority. A donor is asked only for data that no donor of a better
@@ -98,34 +100,3 @@ func (s *Scheduler) Class(now time.Duration, f *Flow) Class {
 
 // FallBackOnPrimary puts the primary in the Follower class for a while.
 func (s *Scheduler) FallBackOnPrimary(now time.Duration) { s.fallbackUntil = now + fallbackTime }
-
-// MustWait reports whether f's donor should not be asked yet, because a preferred donor is
-// still finding out whether it can fill the link alone.
-func (s *Scheduler) MustWait(now time.Duration, f *Flow) bool {
-	return !f.near && slices.ContainsFunc(s.flows, func(other *Flow) bool {
-		return s.preferred(now, other) && other.Busy() && other.controller.inSlowStart()
-	})
-}
-
-// preferred reports whether donors in other sites should leave the link to f's donor, which
-// saves traffic between sites. That donor must be a follower in the receiver's site, and must
-// be healthy: a busy donor would supply the whole copy at its own clients' expense. Nor is a
-// donor preferred if commits wait for it, while some follower outside the quorum could do the work.
-func (s *Scheduler) preferred(now time.Duration, f *Flow) bool {
-	if !f.near || !f.active || s.Class(now, f) != Follower {
-		return false
-	}
-	healthy := f.Fresh(now) && now >= max(f.slowUntil, f.busyUntil) && !f.atDonorLimit()
-	outsideQuorum := func(other *Flow) bool { return other.report.OutsideQuorum && s.Class(now, other) == Follower }
-	return healthy && (f.report.OutsideQuorum || !s.anyFresh(now, outsideQuorum))
-}
-
-// yielding reports whether f should give way to a preferred donor. A yielding flow still takes
-// the capacity that the preferred donor leaves unused, which is how a very slow preferred donor
-// is found out. f stops yielding once it has twice that donor's rate. So a preferred donor with
-// about an equal share, as after a busy spell, wins the rest of the link back.
-func (s *Scheduler) yielding(now time.Duration, f *Flow) bool {
-	return !f.near && slices.ContainsFunc(s.flows, func(other *Flow) bool {
-		return s.preferred(now, other) && (!f.active || 2*other.controller.rate > f.controller.rate)
-	})
-}

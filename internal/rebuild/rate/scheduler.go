@@ -13,15 +13,9 @@ const (
 	initialGain = 24 << 20
 	// unlimited stands for the rate of a flow that has no limit.
 	unlimited = 1 << 40
-	// A flow keeps about 1/minShare of the total rate however much it yields, so that the requests
-	// that it has already been given still finish in good time.
-	minShare = 64
-	// A flow that yields from its start begins with 1/yieldingShare of the total rate.
-	yieldingShare = 32
-	// Rate moves from the most loaded flow to the least loaded while their loads differ by more
-	// than the factor imbalance. In a second, rebalanceSpeed times the lower of their rates moves.
-	imbalance      = 1.5
-	rebalanceSpeed = 0.15
+	// maxGain bounds how much faster or slower than usual a flow grows, to reach its weighted share.
+	// Without a bound, a slow donor of high weight would overshoot its own path by far.
+	maxGain = 4
 	// decay is the fraction of its rate, per second, that a flow loses when it must back off for
 	// a reason other than its path. The Controller's last maximum stays as it is, so the flow
 	// returns there quickly once the reason has gone.
@@ -39,11 +33,14 @@ type Limits struct {
 
 // A Scheduler divides a receiver's bandwidth among its donors.
 //
-// Each flow's [Controller] adapts to its own path. After each such step, the Scheduler scales the
-// active flows so that their sum is at least the log's growth plus MinRate, which lets the copy
-// end, and at most MaxRate. Last, it holds each flow to the limit that its donor reports.
+// Each flow's [Controller] adapts to its own path. Flows that share a bottleneck see its queue
+// together, and cut their rates in the same proportion. Between cuts, a flow grows faster while it
+// has less than its weighted share. So, as with weighted AIMD, the rates approach the ratio of the
+// weights. A flow that is held back elsewhere leaves its share to the others.
 //
-// The choice among donors is in flow.go.
+// After each step, the Scheduler scales the active flows so that their sum is at least the log's
+// growth plus MinRate, which lets the copy end, and at most MaxRate. Last, it holds each flow to
+// the limit that its donor reports.
 type Scheduler struct {
 	// Limits may be changed at any time.
 	Limits  Limits
@@ -53,10 +50,6 @@ type Scheduler struct {
 	startedAt     time.Duration // when polling last began
 	tickedAt      time.Duration // when Tick last ran
 	fallbackUntil time.Duration // until then the primary is in the Follower class
-
-	// peakLogRate is the log's highest recent growth, in bytes a second. It decays, except
-	// while the primary is throttling writes so that a replica can catch up.
-	peakLogRate float64
 }
 
 // NewScheduler returns a Scheduler with no flows. The timeout is the shortest wait before a
@@ -75,7 +68,6 @@ func (s *Scheduler) AddFlow(near bool) *Flow {
 // Start notes that the receiver begins to poll its donors. Their earlier reports become stale.
 func (s *Scheduler) Start(now time.Duration) {
 	s.startedAt, s.tickedAt = now, now
-	s.peakLogRate = 0
 	for _, f := range s.flows {
 		f.freshUntil = 0
 	}
@@ -89,9 +81,6 @@ func (s *Scheduler) Observe(now time.Duration, f *Flow, report Report) bool {
 		return false
 	}
 	f.observe(now, now-report.Sent)
-	if report.CommitsSlow || f.controller.jittery() {
-		f.busyUntil = now + penaltyTime
-	}
 	f.report = report
 	f.freshUntil = now + FreshTimeouts*s.timeout
 	return true
@@ -123,10 +112,9 @@ func (s *Scheduler) LogRate(now time.Duration) float64 {
 	return float64(lowest)
 }
 
-// minTotalRate returns the least that the flows' rates may add up to. It uses the log's peak
-// rate, so that the copy doesn't slow down when the primary throttles writes to help the copy.
+// minTotalRate returns the least that the flows' rates may add up to.
 func (s *Scheduler) minTotalRate(now time.Duration) float64 {
-	return max(s.LogRate(now), s.peakLogRate) + float64(s.Limits.MinRate)
+	return s.LogRate(now) + float64(s.Limits.MinRate)
 }
 
 // totalRate returns the sum of the active flows' rates.
@@ -137,6 +125,17 @@ func (s *Scheduler) totalRate() (sum float64) {
 		}
 	}
 	return sum
+}
+
+// share returns an active flow's weight, as a fraction of all the active flows' weights.
+func (s *Scheduler) share(f *Flow) float64 {
+	var weights float64
+	for _, other := range s.flows {
+		if other.active {
+			weights += other.weight()
+		}
+	}
+	return f.weight() / weights
 }
 
 // AtSpeed reports whether the copy runs at more than twice its minimum total rate.
@@ -174,47 +173,30 @@ func (s *Scheduler) Request(now time.Duration, f *Flow, bytes int) *Request {
 }
 
 // activate gives a flow its first rate. The first flow gets enough to gain on the log at once.
-// By the time that a later flow starts, the link may be full. So a later flow either starts
-// small, if it is yielding, or takes its weighted share out of the other flows' rates.
+// By the time that a later flow starts, the link may be full, so that flow takes its share out of
+// the other flows' rates.
 func (s *Scheduler) activate(now time.Duration, f *Flow) {
-	rate := s.totalRate()
-	switch {
-	case rate == 0:
-		rate = initialGain + s.LogRate(now)
-	case s.yielding(now, f):
-		rate /= yieldingShare
-	default:
-		others := slices.DeleteFunc(slices.Clone(s.flows), func(other *Flow) bool { return !other.active })
-		weights := f.weight()
-		for _, other := range others {
-			weights += other.weight()
-		}
-		share := f.weight() / weights
-		for _, other := range others {
-			other.controller.rate *= 1 - share
-			other.controller.lastMax *= 1 - share
-		}
-		rate *= share
-	}
-	f.controller.rate = rate
-	f.controller.lastMax = 0
+	total := cmp.Or(s.totalRate(), initialGain+s.LogRate(now))
 	f.active = true
+	share := s.share(f)
+	for _, other := range s.flows {
+		other.controller.rate *= 1 - share
+		other.controller.lastMax *= 1 - share
+	}
+	f.controller.rate = share * total
+	f.controller.lastMax = 0
+	f.answers = 0
 	s.applyLimits(now)
 }
 
 // Tick times out requests and updates every rate.
 //
-// The caller sets backpressure if its own commits are slow, or if it can't store or index the
-// data as fast as it arrives. Every rate then decays. If rates went on rising instead, donors
-// would answer each group of requests in a burst, at the full speed of links that carry commits.
+// A flow has one input besides its round trips, which tells it to back off. Its rate then decays.
+// The caller sets backpressure if its own commits are slow, or if it can't store or index the data
+// as fast as it arrives. A flow also backs off if commits are slow at its donor, or at the primary.
 func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 	elapsed := min(now-s.tickedAt, maxElapsed)
 	s.tickedAt = now
-	if !s.anyFresh(now, func(f *Flow) bool { return f.report.CatchUpThrottled }) {
-		s.peakLogRate *= 1 - decay*elapsed.Seconds()
-	}
-	s.peakLogRate = max(s.peakLogRate, s.LogRate(now))
-
 	primarySlow := s.anyFresh(now, func(f *Flow) bool { return f.report.Leading && f.report.CommitsSlow })
 	for _, f := range s.flows {
 		rateLimited := f.rateLimited(now)
@@ -223,42 +205,27 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 			f.Distrust(now)
 		}
 		f.active = f.active && (f.Busy() || now-f.requestedAt < IdleTime)
+		f.backingOff = backpressure || primarySlow || f.report.CommitsSlow
 		switch {
 		case !f.active:
-		case backpressure || primarySlow || f.report.CommitsSlow:
+		case f.backingOff:
 			f.controller.rate *= 1 - decay*elapsed.Seconds()
+		case rateLimited:
+			f.controller.adjust(now, elapsed, s.gain(f))
 		default:
-			f.controller.adjust(now, elapsed, rateLimited, s.yielding(now, f))
+			f.controller.adjust(now, elapsed, 0)
 		}
 	}
-	s.rebalance(now, elapsed)
 	s.applyLimits(now)
 }
 
-// rebalance moves the flows toward equal weighted loads, unless any flow is yielding. Without
-// it, the flow with the most jitter is the last to notice each queue, so the busiest donor ends
-// up with most of the work: three quarters, in journal/rate-control-tolerates-jitter.md.
-func (s *Scheduler) rebalance(now, elapsed time.Duration) {
-	var least, most *Flow
-	for _, f := range s.flows {
-		if !f.active {
-			continue
-		}
-		if s.yielding(now, f) {
-			return
-		}
-		if most == nil || f.weightedLoad() > most.weightedLoad() {
-			most = f
-		}
-		if f.canTakeMore(now) && (least == nil || f.weightedLoad() < least.weightedLoad()) {
-			least = f
-		}
-	}
-	if least != nil && most.weightedLoad() > imbalance*least.weightedLoad() {
-		moved := min(most.controller.rate, least.controller.rate) * rebalanceSpeed * elapsed.Seconds()
-		most.controller.rate -= moved
-		least.controller.rate += moved
-	}
+// gain returns the factor by which f's growth is multiplied, which is above 1 while f has less
+// than its weighted share. The factor is steep, because a flow with much jitter overlooks some
+// queues and so is cut less often. In the model, one of three equal donors that was busy took 65%
+// of the work with the plain ratio, and takes 44% with its cube.
+func (s *Scheduler) gain(f *Flow) float64 {
+	ratio := s.share(f) * s.totalRate() / f.controller.rate
+	return min(max(ratio*ratio*ratio, 1.0/maxGain), maxGain)
 }
 
 // applyLimits scales the active flows so that their sum is between the minimum and the maximum
@@ -270,17 +237,10 @@ func (s *Scheduler) applyLimits(now time.Duration) {
 		}
 	}
 	sum := s.totalRate()
-	least := sum / minShare
 	total := max(sum, s.minTotalRate(now))
 	if s.Limits.MaxRate > 0 {
 		total = min(total, float64(s.Limits.MaxRate))
 	}
-	for _, f := range s.flows {
-		if f.active {
-			f.controller.rate = max(f.controller.rate, least)
-		}
-	}
-	sum = s.totalRate()
 	for _, f := range s.flows {
 		if f.active {
 			f.controller.rate *= total / sum

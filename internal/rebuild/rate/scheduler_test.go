@@ -13,20 +13,20 @@ import (
 // A path is a fluid model of donors that send to slot 3 through one shared queue. Slot 2 is in
 // the receiver's site. The model drives a Scheduler as a real receiver does, but moves no data.
 type path struct {
-	capacity         float64 // bytes a second
-	logRate          float64
-	distance         time.Duration // added to every round trip
-	jitter           time.Duration
-	stalls           float64 // the chance that a poll begins 60 ms of slow ones
-	stalledUntil     time.Duration
-	limits           map[int]float64         // what a donor can send at most
-	noise            func(int) time.Duration // more delay for a donor's next poll
-	commitsSlow      bool
-	backlogged       bool
-	catchUpThrottled bool
-	outsideQuorum    [slots]bool
-	slowCommitsAt    [slots]bool
-	buffer           time.Duration // if set, the longest that the queue can be: TCP holds back the rest
+	capacity      float64 // bytes a second
+	logRate       float64
+	distance      time.Duration // added to every round trip
+	jitter        time.Duration
+	stalls        float64 // the chance that a poll begins 60 ms of slow ones
+	stalledUntil  time.Duration
+	limits        map[int]float64         // what a donor can send at most
+	noise         func(int) time.Duration // more delay for a donor's next poll
+	pauses        bool                    // each donor sends nothing for 200 ms in every 10 s, as under BBR
+	commitsSlow   bool
+	backlogged    bool
+	outsideQuorum [slots]bool
+	slowCommitsAt [slots]bool
+	buffer        time.Duration // if set, the longest that the queue can be: TCP holds back the rest
 
 	scheduler *Scheduler
 	donors    []donor // nearest first
@@ -116,14 +116,15 @@ func (p *path) drive(donor donor, delay time.Duration) (sent float64) {
 	if p.noise != nil && p.now%tick == 0 {
 		arrival += p.noise(slot)
 	}
-	if o := (Report{Sent: p.now, LogRate: int64(p.logRate), CatchUpThrottled: p.catchUpThrottled, CommitsSlow: p.slowCommitsAt[slot], OutsideQuorum: p.outsideQuorum[slot]}); p.now%tick == 0 {
+	if o := (Report{Sent: p.now, LogRate: int64(p.logRate), CommitsSlow: p.slowCommitsAt[slot], OutsideQuorum: p.outsideQuorum[slot]}); p.now%tick == 0 {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.scheduler.Observe(p.now, donor.Flow, o) })
 	}
-	for donor.Fresh(p.now) && !p.scheduler.MustWait(p.now, donor.Flow) && donor.HasRoom() {
+	for donor.Fresh(p.now) && donor.HasRoom() {
 		request := p.scheduler.Request(p.now, donor.Flow, pathChunk)
 		p.asked[slot] = append(p.asked[slot], request.RequestID)
 	}
-	if len(p.asked[slot]) == 0 {
+	paused := p.pauses && (p.now+time.Duration(slot)*time.Second)%(10*time.Second) < 200*time.Millisecond
+	if len(p.asked[slot]) == 0 || paused {
 		return 0
 	}
 	sent = min(donor.Rate(), p.limits[slot], 10*p.capacity) * step.Seconds()
@@ -199,18 +200,16 @@ func TestBusyMachinesAreNotTakenForAFullLink(t *testing.T) {
 	}
 }
 
-func TestABusyDonorIsLeftLessOfTheWork(t *testing.T) {
-	for _, c := range []struct {
-		busy []int
-		most float64 // that any of them supplies
-	}{{[]int{2}, 0.3}, {[]int{1, 2}, 0.3}, {[]int{1, 2, 4}, 0.45}} {
-		p := newPath(gigabit, 1, 2, 4)
-		p.makeBusy(t, c.busy...)
-		p.run(20 * time.Second)
+// A jittery flow is the last to notice each queue. Without weighted growth it would end up with nearly all of the work.
+func TestABusyDonorDoesNotTakeOverTheWork(t *testing.T) {
+	for _, busy := range [][]int{{0}, {0, 1}, {0, 1, 4}} {
+		p := newPath(gigabit, 0, 1, 4)
+		p.makeBusy(t, busy...)
+		p.run(60 * time.Second)
 		r := p.run(30 * time.Second)
 		r.expect(t, 0.88, 5*time.Millisecond)
-		if slices.ContainsFunc(c.busy, func(slot int) bool { return r.bySlot[slot] > c.most }) {
-			t.Errorf("with %v busy, the shares are %.2f", c.busy, r.bySlot)
+		if slices.Max(r.bySlot[:]) > 0.6 {
+			t.Errorf("with %v busy, the shares are %.2f", busy, r.bySlot)
 		}
 	}
 }
@@ -226,10 +225,10 @@ func TestTheControllerFollowsTheCapacity(t *testing.T) {
 	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
 }
 
-func TestFarDonorsYieldToANearOneUnlessItIsVerySlow(t *testing.T) {
+func TestANearDonorDoesItsWeightedShareUnlessItIsVerySlow(t *testing.T) {
 	p := newPath(gigabit, 1, 2, 4)
-	if r := p.run(30 * time.Second); r.bySlot[2] < 0.9 {
-		t.Errorf("the near donor sent only %.2f", r.bySlot[2])
+	if r := p.run(30 * time.Second); r.bySlot[2] < 0.45 || r.bySlot[2] > 0.55 {
+		t.Errorf("the near donor sent %.2f", r.bySlot[2])
 	}
 	p.limits[2] = gigabit / 10
 	p.run(10 * time.Second)
@@ -282,17 +281,6 @@ func TestAnUnthrottledCopyFillsTheQueue(t *testing.T) {
 	}
 }
 
-func TestACopyAtItsMinimumRateGainsWhatThePrimaryGivesUp(t *testing.T) {
-	p := newPath(gigabit, 1, 4)
-	p.commitsSlow = true
-	p.run(10 * time.Second)
-	minimum := (p.logRate + float64(p.scheduler.Limits.MinRate)) / gigabit
-	p.logRate, p.catchUpThrottled = p.logRate/4, true
-	if r := p.run(10 * time.Second); r.use < 0.9*minimum {
-		t.Errorf("it used %.3f of the link, and before that %.3f", r.use, minimum)
-	}
-}
-
 func TestStallsCostLittleWhenSeveralDonorsShareTheLink(t *testing.T) {
 	for _, donors := range [][]int{{1, 2, 4}, {0, 1, 4}} {
 		p := newPath(gigabit, donors...)
@@ -338,19 +326,60 @@ func TestFarDonorsTakeOverFromANearOneWhoseCommitsAreSlow(t *testing.T) {
 	p.run(10*time.Second).expect(t, 0.88, 2*time.Millisecond)
 }
 
-func TestANearDonorGetsTheWorkBackAfterABusySpell(t *testing.T) {
+func TestANearDonorGetsItsShareBackAfterABusySpell(t *testing.T) {
 	for _, busy := range [][]int{{2}, {1, 2, 4}} {
 		for _, spell := range []time.Duration{time.Second, 10 * time.Second} {
 			p := newPath(gigabit, 1, 2, 4)
 			p.makeBusy(t, busy...)
 			p.run(spell)
 			p.noise = nil
-			p.run(penaltyTime + 20*time.Second) // the near donor gains some of the rate each time that the link fills
+			p.run(28 * time.Second) // the near donor gains some of the rate each time that the link fills
 			r := p.run(10 * time.Second)
 			r.expect(t, 0.88, 2*time.Millisecond)
-			if r.bySlot[2] < 0.85 {
+			if r.bySlot[2] < 0.45 || r.bySlot[2] > 0.55 {
 				t.Errorf("after %v with %v busy, the shares are %.2f", spell, busy, r.bySlot)
 			}
 		}
+	}
+}
+
+// losePackets delays polls as TCP would. A lost packet is resent after a round trip and a quarter,
+// or one time in twenty after a timeout, and every poll that is sent meanwhile waits for it. About
+// five packets share a poll's connections in each tick.
+func (p *path) losePackets(fraction float64) {
+	var resentAt [slots]time.Duration
+	p.noise = func(slot int) time.Duration {
+		if p.rng.Float64() < 5*fraction {
+			wait := (2*oneWay[slot] + p.distance) * 5 / 4
+			if p.rng.IntN(20) == 0 {
+				wait += 200 * time.Millisecond
+			}
+			resentAt[slot] = max(resentAt[slot], p.now+wait)
+		}
+		return max(resentAt[slot]-p.now, 0).Truncate(step)
+	}
+}
+
+func TestRetransmissionsAreNotTakenForAQueue(t *testing.T) {
+	for _, distance := range []time.Duration{0, 20 * time.Millisecond, 80 * time.Millisecond} {
+		for _, loss := range []float64{0.001, 0.01} {
+			for _, donors := range [][]int{{1}, {0, 1, 4}} {
+				p := newPath(gigabit, donors...)
+				p.distance = distance
+				p.losePackets(loss)
+				p.run(8 * time.Second)
+				t.Logf("%v away, with %v lost", distance, loss)
+				p.run(30*time.Second).expect(t, 0.85, 2*time.Millisecond+distance/4)
+			}
+		}
+	}
+}
+
+func TestThePausesOfBBRCostLittleOfTheLink(t *testing.T) {
+	for _, donors := range [][]int{{1}, {0, 1, 4}} {
+		p := newPath(gigabit, donors...)
+		p.distance, p.pauses = 20*time.Millisecond, true
+		p.run(8 * time.Second)
+		p.run(60*time.Second).expect(t, 0.9, 2*time.Millisecond)
 	}
 }

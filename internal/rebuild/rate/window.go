@@ -8,7 +8,11 @@ import (
 const (
 	// MaxRequests and maxWindowBytes bound what is outstanding at one donor.
 	MaxRequests    = 128
-	maxWindowBytes = 8 << 20
+	maxWindowBytes = 16 << 20
+	// initialRequests may be outstanding before any is answered, and one more for each answer, as
+	// in TCP's slow start. The first rate is only a guess, and several donors' full windows would
+	// fill a thin link for so long that some of the donors would seem dead.
+	initialRequests = 10
 	// windowSlack is how long a donor should be able to go on sending without new requests.
 	windowSlack = 40 * time.Millisecond
 	// delayMultiple scales a poll's extra delay up to a request's. On a saturated machine, a
@@ -21,10 +25,8 @@ const (
 
 	// deliveryPeriod is the shortest time over which the delivery rate is measured.
 	deliveryPeriod = 300 * time.Millisecond
-	// A donor that delivers less than the fraction shortfall of its rate counts as slow.
+	// The rate is cut if a donor delivers less than the fraction shortfall of it.
 	shortfall = 0.7
-	// penaltyTime is how long a donor counts as slow, or as busy, after the last sign of it.
-	penaltyTime = 8 * time.Second
 
 	// maxCompressionSaving caps the saving that a window counts on. It thus bounds how far the
 	// window overshoots when chunks stop compressing.
@@ -62,6 +64,7 @@ type Window struct {
 	pending    []*Request // oldest first
 	bytes      int        // expected on the wire for the pending requests
 	lastNumber uint64     // the Number of the latest request
+	answers    int        // replies with data since the flow became active
 
 	requestedAt  time.Duration // when the latest request was sent
 	repliedAt    time.Duration // when the latest reply came
@@ -74,7 +77,6 @@ type Window struct {
 	deliveryAt    time.Duration // when the delivery period began; reset to zero whenever the window has room
 	deliveryBytes int           // received in the delivery period
 	deliveryRate  float64       // the controller's rate when the delivery period began
-	slowUntil     time.Duration // until then the donor counts as slow
 }
 
 // Rate returns the rate that the donor should send at.
@@ -91,7 +93,7 @@ func (w *Window) HasRoom() bool {
 	}
 	lead := w.controller.baseTrip() + max(windowSlack, delayMultiple*w.extraDelay)
 	limit := min(w.controller.rate*lead.Seconds(), maxWindowBytes)
-	return len(w.pending) < MaxRequests && float64(w.bytes-w.pending[0].bytes) < limit
+	return len(w.pending) < min(initialRequests+w.answers, MaxRequests) && float64(w.bytes-w.pending[0].bytes) < limit
 }
 
 // ReplyTimeout returns how long a reply may take before something is probably wrong.
@@ -148,6 +150,7 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 		return
 	}
 	w.lastAnswered = id
+	w.answers++
 	maxResponse := maxResponseTimeouts * w.timeout
 	w.responseTime += (min(now-id.Sent, 2*w.ReplyTimeout(), maxResponse) - w.responseTime) / 4
 	// Later requests are queued behind this one, and not lost, so extend their deadlines.
@@ -177,7 +180,6 @@ func (w *Window) measureDelivery(now time.Duration, bytes int) {
 			if w.controller.baseHasRisen() {
 				multiple = shortfall
 			}
-			w.slowUntil = now + penaltyTime
 			w.controller.cut(multiple * delivered / w.controller.rate)
 		}
 	}

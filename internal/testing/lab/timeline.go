@@ -39,6 +39,7 @@ type replicaSample struct {
 	copied float64 // the share of its rebuild that is done
 
 	diskTotals diskSample
+	copy       status.Rebuild
 }
 
 // keepTimeline samples the replicas until ctx ends, and prints the progress.
@@ -78,6 +79,7 @@ func (l *lab) takeSample() sample {
 		g.role = m.role()
 		if m.instance.rebuilding() {
 			g.copied = min(m.instance.copiedShare(), 1)
+			g.copy = m.instance.status.Rebuild
 		}
 		for _, r := range l.rebuilds {
 			if r.underWay() && g.role.Votes() {
@@ -108,7 +110,10 @@ func (m sample) String() string {
 	for _, g := range m.replicas {
 		role := string(cmp.Or(g.role, "-"))
 		if g.copied > 0 {
-			role = fmt.Sprintf("copied %.0f%%", 100*g.copied)
+			role = fmt.Sprintf("copied %.0f%% at %d of %d MB/s", 100*g.copied, g.copy.BytesPerSecond/1e6, g.copy.AllowedRate/1e6)
+		}
+		if g.copy.BackingOff {
+			role += " (backing off)"
 		}
 		if g.lag >= 20 {
 			role += fmt.Sprintf(" (%d to execute)", g.lag)
