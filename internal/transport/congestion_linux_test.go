@@ -30,7 +30,7 @@ func TestTheConfiguredCongestionControlIsChosenOrItsRefusalIsLoggedOnce(t *testi
 			conn, err := net.Dial("tcp", listener.Addr().String())
 			check(t, err)
 			s := newSocket(conn)
-			transport.chooseCongestionControl(s)
+			transport.chooseCongestionControl(s, bulkClass)
 			var got string
 			check(t, s.raw.Control(func(fd uintptr) { got, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) }))
 			s.close(nil)

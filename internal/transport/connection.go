@@ -28,6 +28,10 @@ const (
 	maxQueuedBytes = 2 * MaxFrameBytes
 	partCostBytes  = 64
 
+	// maxUnsentBytes bounds the data that waits in the kernel. The rest waits in the connection's
+	// queue, from where stripes can take it over if the socket becomes slow.
+	maxUnsentBytes = 2 * corkBytes
+
 	// pushBytes is the most that push encrypts and writes on the caller's goroutine.
 	pushBytes = 32 << 10
 
@@ -76,7 +80,8 @@ type part struct {
 func (p part) cost() int { return len(p.data) + partCostBytes }
 
 func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, class trafficClass) *connection {
-	t.chooseCongestionControl(socket)
+	t.chooseCongestionControl(socket, class)
+	socket.limitUnsent(maxUnsentBytes)
 	return &connection{
 		socket: socket, secure: secure, peer: peer, class: class, log: &t.log,
 		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),

@@ -23,6 +23,9 @@ const (
 	lastingReviews = 6
 	// lossMemory is about how long the reported share of lost packets looks back.
 	lossMemory = 10 * time.Second
+	// minResentBytes is what one lost packet has decayed to after lossMemory. A window that was
+	// halved for that packet can take as long to recover.
+	minResentBytes = 500
 )
 
 // A tcpSample is what the kernel says about one socket, or the sum for a connection's sockets.
@@ -95,7 +98,7 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 		m.limit = status.NoLimit
 	case s.bufferLimited-m.reviewed.bufferLimited > time.Duration(s.sockets)*period/2:
 		m.limit = status.LimitedByBuffers
-	case m.waiting >= waitingSamples && s.resentBytes > m.reviewed.resentBytes:
+	case m.waiting >= waitingSamples && m.recentResent >= minResentBytes:
 		m.limit = status.LimitedByLoss
 	default:
 		m.limit = status.NoLimit
@@ -152,8 +155,13 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 		link.Peer, link.Traffic, link.CongestionControl = int(p.slot), c.class.String(), congestionControl(c.socket.raw)
 		c.link.Store(&link)
 
+		if meter.limit == status.NoLimit || sum.sockets == maxStripes {
+			continue
+		}
 		wanted := min(max(2*sum.sockets, firstStripes), maxStripes)
-		for meter.limit != status.NoLimit && int(sockets.Load()) < wanted {
+		t.config.Logger.Info("striping a connection over more sockets",
+			"peer", p.slot, "class", c.class, "limited_by", meter.limit, "sockets", wanted)
+		for int(sockets.Load()) < wanted {
 			sockets.Add(1)
 			stripes.Go(func() {
 				defer sockets.Add(-1)

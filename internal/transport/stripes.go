@@ -29,6 +29,8 @@ const (
 	// maxFragmentBytes is half of a congestion window at 1% loss. A larger fragment would wait
 	// for several round trips on one stripe, and hold up all that follow it.
 	maxFragmentBytes = 8 << 10
+	// drainedBytes is how little unsent data a stripe must hold to be given another fragment.
+	drainedBytes = 2 << 10
 	// maxEarlyFragments bounds the fragments that wait for an earlier one. It covers a
 	// retransmission timeout of 200 ms at 80 MB/s.
 	maxEarlyFragments = 2048
@@ -79,7 +81,7 @@ func (s *splitter) emit(data []byte) error {
 // takes a fragment only when the kernel has sent the last, so a stripe that is recovering from a
 // loss leaves the work to the others.
 func (s *splitter) sendOn(to stripe) error {
-	to.socket.limitUnsent()
+	to.socket.limitUnsent(drainedBytes)
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
 	for {

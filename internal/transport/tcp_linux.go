@@ -7,9 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// drainedBytes is how little unsent data a stripe must hold to be given another fragment.
-const drainedBytes = 2 << 10
-
 // setCongestionControl chooses a socket's congestion control. It ignores a socket that is closed.
 func setCongestionControl(raw syscall.RawConn, name string) (err error) {
 	_ = raw.Control(func(fd uintptr) {
@@ -52,11 +49,11 @@ func (s *socket) sample() (tcpSample, bool) {
 	return sample, true
 }
 
-// limitUnsent makes the kernel take no more data while drainedBytes are unsent.
-func (s *socket) limitUnsent() {
+// limitUnsent makes the kernel take no more data while so many bytes are unsent.
+func (s *socket) limitUnsent(bytes int) {
 	if s.raw != nil {
 		_ = s.raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, drainedBytes) // without it, stripes share the work less well
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // without it, stripes share the work less well
 		})
 	}
 }

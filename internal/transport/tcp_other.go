@@ -10,5 +10,5 @@ import "syscall"
 func setCongestionControl(syscall.RawConn, string) error { return nil }
 func congestionControl(syscall.RawConn) string           { return "" }
 func (*socket) sample() (tcpSample, bool)                { return tcpSample{}, false }
-func (*socket) limitUnsent()                             {}
+func (*socket) limitUnsent(int)                          {}
 func (*socket) awaitDrained() error                      { return nil }

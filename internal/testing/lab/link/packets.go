@@ -14,8 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPacketsInTransit bounds the packets on one path. It is more than a second's worth at 1 Gbit/s.
-const maxPacketsInTransit = 1 << 17
+const (
+	// maxPacketsInTransit bounds the packets on one path. It is more than a second's worth at 1 Gbit/s.
+	maxPacketsInTransit = 1 << 17
+	// minSleep makes a line pass several packets for each wake-up, which saves processors.
+	minSleep = 200 * time.Microsecond
+)
 
 // A Host is a node that gets a network namespace of its own.
 type Host struct {
@@ -109,7 +113,7 @@ func forward(device int, lines map[netip.Addr]*line, random *rand.Rand) {
 type line struct {
 	*path
 	network  *Network
-	device   int          // the receiver's
+	device   int            // the receiver's
 	crossing chan *datagram // in the link's queue, or on the wire
 	queued   chan *datagram // in the receiver's own queue
 }
@@ -164,7 +168,7 @@ func (l *line) deliver(p *datagram) {
 func whenDue(stage <-chan *datagram, pass func(*datagram)) {
 	for p := range stage {
 		for wait := p.due - now(); wait > 0; wait = p.due - now() {
-			spec := unix.NsecToTimespec(int64(wait))
+			spec := unix.NsecToTimespec(int64(max(wait, minSleep)))
 			_ = unix.Nanosleep(&spec, nil)
 		}
 		pass(p)
