@@ -146,6 +146,23 @@ groups:
         annotations:
           summary: "The log's time of {{ $labels.cluster }} is ahead of its clocks, so new receipts are dated in the future."
 
+      - alert: LedgerlogLinkLimited
+        expr: avg_over_time(ledgerlog_link_limited[5m]) > 0.5
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "What replica {{ $labels.slot }} of {{ $labels.cluster }} can send to replica {{ $labels.peer }} is limited by {{ $labels.by }}, though the link has room."
+
+      # Stripes and BBR keep the rate up, but each lost packet still delays commits by a round trip.
+      - alert: LedgerlogLinkLosesPackets
+        expr: |
+          rate(ledgerlog_link_resent_bytes_total{traffic="protocol"}[10m])
+            > 0.005 * rate(ledgerlog_link_sent_bytes_total{traffic="protocol"}[10m])
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "More than 0.5% of what replica {{ $labels.slot }} of {{ $labels.cluster }} sends to replica {{ $labels.peer }} is lost on the way."
+
       - alert: LedgerlogPrimaryFlapping
         expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
         labels: { severity: ticket }

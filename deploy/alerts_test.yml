@@ -31,6 +31,20 @@ tests:
           - { labels: '{alertname="LedgerlogSilent"}', value: 1 }
           - { labels: '{alertname="LedgerlogReplicaDown"}', value: 1 }
 
+  - name: a link loses so many packets that it is limited
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_link_limited{cluster="c",slot="0",peer="4",traffic="protocol",by="loss"}', values: 1x20 }
+      - { series: 'ledgerlog_link_sent_bytes_total{cluster="c",slot="0",peer="4",traffic="protocol"}', values: 0+1000x20 }
+      - { series: 'ledgerlog_link_resent_bytes_total{cluster="c",slot="0",peer="4",traffic="protocol"}', values: 0+20x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogLinkLimited"}', value: 1 }
+          - { labels: '{alertname="LedgerlogLinkLosesPackets"}', value: 1 }
+
   - name: no quorum
     interval: 1m
     input_series: [*up, *unready]

@@ -4,7 +4,7 @@ package status
 type Link struct {
 	Peer              int    `json:"peer"`
 	Traffic           string `json:"traffic"`            // "protocol", or "bulk" for a rebuild's data
-	CongestionControl string `json:"congestion_control"` // the kernel's name for it
+	CongestionControl string `json:"congestion_control"` // that of its newest socket, by the kernel's name
 	Sockets           int    `json:"sockets"`            // the TCP connections that it is striped over
 
 	SentBytes   int64   `json:"sent_bytes"`   // since it was made, with the resent bytes
@@ -37,11 +37,8 @@ func (o *Overview) adviseOnLinksOf(r *Replica) {
 	for _, link := range r.Links {
 		switch link.LimitedBy {
 		case LimitedByLoss:
-			remedy := "repair the link"
-			if link.CongestionControl != "bbr" {
-				remedy += ", or enable BBR on that host"
-			}
-			o.advise("Packet loss of %.2g%% limits what replica %d can send to replica %d: %s.", 100*link.Loss, r.Slot, link.Peer, remedy)
+			o.advise("Packet loss of %.2g%% limits what replica %d can send to replica %d: repair the link, and see that BBR is available on that host.",
+				100*link.Loss, r.Slot, link.Peer)
 			return
 		case LimitedByBuffers:
 			o.advise("Socket buffers limit what replica %d can send to replica %d: raise net.ipv4.tcp_wmem on that host.", r.Slot, link.Peer)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestTheConfiguredCongestionControlIsChosenOrItsRefusalIsLoggedOnce(t *testing.T) {
@@ -31,11 +29,25 @@ func TestTheConfiguredCongestionControlIsChosenOrItsRefusalIsLoggedOnce(t *testi
 			check(t, err)
 			s := newSocket(conn)
 			transport.chooseCongestionControl(s, bulkClass)
-			var got string
-			check(t, s.raw.Control(func(fd uintptr) { got, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) }))
+			got := congestionControl(s.raw)
 			s.close(nil)
 			expect(t, c.configured, got, c.want)
 		}
 		expect(t, "warnings for "+c.configured, strings.Count(logged.String(), "level=WARN"), c.warnings)
 	}
+}
+
+func TestCommitsAreKeptOffBBR(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	s := newSocket(conn)
+	defer s.close(nil)
+	if err := setCongestionControl(s.raw, "bbr"); err != nil {
+		t.Skipf("this kernel does not offer BBR: %v", err)
+	}
+	new(Transport).chooseCongestionControl(s, protocolClass)
+	expect(t, "the congestion control", congestionControl(s.raw), "reno")
 }

@@ -141,7 +141,8 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 			return
 		}
 		var sum tcpSample
-		for _, s := range c.sockets() {
+		all := c.sockets()
+		for _, s := range all {
 			sample, ok := t.config.sample(s)
 			if !ok {
 				return
@@ -152,7 +153,7 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 			continue
 		}
 		link := meter.report()
-		link.Peer, link.Traffic, link.CongestionControl = int(p.slot), c.class.String(), congestionControl(c.socket.raw)
+		link.Peer, link.Traffic, link.CongestionControl = int(p.slot), c.class.String(), congestionControl(all[len(all)-1].raw)
 		c.link.Store(&link)
 
 		if meter.limit == status.NoLimit || sum.sockets == maxStripes {
