@@ -85,6 +85,7 @@ func TestAReplicaGainsOnTheLogThoughEveryMachineIsSaturated(t *testing.T) {
 
 // A primary that works in bursts makes runs of full entries, and of tiny ones.
 func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
+	var received, needed int
 	for seed := range uint64(5) {
 		w := newWorld(t, seed, shape{entryBytes: 2000, burstBytes: 256 << 10, segmentEntries: 50_000, retained: 2, stateParts: 2, linkRate: 125e6}, 0)
 		n := w.nodes[4]
@@ -96,6 +97,12 @@ func TestEntriesOfVeryDifferentSizesArePulledOnce(t *testing.T) {
 		n.agent.receiver.scheduler.Limits.MinRate, n.agent.donor.config.MinRate = minRate, minRate
 		n.rejoin(2 * time.Minute)
 		n.receivedAtMost(sizeOf(w.entries[from:n.commit]) * 11 / 10)
+		received += n.received()
+		needed += sizeOf(w.entries[from:n.commit])
+	}
+	// It was 7% when donors stole ranges from each other although there were new ones to fetch.
+	if received > needed*104/100 {
+		t.Errorf("%.1f%% came twice", 100*float64(received-needed)/float64(needed))
 	}
 }
 

@@ -87,8 +87,13 @@ func (q *rangeQueue) exhausted(now time.Duration, peers *peerSet) bool {
 		!peers.any(now, func(p *peer) bool { return peers.shouldAskForEntry(now, p, q.next) })
 }
 
-// pick chooses the range to request from p, or returns nil if there is none. It prefers a range
-// in the list that is free, or that a slower donor has had for too long. Otherwise it adds a new range.
+// pick chooses the range to request from p, or returns nil if there is none. It prefers, in order:
+//
+//  1. a range in the list that is free;
+//  2. a new range;
+//  3. a range that a slower donor has had for too long.
+//
+// A stolen range usually arrives twice, so p steals only when it would otherwise be idle.
 func (q *rangeQueue) pick(now time.Duration, peers *peerSet, p *peer) *entryRange {
 	if q.entryBytes == 0 {
 		q.entryBytes = initialEntryBytes
@@ -100,11 +105,10 @@ func (q *rangeQueue) pick(now time.Duration, peers *peerSet, p *peer) *entryRang
 	}
 	wantBytes := min(max(int(p.flow.Rate()*rangeTime.Seconds()), q.peakEntryBytes), maxRangeBytes)
 	count := vsr.Index(wantBytes/q.entryBytes + 1)
-	replyTimeout := p.flow.ReplyTimeout()
 	queuedBytes := 0
 	for i := range q.list {
 		r := &q.list[i]
-		if (r.free(now) || r.stealable(now, p.slot, replyTimeout)) && peers.shouldAskForEntry(now, p, r.first) {
+		if r.free(now) && peers.shouldAskForEntry(now, p, r.first) {
 			// Split a range that has turned out too long. It would otherwise come one part per round trip.
 			if r.request == nil && r.last-r.first >= 2*count {
 				q.split(i, r.first+count)
@@ -114,7 +118,7 @@ func (q *rangeQueue) pick(now time.Duration, peers *peerSet, p *peer) *entryRang
 		queuedBytes += r.bytes
 	}
 	if len(q.list) >= maxRanges || queuedBytes >= maxQueuedRangeBytes || !peers.shouldAskForEntry(now, p, q.next) {
-		return nil
+		return q.steal(now, peers, p)
 	}
 	last := min(q.next+count-1, p.inventory.Last)
 	q.list = append(q.list, entryRange{first: q.next, last: last, bytes: q.estimateBytes(q.next, last)})
@@ -122,6 +126,18 @@ func (q *rangeQueue) pick(now time.Duration, peers *peerSet, p *peer) *entryRang
 	r := &q.list[len(q.list)-1]
 	r.endsLog = q.exhausted(now, peers)
 	return r
+}
+
+// steal returns the first range that another donor has had for longer than p would need, or nil.
+func (q *rangeQueue) steal(now time.Duration, peers *peerSet, p *peer) *entryRange {
+	replyTimeout := p.flow.ReplyTimeout()
+	for i := range q.list {
+		r := &q.list[i]
+		if r.stealable(now, p.slot, replyTimeout) && peers.shouldAskForEntry(now, p, r.first) {
+			return r
+		}
+	}
+	return nil
 }
 
 func (q *rangeQueue) estimateBytes(first, last vsr.Index) int {

@@ -123,9 +123,8 @@ func (c *Controller) observe(now, trip time.Duration) {
 	}
 	// A queue changes smoothly and noise doesn't, so the difference between consecutive samples
 	// measures the noise. Each difference is capped, so that one stall can't hide a later queue.
-	// The new sample is left for next time, because a later one of its group may yet replace it.
-	if c.trips[1] != 0 && !c.full() {
-		difference := min((c.trips[0] - c.trips[1]).Abs(), queueTarget+2*c.jitter)
+	if c.trips[0] != 0 && !c.full() {
+		difference := min((trip - c.trips[0]).Abs(), queueTarget+2*c.jitter)
 		c.samples = min(c.samples+1, jitterSamples)
 		c.jitter += (difference - c.jitter) / time.Duration(c.samples)
 	}
