@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"math"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -26,7 +28,13 @@ func (c *diskCredit) spend(bytes int) {
 	c.largestBytes = max(c.largestBytes, int64(bytes))
 }
 
-func (c *diskCredit) usedUp() bool { return c.limited && c.spentBytes > c.limitBytes }
+// left returns the credit that has not been spent, in bytes. It may be negative.
+func (c *diskCredit) left() int64 {
+	if !c.limited {
+		return math.MaxInt64
+	}
+	return c.limitBytes - c.spentBytes
+}
 
 // storedBytes implements [Agent.StoredBytes]. It assumes that every outstanding request is as large as the largest.
 func (r *Receiver) storedBytes() int64 {
@@ -36,7 +44,7 @@ func (r *Receiver) storedBytes() int64 {
 
 // diskHasRoom reports whether the disk has room for another reply. The credit doesn't apply
 // while the disk is full, because blobsForFullDisk then decides what may be fetched.
-func (r *Receiver) diskHasRoom() bool { return r.local.DiskFull || !r.credit.usedUp() }
+func (r *Receiver) diskHasRoom() bool { return r.local.DiskFull || r.credit.left() >= 0 }
 
 // advanceCopyOnFullDisk takes the place of the usual copy while the disk is full.
 //

@@ -52,7 +52,7 @@ func (r *Receiver) requestPiece(p *peer) bool {
 	if r.unwrittenBytes() >= maxUnwrittenBytes {
 		return false
 	}
-	d, piece := r.downloads.pick(r.now, r.peers, p)
+	d, piece := r.downloads.pick(r.now, r.peers, p, r.credit.left())
 	if d == nil {
 		return false
 	}

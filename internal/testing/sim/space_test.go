@@ -345,7 +345,7 @@ func TestStatusForecastsAFullDisk(t *testing.T) {
 // retention. On the smallest disk the old log is in the way, and the operator must empty the directory.
 func TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain(t *testing.T) {
 	const retainBytes = mebibyte / 2
-	for _, percentOfUse := range []int64{0, 33, 67, 100} {
+	for _, percentOfUse := range []int64{0, 20, 30, 33, 67, 100} {
 		t.Run(fmt.Sprint(percentOfUse), func(t *testing.T) {
 			c := newFiniteCluster(t, 0)
 			small := c.machines[(c.primary().slot+1)%5]
