@@ -199,6 +199,7 @@ linters:
           allow:
             - github.com/ledgerlog/ledgerlog/internal/pki
             - github.com/ledgerlog/ledgerlog/internal/preauth
+            - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/vsr
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the transport sits below the node }
