@@ -39,6 +39,8 @@ Some conventions hold throughout:
   Of four batching policies, we kept a gap between entries that grows with the number uncommitted. **Current.**
 - [The primary sends entries to every follower, and not through a relay](replicate-without-a-relay.md).
   Relaying entries within a remote site saved little, and made commits depend on one follower. **Current.**
+- [Copies use BBR, commits do not, and a connection is striped when loss limits it](bbr-for-copies-and-stripes-under-loss.md).
+  BBR's pauses showed in the p99 of commits, so an ordered stream spreads over more sockets instead. **Current.**
 - [Each replica dials its own connections, and liveness is measured beneath TLS](transport-connections-and-liveness.md).
   Peers dial each other separately, detect a dead path by silence on the socket, and pace bulk data. **Partly superseded.** There
   are now [three connections](keepalives-bypass-the-backlog.md) each way, and not two. The rule for unfinished handshakes was
@@ -113,6 +115,8 @@ Some conventions hold throughout:
   On busy machines the controller took jitter for a queue, so it now waits before it cuts, and it spreads the load. **Partly
   superseded.** The rule for cutting the rate [was later simplified](checks/rate-control-review.md#a-simpler-throttle). A follower
   [outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one.
+- [Donors share a copy by fixed weights, and retransmissions are not taken for a queue](fixed-donor-weights.md).
+  One controller for each donor replaces three rules for choosing among donors. **Current.**
 - [A rebuild compresses chunks on the wire, and hashes, writes and indexes them in parallel](compress-and-pipeline-rebuilds.md).
   Chunks travel compressed with S2, and the receiver no longer limits a fast link. **Partly superseded.** The last section is
   wrong on two counts: [the disk was the cause, and the choice of donor does matter](prefer-donors-outside-the-quorum.md).

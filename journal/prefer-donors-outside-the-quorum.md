@@ -1,6 +1,7 @@
 # A rebuild prefers donors outside the quorum, and indexes segments from memory
 
 **Status: partly superseded.** The stop of execution that is left open at the end was [fixed later](one-checkpoint-at-a-time.md).
+The preference is now one of [two fixed weights](fixed-donor-weights.md).
 
 We traced why a rebuild raised the p99 latency of commits. The causes were needless reads of the shared disk, and a donor that
 every commit was waiting for. The receiver now indexes segments from memory, and asks mostly the followers that commits don't wait

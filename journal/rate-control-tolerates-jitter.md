@@ -2,7 +2,7 @@
 
 **Status: partly superseded.** The rule for cutting the rate
 [was later simplified](checks/rate-control-review.md#a-simpler-throttle). A follower
-[outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one.
+[outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one, and [fixed weights](fixed-donor-weights.md) have replaced the sparing of busy donors.
 
 On small, busy machines, rate control mistook scheduling jitter for a queue, and left much of the link idle. It now waits in
 proportion to the jitter before it cuts the rate. Busy donors get less of the work, and a donor limits itself when its disk is

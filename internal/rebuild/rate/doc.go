@@ -4,8 +4,8 @@
 // commits. The types here do no I/O and read no clock: the caller supplies samples and the
 // time, and reads back a limit. All rates are in bytes a second.
 //
-// The receiver has one [Scheduler], which is the place to start reading. The Scheduler ranks
-// the donors, and keeps the sum of their rates between the configured limits. It has one [Flow]
+// The receiver has one [Scheduler], which is the place to start reading. The Scheduler shares
+// the work among the donors by fixed weights, and keeps the sum of their rates between the configured limits. It has one [Flow]
 // for each donor, and each Flow has:
 //
 //   - a [Controller], a delay-based congestion controller that finds the rate of the path;
