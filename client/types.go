@@ -24,6 +24,11 @@ const (
 	MaxMemoBytes = ledger.MaxMemoBytes
 )
 
+// A SalvagedError is the case of [ErrWrongLog] in which the cluster has lost writes, and goes on
+// under a new log id. Its Position is the last that survived. To go on, undo or send again whatever
+// came after that position, and make a new client for the log New.
+type SalvagedError = balancer.SalvagedError
+
 // Unlimited is the overdraft of an account that may go below zero without limit.
 const Unlimited = -1
 

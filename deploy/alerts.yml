@@ -177,6 +177,25 @@ groups:
         annotations:
           summary: "The 99th percentile of commit latency on {{ $labels.cluster }} is above 100 ms."
 
+      - alert: LedgerlogDiskWentBack
+        expr: max_over_time(ledgerlog_disk_trust{state="gone back"}[15m]) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} started on data that is older than its watermark. Find out who restored it, before more disks follow."
+
+      - alert: LedgerlogUnvouchedVoter
+        expr: ledgerlog_disk_trust{state="unvouched"} == 1 and ignoring (state) ledgerlog_ready == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has no working watermark. Check --watermark, and the device that it names."
+
+      - alert: LedgerlogShortColdStart
+        expr: time() - max by (cluster) (ledgerlog_short_cold_start_timestamp_seconds > 0) < 3600
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} restarted without some of its replicas. Bring them back or replace them, and check that no machine was restored from a snapshot."
+
       - alert: LedgerlogAccountsRunningOut
         expr: max by (cluster) (ledgerlog_accounts / ledgerlog_max_accounts) > 0.8
         labels: { severity: ticket }

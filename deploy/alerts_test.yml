@@ -45,6 +45,21 @@ tests:
           - { labels: '{alertname="LedgerlogLinkLimited"}', value: 1 }
           - { labels: '{alertname="LedgerlogLinkLosesPackets"}', value: 1 }
 
+  - name: a cold start went without a replica, and found a disk that had gone back and one with no watermark
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_disk_trust{cluster="c",slot="0",state="unvouched"}', values: 1x20 }
+      - { series: 'ledgerlog_disk_trust{cluster="c",slot="1",state="gone back"}', values: 0x9 1 0x10 }
+      - { series: 'ledgerlog_short_cold_start_timestamp_seconds{cluster="c",slot="0"}', values: 60x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogUnvouchedVoter"}', value: 1 }
+          - { labels: '{alertname="LedgerlogDiskWentBack"}', value: 1 }
+          - { labels: '{alertname="LedgerlogShortColdStart"}', value: 1 }
+
   - name: no quorum
     interval: 1m
     input_series: [*up, *unready]

@@ -33,6 +33,8 @@ type verbs struct {
 	Init    initVerb    `cmd:"" group:"Run a cluster:" help:"Found a new cluster, once all of its replicas are running."`
 	Status  statusVerb  `cmd:"" group:"Run a cluster:" help:"Show every replica, and how many more may fail. Needs no quorum."`
 	Set     setVerb     `cmd:"" group:"Run a cluster:" help:"Change a setting while the cluster runs."`
+	Resume  resumeVerb  `cmd:"" group:"Run a cluster:" help:"Restart a stalled cluster without some of its machines. Prints a plan first."`
+	Salvage salvageVerb `cmd:"" group:"Run a cluster:" help:"As a last resort, begin a new log from one surviving disk. Prints a plan first."`
 	Verify  verifyVerb  `cmd:"" group:"Run a cluster:" help:"Check every byte in a stopped replica's directory."`
 	Inspect inspectVerb `cmd:"" group:"Run a cluster:" help:"Describe a stopped replica's directory."`
 }

@@ -37,6 +37,7 @@ func scriptParams() testscript.Params {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
+			"capture": capture,
 		},
 	}
 }
@@ -79,6 +80,15 @@ func addresses(ts *testscript.TestScript, _ bool, args []string) {
 	for slot, address := range cluster.ClientAddresses() {
 		ts.Setenv(fmt.Sprint("CLIENT", slot), address)
 	}
+}
+
+// capture NAME PATTERN sets a variable to the pattern's first group in the last command's output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	found := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if found == nil {
+		ts.Fatalf("the output does not match %q", args[1])
+	}
+	ts.Setenv(args[0], found[1])
 }
 
 // post ADDRESS/PATH JSON stands in for curl.

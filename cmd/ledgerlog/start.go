@@ -19,6 +19,8 @@ type startVerb struct {
 	Config         string   `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description."`
 	Slot           vsr.Slot `required:"" env:"LEDGERLOG_SLOT" placeholder:"N" help:"Which [[replica]] this is, from 0."`
 	Dir            string   `required:"" env:"LEDGERLOG_DIR" placeholder:"DIR" help:"The data directory. A blank one is rebuilt from the other replicas."`
+	Watermark      string   `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back."`
+	OneDevice      bool     `name:"watermark-on-data-device" help:"Trust a watermark on the same device as the data. Only for trials: an image of that device holds both."`
 	ListenPeer     string   `placeholder:"HOST:PORT" help:"Where to listen for replicas, if not at the address by which they know this one."`
 	ListenClient   string   `placeholder:"HOST:PORT" help:"Likewise for clients."`
 	AllowPlaintext bool     `help:"Let any client that reaches the port do anything, with no TLS."`
@@ -48,6 +50,7 @@ func (v *startVerb) Run(ctx context.Context) error {
 	}
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
+		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice,
 	})
 }
 

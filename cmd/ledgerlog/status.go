@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,6 +139,9 @@ func (o overview) String() string {
 	if o.LogID != "" {
 		fmt.Fprintf(&text, "Log %s, in view %d, at position %d.\n", o.LogID, o.View, o.Position)
 	}
+	if old := o.Predecessor; old != nil {
+		fmt.Fprintf(&text, "It was salvaged from log %s, and is the same as that log only through position %d.\n", old.LogID, old.Position)
+	}
 	if len(o.Members) > 0 {
 		text.WriteString("\n" + o.table())
 	}
@@ -155,11 +159,11 @@ func (o overview) String() string {
 func (o overview) table() string {
 	var padded, text strings.Builder
 	table := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\tFREE\tFULL IN\t")
+	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\tFREE\tFULL IN\tDISK\t")
 	for _, m := range o.Members {
-		progress := fmt.Sprintf("%d\t%d\t%s\t%s", m.Position, m.Lag, showBytes(m.Disk.FreeBytes), showTimeUntilFull(m.Disk))
+		progress := fmt.Sprintf("%d\t%d\t%s\t%s\t%s", m.Position, m.Lag, showBytes(m.Disk.FreeBytes), showTimeUntilFull(m.Disk), cmp.Or(m.Trust, "-"))
 		if m.Role == status.Unreachable {
-			progress = "-\t-\t-\t-"
+			progress = "-\t-\t-\t-\t-"
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, m.Address, m.Role, progress, m.Remark)
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
@@ -51,10 +52,16 @@ func (s *Server) refreshHealth() *pb.Health {
 	case report.Role.Votes():
 		readiness = pb.Readiness_READINESS_WAITING
 	}
-	if old := s.health.Load(); old.GetReadiness() == readiness && old.GetDegraded() == report.Degraded && bytes.Equal(old.GetLogId(), logID) {
+	old := s.health.Load()
+	sameLog := bytes.Equal(old.GetLogId(), logID) && (old.GetPredecessorLogId() == nil) == (report.Predecessor == nil)
+	if old.GetReadiness() == readiness && old.GetDegraded() == report.Degraded && sameLog {
 		return old
 	}
 	health := &pb.Health{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot), Degraded: report.Degraded}
+	if predecessor := report.Predecessor; predecessor != nil {
+		health.PredecessorLogId, _ = hex.DecodeString(predecessor.LogID) // the replica wrote it
+		health.PredecessorPosition = predecessor.Position
+	}
 	s.health.Store(health)
 	for session := range s.sessions {
 		session.announce()

@@ -103,6 +103,10 @@ type Protocol struct {
 	Vacate    Duration `toml:"vacate,omitempty"`    // how long a replica may be silent before it loses its seat
 	Window    Size     `toml:"window,omitempty"`    // how much of the log is kept in memory
 	Flight    Size     `toml:"flight,omitempty"`    // how much may be sent to one follower and not yet be on its disk
+
+	// ColdStartWait is how long a restart waits for a silent replica before it goes on with a quorum
+	// of vouched disks. The default is "forever". Unlike the other keys, it does affect safety.
+	ColdStartWait Wait `toml:"cold_start_wait,omitempty"`
 }
 
 // Network configures the connections between replicas.

@@ -90,3 +90,24 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // MarshalText implements [encoding.TextMarshaler].
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// A Wait is a positive duration, or "forever", which is the zero Wait.
+type Wait struct{ Limit time.Duration }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (w *Wait) UnmarshalText(text []byte) error {
+	limit, err := time.ParseDuration(string(text))
+	if string(text) != "forever" && (err != nil || limit <= 0) {
+		return fmt.Errorf(`%q is not a wait; write one such as "5m", or "forever"`, text)
+	}
+	w.Limit = limit
+	return nil
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (w Wait) MarshalText() ([]byte, error) {
+	if w.Limit == 0 {
+		return []byte("forever"), nil
+	}
+	return []byte(w.Limit.String()), nil
+}

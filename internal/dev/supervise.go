@@ -92,7 +92,8 @@ func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error 
 	}
 	defer log.Close()
 	child := exec.CommandContext(ctx, program, "start", "--config", filepath.Join(dir, ConfigName),
-		"--slot", strconv.Itoa(int(slot)), "--dir", pathOf(dir, slot, ""), "--stop-with-stdin")
+		"--slot", strconv.Itoa(int(slot)), "--dir", pathOf(dir, slot, ""), "--stop-with-stdin",
+		"--watermark", pathOf(dir, slot, ".mark"), "--watermark-on-data-device")
 	child.Stdout, child.Stderr, child.WaitDelay = log, log, stopTimeout
 	lifeline, err := child.StdinPipe()
 	if err != nil {

@@ -21,6 +21,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 			s := scrape{out, describe()}
 			s.cluster()
+			s.coldStart()
 			s.clocks()
 			s.clients()
 			s.admission()
@@ -61,6 +62,16 @@ func (s scrape) cluster() {
 			}
 		}
 	}
+}
+
+func (s scrape) coldStart() {
+	for _, trust := range []status.Trust{status.Vouched, status.Unvouched, status.GoneBack, status.NoHistory} {
+		s.gauge("disk_trust", "Whether a cold start would find the disk in the state.", boolValue(s.ColdStart.Trust == trust), "state", string(trust))
+	}
+	if left := s.ColdStart.WaitLeft; left != nil {
+		s.gauge("cold_start_wait_remaining_seconds", "How long until the cluster resumes without its silent replicas; absent unless that wait is running.", left.Seconds())
+	}
+	s.gauge("short_cold_start_timestamp_seconds", "When a cold start last went without a replica; 0 if this process has seen none.", float64(max(s.ColdStart.WentWithoutAt.Unix(), 0)))
 }
 
 func (s scrape) clocks() {

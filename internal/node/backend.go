@@ -111,6 +111,20 @@ func (n *Node) Found(ctx context.Context, settings statemachine.Settings) (vsr.L
 	return n.LogID(), err
 }
 
+// Resume runs [replica.Replica.Resume] on the loop.
+func (n *Node) Resume(ctx context.Context, without vsr.SlotSet, token string) (vsr.ResumePlan, error) {
+	planned := make(chan vsr.ResumePlan, 1)
+	err := n.await(ctx, func(done func(error)) {
+		plan, err := n.replica.Resume(without, token)
+		planned <- plan
+		done(err)
+	})
+	if err != nil {
+		return vsr.ResumePlan{}, err
+	}
+	return <-planned, nil
+}
+
 // Configure runs [replica.Replica.Configure], and waits for the result.
 func (n *Node) Configure(ctx context.Context, settings statemachine.Settings) error {
 	return n.await(ctx, func(done func(error)) { n.replica.Configure(settings, done) })

@@ -412,20 +412,18 @@ func (r *Replica) Ready() bool { return r.fitToServe() && !r.stopping }
 // Err returns why the process must stop, or nil. Once there is an error, the replica does nothing more.
 func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }
 
-// Found founds the cluster, and calls done when that has succeeded or failed.
+// Found founds the cluster, and calls done when that has succeeded or failed. A salvaged log keeps
+// its own settings, which include the revocations.
 func (r *Replica) Found(settings statemachine.Settings, done func(vsr.LogID, error)) {
+	if held := r.machine.State(); held.Applied.Index > 0 {
+		settings = held.Settings
+	}
 	if err := settings.Validate(); err != nil {
 		done(vsr.LogID{}, err)
 		return
 	}
 	r.readClock()
 	r.protocol.Found(settings.Encode(), func(err error) { done(r.protocol.Self().Log, err) })
-}
-
-// Resume plans or begins a roll call without some slots. See [vsr.Replica.Resume].
-func (r *Replica) Resume(without vsr.SlotSet, token string) (vsr.ResumePlan, error) {
-	r.readClock()
-	return r.protocol.Resume(without, token)
 }
 
 // Stop begins a graceful shutdown. The replica takes no new requests, and a primary hands over.

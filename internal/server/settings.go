@@ -38,7 +38,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		Cluster: c.Name, Slot: slot, Sites: c.Sites(),
 		Protocol: vsr.Tuning{
 			Heartbeat: c.Protocol.Heartbeat.Duration, Election: c.Protocol.Election.Duration,
-			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
+			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration, ColdStart: c.Protocol.ColdStartWait.Limit,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
 		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -39,11 +40,19 @@ type Settings struct {
 	Revoked Revocations
 	// Directory says where the replicas are that operators have added or moved.
 	Directory Directory
+	// Predecessor is zero unless this log was begun on the history of another. It never changes.
+	Predecessor Predecessor
 
 	// Version is 1 when the cluster is founded, and each change adds 1.
 	Version uint64
 	// changes names the changes that made the latest versions, newest first.
 	changes [rememberedChanges]ChangeID
+}
+
+// A Predecessor is the log on whose history another log was begun.
+type Predecessor struct {
+	Log      vsr.LogID
+	Position ledger.Position // the last position that the two logs share
 }
 
 // settingsFormat is the first byte of encoded settings.
@@ -96,6 +105,9 @@ func (s Settings) Encode() []byte {
 	for _, id := range s.changes[:s.changeCount()] {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
+	if s.Predecessor != (Predecessor{}) {
+		b = binary.AppendUvarint(append(b, s.Predecessor.Log[:]...), uint64(s.Predecessor.Position))
+	}
 	return b
 }
 
@@ -112,6 +124,10 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	for i := range s.changeCount() {
 		s.changes[i] = ChangeID(r.Uvarint())
+	}
+	if r.Len() > 0 {
+		r.Fill(s.Predecessor.Log[:])
+		s.Predecessor.Position = ledger.Position(r.Uvarint())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

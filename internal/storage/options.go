@@ -26,6 +26,9 @@ type Options struct {
 	// AwaitConfirmation keeps each checkpoint from being committed until [Store.Confirm].
 	// A replica sets it. A store that has no peers commits its checkpoints by itself.
 	AwaitConfirmation bool
+	// LogMayChange allows a checkpoint to belong to a new log that continues the history of the old one.
+	// Only a salvage sets it. The id index still belongs to the old log, so the next Open builds it again.
+	LogMayChange bool
 	// Probe, if set, is told when a rare path is taken.
 	Probe func(name string)
 	// Thresholds are for tests. A server leaves them zero.

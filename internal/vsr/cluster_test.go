@@ -21,6 +21,7 @@ type cluster struct {
 	nodes    []*node
 	queue    []event
 	rules    []rule
+	marked   bool   // each node keeps a watermark
 	starts   uint64 // processes started so far; seeds the next process's random source
 
 	safety  *safety
@@ -29,11 +30,12 @@ type cluster struct {
 
 // A node is the host of one slot.
 type node struct {
-	slot     Slot
-	replica  *Replica // nil while the process is down
-	disk     disk
-	image    disk // the copy that "save-image" took
-	notReady bool // the host tells its replica that it is not ready to vote
+	slot      Slot
+	replica   *Replica // nil while the process is down
+	disk      disk
+	image     disk       // the copy that "save-image" took
+	watermark *Watermark // what the other device holds; it is written in no time
+	notReady  bool       // the host tells its replica that it is not ready to vote
 }
 
 // A disk is a node's durable state. Its log always starts at index 1: the entries
@@ -59,8 +61,8 @@ type rule struct {
 	pattern pattern
 }
 
-func newCluster(t *testing.T, slots int, founding Membership, tuning Tuning, p *printer) *cluster {
-	c := &cluster{t: t, founding: founding, tuning: tuning, now: time.Second, safety: newSafety(t), printer: p}
+func newCluster(t *testing.T, slots int, founding Membership, tuning Tuning, marked bool, p *printer) *cluster {
+	c := &cluster{t: t, founding: founding, tuning: tuning, marked: marked, now: time.Second, safety: newSafety(t), printer: p}
 	for slot := range Slot(slots) {
 		c.nodes = append(c.nodes, &node{slot: slot})
 	}
@@ -73,7 +75,7 @@ func newCluster(t *testing.T, slots int, founding Membership, tuning Tuning, p *
 // start runs a new process on whatever the node's disk holds.
 func (c *cluster) start(n *node) {
 	c.stop(n)
-	found := Disk{HardState: n.disk.HardState}
+	found := Disk{HardState: n.disk.HardState, Watermark: n.watermark}
 	for _, e := range n.disk.log {
 		if !found.Replay(e) {
 			c.t.Fatalf("%s wrote %v, which does not join its log", slotName(n.slot), e.Point)
@@ -82,8 +84,9 @@ func (c *cluster) start(n *node) {
 	c.starts++
 	n.replica = New(Config{
 		Slot: n.slot, Founding: c.founding, Tuning: c.tuning,
-		Rand:  rand.New(rand.NewPCG(c.starts, 0)),
-		Probe: func(name string) { c.printer.probe(c.now, n.slot, name) },
+		Rand:           rand.New(rand.NewPCG(c.starts, 0)),
+		Probe:          func(name string) { c.printer.probe(c.now, n.slot, name) },
+		KeepsWatermark: c.marked,
 	}, found, c.now)
 	c.input(n, func(*Replica) {})
 }
@@ -107,6 +110,12 @@ func (c *cluster) input(n *node, call func(*Replica)) {
 	r.SetReadyToVote(!n.notReady && !r.State().MustPull)
 	c.observe(n)
 
+	if mark := r.NextWatermark(); mark != nil {
+		c.safety.require(n.disk.View >= mark.View && n.disk.has(mark.Stored), n, "a watermark follows the log's sync")
+		c.printer.watermark(c.now, n.slot, mark)
+		n.watermark = mark
+		r.WatermarkWritten(true)
+	}
 	sends, write := r.Drain()
 	c.observe(n)
 	for _, send := range sends {

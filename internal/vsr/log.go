@@ -101,6 +101,10 @@ func (w *logTail) latestRoster() *Roster {
 	return w.rosters[len(w.rosters)-1].Roster
 }
 
+// founded reports whether a founding entry is known to have committed. A salvaged log has
+// committed entries before that, but its roster seats nobody.
+func (w *logTail) founded() bool { return w.committed.Roster.Seated() != 0 }
+
 // opening returns the log's last entry if that is a roll call's or a founding's entry
 // and has not committed. Otherwise it returns nil. Such an "opening entry" commits by
 // rules of its own: see [Replica.openingHasQuorums].

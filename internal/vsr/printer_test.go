@@ -152,8 +152,16 @@ func (p *printer) write(now time.Duration, slot Slot, before HardState, w *Write
 	if p.shows(event{Send: Send{To: slot, From: Sender{Slot: slot}}, write: w}) {
 		p.note(now, slot, "%s", words("syncs",
 			when(w.HardState.View != before.View, "view=%d", w.HardState.View),
-			when(w.HardState.EverSeated != before.EverSeated, "history"),
+			when(w.HardState.EverSeated && !before.EverSeated, "history"),
+			when(before.EverSeated && !w.HardState.EverSeated, "no-history"),
+			when(w.HardState.Vouched != before.Vouched, "vouched=%t", w.HardState.Vouched),
 			when(w.Reset != nil, "reset=%v", w.Reset), span(w.Entries)))
+	}
+}
+
+func (p *printer) watermark(now time.Duration, slot Slot, mark *Watermark) {
+	if p.shows(event{Send: Send{To: slot, From: Sender{Slot: slot}}, write: new(Write)}) {
+		p.note(now, slot, "writes watermark v%d %v", mark.View, mark.Stored)
 	}
 }
 
@@ -186,7 +194,7 @@ func (p *printer) fields(message Message) string {
 	case ChangeReply:
 		return when(m.Reason == 0, "accepted") + when(m.Reason != 0, "refused")
 	case Report:
-		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d head=%v", m.View, m.Head), when(!m.History, "no-history"),
+		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d head=%v", m.View, m.Head), when(!m.History, "no-history"), when(m.Vouched, "vouched"),
 			when(m.Leading, "primary"), when(m.InTouch && !m.Leading, "has-primary"), when(m.Taken, "slot-taken"))
 	case RollAnswer:
 		return p.fields(m.Report)

@@ -83,6 +83,9 @@ func (r *Replica) After(index Index) (entries, bytes int64) {
 	return int64(head - index), r.log.bytesAfter(index)
 }
 
+// Unfounded reports whether this replica knows of no founding entry that has committed.
+func (r *Replica) Unfounded() bool { return !r.log.founded() }
+
 // Listed reports whether a roll call on this log would have to hear from a slot.
 func (r *Replica) Listed(slot Slot) bool { return r.log.listed(slot) }
 

@@ -45,11 +45,12 @@ func startCluster(t *testing.T, d *datadriven.TestData) *cluster {
 	slots, tuning := 3, Tuning{Vacate: 3 * time.Second}
 	d.MaybeScanArgs(t, "slots", &slots)
 	d.MaybeScanArgs(t, "window-bytes", &tuning.WindowBytes)
+	d.MaybeScanArgs(t, "cold-start-wait", &tuning.ColdStart)
 	var standbys int
 	d.MaybeScanArgs(t, "standbys", &standbys)
 	founding := Membership{Members: FirstSlots(slots), Standbys: FirstSlots(slots+standbys) &^ FirstSlots(slots)}
 	slots += standbys
-	c := newCluster(t, slots, founding, tuning, &printer{slots: slots, names: map[Incarnation]string{}})
+	c := newCluster(t, slots, founding, tuning, d.HasArg("watermarks"), &printer{slots: slots, names: map[Incarnation]string{}})
 	if !d.HasArg("blank") {
 		c.step("init", []string{"A"})
 		c.step("run", []string{"20ms"})

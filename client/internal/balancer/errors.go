@@ -17,6 +17,19 @@ var (
 	ErrClosed   = errors.New("the client is closed")
 )
 
+// A SalvagedError says that the client's log has ended, and that the cluster has begun a new log on
+// what survived of it. It matches [ErrWrongLog].
+type SalvagedError struct {
+	Old, New string // the ids of the two logs
+	Position uint64 // the last position that they share
+}
+
+func (e *SalvagedError) Error() string {
+	return fmt.Sprintf("%v: log %s was salvaged as log %s, and anything after position %d of the old log is lost", ErrWrongLog, e.Old, e.New, e.Position)
+}
+
+func (e *SalvagedError) Unwrap() error { return ErrWrongLog }
+
 // A RemoteError is something that a replica said, as opposed to a failure to reach the replica.
 type RemoteError struct {
 	Message string

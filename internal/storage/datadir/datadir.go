@@ -56,6 +56,9 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, repairs *repair.Recorder)
 	} else if err != nil {
 		return nil, fmt.Errorf("locking the data directory: %w", err)
 	}
+	if err := checkNotSalvaging(disk); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot}, repairs); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

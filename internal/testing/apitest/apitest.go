@@ -331,6 +331,11 @@ func (r *Replica) HorizonAndPosition() (horizon, last ledger.Position) {
 // LogID implements api.Backend.
 func (r *Replica) LogID() vsr.LogID { return r.Log.id }
 
+// Resume implements api.Backend.
+func (r *Replica) Resume(context.Context, vsr.SlotSet, string) (vsr.ResumePlan, error) {
+	return vsr.ResumePlan{}, vsr.ErrCannotResume
+}
+
 // Found implements api.Backend.
 func (r *Replica) Found(context.Context, statemachine.Settings) (vsr.LogID, error) {
 	if r.FoundingTimesOut.Swap(false) {

@@ -87,14 +87,16 @@ func (s *linkService) Stats(_ bool, stats *link.Stats) error {
 
 // A FaultyReplica is `ledgerlog start` on a disk and a clock that the lab can make fail.
 type FaultyReplica struct {
-	Config       string `required:""`
-	Slot         uint8  `required:""`
-	Dir          string `required:""`
-	ListenPeer   string
-	ListenClient string
-	Capacity     int64      `help:"The size of its disk in bytes, or 0 for no limit."`
-	Volatile     bool       `help:"Remember unsynced changes, so that the disk can lose power."`
-	Clock        ClockError `embed:"" prefix:"clock-"`
+	Config                string `required:""`
+	Slot                  uint8  `required:""`
+	Dir                   string `required:""`
+	Watermark             string
+	WatermarkOnDataDevice bool
+	ListenPeer            string
+	ListenClient          string
+	Capacity              int64      `help:"The size of its disk in bytes, or 0 for no limit."`
+	Volatile              bool       `help:"Remember unsynced changes, so that the disk can lose power."`
+	Clock                 ClockError `embed:"" prefix:"clock-"`
 }
 
 // Run runs the replica until the context ends.
@@ -120,6 +122,7 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	go func() { stop(serveControl(map[string]any{"Disk": diskService{disk, finite, memory}, "Clock": clock})) }()
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
+		Watermark: r.Watermark, WatermarkOnDataDevice: r.WatermarkOnDataDevice,
 		Wall:   clock.now,
 		WrapFS: func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,
 	})

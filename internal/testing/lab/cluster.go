@@ -80,6 +80,8 @@ type member struct {
 	altered      bool                // its disk is no longer the preloaded one plus what it wrote itself
 	touched      bool                // a step has acted on it since all faults were last undone
 	health       recording.EventKind // as last written to the journal
+
+	swapped bool // its disk and its image have changed places
 }
 
 func (m *member) node() link.Node { return link.Node{Name: slotWord(m.slot), Site: m.site} }
@@ -229,6 +231,9 @@ func (c *cluster) start(m *member) error {
 	}
 	argv = append(argv, "--config", c.configPath(m), "--slot", strconv.Itoa(m.slot), "--dir", m.dir,
 		"--listen-peer", m.listen.Peer, "--listen-client", m.listen.Client)
+	if c.scenario.Watermarks {
+		argv = append(argv, "--watermark", m.dir+".mark", "--watermark-on-data-device")
+	}
 	if err := c.restorePower(m); err != nil {
 		return err
 	}
@@ -255,7 +260,7 @@ func (c *cluster) noteHealth(m *member) {
 	health := recording.Restored
 	if m.twin != nil {
 		health = recording.Twinned
-	} else if m.disk != (faultfs.Condition{}) || m.instance.held {
+	} else if m.disk != (faultfs.Condition{}) || m.instance.held || m.swapped {
 		health = recording.Impaired
 	}
 	if health != m.health {

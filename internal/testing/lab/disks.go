@@ -71,6 +71,17 @@ func (d *stepRun) restoreImage(m *member) error {
 	return d.start(m)
 }
 
+// swapImage makes a stopped member's disk and its snapshot change places, as if the wrong volume
+// had been mounted. A second swap undoes the first. Meanwhile the member need not work.
+func (d *stepRun) swapImage(m *member) error {
+	if _, err := os.Stat(d.imagePath(m)); err != nil || m.instance.alive() {
+		return errors.New("it must have an image, and be down; save-image and kill first")
+	}
+	aside := m.dir + "-aside"
+	d.locked(func() { m.swapped = !m.swapped })
+	return errors.Join(os.Rename(m.dir, aside), os.Rename(d.imagePath(m), m.dir), os.Rename(aside, d.imagePath(m)))
+}
+
 // flipBits corrupts finished files, whether or not the replica is running.
 func (d *stepRun) flipBits(m *member) error {
 	return d.damageFiles(m, func(file *os.File, offset, _ int64, random *rand.Rand) error {

@@ -37,6 +37,8 @@ type Scenario struct {
 	Packets bool `toml:"packets"`
 	// ClientTLS makes clients use TLS too. Replicas always do among themselves.
 	ClientTLS bool `toml:"client_tls"`
+	// Watermarks gives each replica a watermark, outside its data directory but on the lab's one device.
+	Watermarks bool `toml:"watermarks"`
 	// ResumeWithin is how long a healthy cluster may take to commit again.
 	ResumeWithin config.Duration `toml:"resume_within"`
 

@@ -11,7 +11,7 @@ func init() {
 		{name: "missing-watermark-vouches", patches: []patch{{"vsr/watermark.go", `state.Vouched && state.EverSeated && ours`, `state.Vouched && state.EverSeated`}}},
 		{name: "watermark-may-go-stale", patches: []patch{{"vsr/watermark.go", `r.hardState.Vouched = false`, ``}}},
 		{name: "first-vote-needs-no-watermark", patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return false && `}}},
-		{name: "hung-watermark-blocks-the-vote", stalls: true, patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return r.watermark.kept && `}}},
+		{name: "hung-watermark-blocks-the-vote", stalls: true, patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return r.watermark.stored.View > 0 && `}}},
 
 		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", `report.diskState() >= trusts`, `report.History`}}},
 		{name: "silent-slot-is-a-witness", patches: []patch{{"vsr/rollcall.go", ` &^ opening.Absent()`, ``}}},

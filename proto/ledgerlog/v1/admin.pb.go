@@ -189,6 +189,202 @@ func (x *InitResponse) GetLogId() string {
 	return ""
 }
 
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots to go on without. They must include every silent replica that had a seat.
+	Without []uint32 `protobuf:"varint,1,rep,packed,name=without,proto3" json:"without,omitempty"`
+	// The token of the plan to carry out; empty to ask for a plan.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResumeRequest) GetWithout() []uint32 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *ResumeRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type ResumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slot whose log goes on.
+	Caller uint32 `protobuf:"varint,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The replicas that take part. Writes may be lost if one of them was put back from an old image.
+	Disks []*Disk `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	// Confirms this plan, once, as long as none of those replicas restarts.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResumeResponse) GetCaller() uint32 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
+func (x *ResumeResponse) GetDisks() []*Disk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *ResumeResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+// A Disk is what one replica has reported about its data.
+type Disk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// "vouched", "unvouched", "gone back" or "no history".
+	Trust string `protobuf:"bytes,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	// The index, view and time of the last entry in its log.
+	HeadIndex     uint64                 `protobuf:"varint,3,opt,name=head_index,json=headIndex,proto3" json:"head_index,omitempty"`
+	HeadView      uint64                 `protobuf:"varint,4,opt,name=head_view,json=headView,proto3" json:"head_view,omitempty"`
+	HeadTime      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=head_time,json=headTime,proto3" json:"head_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disk) Reset() {
+	*x = Disk{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disk) ProtoMessage() {}
+
+func (x *Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disk.ProtoReflect.Descriptor instead.
+func (*Disk) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Disk) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Disk) GetTrust() string {
+	if x != nil {
+		return x.Trust
+	}
+	return ""
+}
+
+func (x *Disk) GetHeadIndex() uint64 {
+	if x != nil {
+		return x.HeadIndex
+	}
+	return 0
+}
+
+func (x *Disk) GetHeadView() uint64 {
+	if x != nil {
+		return x.HeadView
+	}
+	return 0
+}
+
+func (x *Disk) GetHeadTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.HeadTime
+	}
+	return nil
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -197,7 +393,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +405,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +418,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type GetSettingsResponse struct {
@@ -243,7 +439,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +451,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +464,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSettingsResponse) GetSettingsVersion() uint64 {
@@ -321,7 +517,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +529,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +542,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocation) GetName() string {
@@ -381,7 +577,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +589,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +602,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetRetentionRequest) GetRetainBytes() int64 {
@@ -445,7 +641,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +653,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +666,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type SetMaxAccountsRequest struct {
@@ -485,7 +681,7 @@ type SetMaxAccountsRequest struct {
 
 func (x *SetMaxAccountsRequest) Reset() {
 	*x = SetMaxAccountsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +693,7 @@ func (x *SetMaxAccountsRequest) String() string {
 func (*SetMaxAccountsRequest) ProtoMessage() {}
 
 func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +706,7 @@ func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
@@ -535,7 +731,7 @@ type SetMaxAccountsResponse struct {
 
 func (x *SetMaxAccountsResponse) Reset() {
 	*x = SetMaxAccountsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +743,7 @@ func (x *SetMaxAccountsResponse) String() string {
 func (*SetMaxAccountsResponse) ProtoMessage() {}
 
 func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +756,7 @@ func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type RevokeRequest struct {
@@ -575,7 +771,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +783,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +796,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -625,7 +821,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +833,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +846,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type UnrevokeRequest struct {
@@ -665,7 +861,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +873,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +886,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -715,7 +911,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +923,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +936,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -753,7 +949,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +961,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +974,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -796,7 +992,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1004,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1017,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -834,7 +1030,21 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\"\r\n" +
 	"\vInitRequest\"%\n" +
 	"\fInitResponse\x12\x15\n" +
-	"\x06log_id\x18\x01 \x01(\tR\x05logId\"\x14\n" +
+	"\x06log_id\x18\x01 \x01(\tR\x05logId\"?\n" +
+	"\rResumeRequest\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\rR\awithout\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"h\n" +
+	"\x0eResumeResponse\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\rR\x06caller\x12(\n" +
+	"\x05disks\x18\x02 \x03(\v2\x12.ledgerlog.v1.DiskR\x05disks\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xa5\x01\n" +
+	"\x04Disk\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05trust\x18\x02 \x01(\tR\x05trust\x12\x1d\n" +
+	"\n" +
+	"head_index\x18\x03 \x01(\x04R\theadIndex\x12\x1b\n" +
+	"\thead_view\x18\x04 \x01(\x04R\bheadView\x127\n" +
+	"\thead_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bheadTime\"\x14\n" +
 	"\x12GetSettingsRequest\"\xfc\x01\n" +
 	"\x13GetSettingsResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
@@ -870,10 +1080,11 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x10UnrevokeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\x99\x05\n" +
+	"\x19SetRebuildMaxRateResponse2\xde\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
-	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12R\n" +
+	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
+	"\x06Resume\x12\x1b.ledgerlog.v1.ResumeRequest\x1a\x1c.ledgerlog.v1.ResumeResponse\x12R\n" +
 	"\vGetSettings\x12 .ledgerlog.v1.GetSettingsRequest\x1a!.ledgerlog.v1.GetSettingsResponse\x12U\n" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12[\n" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
@@ -893,57 +1104,64 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
 	(*InitRequest)(nil),               // 2: ledgerlog.v1.InitRequest
 	(*InitResponse)(nil),              // 3: ledgerlog.v1.InitResponse
-	(*GetSettingsRequest)(nil),        // 4: ledgerlog.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),       // 5: ledgerlog.v1.GetSettingsResponse
-	(*Revocation)(nil),                // 6: ledgerlog.v1.Revocation
-	(*SetRetentionRequest)(nil),       // 7: ledgerlog.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),      // 8: ledgerlog.v1.SetRetentionResponse
-	(*SetMaxAccountsRequest)(nil),     // 9: ledgerlog.v1.SetMaxAccountsRequest
-	(*SetMaxAccountsResponse)(nil),    // 10: ledgerlog.v1.SetMaxAccountsResponse
-	(*RevokeRequest)(nil),             // 11: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 12: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 13: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 14: ledgerlog.v1.UnrevokeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 15: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 16: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 17: google.protobuf.Struct
-	(*durationpb.Duration)(nil),       // 18: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 19: google.protobuf.Timestamp
+	(*ResumeRequest)(nil),             // 4: ledgerlog.v1.ResumeRequest
+	(*ResumeResponse)(nil),            // 5: ledgerlog.v1.ResumeResponse
+	(*Disk)(nil),                      // 6: ledgerlog.v1.Disk
+	(*GetSettingsRequest)(nil),        // 7: ledgerlog.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),       // 8: ledgerlog.v1.GetSettingsResponse
+	(*Revocation)(nil),                // 9: ledgerlog.v1.Revocation
+	(*SetRetentionRequest)(nil),       // 10: ledgerlog.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),      // 11: ledgerlog.v1.SetRetentionResponse
+	(*SetMaxAccountsRequest)(nil),     // 12: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 13: ledgerlog.v1.SetMaxAccountsResponse
+	(*RevokeRequest)(nil),             // 14: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 15: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 16: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 17: ledgerlog.v1.UnrevokeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 18: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 19: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 20: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	17, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
-	18, // 1: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
-	6,  // 2: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	19, // 3: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	18, // 4: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	6,  // 5: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
-	0,  // 6: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2,  // 7: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4,  // 8: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
-	7,  // 9: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	9,  // 10: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	11, // 11: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	13, // 12: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	15, // 13: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 14: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 15: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 16: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	8,  // 17: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	10, // 18: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	12, // 19: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	14, // 20: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	16, // 21: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	20, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
+	21, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	22, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
+	21, // 5: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	22, // 6: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	9,  // 7: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
+	0,  // 8: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 9: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 10: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
+	7,  // 11: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
+	10, // 12: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	12, // 13: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	14, // 14: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	16, // 15: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	18, // 16: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 17: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 18: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 19: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 20: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 21: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 22: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	15, // 23: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	17, // 24: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	19, // 25: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -957,7 +1175,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -989,7 +989,11 @@ type ReadLogRequest struct {
 	// The first position to return; 0 for the oldest that is retained.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The most records to return; 0 lets the replica choose. A page may be shorter.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The log_id of an earlier response. If it is set and the cluster holds another log, as it does
+	// after a salvage, the call fails with REASON_WRONG_LOG. A reader that stores its position should
+	// store this id with it.
+	LogId         string `protobuf:"bytes,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,9 +1042,18 @@ func (x *ReadLogRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadLogRequest) GetLogId() string {
+	if x != nil {
+		return x.LogId
+	}
+	return ""
+}
+
 type ReadLogResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The log that the positions belong to.
+	LogId         string `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,10 +1095,19 @@ func (x *ReadLogResponse) GetRecords() []*Record {
 	return nil
 }
 
+func (x *ReadLogResponse) GetLogId() string {
+	if x != nil {
+		return x.LogId
+	}
+	return ""
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first position to return; 0 for the oldest that is retained.
-	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// As in ReadLogRequest.
+	LogId         string `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,9 +1149,18 @@ func (x *TailRequest) GetFrom() uint64 {
 	return 0
 }
 
+func (x *TailRequest) GetLogId() string {
+	if x != nil {
+		return x.LogId
+	}
+	return ""
+}
+
 type TailResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The log that the positions belong to.
+	LogId         string `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1200,13 @@ func (x *TailResponse) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *TailResponse) GetLogId() string {
+	if x != nil {
+		return x.LogId
+	}
+	return ""
 }
 
 var File_ledgerlog_v1_ledger_proto protoreflect.FileDescriptor
@@ -1227,16 +1265,20 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"Z\n" +
 	"\x0eLookupResponse\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.ledgerlog.v1.RecordR\x06record\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\":\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"Q\n" +
 	"\x0eReadLogRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"A\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\tR\x05logId\"X\n" +
 	"\x0fReadLogResponse\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords\"!\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\tR\x05logId\"8\n" +
 	"\vTailRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\">\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\tR\x05logId\"U\n" +
 	"\fTailResponse\x12.\n" +
-	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords*\xc1\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x14.ledgerlog.v1.RecordR\arecords\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\tR\x05logId*\xc1\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1e\n" +

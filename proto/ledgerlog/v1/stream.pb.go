@@ -199,7 +199,7 @@ const (
 	Reason_REASON_ID_CONFLICT Reason = 8
 	// Init was called on a cluster that has already been founded.
 	Reason_REASON_ALREADY_FOUNDED Reason = 9
-	// Init must be called on a different replica, which Failure.slot names.
+	// Init or Resume must be called on a different replica, which Failure.slot names.
 	Reason_REASON_WRONG_FOUNDER Reason = 10
 	// History expired past the request's horizon while the request was on its way. Send it again.
 	Reason_REASON_STALE Reason = 11
@@ -486,9 +486,12 @@ type Health struct {
 	// The replica's number in the cluster, from 0.
 	Slot uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The replica serves clients, but its link or its disk is much slower than its peers'.
-	Degraded      bool `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Degraded bool `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// If the log was salvaged from another: that log's id, and the last position that the two share.
+	PredecessorLogId    []byte `protobuf:"bytes,14,opt,name=predecessor_log_id,json=predecessorLogId,proto3" json:"predecessor_log_id,omitempty"`
+	PredecessorPosition uint64 `protobuf:"varint,15,opt,name=predecessor_position,json=predecessorPosition,proto3" json:"predecessor_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -547,6 +550,20 @@ func (x *Health) GetDegraded() bool {
 		return x.Degraded
 	}
 	return false
+}
+
+func (x *Health) GetPredecessorLogId() []byte {
+	if x != nil {
+		return x.PredecessorLogId
+	}
+	return nil
+}
+
+func (x *Health) GetPredecessorPosition() uint64 {
+	if x != nil {
+		return x.PredecessorPosition
+	}
+	return 0
 }
 
 // A Failure says why a request failed. It is a field of a StreamResponse, and the detail of the
@@ -650,12 +667,14 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x12,\n" +
 	"\x06health\x18\x05 \x01(\v2\x14.ledgerlog.v1.HealthR\x06health\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\x86\x01\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\xe7\x01\n" +
 	"\x06Health\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1a\n" +
-	"\bdegraded\x18\x04 \x01(\bR\bdegraded\"\x9e\x01\n" +
+	"\bdegraded\x18\x04 \x01(\bR\bdegraded\x12,\n" +
+	"\x12predecessor_log_id\x18\x0e \x01(\fR\x10predecessorLogId\x121\n" +
+	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\"\x9e\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

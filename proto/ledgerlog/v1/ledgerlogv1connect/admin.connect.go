@@ -40,6 +40,8 @@ const (
 	AdminServiceGetStatusProcedure = "/ledgerlog.v1.AdminService/GetStatus"
 	// AdminServiceInitProcedure is the fully-qualified name of the AdminService's Init RPC.
 	AdminServiceInitProcedure = "/ledgerlog.v1.AdminService/Init"
+	// AdminServiceResumeProcedure is the fully-qualified name of the AdminService's Resume RPC.
+	AdminServiceResumeProcedure = "/ledgerlog.v1.AdminService/Resume"
 	// AdminServiceGetSettingsProcedure is the fully-qualified name of the AdminService's GetSettings
 	// RPC.
 	AdminServiceGetSettingsProcedure = "/ledgerlog.v1.AdminService/GetSettings"
@@ -66,6 +68,11 @@ type AdminServiceClient interface {
 	// are taken from the [log] table in this replica's configuration file. The call is safe to
 	// repeat: a cluster that has history refuses it with REASON_ALREADY_FOUNDED.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
+	// Restarts a stalled cluster without some replicas that are silent. Without a token it changes
+	// nothing, and returns a plan. With the plan's token it begins the restart. Only the replica with
+	// the best log serves this call, and the others answer REASON_WRONG_FOUNDER. REASON_INVALID says
+	// that the restart is not needed or not possible, or that the plan no longer holds.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Returns the cluster's settings, including every change that was committed before the call.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the cluster keeps. That is also its duplicate window: a retry is
@@ -104,6 +111,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceInitProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("Init")),
+			connect.WithClientOptions(opts...),
+		),
+		resume: connect.NewClient[v1.ResumeRequest, v1.ResumeResponse](
+			httpClient,
+			baseURL+AdminServiceResumeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Resume")),
 			connect.WithClientOptions(opts...),
 		),
 		getSettings: connect.NewClient[v1.GetSettingsRequest, v1.GetSettingsResponse](
@@ -149,6 +162,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type adminServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	init              *connect.Client[v1.InitRequest, v1.InitResponse]
+	resume            *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	getSettings       *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	setRetention      *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
@@ -165,6 +179,11 @@ func (c *adminServiceClient) GetStatus(ctx context.Context, req *connect.Request
 // Init calls ledgerlog.v1.AdminService.Init.
 func (c *adminServiceClient) Init(ctx context.Context, req *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error) {
 	return c.init.CallUnary(ctx, req)
+}
+
+// Resume calls ledgerlog.v1.AdminService.Resume.
+func (c *adminServiceClient) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return c.resume.CallUnary(ctx, req)
 }
 
 // GetSettings calls ledgerlog.v1.AdminService.GetSettings.
@@ -205,6 +224,11 @@ type AdminServiceHandler interface {
 	// are taken from the [log] table in this replica's configuration file. The call is safe to
 	// repeat: a cluster that has history refuses it with REASON_ALREADY_FOUNDED.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
+	// Restarts a stalled cluster without some replicas that are silent. Without a token it changes
+	// nothing, and returns a plan. With the plan's token it begins the restart. Only the replica with
+	// the best log serves this call, and the others answer REASON_WRONG_FOUNDER. REASON_INVALID says
+	// that the restart is not needed or not possible, or that the plan no longer holds.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Returns the cluster's settings, including every change that was committed before the call.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the cluster keeps. That is also its duplicate window: a retry is
@@ -239,6 +263,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceInitProcedure,
 		svc.Init,
 		connect.WithSchema(adminServiceMethods.ByName("Init")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceResumeHandler := connect.NewUnaryHandler(
+		AdminServiceResumeProcedure,
+		svc.Resume,
+		connect.WithSchema(adminServiceMethods.ByName("Resume")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceGetSettingsHandler := connect.NewUnaryHandler(
@@ -283,6 +313,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
 		case AdminServiceInitProcedure:
 			adminServiceInitHandler.ServeHTTP(w, r)
+		case AdminServiceResumeProcedure:
+			adminServiceResumeHandler.ServeHTTP(w, r)
 		case AdminServiceGetSettingsProcedure:
 			adminServiceGetSettingsHandler.ServeHTTP(w, r)
 		case AdminServiceSetRetentionProcedure:
@@ -310,6 +342,10 @@ func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *connect.Requ
 
 func (UnimplementedAdminServiceHandler) Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Init is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Resume is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error) {

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	"github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A ResumePlan says from which disks a stalled cluster would go on.
+type ResumePlan struct {
+	Caller int // the slot whose log goes on
+	Disks  []Disk
+	Token  string // confirms this plan, as long as no replica in it restarts
+}
+
+// A Disk is what one replica has reported about its data.
+type Disk struct {
+	Slot                int
+	Trust               string    // "vouched", "unvouched", "gone back" or "no history"
+	HeadIndex, HeadView uint64    // the last entry of its log
+	HeadTime            time.Time // that entry's time; zero if the log is empty
+}
+
+// Resume restarts a stalled cluster without some replicas that are silent. With an empty token it
+// changes nothing, and returns a plan. With the plan's token it begins the restart, and does not
+// wait for it. It fails with [ErrInvalid] if the restart is not needed or not possible, or the plan
+// no longer holds.
+//
+// Acknowledged writes may be lost if a disk in the plan was put back from an old image.
+func (c *Client) Resume(ctx context.Context, without []int, token string) (plan ResumePlan, err error) {
+	request := &pb.ResumeRequest{Token: token}
+	for _, slot := range without {
+		request.Without = append(request.Without, uint32(slot))
+	}
+	err = c.askAny(ctx, func(ctx context.Context, admin ledgerlogv1connect.AdminServiceClient) error {
+		response, err := admin.Resume(ctx, connect.NewRequest(request))
+		if err == nil {
+			plan = resumePlanOf(response.Msg)
+		}
+		return err
+	})
+	return plan, err
+}
+
+func resumePlanOf(m *pb.ResumeResponse) ResumePlan {
+	plan := ResumePlan{Caller: int(m.GetCaller()), Token: m.GetToken()}
+	for _, d := range m.GetDisks() {
+		disk := Disk{Slot: int(d.GetSlot()), Trust: d.GetTrust(), HeadIndex: d.GetHeadIndex(), HeadView: d.GetHeadView()}
+		if d.GetHeadTime() != nil {
+			disk.HeadTime = d.GetHeadTime().AsTime()
+		}
+		plan.Disks = append(plan.Disks, disk)
+	}
+	return plan
+}
+
+// Predecessor returns the id of the log from which the log in use was salvaged, and the last position
+// that the two share. The id is "" if there is no such log, or if [Options.LogID] was set.
+func (c *Client) Predecessor() (logID string, sharedThrough uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	id, position := c.balancer.Predecessor()
+	return hex.EncodeToString(id), position
+}

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRequest]) (*connect.Response[pb.ResumeResponse], error) {
+	var without vsr.SlotSet
+	for _, slot := range r.Msg.GetWithout() {
+		if slot >= vsr.MaxSlots {
+			return nil, invalid(fmt.Errorf("there is no slot %d", slot))
+		}
+		without |= vsr.SetOf(vsr.Slot(slot))
+	}
+	plan, err := s.backend.Resume(ctx, without, r.Msg.GetToken())
+	switch wrong, ok := errors.AsType[*vsr.WrongCallerError](err); {
+	case ok:
+		return nil, rpcError(&pb.Failure{Reason: pb.Reason_REASON_WRONG_FOUNDER, Message: err.Error(), Slot: uint32(wrong.Slot)})
+	case errors.Is(err, vsr.ErrCannotResume):
+		return nil, invalid(err)
+	case errors.Is(err, vsr.ErrNoHistory):
+		return nil, rpcError(failf(pb.Reason_REASON_NOT_READY, "%v", err))
+	case err != nil:
+		return nil, rpcError(writeFailure(err))
+	}
+	response := &pb.ResumeResponse{Caller: uint32(plan.Caller), Token: plan.Token}
+	for _, answer := range plan.Answers {
+		disk := &pb.Disk{Slot: uint32(answer.Slot), Trust: answer.Disk.String(), HeadIndex: uint64(answer.Head.Index), HeadView: uint64(answer.Head.View)}
+		if answer.Head.Index > 0 {
+			disk.HeadTime = timestamppb.New(time.Unix(0, answer.HeadTime))
+		}
+		response.Disks = append(response.Disks, disk)
+	}
+	return respond(response, nil)
+}
+
+// checkLog refuses a reader that names another log than this replica's. It returns the id of this
+// replica's log.
+func (s *Server) checkLog(named string) (string, error) {
+	own := s.backend.LogID()
+	switch {
+	case own == vsr.LogID{}:
+		return "", rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica does not know its log yet"))
+	case named == "" || named == own.String():
+		return own.String(), nil
+	}
+	if old := s.backend.Status().Predecessor; old != nil && old.LogID == named {
+		return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position))
+	}
+	return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %v, not %.32s", own, named))
+}

@@ -1,0 +1,119 @@
+package salvage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+const (
+	accounts    = 12 // each is opened by an entry of its own
+	maxAccounts = 77 // a setting that must survive
+)
+
+var (
+	oldLog, newLog = vsr.LogID{1}, vsr.LogID{2}
+	options        = statemachine.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}}
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// survivor returns a disk that has executed the first half of its log. The last entries are not
+// known to be committed.
+func survivor(t *testing.T) *memfs.FS {
+	roster := vsr.Roster{Log: oldLog, Members: vsr.FirstSlots(3), Seats: [vsr.MaxSlots]vsr.Incarnation{1, 2, 3}}
+	settings := statemachine.Settings{SegmentBytes: 256, CheckpointBytes: 512, ChunkBytes: 128, MaxAccounts: maxAccounts}
+	entries := []*vsr.Entry{vsr.Entry{Point: vsr.Point{Index: 1, View: 16}, Kind: vsr.KindFounding, Roster: &roster}.Seal(settings.Encode())}
+	for n := range byte(accounts) {
+		last := entries[n]
+		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{n + 1}, Currency: [3]byte{'E', 'U', 'R'}}
+		e := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 16}, Parent: last.Hash, Kind: vsr.KindOperations, Commit: min(last.Index, 9), Time: last.Time + 1}
+		entries = append(entries, e.Seal(op.Append(nil)))
+	}
+	disk := memfs.New()
+	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 8 << 10})
+	must(t, err)
+	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true, Vouched: true}, Entries: entries}), log.Close()))
+	machine, err := statemachine.Open(disk, options)
+	must(t, err)
+	must(t, errors.Join(execute(machine, entries[:accounts/2]), machine.Close()))
+	return disk
+}
+
+func checkSalvaged(t *testing.T, disk *memfs.FS, result Result) {
+	t.Helper()
+	want := statemachine.Predecessor{Log: oldLog, Position: accounts}
+	stored, err := statemachine.Verify(disk)
+	must(t, err)
+	roster := stored.Checkpoint.Base.Roster
+	if result.Predecessor != want || stored.Settings.Predecessor != want || stored.Settings.MaxAccounts != maxAccounts ||
+		roster.Log != result.Log || roster.Log == oldLog || roster.Seated() != 0 || stored.Accounts != accounts || len(stored.Problems) > 0 {
+		t.Fatalf("got %+v, and the directory holds %+v", result, stored)
+	}
+	log, err := wal.Inspect(disk, stored.Checkpoint.Base)
+	must(t, err)
+	if log.Disk.HardState != (vsr.HardState{View: 17}) || log.Files != 0 {
+		t.Fatalf("the write-ahead log is %+v", log)
+	}
+}
+
+func TestTheWholeLogIsKept(t *testing.T) {
+	disk := survivor(t)
+	plan, err := Inspect(disk)
+	if err != nil || plan.End.Index != 1+accounts || !plan.History {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
+	result, err := Run(disk, newLog, options)
+	must(t, err)
+	checkSalvaged(t, disk, result)
+}
+
+func TestABlankDirectoryIsRefused(t *testing.T) {
+	if _, err := Inspect(memfs.New()); !errors.Is(err, ErrNoLog) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// After a power cut at any disk call, the directory is untouched, refused or finished.
+func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
+	original, random := survivor(t), rand.New(rand.NewPCG(1, 1))
+	before, err := Inspect(original)
+	must(t, err)
+	for calls := 0; ; calls++ {
+		disk := original.Clone()
+		disk.FailAfter(calls, syscall.EIO)
+		if _, err := Run(disk, newLog, options); err == nil {
+			return
+		}
+		disk = disk.Crash(random)
+		plan, err := Inspect(disk)
+		must(t, err)
+		lock, err := datadir.Claim(disk, "test", 0, nil)
+		if err == nil {
+			must(t, lock.Close())
+			untouched := plan.End == before.End && plan.Checkpoint == before.Checkpoint
+			if !untouched && (plan.End.Roster.Log != newLog || plan.History) {
+				t.Fatalf("after %d calls a replica could start on %+v", calls, plan)
+			}
+		} else if !errors.Is(err, datadir.ErrSalvaging) {
+			t.Fatal(err)
+		}
+		result, err := Run(disk, vsr.LogID{3}, options)
+		must(t, err)
+		checkSalvaged(t, disk, result)
+	}
+}
