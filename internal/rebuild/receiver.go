@@ -148,7 +148,8 @@ func (r *Receiver) sendPolls() {
 	}
 }
 
-// fillWindows sends each donor as many requests as its window allows, nearest donor first.
+// fillWindows sends each donor as many requests as its window allows. The donors take turns,
+// nearest first, so that each has its share of the rate before another's window is filled.
 func (r *Receiver) fillWindows() {
 	if !r.peers.polling {
 		return
@@ -157,11 +158,11 @@ func (r *Receiver) fillWindows() {
 	if r.blobsGoFirst() {
 		first, second = second, first
 	}
-	for _, p := range r.peers.all {
-		if !p.flow.Fresh(r.now) {
-			continue
-		}
-		for p.flow.HasRoom() && r.diskHasRoom() && (first(p) || second(p)) {
+	for asked := true; asked; {
+		asked = false
+		for _, p := range r.peers.all {
+			mayAsk := p.flow.Fresh(r.now) && p.flow.HasRoom() && r.diskHasRoom()
+			asked = mayAsk && (first(p) || second(p)) || asked
 		}
 	}
 }
