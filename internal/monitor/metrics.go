@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"strconv"
@@ -68,9 +69,8 @@ func (s scrape) coldStart() {
 	for _, trust := range []status.Trust{status.Vouched, status.Unvouched, status.GoneBack, status.NoHistory} {
 		s.gauge("disk_trust", "Whether a cold start would find the disk in the state.", boolValue(s.ColdStart.Trust == trust), "state", string(trust))
 	}
-	if left := s.ColdStart.WaitLeft; left != nil {
-		s.gauge("cold_start_wait_remaining_seconds", "How long until the cluster resumes without its silent replicas; absent unless that wait is running.", left.Seconds())
-	}
+	left := *cmp.Or(s.ColdStart.WaitLeft, new(time.Duration))
+	s.gauge("cold_start_wait_remaining_seconds", "How long until the cluster resumes without its silent replicas; 0 unless that wait is running.", left.Seconds())
 	s.gauge("short_cold_start_timestamp_seconds", "When a cold start last went without a replica; 0 if this process has seen none.", float64(max(s.ColdStart.WentWithoutAt.Unix(), 0)))
 }
 
