@@ -136,6 +136,8 @@ Some conventions hold throughout:
   With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Current.**
 - [All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing](background-io-budget.md).
   One hierarchical token bucket replaces two duty cycles and holds the turns. Three other limiters stay, and the entry says why. **Current.**
+- [One replication credit bounds the spare's lag by default, and lag is a time to catch up](replication-credit.md).
+  Three throttles become one. Slow followers set a steady pace, status counts only those that could stand in, and distant replicas regain their votes. **Current.**
 
 ## The client and the ports
 

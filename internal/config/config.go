@@ -107,6 +107,10 @@ type Protocol struct {
 	// ColdStartWait is how long a restart waits for a silent replica before it goes on with a quorum
 	// of vouched disks. The default is "forever". Unlike the other keys, it does affect safety.
 	ColdStartWait Wait `toml:"cold_start_wait,omitempty"`
+
+	// MaxFollowerLag is how long the first follower beyond the quorum may need to catch up, before
+	// the primary slows writes to that follower's pace. Zero means no bound, and nil the default.
+	MaxFollowerLag *Duration `toml:"max_follower_lag,omitempty"`
 }
 
 // Network configures the connections between replicas.

@@ -5,7 +5,10 @@ import (
 	"time"
 )
 
-const ms = time.Millisecond
+const (
+	ms   = time.Millisecond
+	tick = 10 * ms
+)
 
 var tuning = Tuning{Tick: tick}.WithDefaults()
 

@@ -12,11 +12,10 @@
 //	refusals.go     how soon a client hears of a refusal
 //	spacing.go      how long to gather a batch (the primary uses this too)
 //
-// At the primary, each of these can hold back the next entry:
+// At the primary:
 //
-//	window.go       how far proposals may run ahead of execution
-//	catchup.go      pauses that let a returning replica catch up under overload
-//	followerlag.go  a rate limit that keeps one follower beyond the quorum close behind
+//	lag.go          how long each follower needs to catch up
+//	credit.go       how much may be proposed, given that lag and the primary's own execution
 //
 // On every replica:
 //
@@ -61,14 +60,10 @@ type Tuning struct {
 	// and for the primary's entries. They were tuned with the lab scenario "steady".
 	ForwardSpacing, EntrySpacing time.Duration
 
-	// ExecutionWindow is how long a full [ExecutionWindow] takes to execute.
+	// ExecutionWindow is how long the entries that the primary has proposed may take to commit and execute.
 	ExecutionWindow time.Duration
-	// CatchUpPeriod is the span over which [CatchUpThrottle] compares rates.
-	CatchUpPeriod time.Duration
-	// FollowerLag is the lag that [FollowerLagBound] aims for, as a time of the follower's work.
-	FollowerLag time.Duration
-	// FollowerLagPeriod is the span over which [FollowerLagBound] measures rates.
-	FollowerLagPeriod time.Duration
+	// MaxFollowerLag is the time to catch up at which [Credit] holds the spare, or [NoLagBound].
+	MaxFollowerLag time.Duration
 
 	// MaxBackgroundPause is the longest that a duty cycle makes low-priority reads wait.
 	MaxBackgroundPause time.Duration
@@ -97,9 +92,7 @@ func (t Tuning) WithDefaults() Tuning {
 	set(&t.EntrySpacing, 150*time.Microsecond)
 
 	set(&t.ExecutionWindow, target*8/3)
-	set(&t.CatchUpPeriod, min(2*time.Second, target*20/3))
-	set(&t.FollowerLag, target*20/3)
-	set(&t.FollowerLagPeriod, target*8/3)
+	set(&t.MaxFollowerLag, DefaultMaxFollowerLag)
 
 	set(&t.MaxBackgroundPause, target*4/3)
 	return t

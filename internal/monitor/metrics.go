@@ -23,6 +23,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 			s := scrape{out, describe()}
 			s.cluster()
 			s.coldStart()
+			s.replication()
 			s.clocks()
 			s.clients()
 			s.admission()
@@ -51,7 +52,7 @@ func (s scrape) cluster() {
 	}
 	s.gauge("voters", "Voters that this replica knows to be working.", float64(overview.Voters))
 	s.gauge("slots", "Replicas in the cluster's description.", float64(overview.Slots))
-	s.gauge("spare_replicas", "How many more replicas may fail while commits go on, as this one sees it.", float64(overview.Spare))
+	s.gauge("spare_replicas", "How many more replicas may fail without stopping writes for five seconds, as this one sees it.", float64(overview.Spare))
 	s.gauge("view", "The view that this replica is in.", float64(s.View))
 	s.counter("view_changes_total", "Times that this replica saw a new primary.", s.Counters.ViewChanges)
 	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))

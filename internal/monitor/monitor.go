@@ -28,8 +28,10 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 	}
 	alive := func() bool { return describe().Role != status.Stuck }
 	handle("GET /livez", api.Anyone, healthCheck(alive))
-	handle("GET /readyz", api.Anyone, healthCheck(apiServer.Ready))
-	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: apiServer.Ready}, connect.WithReadMaxBytes(1<<10),
+	// A replica that lags still answers. But a load balancer should avoid it, and a rolling restart should wait for it.
+	ready := func() bool { return apiServer.Ready() && !describe().Lagging }
+	handle("GET /readyz", api.Anyone, healthCheck(ready))
+	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
 

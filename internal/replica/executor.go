@@ -22,9 +22,10 @@ const (
 	replayBytes = 2 << 20
 	// prefetchAheadBytes is how far prefetching may run ahead of execution. It exceeds the largest execution window.
 	prefetchAheadBytes = 16 << 20
-	// A replica has caught up, and may ask for a seat or lead, when at most caughtUpEntries
-	// committed entries remain to be executed.
+	// Execution keeps up if at most caughtUpEntries committed entries remain to be executed, or if it
+	// gets through what remains within caughtUpTime. The second test does not depend on the load.
 	caughtUpEntries = 128
+	caughtUpTime    = 500 * time.Millisecond
 	// Replicas compare their state hashes after every hashSampleEntries'th entry, and after the
 	// first entry in each hashSampleAge of the log's age. Readers of the log wait for that
 	// comparison, so hashSampleAge is the usual time between beacons.
@@ -36,13 +37,13 @@ const (
 // and each once, in jobs on the Apply lane.
 type executor struct {
 	*shared
-	sequencer  *sequencer
-	divergence *divergence
-	space      *diskSpace
-	health     *health.Monitor
-	window     *flow.ExecutionWindow
-	admission  *flow.Admission
-	afterJob   func() // starts the maintenance that a job has made due
+	sequencer   *sequencer
+	divergence  *divergence
+	space       *diskSpace
+	health      *health.Monitor
+	flowControl *flowControl
+	admission   *flow.Admission
+	afterJob    func() // starts the maintenance that a job has made due
 
 	jobs       int       // queued or running; at most two
 	offered    vsr.Index // the last entry given to a job
@@ -54,6 +55,7 @@ type executor struct {
 
 	progressedAt time.Duration // when an entry was last executed, or there was none to execute
 	stalledOn    vsr.Index     // the commit index when a stall began
+	round        catchUpRound
 }
 
 // An execution is what one job did.
@@ -220,7 +222,7 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 	}
 	for _, e := range done.entries {
 		x.progressedAt = x.now
-		x.window.Executed(len(e.Body))
+		x.flowControl.onExecuted(e)
 	}
 	if x.divergence.unresolved() {
 		x.sequencer.dropThrough(x.applied()) // the receipts may be wrong; the gateways will ask the next primary
@@ -242,10 +244,19 @@ func (x *executor) tick(rebuilding bool) {
 		x.progressedAt = x.now
 		x.blocked = false
 	}
-	caughtUp := lag <= caughtUpEntries && !x.installing && !rebuilding
+	x.round.advance(x.now, x.applied(), x.state.Commit.Index)
+	if x.installing || rebuilding {
+		x.round.quick = false
+	}
+	caughtUp := x.keepsUp() && !x.installing && !rebuilding
 	intact := !x.blocked && x.machineState.Damaged == 0
 	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
 	x.handOverIfStalled()
+}
+
+// keepsUp reports whether execution is at most a moment behind the commit index.
+func (x *executor) keepsUp() bool {
+	return x.state.Commit.Index <= x.applied()+caughtUpEntries || x.round.quick
 }
 
 // handOverIfStalled deals with a primary that commits but cannot execute, and so answers nobody.

@@ -7,7 +7,7 @@ import (
 )
 
 // The pipeline is a queue of the entries that this replica has proposed and not yet executed.
-// [flow.ExecutionWindow] limits its size.
+// [flow.Credit] limits its size.
 type pipeline struct {
 	entries []proposedEntry // in log order
 	bytes   int             // in their bodies

@@ -10,7 +10,7 @@
 //	write.go        checks that this replica can serve it, and gives it to package gateway
 //	frame.go        carries it to the primary
 //	sequencer.go    on the primary, batches it into an entry and proposes that entry
-//	flowcontrol.go  once the limits of package flow allow
+//	flowcontrol.go  once there is replication credit
 //	space.go        and only while a quorum of disks has room
 //	executor.go     executes the entry once it is committed, which yields the receipt
 //
@@ -226,7 +226,7 @@ func (r *Replica) wire() {
 	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
 	r.executor = executor{
 		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, health: r.health,
-		window: &r.flowControl.window, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
+		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
 	}
 	r.reader = reader{
 		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch,
@@ -340,10 +340,6 @@ func (r *Replica) Tick() {
 	r.tickBeacons()
 	r.tickClock()
 	r.tickHealth()
-
-	// Flow control decides by peer health, and sets the limits for the steps until the next tick.
-	r.flowControl.tickCatchUp(len(r.sequencer.queue) > 0)
-	r.flowControl.tickFollowerLag(r.sequencer.hasStandingQueue())
 }
 
 func (r *Replica) tickGateway() {
@@ -361,8 +357,9 @@ func (r *Replica) tickGateway() {
 func (r *Replica) tickBusyTime() {
 	elapsed := min(r.now-r.tickedAt, r.config.Flow.MaxBackgroundPause) // any more was a pause of the whole process
 	r.tickedAt = r.now
-	if r.applied() < r.state.Commit.Index || r.machine.Prefetching() {
-		r.flowControl.window.Decay(elapsed)
+	busy := r.applied() < r.state.Commit.Index || r.machine.Prefetching()
+	r.flowControl.tick(elapsed, busy)
+	if busy {
 		r.replayBound.addBusyTime(elapsed, r.executor.stalled())
 	}
 }

@@ -108,10 +108,6 @@ func (s *sequencer) step(diverged bool) {
 		return
 	}
 	s.pipeline.truncate(s.state.Head.Index)
-	if s.flowControl.catchUp.Paused() {
-		s.flowControl.window.Shrink() // so that execution and pauses alternate quickly
-		return
-	}
 	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
 	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
 	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
@@ -124,12 +120,12 @@ func (s *sequencer) step(diverged bool) {
 
 // mayPropose reports whether the protocol, this disk and flow control all have room for another entry.
 func (s *sequencer) mayPropose() bool {
-	backpressure := s.flowControl.followerLag.Paused() || s.windowRoom() <= 0 || s.state.UnwrittenBytes >= maxUnwrittenBytes
+	backpressure := s.room() <= 0 || s.state.UnwrittenBytes >= maxUnwrittenBytes
 	return s.protocol.Accepting() && !backpressure
 }
 
-// windowRoom returns how many more bytes the execution window allows.
-func (s *sequencer) windowRoom() int { return s.flowControl.window.Limit() - s.pipeline.bytes }
+// room returns how many more bytes there is replication credit for.
+func (s *sequencer) room() int { return s.flowControl.credit.Room(s.now, s.pipeline.bytes) }
 
 // refuseFirst takes the oldest batch off the queue, and refuses it.
 func (s *sequencer) refuseFirst(verdict gateway.Verdict) {
@@ -161,7 +157,7 @@ func (s *sequencer) proposeEntry() bool {
 	var batches, stale []forwardedBatch
 	var parts [][]byte
 	kind, size := s.queue[0].Kind, 0
-	maxSize := min(entryBytes, s.windowRoom())
+	maxSize := min(entryBytes, s.room())
 	for _, p := range s.queue {
 		fits := len(batches) == 0 || kind == vsr.KindOperations && size+len(p.Body) <= maxSize
 		if p.Kind != kind || !fits || s.wouldBeLate(&p) {
@@ -178,7 +174,6 @@ func (s *sequencer) proposeEntry() bool {
 		}
 		parts = append(parts, p.Body)
 		size += len(p.Body)
-		s.flowControl.followerLag.Spend(p.Count)
 		p.Body = nil
 		batches = append(batches, p)
 	}
@@ -194,6 +189,7 @@ func (s *sequencer) proposeEntry() bool {
 	}
 	entry := s.protocol.Propose(kind, parts...)
 	s.pipeline.push(proposedEntry{point: entry.Point, bytes: size, batches: batches, proposedAt: s.now})
+	s.flowControl.credit.Spend(s.now, size)
 	s.lastProposedAt = s.now
 	if kind == vsr.KindSettings {
 		s.lastSettings = entry.Point
@@ -240,13 +236,4 @@ func (s *sequencer) dropThrough(index vsr.Index) {
 func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
 	return slices.ContainsFunc(s.queue, func(p forwardedBatch) bool { return kind(p.Kind) }) ||
 		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.batches[0].Kind) })
-}
-
-// hasStandingQueue reports whether this is the primary, and its oldest batch has waited in a queue.
-func (s *sequencer) hasStandingQueue() bool {
-	oldest := s.queue
-	if len(s.pipeline.entries) > 0 {
-		oldest = s.pipeline.entries[0].batches
-	}
-	return s.state.Leading && len(oldest) > 0 && s.gateway.Admission().ShowsQueue(s.now-oldest[0].arrivedAt)
 }

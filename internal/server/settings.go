@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
@@ -41,7 +42,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration, ColdStart: c.Protocol.ColdStartWait.Limit,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
-		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration},
+		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration, MaxFollowerLag: maxFollowerLag(c)},
 		Log:  wal.Options{FileBytes: int64(c.Storage.WALFileSize), Secret: rand.Uint64()},
 		Store: statemachine.Options{
 			MemoryBytes: int64(storage.Memory),
@@ -52,4 +53,12 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			MaxRate: int64(c.Rebuild.MaxRate), MinRate: int64(c.Rebuild.MinRate), Unthrottled: c.Rebuild.Unthrottled,
 		},
 	}
+}
+
+// maxFollowerLag maps the one key for which zero means "none" and not the default.
+func maxFollowerLag(c *config.Cluster) time.Duration {
+	if c.Protocol.MaxFollowerLag == nil {
+		return flow.DefaultMaxFollowerLag
+	}
+	return cmp.Or(c.Protocol.MaxFollowerLag.Duration, flow.NoLagBound)
 }

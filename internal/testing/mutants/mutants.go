@@ -218,9 +218,6 @@ var mutants = []mutant{
 	{name: "ack-names-a-stale-tail", stalls: true, patches: []patch{{"vsr/follower.go", `max(u.matched, r.log.committed.Index))`, `r.log.durable)`}}},
 	{name: "twin-stands-in-for-answerer", stalls: true, patches: []patch{{"vsr/rollcall.go", `opening.Roster.Has(slot, f.process) && `, ``}}},
 	{name: "one-donor-expires-history", stalls: true, patches: []patch{{"rebuild/peers.go", `return membership.HasQuorum(holders)`, `return membership.Members&holders != 0`}}},
-	{name: "catch-up-throttle-never-ends", stalls: true, patches: []patch{
-		{"flow/catchup.go", "\t\tc.pauseOwed = 0\n", ""}, {"flow/catchup.go", `max(c.pauseOwed-elapsed, 0)`, `max(c.pauseOwed, 0)`},
-	}},
 	{name: "caller-copies-for-ever", stalls: true, patches: []patch{{"rebuild/copy.go", `(leading || r.peers`, `(leading && false || r.peers`}}},
 	{name: "replaced-entries-fill-pipeline", stalls: true, patches: []patch{{"replica/pipeline.go", `point.Index > head; n--`, `point.Index == 0; n--`}}},
 }

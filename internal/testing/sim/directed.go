@@ -149,18 +149,25 @@ func (w *world) overtakenRebuild(t *task, m *machine) {
 // catch up. When the primary throttles itself for that replica, another fault may be injected into
 // either.
 func (w *world) straggler(t *task, m *machine) {
-	w.note("execution is slow everywhere, and slowest on %d", m.slot)
+	before := w.oracle.committed.Index
+	t.sleep(5 * election)
+	var logRate int64
+	for _, e := range w.oracle.log[before:] {
+		logRate += 2 * int64(len(e.Encoded()))
+	}
+	w.note("execution takes %d bytes a second everywhere, and is slowest on %d", logRate, m.slot)
 	for _, other := range w.machines {
 		other.slowness[work.Apply] = 3 * tick
+		other.executeRate = logRate
 	}
 	m.slowness[work.Apply] = pick(w.rand, 2*election, 3*election)
 	w.kill(m, killed)
-	w.onEvent("writes wait for the catch-up throttle", func(p *process) {
+	w.onEvent("writes wait for a returning replica", func(p *process) {
 		w.inject(pick(w.rand, triggeredFaults...), pick(w.rand, p.machine, m, w.pickTarget()))
 	})
 	t.sleep(w.upTo(4 * election))
 	w.start(m, 0)
-	t.sleep(40 * election)
+	t.sleep(60 * election)
 }
 
 // forgottenVote delays the votes in an election, wipes the candidate and some of its voters, and

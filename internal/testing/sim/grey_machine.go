@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
 
 // A processorLimit makes a machine's processor slow. The zero value is a processor that takes no time.
 type processorLimit struct {
@@ -78,8 +83,34 @@ func (p *process) writeDelay() time.Duration {
 	return m.writesEndAt - p.w.now
 }
 
+// slowlyExecuted returns the size of the entries that a job has just executed, if execution is slow.
+// It must be called before the oracle takes note of them.
+func (p *process) slowlyExecuted(which work.Lane) (bytes int) {
+	if which != work.Apply || p.machine.executeRate == 0 {
+		return 0
+	}
+	log := p.w.oracle.log
+	applied := min(p.replica.Store().State().Applied.Index, vsr.Index(len(log)))
+	for _, e := range log[min(p.applied, applied):applied] {
+		bytes += len(e.Encoded())
+	}
+	return bytes
+}
+
+// afterExecuting calls done once slow execution has got through some bytes, or has ceased to be slow.
+func (p *process) afterExecuting(bytes int, done func()) {
+	rate := p.machine.executeRate
+	if bytes == 0 || rate == 0 {
+		done()
+		return
+	}
+	part := min(bytes, int(rate/10)+1)
+	p.w.after(timeFor(part, rate), func() { p.afterExecuting(bytes-part, done) })
+}
+
 // endSlowness makes a machine's processor and disk as fast as any other's.
 func (m *machine) endSlowness() {
 	m.processor, m.writeRate, m.writesEndAt = processorLimit{}, 0, 0
+	m.executeRate = 0
 	clear(m.slowness[:])
 }

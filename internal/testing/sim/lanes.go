@@ -148,12 +148,13 @@ func (p *process) finish(which work.Lane, then func()) {
 		p.w.handleExit(p, p.crashKind)
 		return
 	}
+	executedBytes := p.slowlyExecuted(which)
 	p.w.checkStore(p)
 	if which == work.Apply && p.w.chance(p.w.plan.bookmarking) {
 		p.replica.Store().Bookmark()
 	}
 	// Continuations keep their order, but the next job may run before this job's continuation.
-	p.w.after(p.delay(which)/4+p.writeDelay(), func() {
+	next := func() {
 		l := &p.lanes[which]
 		l.jobs[0], l.jobs = nil, l.jobs[1:]
 		if len(l.jobs) > 0 {
@@ -162,7 +163,8 @@ func (p *process) finish(which work.Lane, then func()) {
 		if then != nil {
 			p.input(then)
 		}
-	})
+	}
+	p.w.after(p.delay(which)/4+p.writeDelay(), func() { p.afterExecuting(executedBytes, next) })
 }
 
 // atRest reports whether the process could close its files now.

@@ -36,6 +36,7 @@ type link struct {
 	toTwin bool          // this sender reaches the slot's twin, if it has one
 	last   time.Duration // when the latest ordered frame arrives
 	rate   int64         // of ordered frames, in bytes a second; 0 if unlimited
+	delay  time.Duration // added to the network's latency
 }
 
 type packet struct {
@@ -125,7 +126,7 @@ func (w *world) propagate(p *packet) {
 }
 
 func (w *world) transit(link *link, p *packet) time.Duration {
-	delay := w.net.latency + w.exponential(w.net.jitter)
+	delay := w.net.latency + link.delay + w.exponential(w.net.jitter)
 	switch {
 	case w.chance(w.net.longDelay):
 		delay += w.upTo(20 * election)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -228,10 +229,11 @@ func TestClientsDoNotWaitForTheirReplicaToCatchUp(t *testing.T) {
 }
 
 // newClusterWithSlowFollowers returns five replicas, of which the last two have links of a part of the others' capacity.
-func newClusterWithSlowFollowers(part int64) (c *overloadCluster, quick *process) {
+func newClusterWithSlowFollowers(part int64, maxLag time.Duration) (c *overloadCluster, quick *process) {
 	c = newOverloadCluster(func(p *plan) {
 		five := steadyPlan(5)
 		five.auditing, five.settings, five.replica = 0, p.settings, replica.Config{Cluster: "sim", Sites: five.replica.Sites}
+		five.replica.Flow.MaxFollowerLag = maxLag
 		*p = five
 	})
 	primary := c.primary().slot
@@ -245,7 +247,7 @@ func newClusterWithSlowFollowers(part int64) (c *overloadCluster, quick *process
 // Without a bound on the followers' lag, recovery from the failure took as long as the overload had
 // lasted.
 func TestAFailureUnderOverloadDoesNotWaitLongForLaggingFollowers(t *testing.T) {
-	c, quick := newClusterWithSlowFollowers(2)
+	c, quick := newClusterWithSlowFollowers(2, flow.DefaultMaxFollowerLag)
 	c.offer(2*linkCapacity, 10*time.Second)
 	quick.hang(work.Log)
 	c.offer(2*linkCapacity, time.Second)
@@ -255,7 +257,7 @@ func TestAFailureUnderOverloadDoesNotWaitLongForLaggingFollowers(t *testing.T) {
 }
 
 func TestNobodyWaitsForReplicasThatAreFarTooSlow(t *testing.T) {
-	c, _ := newClusterWithSlowFollowers(5)
+	c, _ := newClusterWithSlowFollowers(5, flow.NoLagBound)
 	c.offer(2*linkCapacity, 3*time.Second)
 	if g := c.offer(2*linkCapacity, 3*time.Second); g.timely < 3*linkCapacity*9/10 {
 		t.Errorf("%+v", g)
@@ -422,7 +424,7 @@ func TestTheLogDoesNotRunFarAheadOfExecutionThatIsUntried(t *testing.T) {
 func TestAPauseDoesNotMakeThePrimaryWaitForSlowReplicas(t *testing.T) {
 	const rate = linkCapacity / 2
 	for _, after := range []time.Duration{10 * time.Second, 10600 * time.Millisecond} {
-		c, _ := newClusterWithSlowFollowers(5)
+		c, _ := newClusterWithSlowFollowers(5, flow.NoLagBound)
 		c.offer(rate, after)
 		for _, m := range c.machines {
 			c.after(700*time.Millisecond, m.process.hang(work.Log))

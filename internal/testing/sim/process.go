@@ -32,6 +32,7 @@ type machine struct {
 	diskFull     bool // another program has filled the disk
 
 	processor   processorLimit
+	executeRate int64         // of entries, in bytes a second; 0 if unlimited
 	writeRate   int64         // of the disk, in bytes a second; 0 if unlimited
 	writesEndAt time.Duration // when the disk will have finished the writes so far
 }

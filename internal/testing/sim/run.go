@@ -22,6 +22,7 @@
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
 //	oracle*.go, reference.go   checks that need global knowledge
+//	spare.go                   the check that as many replicas may fail as status says
 //	heal.go                    the end of the faults, and the checks of liveness (P5)
 //
 // The scripts in testdata run particular sequences of events in the same simulator.
@@ -125,6 +126,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.2) {
 		w.requireShortColdStart()
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.chance(0.04) {
+		w.requireSparesBesideLaggards()
 		w.heal()
 		w.requireRecovery()
 	}

@@ -41,7 +41,7 @@ func TestSeeds(t *testing.T) {
 		"roll call's seat is taken up late", "roll call's caller is the one behind",
 		"sim: writes resume before an old image has caught up",
 		"checkpoint replaces the log", "rebuild: the target became unavailable", "rebuild: repaired a blob",
-		"catch-up throttle begins", "writes wait for the catch-up throttle",
+		"writes wait for a returning replica", "writes wait for the spare", "voter is lagging", "sim: as many fail as status allows",
 		"store: copied segment indexed from memory", "store: segments expired", "store: the scrubber found corruption", "store: damaged checkpoint passed over",
 		"batch that would miss its deadline is refused",
 		"sim: late or repeated change of settings commits", "sim: change of settings is told of a conflict",

@@ -113,14 +113,15 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 type Promise string
 
 const (
-	durability  Promise = "P1, a saved write stays saved"
-	order       Promise = "P2, one order and fresh reads"
-	exactlyOnce Promise = "exactly once"
-	noEarlyVote Promise = "P3, no vote before recovery ends"
-	noQuorum    Promise = "P4, no commit without a quorum"
-	liveness    Promise = "P5, it resumes unaided"
-	timeliness  Promise = "true time on receipts"
-	soundness   Promise = "no crash and no needless stop"
+	durability   Promise = "P1, a saved write stays saved"
+	order        Promise = "P2, one order and fresh reads"
+	exactlyOnce  Promise = "exactly once"
+	noEarlyVote  Promise = "P3, no vote before recovery ends"
+	noQuorum     Promise = "P4, no commit without a quorum"
+	liveness     Promise = "P5, it resumes unaided"
+	timeliness   Promise = "true time on receipts"
+	honestStatus Promise = "status never lies"
+	soundness    Promise = "no crash and no needless stop"
 )
 
 // A Violation is a broken promise.

@@ -1,0 +1,217 @@
+package flow
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	modelCapacity   = 10 << 20 // bytes a second
+	modelEntryBytes = 1 << 10
+)
+
+// A model is a primary and its followers, each of which works through the log at a fixed rate.
+// Entries commit as they are proposed.
+type model struct {
+	credit Credit
+	meter  LagMeter
+	quorum int
+	now    time.Duration
+
+	offered, executeRate float64 // as parts of modelCapacity
+	proposed, executed   int     // bytes
+	followers            []modelFollower
+}
+
+type modelFollower struct {
+	rate     float64 // as a part of modelCapacity
+	unseated bool
+	done     int // bytes
+}
+
+// newModel returns a cluster whose primary is offered, and can execute, all of modelCapacity.
+func newModel(maxLag time.Duration, rates ...float64) *model {
+	m := &model{
+		credit: NewCredit(Tuning{MaxFollowerLag: maxLag}.WithDefaults(), len(rates), 256<<10),
+		meter:  NewLagMeter(len(rates)), quorum: len(rates)/2 + 1, offered: 1, executeRate: 1,
+	}
+	for _, rate := range rates {
+		m.followers = append(m.followers, modelFollower{rate: rate})
+	}
+	return m
+}
+
+func bytesInTick(part float64) int { return int(part * modelCapacity * tick.Seconds()) }
+
+// run returns what was proposed in each second, in percent of modelCapacity.
+func (m *model) run(seconds int) (percents []int) {
+	for range seconds {
+		before := m.proposed
+		for range time.Second / tick {
+			m.tick()
+		}
+		percents = append(percents, int(math.Round(float64(m.proposed-before)*100/modelCapacity)))
+	}
+	return percents
+}
+
+func (m *model) tick() {
+	m.now += tick
+	if bytes := min(bytesInTick(m.offered), m.credit.Room(m.now, m.proposed-m.executed)); bytes > 0 {
+		m.credit.Spend(m.now, bytes)
+		m.proposed += bytes
+	}
+	// Execution takes whole ticks, so that it is either busy or idle at each.
+	busy := m.proposed-m.executed >= bytesInTick(m.executeRate)
+	if busy {
+		m.executed += bytesInTick(m.executeRate)
+		m.credit.Executed(bytesInTick(m.executeRate))
+	}
+
+	m.meter.ObserveLog(m.now, uint64(m.proposed/modelEntryBytes), int64(m.proposed), int64(m.proposed))
+	var followers []Follower
+	for slot := range m.followers {
+		f := &m.followers[slot]
+		f.done = min(f.done+bytesInTick(f.rate), m.proposed)
+		if m.now%(100*ms) == 0 {
+			m.meter.Observe(m.now, slot, Report{Index: uint64(f.done / modelEntryBytes), Bytes: int64(f.done)}, 0)
+		}
+		followers = append(followers, Follower{Lag: m.meter.Lag(m.now, slot), Votes: !f.unseated})
+	}
+	m.credit.Tick(m.now, Activity{Elapsed: tick, Pending: busy, Executing: busy}, m.quorum, followers)
+}
+
+// trueCatchUp returns how long a follower would need if writes stopped.
+func (m *model) trueCatchUp(slot int) time.Duration {
+	f := m.followers[slot]
+	return timeFor(int64(m.proposed-f.done), f.rate*modelCapacity)
+}
+
+func near(got, want, tolerance time.Duration) bool { return (got - want).Abs() <= tolerance }
+
+func TestWritesSettleAtTheSparesPaceAndLag(t *testing.T) {
+	for _, maxLag := range []time.Duration{time.Second, DefaultMaxFollowerLag, 5 * time.Second} {
+		for percent := 10; percent < 100; percent += 10 {
+			slow := float64(percent) / 100
+			m := newModel(maxLag, 1, 1, slow, slow/2)
+			m.run(90)
+			settled := m.run(10)
+			steady := slices.Min(settled) >= percent-1 && slices.Max(settled) <= percent+1
+			if !steady || !near(m.trueCatchUp(2), maxLag, maxLag/10) {
+				t.Errorf("bound %v, spare at %d%%: it needs %v, and writes go at %v", maxLag, percent, m.trueCatchUp(2), settled)
+			}
+		}
+	}
+}
+
+func TestOnlyASpareSlowsWrites(t *testing.T) {
+	for name, m := range map[string]*model{
+		"no bound":               newModel(NoLagBound, 1, 1, 0.1, 0.1),
+		"one of three":           newModel(0, 1, 0.1),
+		"one of five":            newModel(0, 1, 1, 1, 0.1),
+		"two of seven":           newModel(0, 1, 1, 1, 1, 0.1, 0.1),
+		"two that are stalled":   newModel(0, 1, 1, 0, 0),
+		"one beside one stalled": newModel(0, 1, 1, 0.1, 0),
+	} {
+		m.run(4)
+		if got := m.run(20); slices.Min(got) < 99 {
+			t.Errorf("%s: writes go at %v", name, got)
+		}
+	}
+}
+
+func TestABriefStallOfTheSparesSlowsNothing(t *testing.T) {
+	m := newModel(0, 1, 1, 1, 1)
+	m.offered = 0.5
+	m.run(5)
+	m.followers[2].rate, m.followers[3].rate = 0, 0
+	for range 700 * ms / tick {
+		m.tick()
+	}
+	m.followers[2].rate, m.followers[3].rate = 1, 1
+	if got := m.run(5); slices.Min(got) < 50 {
+		t.Errorf("writes go at %v", got)
+	}
+}
+
+func TestAReturningReplicaIsHelpedOnlyIfThatCanWork(t *testing.T) {
+	last := 100
+	for percent := 10; percent <= 150; percent += 5 {
+		m := newModel(NoLagBound, 2, 0)
+		m.followers[1].unseated = true
+		m.run(60)
+		m.followers[1].rate = float64(percent) / 100
+		m.run(5)
+		before := m.trueCatchUp(1)
+		got := m.run(10)
+		low, high := slices.Min(got), slices.Max(got)
+		switch {
+		case high-low > 3 || low < 53 || max(low-last, last-low) > 11:
+			t.Errorf("at %d%%, writes go at %v; at 5%% less they went at %d", percent, got, last)
+		case percent <= 50 && low < 98:
+			t.Errorf("at %d%% it cannot catch up, and yet writes go at %v", percent, got)
+		case percent >= 75 && before-m.trueCatchUp(1) < 2400*ms:
+			t.Errorf("at %d%%, its lag went from %v to %v", percent, before, m.trueCatchUp(1))
+		}
+		last = low
+	}
+}
+
+func TestAClusterWithTimeToSpareIsNotSlowedForAReturningReplica(t *testing.T) {
+	for rate := 0.1; rate < 1; rate += 0.05 {
+		m := newModel(0, 1, 1, 1, 0)
+		m.offered, m.followers[3].unseated = 0.5, true
+		m.run(20)
+		m.followers[3].rate = rate
+		if got := m.run(20); slices.Min(got) < 50 {
+			t.Errorf("at %.2f, writes go at %v", rate, got)
+		}
+	}
+}
+
+func TestLagIsTheTimeToCatchUp(t *testing.T) {
+	for _, rate := range []float64{0.05, 0.2, 0.5, 0.9} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			m := newModel(NoLagBound, 1, 1)
+			m.run(5)
+			m.followers[1].rate = rate
+			for range 40 { // long enough to outrun the meter's history
+				m.run(1)
+				lag, want := m.meter.Lag(m.now, 1), m.trueCatchUp(1)
+				if lag.Delay > judgeAfter && !near(lag.CatchUp, want, want/10) || want > 4*time.Second && lag.Delay > judgeAfter && !lag.Lagging {
+					t.Fatalf("it needs %v, and the meter says %+v", want, lag)
+				}
+			}
+			m.followers[1].rate = 50
+			m.run(2)
+			if lag := m.meter.Lag(m.now, 1); lag.Lagging || lag.CatchUp > 0 {
+				t.Errorf("once it has caught up, the meter says %+v", lag)
+			}
+		})
+	}
+}
+
+func TestTheWindowSettlesAtWhatExecutesInItsSpan(t *testing.T) {
+	for _, bytesPerTick := range []int{1 << 10, 10 << 10} {
+		c := NewCredit(tuning, 0, 256<<10)
+		for now := tick; now <= 10*time.Second; now += tick {
+			c.Tick(now, Activity{Elapsed: tick, Pending: true}, 2, nil)
+			c.Executed(bytesPerTick)
+		}
+		want := windowMinBytes + bytesPerTick*int(tuning.ExecutionWindow/tick)
+		if got := c.Room(0, 0); got < want*99/100 || got > want*101/100 {
+			t.Errorf("at %d bytes a tick there is room for %d, want about %d", bytesPerTick, got, want)
+		}
+	}
+}
+
+func TestTheWindowIsCapped(t *testing.T) {
+	c := NewCredit(tuning, 0, 1000)
+	c.Executed(1 << 30)
+	if got := c.Room(0, 100); got != windowMaxBytes-100 {
+		t.Errorf("there is room for %d bytes", got)
+	}
+}

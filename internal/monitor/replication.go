@@ -1,0 +1,21 @@
+package monitor
+
+import "github.com/ledgerlog/ledgerlog/internal/status"
+
+func (s scrape) replication() {
+	var lag status.Lag
+	if s.Slot < len(s.Peers) {
+		lag = s.Peers[s.Slot].Lag
+	}
+	s.gauge("catch_up_seconds", "How long this replica would need for its backlog, as the primary measures it.", lag.CatchUp.Seconds())
+	s.gauge("lagging", "Whether it votes, but is too far behind to stand in quickly for another replica.", boolValue(s.Lagging))
+	s.gauge("credit_window_bytes", "How much it may propose, as primary, beyond what it has executed.", float64(s.Credit.WindowBytes))
+
+	const help = "The rate to which a follower holds this primary's log; 0 if none does."
+	spare, returning := s.Credit.BytesPerSecond, int64(0)
+	if s.Credit.Returning {
+		spare, returning = returning, spare
+	}
+	s.gauge("credit_limit_bytes_per_second", help, float64(spare), "follower", "spare")
+	s.gauge("credit_limit_bytes_per_second", help, float64(returning), "follower", "returning")
+}

@@ -1,0 +1,16 @@
+package main
+
+// These mutants break replication credit, the regaining of a vote, or the honesty of status.
+func init() {
+	sim := func(test string) []string { return []string{"./internal/testing/sim", "-run=" + test} }
+	mutants = append(mutants, []mutant{
+		{name: "credit-never-comes-back", stalls: true, patches: []patch{
+			{"flow/credit.go", "\tc.limit = Limit{}\n", ""}, {"flow/credit.go", `min(now-c.paidUntil, burstTime)`, `time.Duration(0)`},
+		}},
+		{name: "lagging-voter-counts-as-spare", tests: sim("OneSlowFollower"), patches: []patch{{"status/overview.go", ` && !m.Lagging {`, ` {`}}},
+		{name: "lag-is-a-delay", tests: []string{"./internal/flow"}, patches: []patch{{"flow/lag.go", `if delay > judgeAfter {`, `if false {`}}},
+		{name: "slowest-voter-sets-the-pace", tests: sim("OneSlowFollower"), patches: []patch{{"flow/credit.go", `spare >= len(limits)-1`, `spare >= len(limits)`}}},
+		{name: "non-voter-has-a-fixed-window", tests: sim("DistantReplica"), patches: []patch{{"vsr/flight.go", `f.trip.growthBytes+`, ``}}},
+		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}}},
+	}...)
+}
