@@ -60,10 +60,12 @@ Some conventions hold throughout:
   A batch that is sent twice has its ids in the order of history, so a search reads on from each hit. **Current.**
 - [The id index is made of immutable runs with Bloom filters, and is not a general LSM tree](id-index-of-immutable-runs.md).
   A special-purpose index of ids took a small part of the processor time that Pebble took. **Partly superseded.** Compaction is
-  now [lazier](less-write-amplification.md), and [shared Bloom filters](shared-bloom-filters.md) replace most of it while memory
-  allows.
+  now [lazier](less-write-amplification.md), and old runs are [partitioned by hash](partitioned-id-index.md).
 - [Index runs share Bloom filters, and are not compacted while memory allows](shared-bloom-filters.md).
-  One Bloom filter in front of many runs makes most compaction of random ids needless. **Current.**
+  One Bloom filter in front of many runs makes most compaction of random ids needless. **Superseded.** Only the newest runs
+  [share a filter now](partitioned-id-index.md).
+- [The id index is partitioned by hash, and keeps each partition's old ids in one run](partitioned-id-index.md).
+  With 34 billion random ids, a new id costs a tenth of the disk reads that it did. **Current.**
 - [Parity repairs corrupt index blocks, and false positives pay for compaction](index-parity.md).
   A corrupt block of the id index is repaired from parity, so a restart need not index its segments again. **Partly superseded.**
   Repaired blocks are now [logged and counted](unreadable-sectors-are-corruption.md#logging-and-counting).

@@ -1,7 +1,7 @@
 # The id index is made of immutable runs with Bloom filters, and is not a general LSM tree
 
 **Status: partly superseded.** Compaction is now [lazier](less-write-amplification.md), and
-[shared Bloom filters](shared-bloom-filters.md) replace most of it while memory allows.
+old runs are [partitioned by hash](partitioned-id-index.md). The figures for fifteen billion ids no longer hold.
 
 Every operation must look for its id among up to billions of retained ids. We built the index twice, once on Pebble and once as
 our own immutable files with Bloom filters, called *runs*. We measured both, and kept the runs.

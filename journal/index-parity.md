@@ -1,7 +1,8 @@
 # Parity repairs corrupt index blocks, and false positives pay for compaction
 
 **Status: partly superseded.** Repaired blocks are now
-[logged and counted](unreadable-sectors-are-corruption.md#logging-and-counting).
+[logged and counted](unreadable-sectors-are-corruption.md#logging-and-counting). Parity is now in short stripes, and false positives
+earn no credit: see [the partitioned index](partitioned-id-index.md).
 
 Restarts took too long when the id index was both short of memory and corrupt, because one bad block cost a whole run. Runs now
 carry parity blocks. Also, the reads that false positives cause now raise compaction's allowance of disk bandwidth.

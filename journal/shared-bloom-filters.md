@@ -1,6 +1,7 @@
 # Index runs share Bloom filters, and are not compacted while memory allows
 
-**Status: current.**
+**Status: superseded.** The index is now [partitioned by hash](partitioned-id-index.md). Only its newest runs share a filter,
+which is never saved.
 
 With random ids and a long history, compacting the id index took more processor time than searching it did. Now some 56 runs share
 one Bloom filter, which a new id checks first. So the runs need no compaction, at the price of more memory.

@@ -15,6 +15,10 @@ import (
 // checkpointTime is about how long a checkpoint takes to be made, and to appear in inventories.
 const checkpointTime = 2 * time.Second
 
+// compactionBytesPerSecond is about how fast the id index compacts when a copy waits for it. It is only
+// for estimates. Four cores wrote 500 MB/s in internal/testing/indextrial.
+const compactionBytesPerSecond = 400e6
+
 // advanceCopy starts, continues or abandons the copy of a checkpoint.
 func (r *Receiver) advanceCopy() {
 	c := &r.copy
@@ -94,9 +98,10 @@ func (r *Receiver) nextCopyStep() {
 	newer := newest.Base.Index > c.target.Base.Index
 	switch c.phase {
 	case copyingSegments:
+		mayPin := c.hasSegments() && !r.awaitsCompaction()
 		if newer {
-			r.setTarget(newest, c.hasSegments())
-		} else if c.hasSegments() {
+			r.setTarget(newest, mayPin)
+		} else if mayPin {
 			c.pinned = true
 			c.enter(copyingState)
 			r.announceNeeds()
@@ -272,7 +277,7 @@ func (r *Receiver) onPlanned(plan copyPlan, err error) {
 	// lost, its plan is too old to judge by.
 	if len(c.plan.Segments) > 0 && !c.lostTarget {
 		r.host.Probe("rebuild: moved to a newer checkpoint")
-		c.pinned = c.pinned || r.holdsAll(plan.missing[plan.newMissing:])
+		c.pinned = c.pinned || r.holdsAll(plan.missing[plan.newMissing:]) && !r.awaitsCompaction()
 	}
 	c.plan = plan
 	c.planned = c.target
@@ -316,13 +321,14 @@ func (r *Receiver) startIndexing() {
 	if x.running || !x.due {
 		return
 	}
-	if !r.copy.hasPlan() || r.local.DiskFull {
+	if !r.copy.hasPlan() || r.local.DiskFull || r.local.Store.IndexCrowded {
 		return
 	}
 	inMemory := x.inMemory
 	x.inMemory = nil
 	x.running = true
 	x.due = false
+	x.arrived = 0
 	r.host.Go(work.Index, func() func() {
 		waiting, err := r.store.IndexCopied(inMemory)
 		return func() {
@@ -338,11 +344,34 @@ func (r *Receiver) startIndexing() {
 	})
 }
 
+// indexingBehind reports whether the copy should slow down for the id index. While the index is
+// crowded, the last window of segments may still come, so that the copy keeps up with the log.
+func (r *Receiver) indexingBehind() bool {
+	c := &r.copy
+	return c.indexer.backlogged() || r.local.Store.IndexCrowded && c.indexer.arrived > maxUnindexed && !c.plan.allQueued()
+}
+
+// indexReady reports whether the segments that have arrived are indexed, and compacted as well.
+func (r *Receiver) indexReady() bool {
+	return !r.copy.indexer.running && !r.copy.indexer.due && !r.local.Store.IndexCrowded
+}
+
+// awaitsCompaction reports whether the id index needs a long time to compact the copied segments.
+// A target that was pinned now would be old by the time of its install.
+func (r *Receiver) awaitsCompaction() bool {
+	return r.compactionTime() > checkpointTime
+}
+
+// compactionTime estimates how long the id index needs before a checkpoint can be installed.
+func (r *Receiver) compactionTime() time.Duration {
+	return time.Duration(float64(r.local.Store.IndexBacklogBytes) / compactionBytesPerSecond * float64(time.Second))
+}
+
 // installIfComplete has the host install the target, once all of it is on the disk and indexed.
 // No indexing job is running then, and none starts during the install.
 func (r *Receiver) installIfComplete() {
 	c := &r.copy
-	if c.indexer.running || c.indexer.due || !c.plan.allQueued() {
+	if !r.indexReady() || !c.plan.allQueued() {
 		return
 	}
 	if slices.ContainsFunc(r.downloads.list, func(d *download) bool { return !r.repairs.contains(d.ref) }) {

@@ -116,6 +116,11 @@ type StoreState struct {
 	Checkpointing   bool               // a checkpoint is being written
 	SinceCheckpoint int64              // bytes of log executed since the last checkpoint
 	CheckpointBytes int64              // bytes of log between regular checkpoints
+
+	// IndexCrowded is backpressure from the id index, whose compaction is behind the copy. It also
+	// holds back the install, until a look-up costs about what it will in the long run.
+	IndexCrowded      bool
+	IndexBacklogBytes int64 // what that compaction must still write
 }
 
 // Config sets up an Agent. Zero sizes and times take the defaults.

@@ -112,5 +112,8 @@ func (r *Receiver) report() status.Rebuild {
 	if gain := p.throughput.Rate() - r.scheduler.LogRate(r.now); gain > 1 && !report.FallingBehind {
 		report.TimeLeft = time.Duration(min(float64(report.BytesLeft)/gain, 1e9) * float64(time.Second))
 	}
+	if r.copy.active() && (report.TimeLeft > 0 || r.copy.hasSegments()) {
+		report.TimeLeft += r.compactionTime()
+	}
 	return report
 }

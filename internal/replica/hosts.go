@@ -111,9 +111,13 @@ func (r *Replica) local() rebuild.Local {
 // rebuildStoreState is the part of the store's state that a rebuild needs.
 func (r *Replica) rebuildStoreState() rebuild.StoreState {
 	s := r.machine.State()
+	if !r.maintenance.mayCompact() {
+		s.IndexBacklog.Crowded, s.IndexBacklog.Bytes = false, 0 // a copy would wait for it in vain
+	}
 	return rebuild.StoreState{
 		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
 		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
 		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
+		IndexCrowded: s.IndexBacklog.Crowded, IndexBacklogBytes: s.IndexBacklog.Bytes,
 	}
 }

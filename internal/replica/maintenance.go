@@ -58,10 +58,15 @@ func (m *maintenance) run() {
 	default:
 		m.step(&m.flush, "prepare a log file", m.log.Prepare)
 	}
-	compactionDue := stored.CompactDue && !m.space.gauge.Exhausted() && !m.divergence.discarding()
+	compactionDue := stored.CompactDue && m.mayCompact()
 	if m.mayStep(&m.compaction, compactionDue) {
 		m.step(&m.compaction, "maintain the id index", m.machine.Compact)
 	}
+}
+
+// mayCompact reports whether the id index may do its background work.
+func (m *maintenance) mayCompact() bool {
+	return !m.space.gauge.Exhausted() && !m.divergence.discarding()
 }
 
 // mayStep reports whether a task should take a step now. The budget makes replicas take turns. But a

@@ -34,6 +34,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -98,6 +99,7 @@ type State struct {
 	FlushDue        bool               // Flush has work
 	CollectDue      bool               // Flush has files to delete
 	CompactDue      bool               // Compact has work
+	IndexBacklog    idindex.Backlog    // the compaction that copied or reindexed segments have left to do
 	Damaged         int                // how many blobs await repair
 	Corruption      error              // set once memory has failed a checksum, until [Machine.RollBack]
 }
@@ -123,6 +125,7 @@ func (m *Machine) State() State {
 		FlushDue:        disk.FlushDue,
 		CollectDue:      disk.CollectDue,
 		CompactDue:      m.store.CompactDue(&snap.history),
+		IndexBacklog:    m.store.IndexBacklog(),
 		Damaged:         m.store.DamagedCount(),
 		Corruption:      snap.history.Corruption().Err(),
 	}

@@ -217,6 +217,7 @@ func (r *trial) step() error {
 func (r *trial) state() State {
 	got := r.store.State()
 	want := r.truth.states[got.Applied.Index]
+	want.IndexBacklog = got.IndexBacklog
 	want.FlushDue, want.CompactDue, want.Checkpointing = got.FlushDue, got.CompactDue, got.Checkpointing
 	want.CollectDue = got.CollectDue
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint

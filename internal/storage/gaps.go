@@ -26,29 +26,30 @@ func (s *Store) uncovered(count int, spanOf func(i int) segment.Span) iter.Seq[i
 	}
 }
 
-// nextGap returns the newest gap that can be indexed, or nil. A gap can't be indexed while its
+// nextGaps returns the newest gaps that can be indexed, up to limit. A gap can't be indexed while its
 // segment is damaged.
-func (s *Store) nextGap(h *History) *gap {
+func (s *Store) nextGaps(h *History, limit int) (gaps []*gap) {
 	if s.indexed(h) {
 		return nil
 	}
 	if !s.covers(h.open.First, h.open.End()) {
-		return &gap{Span: h.open.Span, image: &h.open}
+		return []*gap{{Span: h.open.Span, image: &h.open}}
 	}
 	_, target := s.newestAndTarget()
 	for i := range s.uncovered(len(h.sealed), func(i int) segment.Span { return h.sealed[i].Span }) {
 		each := h.sealed[i]
 		if image := each.image.Load(); image != nil {
-			return &gap{Span: each.Span, image: image}
-		}
-		if ref := *each.ref.Load(); s.blobs.Has(ref) {
-			return &gap{Span: each.Span, ref: ref}
-		}
-		if target.expired(each.End()) {
+			gaps = append(gaps, &gap{Span: each.Span, image: image})
+		} else if ref := *each.ref.Load(); s.blobs.Has(ref) {
+			gaps = append(gaps, &gap{Span: each.Span, ref: ref})
+		} else if target.expired(each.End()) {
 			break // this segment will not be repaired, so only the install can complete the index
 		}
+		if len(gaps) == limit {
+			break
+		}
 	}
-	return nil
+	return gaps
 }
 
 // whyUnindexed returns the error for a search that the index can't answer.

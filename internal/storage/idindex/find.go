@@ -2,6 +2,7 @@ package idindex
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 )
@@ -38,6 +39,7 @@ type read struct {
 	run       *run
 	index     int // the id's index in the whole batch
 	key       key
+	end       uint64   // the end of the run's span; the file may have stale entries beyond it
 	positions []uint64 // the result
 	err       error
 }
@@ -98,7 +100,7 @@ func (x *Index) PossiblyOnDisk(ids [][16]byte) (indexes []int) {
 	for start := 0; start < len(ids); start += pieceIDs {
 		s.prepare(x.disk.seed, ids, start)
 		x.mu.RLock()
-		s.checkRuns(x.runs)
+		s.checkRuns(&x.runs, span{0, math.MaxUint64})
 		x.mu.RUnlock()
 	}
 	for _, r := range s.reads {
@@ -136,7 +138,7 @@ func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if !covered(within, x.runs, x.memtables) {
+	if !x.covers(within) {
 		return false
 	}
 	for _, t := range x.memtables {
@@ -145,7 +147,7 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 		}
 	}
 	earlier := len(s.reads)
-	s.checkRuns(overlapping(x.runs, within))
+	s.checkRuns(&x.runs, within)
 	for _, r := range s.reads[earlier:] {
 		r.run.readers.Add(1)
 	}
@@ -155,15 +157,24 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 }
 
 // checkRuns checks the piece's lookups against the runs' filters, and appends to s.reads.
-func (s *search) checkRuns(runs []*run) {
+func (s *search) checkRuns(runs *runSet, within span) {
+	young := overlapping(runs.lists[unpartitioned], within)
 	if len(s.lookups[random]) > 0 {
-		s.checkRandomIDs(runs)
+		var shared *sharedFilter
+		lookups := s.lookups[random]
+		for _, r := range young {
+			if r.shared != shared {
+				shared, lookups = r.shared, s.passing(r.shared)
+			}
+			s.queueChecks(r, random, lookups)
+		}
+		s.queuePartitionedChecks(runs, random, within)
 		s.runQueuedChecks(random)
 	}
 	if len(s.times) == 0 {
 		return
 	}
-	for _, r := range runsSince(runs, s.times[0].from) {
+	for _, r := range runsSince(young, s.times[0].from) {
 		if s.times.idsDuring(r.times) == 0 {
 			continue
 		}
@@ -175,26 +186,40 @@ func (s *search) checkRuns(runs []*run) {
 		}
 		s.queueChecks(r, timeOrdered, s.inTimeline)
 	}
+	s.queuePartitionedChecks(runs, timeOrdered, within)
 	s.runQueuedChecks(timeOrdered)
 }
 
-// checkRandomIDs queues the random lookups for each run, except where a shared filter rules them
-// out.
-func (s *search) checkRandomIDs(runs []*run) {
-	for len(runs) > 0 {
-		lookups, rest := s.lookups[random], runs[1:]
-		if sf := runs[0].shared; sf != nil {
-			s.checks += len(lookups)
-			for i := range sf.filters {
-				s.matches = sf.filters[i].keepMatches(s.matches[:0], lookups)
-				lookups = s.matches
+// passing returns the random lookups that pass a shared filter, which may be nil.
+func (s *search) passing(sf *sharedFilter) []lookup {
+	if sf == nil {
+		return s.lookups[random]
+	}
+	s.checks += len(s.lookups[random])
+	s.matches = sf.keepMatches(s.matches[:0], s.lookups[random])
+	return s.matches
+}
+
+// queuePartitionedChecks queues a check of each lookup of a class against the runs of the lookup's
+// own partition.
+func (s *search) queuePartitionedChecks(runs *runSet, c class, within span) {
+	if !runs.partitioned.overlaps(within) {
+		return
+	}
+	for _, q := range s.lookups[c] {
+		list := runs.lists[q.hash.partition()]
+		if c == timeOrdered {
+			list = runsSince(list, q.time)
+		}
+		for _, r := range list {
+			mayHold := r.sections[c].ids > 0 && (c == random || r.times.has(q.time))
+			if mayHold && r.span.overlaps(within) {
+				s.pending = append(s.pending, filterCheck{r, q.hash, q.index})
 			}
-			rest = endingAfter(runs, sf.span.end)
 		}
-		for i := 0; i < len(runs)-len(rest) && len(lookups) > 0; i++ {
-			s.queueChecks(runs[i], random, lookups)
+		if len(s.pending) >= pieceIDs {
+			s.runQueuedChecks(c)
 		}
-		runs = rest
 	}
 }
 
@@ -220,7 +245,7 @@ func (s *search) runQueuedChecks(c class) {
 		passed = keepMatchingChecks(passed, c, number)
 	}
 	for _, p := range passed {
-		s.reads = append(s.reads, read{run: p.run, index: s.start + p.index, key: s.keys[p.index]})
+		s.reads = append(s.reads, read{run: p.run, index: s.start + p.index, key: s.keys[p.index], end: p.run.span.end})
 	}
 	s.checks += len(s.pending)
 	s.pending = s.pending[:0]
@@ -234,7 +259,7 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 	x.counters.reads.Add(int64(len(s.reads)))
 	readers := 0
 	for i := range s.reads {
-		if s.reads[i].run.span.size() >= x.parallelReadIDs {
+		if uint64(s.reads[i].run.ids())<<s.reads[i].run.partition.prefixBits() >= x.parallelReadIDs {
 			readers++
 		}
 	}
@@ -253,11 +278,8 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 		if r.err != nil && (err == nil || !damaged) {
 			err = r.err
 		}
-		if len(r.positions) == 0 {
-			x.pacer.earnForFalsePositive(x.disk.blockBytes)
-		}
 		for _, position := range r.positions {
-			if within.contains(position) {
+			if within.contains(position) && position < r.end {
 				visit(r.index, position)
 			}
 		}

@@ -1,12 +1,12 @@
 package idindex
 
-import "errors"
+import "math"
 
-// These give an upper bound on the size of a run, with its filters and parity. Measured runs take 8
+// These give an upper bound on the size of a run, with its filters and parity. Measured runs take 11
 // blocks for 100 ids, 17 bytes an id for 5,000, and 13.3 bytes an id for a million.
 const (
 	diskBytesPerID = 20
-	blocksPerRun   = 8
+	blocksPerRun   = 20
 )
 
 // DiskBytes returns an upper bound on the space that a number of ids take in runs.
@@ -14,8 +14,7 @@ func DiskBytes(ids int64) int64 { return ids * diskBytesPerID }
 
 // A Footprint is the further disk space that an index may need even if no more ids are added.
 type Footprint struct {
-	// UnwrittenBytes must be written before more ids can be added: the memtables, and one shared
-	// filter.
+	// UnwrittenBytes must be written before more ids can be added: the memtables.
 	UnwrittenBytes int64
 	// CompactionBytes is the temporary space that compactions may need, beyond what they have
 	// written so far. A compaction keeps its inputs until its output is complete.
@@ -26,19 +25,15 @@ type Footprint struct {
 func (x *Index) Footprint() Footprint {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	var memtableIDs, largestSharedFilter, runBytes int64
+	var memtableIDs int64
 	for _, t := range x.memtables {
 		memtableIDs += t.count.Load()
 	}
-	for _, sf := range x.sharedFilters {
-		largestSharedFilter = max(largestSharedFilter, sf.bytes)
-	}
-	for _, r := range x.runs {
-		runBytes += r.blocks() * int64(r.blockBytes)
-	}
+	// A compaction within a partition needs little space. A split needs as much as its inputs.
+	largest := min(x.runs.bytes/runCapDivisor, max(x.runs.bytes/partitions*maxParallelism, DiskBytes(4*x.splitIDs)))
 	return Footprint{
-		UnwrittenBytes:  DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes) + largestSharedFilter,
-		CompactionBytes: max(runBytes/runCapDivisor-x.compactedBytes.Load(), 0),
+		UnwrittenBytes:  DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes),
+		CompactionBytes: max(largest-x.compactedBytes.Load(), 0),
 	}
 }
 
@@ -52,17 +47,17 @@ func (x *Index) LimitCompactions(bytes int64) {
 	}
 }
 
-// compactableIDs returns how many ids a new compaction has disk space for, up to most.
-func (x *Index) compactableIDs(most uint64) uint64 {
+// compactableIDs returns how many ids a new compaction has disk space for.
+func (x *Index) compactableIDs() int64 {
 	limit := x.compactionLimit.Load()
 	if limit == nil {
-		return most
+		return math.MaxInt64
 	}
 	bytes := *limit + x.compactedBytes.Load()
 	for _, b := range x.background.compactions {
-		bytes -= int64(b.run.span.size()) * diskBytesPerID
+		bytes -= DiskBytes(b.expectedIDs)
 	}
-	return min(most, uint64(max(bytes, 0)/diskBytesPerID))
+	return max(bytes, 0) / diskBytesPerID
 }
 
 // abortCompactions abandons all unfinished compactions if the disk needs their space back.
@@ -71,11 +66,8 @@ func (x *Index) abortCompactions() (more bool, err error) {
 	if limit == nil || *limit >= 0 || len(x.background.compactions) == 0 {
 		return false, nil
 	}
-	for _, b := range x.background.compactions {
-		err = errors.Join(err, b.abandon())
-	}
-	x.background.compactions = nil
-	return true, err
+	x.background.split = split{}
+	return true, x.background.abandonCompactions(func(*builder) bool { return true })
 }
 
 // countCompactedBytes publishes how much the unfinished compactions have written.

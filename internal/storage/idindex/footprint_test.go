@@ -9,8 +9,8 @@ import (
 
 func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 	const segmentIDs = 5000
-	fs, ids := memfs.New(), randomIDs(newRand(), 80*segmentIDs)
-	x, first := openWithoutSharedFilters(t, fs, Options{Secret: 1}), uint64(1)
+	fs, ids := memfs.New(), sameSecondIDs(newRand(), 80*segmentIDs)
+	x, first := open(t, fs, Options{Secret: 1}), uint64(1)
 	for segment := range slices.Chunk(ids, segmentIDs) {
 		x.Add(first, segment)
 		x.Seal()
@@ -24,18 +24,18 @@ func TestTheFootprintBoundsWhatIsWritten(t *testing.T) {
 			x.LimitCompactions(x.Footprint().CompactionBytes)
 		}
 	}
-	if runs := x.Stats().Runs; runs > urgentReadAmp+1 {
+	if runs := x.Stats().Runs; runs > 33 {
 		t.Errorf("compactions had too little space: there are %d runs", runs)
 	}
 }
 
 func TestCompactionsGiveTheirSpaceBack(t *testing.T) {
-	fs, ids := memfs.New(), randomIDs(newRand(), 200_000)
-	x := openWithoutSharedFilters(t, fs, Options{Secret: 1, StepBytes: 8 << 10})
+	fs, ids := memfs.New(), sameSecondIDs(newRand(), 250_000)
+	x := open(t, fs, Options{Secret: 1, StepBytes: 8 << 10})
 	x.LimitCompactions(0)
 	feed(t, x, 1, ids, 5000)
-	if runs := x.Stats().Runs; runs < 40 {
-		t.Fatalf("with no space for compactions, 40 segments became %d runs", runs)
+	if runs := x.Stats().Runs; runs < 50 {
+		t.Fatalf("with no space for compactions, 50 segments became %d runs", runs)
 	}
 	before := fs.Bytes()
 	x.LimitCompactions(1 << 30)

@@ -21,7 +21,7 @@ func FuzzRun(f *testing.F) {
 	for first := 0; first < len(ids); first += segmentIDs {
 		check(f, x.AddSegment(uint64(first+1), ids[first:first+segmentIDs]))
 	}
-	victim := x.runs[0]
+	victim := x.runs.lists[unpartitioned][0]
 	image, err := vfs.ReadFile(sound, victim.path())
 	check(f, err)
 	f.Add(image)

@@ -19,31 +19,26 @@ var ErrDamaged = errors.New("id index is damaged or incomplete")
 // Scrub. The groups may run concurrently with each other, and the other methods may be called from
 // any goroutine, unless they say otherwise. Close must run alone.
 type Index struct {
-	disk         disk
-	budget       budget
-	maxSharedIDs int64 // from the budget: shared filters are used up to this many random ids
-	scratch      keyPool
+	disk    disk
+	budget  budget
+	scratch keyPool
 
+	splitIDs        int64  // see Options
 	parallelReadIDs uint64 // see Options
 	scheduler       work.Scheduler
 
 	// mu guards the next group of fields. It is never held during I/O, nor for longer than one
 	// piece of a batch takes (see pieceIDs).
 	mu               sync.RWMutex
-	memtables        []*memtable     // oldest first; all but the last are full or sealed
-	spare            *memtable       // an empty memtable that is ready for Add, or nil
-	memtableCapacity int             // ids that the next new memtable will hold
-	segmentBytes     int64           // memory of the memtables that the last seal closed
-	runs             []*run          // sorted by position; no run lies wholly within another
-	sharedFilters    []*sharedFilter // changed only by Work
-	readded          span            // positions that were added again; see truncateSharedFilters
-	generation       uint64          // counts the changes to runs and sharedFilters
-	randomIDCount    int64           // random ids in all runs
-	recentBuilders   []*builder      // builders of the newest runs; see keepSorter
-	retired          []*run          // runs that are out of use, for Work to delete
-	expired          uint64          // the first position that is still retained
-	rebuilding       bool            // the latest ids came from AddSegment, not from Add
-	checkpointed     uint64          // the position last given to MarkCheckpointed, or zero
+	memtables        []*memtable // oldest first; all but the last are full or sealed
+	spare            *memtable   // an empty memtable that is ready for Add, or nil
+	memtableCapacity int         // ids that the next new memtable will hold
+	segmentBytes     int64       // memory of the memtables that the last seal closed
+	runs             runSet
+	expired          uint64 // the first position that is still retained
+	dropped          uint64 // the position last given to DropBefore, or zero
+	checkpointed     uint64 // the position last given to MarkCheckpointed, or zero
+	mode             mode
 
 	sequence atomic.Uint64 // the highest file number so far
 	changed  atomic.Bool   // Work may have something to do
@@ -51,12 +46,13 @@ type Index struct {
 	full     atomic.Bool // the write stall that Full reports
 	counters counters
 
+	backlog atomic.Pointer[Backlog] // what Work last found, or nil
+
 	compactionLimit atomic.Pointer[int64] // bytes last given to LimitCompactions, or nil
 	compactedBytes  atomic.Int64          // bytes that unfinished compactions have written
 
-	background  backgroundState
-	interleaved interleavedFilters
-	scrub       scrubCursor
+	background backgroundState
+	scrub      scrubCursor
 }
 
 // Add indexes ids at consecutive positions, starting at first. It does no I/O.
@@ -64,6 +60,7 @@ type Index struct {
 // After a restart, a run may cover these positions already. Add retires such a run, because every
 // id that is executed again would match the run's filters and cost a disk read. Any earlier
 // positions in that run are then no longer covered; [Index.MarkCheckpointed] keeps this loss small.
+// A partitioned run may hold all of history, so Add only shortens its span.
 func (x *Index) Add(first uint64, ids [][16]byte) {
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
@@ -83,9 +80,11 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 			continue
 		}
 		added := t.add(x.disk.seed, piece)
-		x.rebuilding = false
+		if x.mode == ingesting {
+			x.mode = serving
+		}
 		x.growAfter(t)
-		x.retireOverlapping(span{first, first + uint64(added)})
+		x.forget(span{first, first + uint64(added)})
 		x.mu.Unlock()
 		first, ids = first+uint64(added), ids[added:]
 	}
@@ -97,7 +96,7 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if len(x.memtables) == 0 || x.rebuilding {
+	if len(x.memtables) == 0 || x.mode == ingesting {
 		return false
 	}
 	t := x.memtables[len(x.memtables)-1]
@@ -105,25 +104,25 @@ func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
 	if !fits || x.nextCapacity(t, len(t.keys)+len(ids)) > x.memtableCapacity {
 		return false
 	}
-	if added := (span{first, first + uint64(len(ids))}); len(overlapping(x.runs, added)) > 0 {
+	if x.runs.holdsAnyOf(span{first, first + uint64(len(ids))}) {
 		return false
 	}
 	t.add(x.disk.seed, ids)
 	return true
 }
 
-// retireOverlapping retires the runs that hold any position of s, and leaves a note for Work to
-// truncate the shared filters that cover any. The caller holds x.mu for writing.
-func (x *Index) retireOverlapping(s span) {
-	if len(overlapping(x.runs, s)) == 0 && !slices.ContainsFunc(x.sharedFilters, func(sf *sharedFilter) bool { return sf.span.overlaps(s) }) {
+// forget makes sure that no run claims any position of s. The caller holds x.mu for writing.
+func (x *Index) forget(s span) {
+	if !x.runs.holdsAnyOf(s) {
 		return
 	}
-	x.retire(func(r *run) bool { return r.span.overlaps(s) })
-	if x.readded.size() > 0 {
-		s = s.union(x.readded)
+	for r := range x.runs.all() {
+		if r.span.overlaps(s) && r.partition != unpartitioned && r.span.first < s.first {
+			r.span.end = s.first
+			x.runs.shortened = append(x.runs.shortened, r)
+		}
 	}
-	x.readded = s
-	x.changed.Store(true)
+	x.retire(func(r *run) bool { return r.span.overlaps(s) })
 }
 
 // MarkCheckpointed promises that no restart will add a position before end again, because a
@@ -135,7 +134,7 @@ func (x *Index) MarkCheckpointed(end uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.checkpointed = end
-	if len(x.runs) > 0 {
+	if x.runs.count > 0 {
 		x.changed.Store(true)
 	}
 }
@@ -283,7 +282,10 @@ func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][
 		return err
 	}
 	x.mu.Lock()
-	x.rebuilding = true
+	x.mode = ingesting
+	if first < x.dropped {
+		x.dropped = 0
+	}
 	x.mu.Unlock()
 	b, err := x.buildFromList(&segment)
 	for done := false; !done && err == nil; {
@@ -292,31 +294,44 @@ func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][
 	return err
 }
 
-// Ahead reports whether one run holds both a position and the next. If the position is the last one
+// Ahead reports whether the runs hold both a position and the next. If the position is the last one
 // executed, the index is ahead of execution, as it can be after a restart.
-func (x *Index) Ahead(position uint64) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	both := through(position, position+1)
-	return slices.ContainsFunc(overlapping(x.runs, both), func(r *run) bool { return r.span.includes(both) })
-}
+func (x *Index) Ahead(position uint64) bool { return x.onDisk(through(position, position+1)) }
 
 // Covers reports whether every position from first to last is indexed.
 func (x *Index) Covers(first, last uint64) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return covered(through(first, last), x.runs, x.memtables)
+	return x.covers(through(first, last))
+}
+
+// covers reports whether the runs and the memtables together hold every position in s. The caller
+// holds x.mu.
+func (x *Index) covers(s span) bool {
+	for s.first < s.end {
+		before := s.first
+		s.first = x.runs.covered.reach(s.first)
+		for _, t := range x.memtables {
+			if t.span().contains(s.first) {
+				s.first = t.span().end
+			}
+		}
+		if s.first == before {
+			return false
+		}
+	}
+	return true
 }
 
 // onDisk reports whether the runs alone cover s.
 func (x *Index) onDisk(s span) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return covered(s, x.runs, nil)
+	return x.runs.covered.includes(s)
 }
 
 // Expire says that the positions before the given one are no longer retained. Work deletes a run
-// once all of its positions have expired.
+// once all of its positions have expired, and a compaction leaves out the expired entries.
 func (x *Index) Expire(before uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -326,16 +341,20 @@ func (x *Index) Expire(before uint64) {
 	}
 }
 
-// DropBefore retires the runs that lie wholly before a position, so that Work frees their disk space.
-// Unlike [Index.Expire], it makes no promise about the future. The positions are simply not covered,
+// DropBefore lets Work free the disk space of the positions before the given one. Unlike
+// [Index.Expire], it makes no promise about the future. The positions may simply cease to be covered,
 // as if their runs had been corrupt: Find refuses to search them, and they may be added again.
 func (x *Index) DropBefore(position uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if len(x.runs) > 0 && x.runs[0].span.end <= position {
-		x.retire(func(r *run) bool { return r.span.end <= position })
+	if position > x.firstWanted() {
+		x.dropped = position
+		x.prune()
 	}
 }
+
+// firstWanted returns the position before which entries may be deleted. The caller holds x.mu.
+func (x *Index) firstWanted() uint64 { return max(x.expired, x.dropped) }
 
 // Due reports whether Work should be called. It never blocks.
 func (x *Index) Due() bool {

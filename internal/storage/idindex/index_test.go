@@ -28,15 +28,6 @@ func open(t testing.TB, fs vfs.FS, options Options) *Index {
 	return x
 }
 
-// openWithoutSharedFilters opens an index that behaves as if its history were too long for shared
-// filters, and so must compact.
-func openWithoutSharedFilters(t testing.TB, fs vfs.FS, options Options) *Index {
-	t.Helper()
-	x := open(t, fs, options)
-	x.maxSharedIDs = 0
-	return x
-}
-
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
 func generate(count int, id func(i int) [16]byte) [][16]byte {
@@ -49,6 +40,11 @@ func generate(count int, id func(i int) [16]byte) [][16]byte {
 
 func randomIDs(rng *rand.Rand, count int) [][16]byte {
 	return generate(count, func(int) [16]byte { return v4(rng) })
+}
+
+// sameSecondIDs come from a stopped clock. Each must check every run, and no shared filter helps.
+func sameSecondIDs(rng *rand.Rand, count int) [][16]byte {
+	return generate(count, func(int) [16]byte { return v7(rng, testEpoch) })
 }
 
 // mixedIDs are half random and half time-ordered, one a millisecond.
@@ -150,21 +146,21 @@ func TestRunsAreCompactedOnlyWhenReadAmplificationIsHigh(t *testing.T) {
 		id         func(i int) [16]byte
 		targetRuns int
 	}{
-		"random":        {func(int) [16]byte { return v4(rng) }, targetReadAmp - 2},
-		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, targetReadAmp - 2},
-		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (targetReadAmp - 2) / minReadAmp},
+		"random":        {func(int) [16]byte { return v4(rng) }, sharedFilterRuns},
+		"stopped clock": {func(int) [16]byte { return v7(rng, testEpoch) }, maxUnpartitionedChecks - 2},
+		"time-ordered":  {func(i int) [16]byte { return v7(rng, testEpoch+uint64(10*i)) }, (maxUnpartitionedChecks - 2) / oftenChecked},
 	} {
-		x, few := openWithoutSharedFilters(t, memfs.New(), Options{BlockBytes: 256}), load.targetRuns*segmentIDs
+		x, few := open(t, memfs.New(), Options{BlockBytes: 256}), load.targetRuns*segmentIDs
 		ids := generate(5*few+1, load.id)
 		feed(t, x, 1, ids[:few], segmentIDs)
-		if len(x.runs) < load.targetRuns {
-			t.Errorf("%s: %d segments left %d runs", name, load.targetRuns, len(x.runs))
+		if x.runs.count < load.targetRuns {
+			t.Errorf("%s: %d segments left %d runs", name, load.targetRuns, x.runs.count)
 		}
 		feed(t, x, uint64(few+1), ids[few:5*few], segmentIDs)
-		if len(x.runs) > 2*load.targetRuns {
-			t.Errorf("%s: %d runs were left uncompacted", name, len(x.runs))
+		if x.runs.count > 2*load.targetRuns {
+			t.Errorf("%s: %d runs were left uncompacted", name, x.runs.count)
 		}
-		if checks, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); checks > 2*targetReadAmp {
+		if checks, _ := costOfAbsent(t, x, uint64(5*few), ids[5*few:]); checks > 2*maxUnpartitionedChecks {
 			t.Errorf("%s: a new id checks %.0f runs", name, checks)
 		}
 		check(t, findAll(t, x, 1, ids[:5*few]))
@@ -221,39 +217,10 @@ func TestLessMemoryCostsReadsByDegrees(t *testing.T) {
 	}
 }
 
-func TestFalsePositivesEarnCreditForCompaction(t *testing.T) {
-	const history = 50_000
-	ids, fs := randomIDs(newRand(), history+20_000), memfs.New()
-	feed(t, openWithoutSharedFilters(t, fs, Options{BlockBytes: 512}), 1, ids[:history], history/10)
-	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512, StepBytes: 512})
-	var costs []float64
-	for absent := range slices.Chunk(ids[history:], 1000) {
-		finishWork(t, x)
-		_, reads := costOfAbsent(t, x, history, absent)
-		costs = append(costs, reads)
-	}
-	if costs[len(costs)-1] > costs[0]*3/4 {
-		t.Errorf("reads for each new id: %.2f", costs)
-	}
-}
-
-func TestACompactionBuildsNoFiltersThatCouldNeverStayInMemory(t *testing.T) {
-	const history = 200_000
-	fs := memfs.New()
-	feed(t, open(t, fs, Options{BlockBytes: 512}), 1, randomIDs(newRand(), history), history/40)
-	x := open(t, fs, Options{MemoryBytes: history * 6 / 8, BlockBytes: 512})
-	b, err := x.buildFromRuns(x.runs[len(x.runs)-3:])
-	check(t, err)
-	defer func() { check(t, b.abandon()) }()
-	if filters := b.run.sections[random].filterCount; filters != 2 {
-		t.Errorf("with memory for 1.3 filters of each run, a compaction builds %d", filters)
-	}
-}
-
 func TestRetentionBoundsEverything(t *testing.T) {
 	const retained, segmentIDs, memory = 60_000, 500, 128 << 10
 	rng, fs := newRand(), memfs.New()
-	x := openWithoutSharedFilters(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
+	x := open(t, fs, Options{MemoryBytes: memory, BlockBytes: 512, StepBytes: 2048})
 	next := uint64(1)
 	for next < 5*retained {
 		ids := mixedIDs(rng, segmentIDs/2+rng.IntN(segmentIDs))
@@ -262,7 +229,7 @@ func TestRetentionBoundsEverything(t *testing.T) {
 		x.Expire(max(next, retained) - retained)
 		finishWork(t, x)
 		stats := x.Stats()
-		if used := stats.MemoryBytes + x.background.filterBytes(); used > memory || stats.Runs > 20 || fs.Bytes() > 24*retained {
+		if used := stats.MemoryBytes + x.background.filterBytes(); used > memory || stats.Runs > partitions*(maxPartitionChecks+2) || fs.Bytes() > 24*retained {
 			t.Fatalf("at position %d: %d bytes of memory, %d runs, %d bytes of disk", next, used, stats.Runs, fs.Bytes())
 		}
 	}
@@ -279,7 +246,7 @@ func TestRetentionBoundsEverything(t *testing.T) {
 func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 	const segments, segmentIDs = 400, 100
 	ids := mixedIDs(newRand(), segments*segmentIDs)
-	x := openWithoutSharedFilters(t, memfs.New(), Options{BlockBytes: 256})
+	x := open(t, memfs.New(), Options{BlockBytes: 256})
 	add := func(segment int) {
 		check(t, x.AddSegment(uint64(segment*segmentIDs+1), ids[segment*segmentIDs:][:segmentIDs]))
 		finishWork(t, x)
@@ -292,17 +259,20 @@ func TestRebuildFromBothEndsLeavesFewRuns(t *testing.T) {
 		}
 	}
 	check(t, findAll(t, x, 1, ids))
-	if runs, checksPerID := x.Stats().Runs, updateReadAmp(x.runs); runs > 2*urgentReadAmpRebuilding || checksPerID > urgentReadAmpRebuilding {
+	x.Settle()
+	finishWork(t, x)
+	checksPerID, _ := costOfAbsent(t, x, segments*segmentIDs, generate(1000, func(i int) [16]byte { return [16]byte{byte(i), byte(i >> 8)} }))
+	if runs := x.Stats().Runs; runs > 40 || checksPerID > 40 {
 		t.Errorf("%d runs are left, of which a new id checks %.0f", runs, checksPerID)
 	}
 }
 
 func TestWritingKeepsPaceWithIDs(t *testing.T) {
 	const stepBytes, batchIDs, segmentIDs = 16 << 10, 100, 70_000
-	x := openWithoutSharedFilters(t, memfs.New(), Options{StepBytes: stepBytes})
+	x := open(t, memfs.New(), Options{StepBytes: stepBytes})
 	rng, next := newRand(), uint64(1)
-	for next < 2*targetReadAmp*segmentIDs {
-		x.Add(next, randomIDs(rng, batchIDs))
+	for next < 24*segmentIDs {
+		x.Add(next, sameSecondIDs(rng, batchIDs))
 		next += batchIDs
 		if next%segmentIDs == 1 {
 			x.Seal()
@@ -314,7 +284,7 @@ func TestWritingKeepsPaceWithIDs(t *testing.T) {
 			t.Fatalf("the batch before position %d set off %d bytes of writing", next, written)
 		}
 	}
-	if runs := x.Stats().Runs; runs > targetReadAmp+6 || !x.onDisk(span{1, next - segmentIDs}) {
+	if runs := x.Stats().Runs; runs > maxUnpartitionedChecks+6 || !x.onDisk(span{1, next - segmentIDs}) {
 		t.Errorf("the writing fell behind: %d runs, %d memtables", runs, len(x.memtables))
 	}
 }
@@ -357,7 +327,7 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 	sound := memfs.New()
 	x := open(t, sound, options)
 	check(t, x.AddSegment(1, ids))
-	path := x.runs[0].path()
+	path := x.runs.lists[unpartitioned][0].path()
 	image, err := vfs.ReadFile(sound, path)
 	check(t, err)
 
@@ -386,7 +356,7 @@ func TestAnyDamagedBlockIsCaught(t *testing.T) {
 func TestAPowerCutLosesNoRun(t *testing.T) {
 	rng, fs := newRand(), memfs.New()
 	ids := mixedIDs(rng, 4000)
-	x := openWithoutSharedFilters(t, fs, Options{BlockBytes: 256})
+	x := open(t, fs, Options{BlockBytes: 256})
 	for end := 100; end <= len(ids); end += 100 { // enough to set off compactions
 		check(t, x.AddSegment(uint64(end-99), ids[end-100:end]))
 		finishWork(t, x)
@@ -400,8 +370,8 @@ func TestForeignRunsAreDiscarded(t *testing.T) {
 	check(t, open(t, ours, Options{Secret: 1}).AddSegment(1, ids[:100]))
 	other := open(t, theirs, Options{Secret: 2})
 	check(t, other.AddSegment(101, ids[100:]))
-	image, err := vfs.ReadFile(theirs, other.runs[0].path())
-	check(t, errors.Join(err, vfs.WriteFileAtomic(ours, other.runs[0].path(), image)))
+	image, err := vfs.ReadFile(theirs, other.runs.lists[unpartitioned][0].path())
+	check(t, errors.Join(err, vfs.WriteFileAtomic(ours, other.runs.lists[unpartitioned][0].path(), image)))
 	if x := open(t, ours, Options{}); !x.Covers(1, 100) || x.Covers(101, 101) {
 		t.Error("a run with another secret was kept, or ours was not")
 	}

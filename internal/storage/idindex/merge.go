@@ -1,122 +1,151 @@
 package idindex
 
-import "math"
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
 
-// A cursor is an iterator over entries in order of hash. Its source is either a sorter or one
-// section of a run.
+// sliceIDBits makes a slice hold up to about 4,096 ids, so that it is sorted within the processor's
+// cache.
+const sliceIDBits = 12
+
+// sliceBitsFor returns the number of hash bits that choose a slice, for so many ids.
+func sliceBitsFor(ids int64) uint { return uint(max(bits.Len64(uint64(ids))-sliceIDBits, 0)) }
+
+// A source holds entries, and gives them up one slice at a time, in order of slice.
+type source interface {
+	// appendSlice appends, in any order, the entries of the next slice, which ends at lastHash.
+	appendSlice(entries []entry, lastHash key) ([]entry, error)
+}
+
+// A merger yields the entries of several sources in order of hash.
+//
+// It is a distribution sort and not a k-way merge. It cuts the range of hashes into equal slices,
+// gathers one slice from all sources, and sorts that slice by buckets. Hashes are uniform, so the
+// cost for each entry is small and does not depend on the number of sources.
+type merger struct {
+	sources   []source
+	partition partition
+	sliceBits uint    // there are 1<<sliceBits slices
+	nextSlice uint64  // the number of the next slice to gather
+	ready     []entry // sorted entries that have not been consumed
+
+	// These are scratch space.
+	gathered, sorted []entry
+	counts           []uint32
+}
+
+// refill makes m.ready non-empty, unless the sources have ended.
+func (m *merger) refill() (err error) {
+	fixedBits := m.partition.prefixBits() + m.sliceBits // the leading bits that a slice's hashes share
+	for len(m.ready) == 0 && m.nextSlice < 1<<m.sliceBits {
+		lastHash := m.partition.firstHash() | key(m.nextSlice)<<(64-fixedBits) | ^key(0)>>fixedBits
+		m.nextSlice++
+		m.gathered = m.gathered[:0]
+		for _, s := range m.sources {
+			if m.gathered, err = s.appendSlice(m.gathered, lastHash); err != nil {
+				return err
+			}
+		}
+		m.ready = m.sort(m.gathered, fixedBits)
+	}
+	return nil
+}
+
+// sort returns a slice's entries in order. After one pass of bucket sort, an insertion sort has
+// only a few neighbours to swap.
+func (m *merger) sort(entries []entry, fixedBits uint) []entry {
+	const largeBucket = 32
+	buckets := 2 * len(entries)
+	bucketOf := func(e entry) uint64 {
+		number, _ := bits.Mul64(uint64(e.hash)<<(fixedBits&63), uint64(buckets))
+		return number
+	}
+	m.counts, m.sorted = resized(m.counts, buckets+1), resized(m.sorted, len(entries))
+	next, sorted := m.counts, m.sorted
+	clear(next)
+	for _, e := range entries {
+		next[bucketOf(e)+1]++
+	}
+	var total, fullest uint32
+	for i, count := range next {
+		total += count
+		fullest = max(fullest, count)
+		next[i] = total
+	}
+	for _, e := range entries {
+		slot := &next[bucketOf(e)]
+		sorted[*slot] = e
+		*slot++
+	}
+	if fullest > largeBucket { // only if ids collide
+		slices.SortFunc(sorted, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
+	}
+	for i := 1; i < len(sorted); i++ {
+		for j := i; j > 0 && sorted[j].hash < sorted[j-1].hash; j-- {
+			sorted[j], sorted[j-1] = sorted[j-1], sorted[j]
+		}
+	}
+	return sorted
+}
+
+// A cursor is a source that reads one section of a run, or one partition of that section.
 type cursor struct {
-	entries   []entry // decoded entries that have not been consumed
-	decoded   []entry // the memory behind entries, which each refill reuses
-	next, end int64   // the partitions still to sort, or the blocks still to read
+	run       *run
+	positions span  // entries at other positions are skipped
+	firstHash key   // entries before this hash are skipped
+	err       error // why the run could not be read
 
-	// This is set if the source is a sorter.
-	sorter *sorter
-
-	// These are set if the source is a run.
-	run    *run
-	from   uint64 // entries before this position are skipped, as an overlapping run has them
-	unread []byte // pages in buffer that have not been decoded
-	buffer []byte
+	next, end int64 // the data blocks still to read
+	likelyEnd int64 // the block after the last one that is needed, unless entries have overflowed
+	stepBytes int   // the size of one read
+	buffer    []byte
+	unread    []byte // pages in buffer that have not been consumed
+	consumed  int    // entries of the first unread page that have been consumed
 }
 
-// cursor returns a cursor over a section's entries at or after a position.
-func (r *run) cursor(c class, from uint64) cursor {
-	return cursor{run: r, from: from, next: r.firstPage(c), end: r.firstPage(c) + r.sections[c].pages}
+// cursor returns a cursor over the entries of a class that are in a partition and a span.
+func (r *run) cursor(c class, p partition, positions span, stepBytes int) *cursor {
+	first, lastHash := r.firstPage(c), p.firstHash()|^key(0)>>p.prefixBits()
+	return &cursor{
+		run: r, positions: positions, firstHash: p.firstHash(), stepBytes: stepBytes,
+		next: first + r.home(c, p.firstHash()), likelyEnd: first + r.home(c, lastHash) + 2, end: first + r.sections[c].pages,
+	}
 }
 
-// refill makes c.entries non-empty, unless the source has ended.
-func (c *cursor) refill(stepBytes int) error {
-	for len(c.entries) == 0 && (len(c.unread) > 0 || c.next < c.end) {
-		if c.sorter != nil {
-			c.decoded = c.sorter.appendPartition(c.decoded[:0], c.next)
-			c.next++
-		} else if err := c.decodePage(stepBytes); err != nil {
-			return err
+func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
+	codec, positions, firstHash := c.run.codec(), c.positions, c.firstHash
+	for len(c.unread) > 0 || c.next < c.end {
+		if len(c.unread) == 0 {
+			c.err = c.readAhead()
+			if c.err != nil {
+				return entries, c.err
+			}
 		}
-		c.entries = c.decoded
-	}
-	return nil
-}
-
-func (c *cursor) decodePage(stepBytes int) error {
-	blockBytes := c.run.blockBytes
-	if len(c.unread) == 0 {
-		size := min(int64(stepBytes), (c.end-c.next)*int64(blockBytes))
-		if c.buffer == nil {
-			c.buffer = buffer(int(size))
+		p := page(c.unread[:c.run.blockBytes])
+		for i, count := c.consumed, p.count(); i < count; i++ {
+			e := codec.get(p, i)
+			if e.hash > lastHash {
+				c.consumed = i
+				return entries, nil
+			}
+			if e.hash >= firstHash && positions.contains(e.position) {
+				entries = append(entries, e)
+			}
 		}
-		if err := c.run.read(c.buffer[:size], c.next); err != nil {
-			return err
-		}
-		c.unread = c.buffer[:size]
-		c.next += size / int64(blockBytes)
+		c.unread, c.consumed = c.unread[len(p):], 0
 	}
-	p, decoded := page(c.unread[:blockBytes]), c.decoded[:0]
-	for i := range p.count() {
-		if position := c.run.span.first + p.offset(i); position >= c.from {
-			decoded = append(decoded, entry{p.hash(i), position})
-		}
-	}
-	c.decoded = decoded
-	c.unread = c.unread[blockBytes:]
-	return nil
+	return entries, nil
 }
 
-// A mergingIterator is a k-way merge: it yields the entries of a few cursors in order of hash. For
-// so few cursors, a linear scan without branches is quicker than a heap.
-type mergingIterator struct {
-	cursors   []cursor
-	heads     []key // each cursor's next hash, with the cursor's index in the unused low bits
-	stepBytes int   // the size of one read from an input
-	failed    *run  // the input that could not be read, or nil
-}
-
-// exhausted is the head of a cursor that has ended.
-const exhausted key = math.MaxUint64
-
-// start must be called before least or take.
-func (m *mergingIterator) start() error {
-	m.heads = make([]key, len(m.cursors))
-	for i := range m.cursors {
-		if err := m.load(i); err != nil {
-			return err
-		}
+func (c *cursor) readAhead() error {
+	blockBytes := int64(c.run.blockBytes)
+	blocks := min(int64(c.stepBytes)/blockBytes, max(c.likelyEnd-c.next, 1), c.end-c.next)
+	if c.buffer == nil {
+		c.buffer = buffer(int(blocks * blockBytes)) // no later read is larger
 	}
-	return nil
-}
-
-// least returns the smallest head, which is exhausted if no entries are left.
-func (m *mergingIterator) least() key {
-	least := exhausted
-	for _, head := range m.heads {
-		least = min(least, head)
-	}
-	return least
-}
-
-// take consumes and returns the entry for a head that least returned.
-func (m *mergingIterator) take(head key) (entry, error) {
-	i := int(head &^ hashMask)
-	c := &m.cursors[i]
-	e := c.entries[0]
-	c.entries = c.entries[1:]
-	if len(c.entries) == 0 {
-		return e, m.load(i)
-	}
-	m.heads[i] = c.entries[0].hash | key(i)
-	return e, nil
-}
-
-// load refills cursor i and sets its head.
-func (m *mergingIterator) load(i int) error {
-	c := &m.cursors[i]
-	if err := c.refill(m.stepBytes); err != nil {
-		m.failed = c.run
-		return err
-	}
-	m.heads[i] = exhausted
-	if len(c.entries) > 0 {
-		m.heads[i] = c.entries[0].hash | key(i)
-	}
-	return nil
+	c.unread = c.buffer[:blocks*blockBytes]
+	c.next += blocks
+	return c.run.readData(c.unread, c.next-blocks)
 }

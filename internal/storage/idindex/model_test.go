@@ -53,7 +53,7 @@ type model struct {
 }
 
 // TestAgainstModel checks the index's guarantee: Find either reports every true position or returns
-// an error. The faults are crashes at any call, corruption and expiry.
+// an error. The faults are crashes at any call, corruption, truncation and expiry.
 func TestAgainstModel(t *testing.T) {
 	reached := map[string]int{}
 	seeds := uint64(80)
@@ -64,6 +64,7 @@ func TestAgainstModel(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		m := &model{t: t, rng: rng, fs: memfs.New(), history: make([][16]byte, 1), oldest: 1, next: 1, reached: reached}
 		m.options = Options{MemoryBytes: 1 << (10 + rng.IntN(12)), BlockBytes: 256 << (rng.IntN(5) / 4 * 4), StepBytes: 256 << rng.IntN(6)}
+		m.options.SplitIDs = 1 << (6 + rng.IntN(6))
 		m.restart()
 		for range 600 {
 			if err := m.step(seed%2 == 1); errors.Is(err, errCrash) {
@@ -79,7 +80,7 @@ func TestAgainstModel(t *testing.T) {
 		m.restart()
 		m.checkEverything()
 	}
-	for _, path := range []string{"crash", "refused", "damaged", "evicted", "compacting", "jump", "full", "overlap", "shared filter", "shared filter loaded"} {
+	for _, path := range []string{"crash", "refused", "damaged", "evicted", "compacting", "jump", "full", "overlap", "shared filter", "partitioned", "shortened", "truncated"} {
 		if reached[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -90,13 +91,15 @@ func (m *model) step(corrupt bool) error {
 	stats := m.index.Stats()
 	m.reached["damaged"] += int(stats.Damaged)
 	m.reached["evicted"] += stats.Evicted
-	m.reached["shared filter"] += stats.SharedFilters
+	m.reached["shared filter"] += len(m.index.background.sharedFilters)
+	m.reached["partitioned"] += len(m.index.runs.lists[0])
+	m.reached["shortened"] += len(m.index.runs.shortened)
 	m.reached["compacting"] += len(m.index.background.compactions)
 	switch choice := m.rng.IntN(100); {
 	case choice < 30:
 		m.add()
 	case choice < 55:
-		for range m.rng.IntN(30) {
+		for range m.rng.IntN(30) << (m.rng.IntN(2) * 3) { // a split takes more than 64 steps
 			if err := m.index.Work(); err != nil {
 				return err
 			}
@@ -119,6 +122,8 @@ func (m *model) step(corrupt bool) error {
 	case choice == 97 && corrupt:
 		m.fs.Corrupt(m.rng, func(string) bool { return true })
 		m.corrupted = true
+	case choice == 99 && len(m.segments) > 0:
+		return m.truncate()
 	case choice == 98 && len(m.segments) > 0: // a stretch that straddles what is there
 		end := m.segments[len(m.segments)-1].end
 		first := 1 + m.rng.Uint64N(end-1)
@@ -193,6 +198,21 @@ func (m *model) jump() {
 	m.next = m.unsealedFrom()
 }
 
+// truncate gives up the newest segments, so that other ids take their positions.
+func (m *model) truncate() error {
+	kept := len(m.segments) - 1 - m.rng.IntN(min(len(m.segments), 10))
+	end := m.segments[kept].first
+	if end < m.oldest {
+		return nil
+	}
+	if err := m.index.Truncate(end); err != nil {
+		return err
+	}
+	m.reached["truncated"]++
+	m.history, m.segments, m.next = m.history[:end], m.segments[:kept], end
+	return nil
+}
+
 // restart cuts the power, and goes back to a recent segment's start.
 func (m *model) restart() {
 	m.fs = m.fs.Crash(m.rng)
@@ -201,7 +221,6 @@ func (m *model) restart() {
 	if m.index, err = Open(m.fs, testKey, m.options); err != nil {
 		m.t.Fatal(err)
 	}
-	m.reached["shared filter loaded"] += len(m.index.sharedFilters)
 	m.next = m.unsealedFrom()
 	if back := m.rng.IntN(4); back > 0 && back <= len(m.segments) {
 		m.next = max(m.oldest, m.segments[len(m.segments)-back].first)
@@ -220,6 +239,9 @@ func (m *model) reindex(limit int) error {
 			}
 			limit--
 		}
+	}
+	if m.index.Covers(m.oldest, m.next-1) {
+		m.index.Settle()
 	}
 	return nil
 }

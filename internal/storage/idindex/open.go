@@ -25,6 +25,12 @@ type Options struct {
 	BlockBytes int
 	// StepBytes is how much one call of Work writes. Default 256 KiB.
 	StepBytes int
+	// OpenFilterBytes is how much of the filters Open loads, the most useful first. Work loads the
+	// rest, so that a restart takes no longer with more memory. Default 2 GiB.
+	OpenFilterBytes int64
+	// SplitIDs is the number of often checked ids from which runs are split into partitions. By
+	// default it follows from the memory. A test lowers it to reach partitions with few ids.
+	SplitIDs int64
 	// Secret should be random. It seeds the hash of ids, so that a client cannot slow the index
 	// down with ids that are chosen to collide. An index that already has runs keeps the seed of
 	// those runs.
@@ -41,6 +47,8 @@ func (o Options) withDefaults() (Options, error) {
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, 1536<<20)
 	o.BlockBytes = cmp.Or(o.BlockBytes, vfs.BlockSize)
 	o.StepBytes = cmp.Or(o.StepBytes, 256<<10)
+	o.OpenFilterBytes = cmp.Or(o.OpenFilterBytes, 2<<30)
+	o.SplitIDs = cmp.Or(o.SplitIDs, budget(o.MemoryBytes).splitIDs(o.BlockBytes))
 	o.ParallelReadIDs = cmp.Or(o.ParallelReadIDs, 1<<14)
 	if o.MemoryBytes < 0 || o.StepBytes < 0 {
 		return o, errors.New("id index: sizes must not be negative")
@@ -60,6 +68,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{
+		splitIDs:        options.SplitIDs,
 		parallelReadIDs: options.ParallelReadIDs,
 		scheduler:       options.Scheduler,
 		disk: disk{
@@ -71,87 +80,74 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 			repairs:    options.Repairs,
 		},
 		budget:           budget(options.MemoryBytes),
-		maxSharedIDs:     budget(options.MemoryBytes).maxSharedIDs(),
 		memtableCapacity: minMemtableIDs,
 		scratch:          newKeyPool(),
 	}
-	if err := x.recover(); err != nil {
+	if err := x.recover(options.OpenFilterBytes); err != nil {
 		return nil, errors.Join(fmt.Errorf("open id index: %w", err), x.Close())
 	}
-	x.changed.Store(len(x.runs)+len(x.retired) > 0)
+	x.changed.Store(x.runs.count+len(x.runs.retired) > 0)
 	return x, nil
 }
 
-// recover finds the runs and the shared filters, and loads the filters that fit in memory. A crash
-// during a compaction leaves either a temporary file, which is deleted, or inputs that lie within
-// the output, which are retired.
-func (x *Index) recover() error {
+// recover finds the runs, and loads up to about filterBytes of their filters. A crash during a
+// compaction leaves either a temporary file, which is deleted, or inputs that lie within the
+// output, which are retired.
+func (x *Index) recover(filterBytes int64) error {
 	if err := x.disk.fs.MkdirAll(directory); err != nil {
 		return err
 	}
 	names, err := x.disk.fs.List(directory)
-	if err != nil {
-		return err
-	}
-	var sharedFilters []*run
 	for i := 0; i < len(names) && err == nil; i++ {
-		var r *run
-		r, err = x.disk.openRun(names[i])
-		if err == nil && r.suffix == sharedFilterSuffix {
-			sharedFilters = append(sharedFilters, r)
-		} else if err == nil {
-			err = x.adopt(r)
-		}
+		err = x.adopt(names[i])
 		if errors.Is(err, ErrDamaged) {
-			if suffix := path.Ext(names[i]); suffix == runSuffix || suffix == sharedFilterSuffix { // not a temporary file
+			if path.Ext(names[i]) == runSuffix { // not a temporary file
 				x.disk.repairs.Record(directory+"/"+names[i], dropRemedy)
 			}
 			err = x.disk.fs.Remove(directory + "/" + names[i])
 		}
 	}
-	err = errors.Join(err, x.loadSharedFilters(sharedFilters))
 	x.prune()
-	for more := true; more && err == nil; {
-		more, err = x.balanceFilters(openStepFactor * x.disk.stepBytes)
+	cache := &x.background.filters
+	cache.cold = true
+	for more := true; more && err == nil && cache.loadedBytes < filterBytes; {
+		more, err = x.balanceFilters()
 	}
-	// So many runs can build up only under shared filters. If those no longer fit in memory,
-	// compaction must catch up at once.
-	x.background.unpaced = !x.sharedFiltersFit() && updateReadAmp(x.runs) > 2*urgentReadAmp
 	return err
 }
 
-// adopt puts a run that Open found into use. The first run decides the seed for hashing ids. A run
+// adopt opens a run and puts it into use. The first run decides the seed for hashing ids. A run
 // with another seed was copied from another replica, and is treated as corrupt.
-func (x *Index) adopt(r *run) error {
-	if len(x.runs) > 0 && r.seed != x.disk.seed {
+func (x *Index) adopt(name string) error {
+	r, err := x.disk.openRun(name)
+	if err != nil {
+		return err
+	}
+	if x.sequence.Load() > 0 && r.seed != x.disk.seed {
 		return cmp.Or(r.close(), ErrDamaged)
 	}
 	x.disk.seed = r.seed
-	x.runs = append(x.runs, r)
+	x.runs.add(r)
 	x.sequence.Store(max(x.sequence.Load(), r.sequence))
 	return nil
 }
 
-// openStepFactor multiplies the size of reads during Open, when there are no log writes to delay.
-const openStepFactor = 32
-
 // Close releases files and memory. It does not flush, so the positions that were only in memtables
 // are not covered after the next Open.
 func (x *Index) Close() error {
-	errs := []error{x.background.abandon()}
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	for _, sf := range x.background.sharedFilters {
+		sf.free()
+	}
+	errs := []error{x.background.abandon()}
 	for _, t := range x.allMemtables() {
 		t.free()
 	}
-	for _, r := range slices.Concat(x.runs, x.retired) {
+	for _, r := range slices.AppendSeq(x.runs.retired, x.runs.all()) {
 		errs = append(errs, r.close())
 	}
-	for _, sf := range x.sharedFilters {
-		x.freeSharedFilter(sf)
-	}
 	x.memtables, x.spare = nil, nil
-	x.runs, x.retired = nil, nil
-	x.sharedFilters, x.recentBuilders = nil, nil
+	x.runs = runSet{}
 	return errors.Join(errs...)
 }

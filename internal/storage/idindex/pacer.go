@@ -3,11 +3,13 @@ package idindex
 import "sync/atomic"
 
 const (
-	// creditPerID is the bytes of writing that each new id earns. It is enough to write each id
-	// nine times, and a history of 15 billion ids needs seven.
-	creditPerID = 128
-	// minUrgency is the least share of the full rate at which compaction goes.
-	minUrgency = 0.2
+	// creditPerID is the bytes of writing that each new id earns. When memory is short, compaction
+	// uses all the credit, so this constant is the write amplification. In the scale model with 34
+	// billion ids, it lets a partition be rewritten each time that a twelfth of its ids are new.
+	creditPerID = 232
+	// relaxedCostFactor multiplies the cost of a write that saves no disk reads, and so spreads the
+	// write over more time.
+	relaxedCostFactor = 2
 )
 
 // A pacer is a token bucket that limits the rate of background writes. New ids fill the bucket, so
@@ -26,11 +28,6 @@ func (p *pacer) earn(ids int) {
 		p.credit.Add(int64(ids) * creditPerID)
 	}
 }
-
-// earnForFalsePositive earns as many bytes as a false positive has read. When memory is short,
-// false positives slow execution so much that new ids alone could never earn the compaction that
-// would cure them.
-func (p *pacer) earnForFalsePositive(bytes int) { p.earn(bytes / creditPerID) }
 
 // due reports whether there is something to write, and credit for it.
 func (p *pacer) due() bool { return p.active.Load() && p.credit.Load() > 0 }

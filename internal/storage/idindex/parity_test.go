@@ -10,17 +10,18 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
+// The file has one stripe. TestAnyDamagedBlockIsCaught covers its two headers.
 func TestCorruptionCostsARunOnlyIfItHitsOneParityGroupTwice(t *testing.T) {
 	const blockBytes = 256
 	options, ids, sound := Options{BlockBytes: blockBytes}, mixedIDs(newRand(), 3000), memfs.New()
 	x := open(t, sound, options)
 	check(t, x.AddSegment(1, ids))
-	path, groups := x.runs[0].path(), int(x.runs[0].groups)
+	path, groups := x.runs.lists[unpartitioned][0].path(), int(x.runs.lists[unpartitioned][0].groups)
 	image, err := vfs.ReadFile(sound, path)
 	check(t, err)
 
 	for stretch, survives := range map[int]bool{1: true, groups: true, groups + 1: false, 4 * groups: false} {
-		for at := 0; at+stretch*blockBytes < len(image); at += blockBytes {
+		for at := blockBytes; at+stretch*blockBytes < len(image); at += blockBytes {
 			fs, damaged := sound.Clone(), slices.Clone(image)
 			clear(damaged[at:][:stretch*blockBytes])
 			check(t, vfs.WriteFileAtomic(fs, path, damaged))
@@ -44,7 +45,7 @@ func TestARunThatIsCutShortIsNotTakenForAnEmptyOne(t *testing.T) {
 		ids, sound := randomIDs(newRand(), count), memfs.New()
 		x := open(t, sound, Options{Secret: 1})
 		check(t, x.AddSegment(1, ids))
-		path := x.runs[0].path()
+		path := x.runs.lists[unpartitioned][0].path()
 		image, err := vfs.ReadFile(sound, path)
 		check(t, err)
 		for size := 0; size < len(image); size += vfs.BlockSize {

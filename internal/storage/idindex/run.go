@@ -6,26 +6,28 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 const (
-	directory          = "index"
-	nameFormat         = "%016x-%016x-%x%s" // first, end, sequence, suffix
-	runSuffix          = ".run"
-	sharedFilterSuffix = ".gate" // the file of a sharedFilter
-	formatVersion      = 3
-	checksumBytes      = 4
-	entryBytes         = 10        // 48 bits of hash, 32 of offset from the run's first position
-	maxRunSpan         = 1<<32 - 1 // the most positions in a run, so that offsets fit in 32 bits
+	directory         = "index"
+	nameFormat        = "%016x-%016x-%02x-%x" + runSuffix // first, end, partition, sequence
+	runSuffix         = ".run"
+	formatVersion     = 4
+	checksumBytes     = 4
+	offsetBitsInEntry = 32 // see page
 )
+
+// maxSpan returns the most positions in a run of this partition, so that its offsets fit in a page.
+func (p partition) maxSpan() uint64 { return 1<<(offsetBitsInEntry+p.prefixBits()) - 1 }
 
 // disk holds the file system, and the parameters that all of an index's runs share.
 type disk struct {
@@ -44,35 +46,44 @@ func (d *disk) mode() vfs.Mode {
 	return vfs.Cached
 }
 
-// A run is a sorted run, or SST file: an immutable file that indexes one span of positions. It is a
-// sequence of blocks:
+// A run is a sorted run, or SST file: an immutable file that indexes one span of positions, either
+// for all hashes or for one partition of them. Its data is a sequence of blocks:
 //
-//	random pages | time-ordered pages | random filters | time-ordered filters | parity | trailer
+//	random pages | time-ordered pages | random filters | time-ordered filters
+//
+// In the file, parity blocks lie among the data blocks (parity.go). The first and the last block
+// are two copies of a header, which gives the sizes of the sections.
 //
 // Every block ends in a CRC, which is verified on every read. The CRC also depends on the index's
-// key, the format version, the file's name and the block's number. So a misdirected write is
+// key, the format version, the file's number and the block's number. So a misdirected write is
 // detected like any other corruption.
 //
 // A section's entries are sorted by hash. Each entry is on its home page, which is computed from
-// the hash, or on the next page that had room. So a lookup is normally one read, and needs no index
-// of pages. At 15 billion ids such an index would take a fifth of the default memory.
+// the hash, or on the next page that had room. So a lookup is normally one read, and needs no fence
+// pointers. At 34 billion ids those would take a third of 1.5 GiB.
 type run struct {
-	span       span
-	sequence   uint64 // the file's number
-	suffix     string // runSuffix, or sharedFilterSuffix for a saved shared filter
-	seed       uint64 // the seed with which the ids were hashed
+	span       span // the end is guarded by Index.mu, because Index.forget may lower it
+	partition  partition
 	sections   [classes]section
-	times      timeline // the times of the time-ordered ids
+	times      timeline      // the times of the time-ordered ids
+	shared     *sharedFilter // a further filter of the random ids, or nil
+	sequence   uint64        // the file's number
+	namedEnd   atomic.Uint64 // the end of the span in the file's name
+	writtenEnd uint64        // the end of the span when the file was written
+	seed       uint64        // the seed with which the ids were hashed
 	blockBytes int
-	groups     int64  // parity groups, each of which has one parity block
+	groups     int64  // parity groups in each stripe
 	salt       uint32 // seeds the blocks' checksums
 	file       vfs.File
 	repairs    *repair.Recorder
 	// readers counts the reads in progress, which close waits for. A reader may join only while it
-	// holds Index.mu and the run is in Index.runs.
+	// holds Index.mu and the run is not retired.
 	readers sync.WaitGroup
 
-	runLinks                // guarded by Index.mu
+	// Index.mu guards these fields.
+	latest  timeBucket // the latest time in this run or any earlier run of its list
+	retired bool
+
 	lookupShare lookupShare // used only by Work
 }
 
@@ -86,21 +97,30 @@ type section struct {
 	filters      [maxFilters]filter // guarded by Index.mu; changed only by Work
 }
 
-func (d *disk) newRun(s span, sequence uint64, suffix string) *run {
-	r := &run{span: s, sequence: sequence, suffix: suffix, seed: d.seed, blockBytes: d.blockBytes, repairs: d.repairs}
+func (d *disk) newRun(s span, p partition, sequence uint64) *run {
+	r := &run{span: s, partition: p, sequence: sequence, writtenEnd: s.end, seed: d.seed, blockBytes: d.blockBytes, repairs: d.repairs}
+	r.namedEnd.Store(s.end)
 	// Filters are in the machine's byte order, so the other order counts as another version.
 	version := binary.NativeEndian.Uint16([]byte{formatVersion, 0})
-	r.salt = uint32(xxh3.HashStringSeed(r.name(), d.owner+uint64(version)))
+	// The salt leaves out the end of the span, which a rename may lower.
+	r.salt = uint32(xxh3.HashStringSeed(fmt.Sprintf(nameFormat, s.first, 0, p, sequence), d.owner+uint64(version)))
 	return r
 }
 
 func (r *run) name() string {
-	return fmt.Sprintf(nameFormat, r.span.first, r.span.end, r.sequence, r.suffix)
+	return fmt.Sprintf(nameFormat, r.span.first, r.namedEnd.Load(), r.partition, r.sequence)
 }
 
 func (r *run) path() string { return directory + "/" + r.name() }
 
-// firstPage returns the block at which a class's pages start. For classes, it returns the block
+func (r *run) ids() int64 { return r.sections[random].ids + r.sections[timeOrdered].ids }
+
+// idsIn estimates how many of the run's ids are at the positions of s, which is part of its span.
+func (r *run) idsIn(s span) int64 {
+	return int64(math.Ceil(float64(r.ids()) * float64(s.size()) / float64(r.writtenEnd-r.span.first)))
+}
+
+// firstPage returns the data block at which a class's pages start. For classes, it returns the block
 // after all pages.
 func (r *run) firstPage(c class) (block int64) {
 	for earlier := range c {
@@ -109,109 +129,14 @@ func (r *run) firstPage(c class) (block int64) {
 	return block
 }
 
-// firstFilterBlock returns the block at which a class's filters start. For classes, it returns the
-// first parity block.
+// firstFilterBlock returns the data block at which a class's filters start. For classes, it returns
+// the number of data blocks.
 func (r *run) firstFilterBlock(c class) int64 {
 	block := r.firstPage(classes)
 	for earlier := range c {
 		block += r.sections[earlier].filterBlocks * r.sections[earlier].filterCount
 	}
 	return block
-}
-
-// blocks returns the size of the file in blocks.
-func (r *run) blocks() int64 { return r.firstFilterBlock(classes) + r.groups + 1 }
-
-// openRun opens a file and reads its trailer. It returns ErrDamaged if the name or the trailer is
-// not valid.
-func (d *disk) openRun(name string) (*run, error) {
-	var s span
-	var sequence uint64
-	var suffix string
-	_, err := fmt.Sscanf(name, nameFormat, &s.first, &s.end, &sequence, &suffix)
-	r := d.newRun(s, sequence, suffix)
-	wellFormed := err == nil && r.name() == name && s.first < s.end
-	knownKind := suffix == sharedFilterSuffix || suffix == runSuffix && s.size() <= maxRunSpan
-	if !wellFormed || !knownKind {
-		return nil, ErrDamaged
-	}
-	if r.file, err = d.fs.Open(r.path(), d.mode()); err != nil {
-		return nil, err
-	}
-	if err := r.readTrailer(); err != nil {
-		return nil, errors.Join(err, r.close())
-	}
-	return r, nil
-}
-
-func (r *run) readTrailer() error {
-	size, err := r.file.Size()
-	if err != nil {
-		return err
-	}
-	blocks := size / int64(r.blockBytes)
-	trailer := buffer(r.blockBytes)
-	if blocks == 0 {
-		return ErrDamaged
-	}
-	if err := r.read(trailer, blocks-1); err != nil {
-		return err
-	}
-	if r.decodeTrailer(trailer) != nil || r.blocks() > blocks {
-		return ErrDamaged
-	}
-	r.groups = blocks - r.blocks()
-	return nil
-}
-
-// fields lists what the trailer stores for a section, in order.
-func (s *section) fields() []*int64 {
-	return []*int64{&s.ids, &s.homes, &s.pages, &s.filterBlocks, &s.filterCount}
-}
-
-// trailerPeriods returns how many periods of a timeline fit in the trailer, after the seed and the
-// sections' fields.
-func trailerPeriods(blockBytes int) int { return (blockBytes - 96) / 24 }
-
-func (r *run) appendTrailer(b []byte) []byte {
-	b = binary.LittleEndian.AppendUint64(b, r.seed)
-	for c := range r.sections {
-		for _, field := range r.sections[c].fields() {
-			b = binary.LittleEndian.AppendUint64(b, uint64(*field))
-		}
-	}
-	b = binary.AppendUvarint(b, uint64(len(r.times)))
-	for _, p := range r.times {
-		for _, field := range []uint64{uint64(p.from), uint64(p.to), p.ids} {
-			b = binary.LittleEndian.AppendUint64(b, field)
-		}
-	}
-	return b
-}
-
-func (r *run) decodeTrailer(b []byte) error {
-	in := wire.NewReader(b)
-	r.seed = in.Uint64()
-	for c := range r.sections {
-		s := &r.sections[c]
-		for _, field := range s.fields() {
-			value := in.Uint64()
-			in.Require(value <= maxRunSpan)
-			*field = int64(value)
-		}
-		in.Require(s.homes <= s.pages && s.filterCount <= maxFilters)
-		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
-		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)) || r.suffix == sharedFilterSuffix)
-	}
-	// A truncated file ends in some other block with a valid checksum. If that block is mostly
-	// zeros, it would otherwise pass for the trailer of an empty run.
-	in.Require(uint64(r.sections[random].ids+r.sections[timeOrdered].ids) == r.span.size() || r.suffix == sharedFilterSuffix)
-	r.times = make(timeline, in.Count(24))
-	for i := range r.times {
-		r.times[i] = period{timeBucket(in.Uint64()), timeBucket(in.Uint64()), in.Uint64()}
-		in.Require(r.times[i].from <= r.times[i].to && (i == 0 || r.times[i-1].to < r.times[i].from))
-	}
-	return in.Err()
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -232,8 +157,8 @@ func (r *run) checksumError(number int64) error {
 	return fmt.Errorf("%w: block %d of %s fails its checksum", ErrDamaged, number, r.path())
 }
 
-// read fills p with whole blocks, starting at the given block. It verifies each block, and repairs
-// a corrupt one from parity if it can.
+// read fills p with whole blocks of the file, starting at the given block. It verifies each block,
+// and repairs a corrupt one if it can.
 func (r *run) read(p []byte, number int64) error {
 	err := r.readUnchecked(p, number)
 	for ; len(p) > 0 && err == nil; p, number = p[r.blockBytes:], number+1 {
@@ -255,19 +180,25 @@ func (r *run) readUnchecked(p []byte, number int64) error {
 	}
 }
 
+// home returns the page of a section at which the search for a hash starts.
+func (r *run) home(c class, hash key) int64 {
+	return (hash << r.partition.prefixBits()).bucket(r.sections[c].homes)
+}
+
 // find appends the position of each entry with the key's hash. It uses p as its read buffer.
 func (r *run) find(k key, p page, positions []uint64) ([]uint64, error) {
-	s, hash := &r.sections[k.class()], k.hash()
-	for number := k.bucket(s.homes); number < s.pages; number++ {
-		if err := r.read(p, r.firstPage(k.class())+number); err != nil {
+	c, hash, codec := k.class(), k.hash(), r.codec()
+	for number := r.home(c, hash); number < r.sections[c].pages; number++ {
+		if err := r.readData(p, r.firstPage(c)+number); err != nil {
 			return positions, err
 		}
 		count := p.count()
-		for i := sort.Search(count, func(i int) bool { return p.hash(i) >= hash }); i < count; i++ {
-			if p.hash(i) > hash {
+		for i := sort.Search(count, func(i int) bool { return codec.get(p, i).hash >= hash }); i < count; i++ {
+			e := codec.get(p, i)
+			if e.hash > hash {
 				return positions, nil
 			}
-			positions = append(positions, r.span.first+p.offset(i))
+			positions = append(positions, e.position)
 		}
 		if count < pageEntries(len(p)) {
 			break // the page is not full, so nothing overflowed to the next
@@ -285,28 +216,4 @@ func (r *run) close() error {
 		}
 	}
 	return r.file.Close()
-}
-
-// A page is a block of entries: a 16-bit count, then the entries in order of hash.
-type page []byte
-
-func pageEntries(blockBytes int) int { return (blockBytes - 2 - checksumBytes) / entryBytes }
-
-// homesFor returns the number of home pages for so many ids. Pages are 94% full on average, so that
-// few entries overflow.
-func homesFor(ids int64, blockBytes int) int64 {
-	return ceilDivide(ids*100, int64(pageEntries(blockBytes))*94)
-}
-
-func (p page) count() int         { return min(int(binary.LittleEndian.Uint16(p)), pageEntries(len(p))) }
-func (p page) setCount(count int) { binary.LittleEndian.PutUint16(p, uint16(count)) }
-func (p page) hash(i int) key     { return key(binary.LittleEndian.Uint64(p[2+i*entryBytes:]) << 16) }
-
-func (p page) offset(i int) uint64 {
-	return uint64(binary.LittleEndian.Uint32(p[2+i*entryBytes+6:]))
-}
-
-func (p page) set(i int, hash key, offset uint64) {
-	binary.LittleEndian.PutUint64(p[2+i*entryBytes:], uint64(hash>>16))
-	binary.LittleEndian.PutUint32(p[2+i*entryBytes+6:], uint32(offset))
 }

@@ -8,6 +8,12 @@
 // is not found.
 //
 //	go run ./internal/testing/indextrial -dir /var/tmp -ids mixed -history 220e6
+//
+// With -model it runs a scale model of billions of ids instead, and prints the table that is in
+// docs/sizing.md. The model gives the same figures on every run.
+//
+//	go run ./internal/testing/indextrial -model
+//	go run ./internal/testing/indextrial -model -cases random/34/16,half/10/4
 package main
 
 import (
@@ -19,6 +25,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,6 +45,10 @@ var (
 	rate    = flag.Float64("rate", 120_000, "the steady rate, in ids a second")
 	peak    = flag.Duration("peak", 20*time.Second, "how long to take new ids as fast as possible")
 	memory  = flag.Int64("memory", 1536, "the index's memory, in MiB")
+
+	useModel = flag.Bool("model", false, "run the scale model")
+	cases    = flag.String("cases", defaultCases, "the model's cases, each as mix/billions of ids/GiB of memory")
+	scale    = flag.Uint64("scale", 2000, "the number by which the model divides history, memory and segments")
 )
 
 func main() {
@@ -62,6 +73,9 @@ type trial struct {
 }
 
 func run() error {
+	if *useModel {
+		return runModels(*cases, *scale, runtime.GOMAXPROCS(0))
+	}
 	source, err := sourceNamed(*kind)
 	if err != nil {
 		return err
@@ -132,6 +146,7 @@ func (t *trial) rebuild(segments uint64) error {
 	ids := make([][16]byte, segmentIDs)
 	before := measure()
 	for segment := segments; segment > 0; segment-- {
+		t.awaitCompaction()
 		first := (segment-1)*segmentIDs + 1
 		t.source.fill(ids, first)
 		if err := t.index.AddSegment(first, ids); err != nil {
@@ -140,11 +155,16 @@ func (t *trial) rebuild(segments uint64) error {
 		t.nudge()
 	}
 	fed := time.Since(before.time)
-	for last := (measurement{}); measure().cpu-last.cpu > 5*time.Millisecond; time.Sleep(100 * time.Millisecond) {
-		last = measure() // wait until the process is idle, so as to include the compactions
-	}
+	t.index.Settle()
+	t.awaitCompaction()
 	fmt.Printf("rebuild  %s; fed in %.1f s\n", before.since(segments*segmentIDs), fed.Seconds())
 	return nil
+}
+
+func (t *trial) awaitCompaction() {
+	for t.nudge(); t.index.Backlog().Crowded; t.nudge() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (t *trial) serve(phase string, length time.Duration, rate float64, batch int) error {

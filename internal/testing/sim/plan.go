@@ -113,6 +113,7 @@ func (p *plan) drawSizes(r *rand.Rand) {
 	c.Log.FileBytes = pick[int64](r, 8<<10, 16<<10, 64<<10)
 	c.Store.MemoryBytes = pick[int64](r, 256, 2<<10, 1<<20)
 	c.Store.Index.MemoryBytes = pick[int64](r, 4<<10, 16<<10, 64<<10)
+	c.Store.Index.SplitIDs = c.Store.Index.MemoryBytes / 64 // a few hundred ids are enough for partitions
 	c.Rebuild.StageMemoryBytes = pick[int64](r, 1, 1<<10, 1<<20)
 	c.Rebuild.Unthrottled = r.IntN(8) == 0
 	p.settings = drawSettings(r)

@@ -1,0 +1,496 @@
+package idindex
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Compaction reads and writes ids again, on the log's disk, so it is done only for a reason. There
+// are three kinds:
+//
+//   - A tiered compaction merges adjacent runs of similar size, if a new id must check too many runs
+//     of their list. It saves processor time and open files.
+//   - A split merges unpartitioned runs into one run for each partition. So later compactions are
+//     small, and need little memory and spare disk.
+//   - A full compaction merges all the runs of one partition, if false positives are frequent. With
+//     the same memory, the fewer and the more unequal the runs are, the fewer reads they cost. One
+//     leveled run under tiered ones is "lazy leveling" (Dayan and Idreos, "Dostoevsky", 2018).
+//
+// journal/partitioned-id-index.md has the measurements behind the constants.
+const (
+	// These are the runs of one list that a new id may check before a tiered compaction begins.
+	maxUnpartitionedChecks = 8
+	maxPartitionChecks     = 7
+	// These replace those limits while segments are ingested.
+	maxUnpartitionedChecksIngesting = 48
+	maxPartitionChecksIngesting     = 20
+	// urgentChecks is the number of checks in all, above which compaction needs no credit. An index
+	// that is settling has a lower limit, so that a rebuild leaves no burst of work for afterwards.
+	urgentChecks         = 48
+	urgentChecksSettling = 20
+	// maxUnpartitionedRuns bounds the open files, since time-ordered ids check few runs however
+	// many there are.
+	maxUnpartitionedRuns = 640
+	// minRandomChecks is the least that a run with random ids counts for, because every lookup
+	// would check the run if clients changed to random ids, or if a restart lost its shared filter.
+	minRandomChecks = 1.0 / 8
+	// oftenChecked is the share of new ids from which a section's filters deserve memory.
+	oftenChecked = 1.0 / 64
+
+	// tolerableReads is the reads for each new id above which full compactions begin. One read takes
+	// as much processor time as writing a thousand ids, and those compactions write about twelve
+	// for each new id.
+	tolerableReads = 0.01
+	// urgentReads is the reads for each new id above which overdue compactions need no credit.
+	urgentReads = 0.1
+	// A full compaction may begin once the other runs of a partition are dueShare of the size of its
+	// largest run. The pacer normally lets it begin at about twice that share.
+	dueShare     = 1.0 / 24
+	overdueShare = 1.0 / 6
+
+	maxCompactionInputs = 64
+	// runCapDivisor caps a tiered compaction or a split at a third of the retained positions. That
+	// bounds their temporary disk space, and the space of expired ids. A run from a full compaction
+	// is larger, and is compacted again once so much of it has expired.
+	runCapDivisor = 3
+)
+
+// A lookupShare estimates the fraction of new ids that must check each section of a run, among the
+// ids of the run's partition. The ids of the newest run serve as a sample of new ids.
+type lookupShare struct {
+	byClass [classes]float64
+	sample  uint64 // the file number of the run that was the sample
+}
+
+// updateLookupShares brings each run's lookupShare up to date. Only Work may call it.
+func (set *runSet) updateLookupShares() {
+	var newest *run
+	for _, list := range set.lists {
+		if n := len(list); n > 0 && (newest == nil || list[n-1].span.end >= newest.span.end) {
+			newest = list[n-1]
+		}
+	}
+	if newest == nil {
+		return
+	}
+	randomShare := float64(newest.sections[random].ids) / float64(max(newest.ids(), 1))
+	timedIDs := float64(max(newest.times.idsDuring(newest.times), 1))
+	for r := range set.all() {
+		if r.lookupShare.sample == newest.sequence {
+			continue
+		}
+		r.lookupShare = lookupShare{sample: newest.sequence}
+		if r.sections[random].ids > 0 {
+			r.lookupShare.byClass[random] = randomShare * r.sharedPassRate()
+		}
+		if r.sections[timeOrdered].ids > 0 {
+			r.lookupShare.byClass[timeOrdered] = (1 - randomShare) * float64(newest.times.idsDuring(r.times)) / timedIDs
+		}
+	}
+}
+
+// checks returns how often a new id of the run's partition checks the run.
+func (r *run) checks() float64 {
+	return r.lookupShare.byClass[random] + r.lookupShare.byClass[timeOrdered]
+}
+
+// weight is what a tiered compaction gains by removing the run, in checks for each new id.
+// A partitioned run counts in full, because each of the 32 partitions has such a file.
+func (r *run) weight() float64 {
+	if r.partition != unpartitioned {
+		return 1
+	}
+	if r.sections[random].ids > 0 {
+		return max(r.checks(), minRandomChecks)
+	}
+	return max(r.checks(), oftenChecked)
+}
+
+func weightOf(runs []*run) (weight float64) {
+	for _, r := range runs {
+		weight += r.weight()
+	}
+	return weight
+}
+
+// A need says why the index needs compaction, and how badly.
+type need struct {
+	mode         mode
+	fewerReads   bool  // false positives are frequent
+	urgent       bool  // compaction needs no credit
+	crowded      bool  // runs are being ingested faster than they are compacted
+	overdueBytes int64 // the size of the partitions whose full compaction is overdue
+}
+
+// A compactionPlan describes a compaction that has not begun.
+type compactionPlan struct {
+	inputs []input // in order of position, with no gap and no overlap
+	ids    [classes]int64
+	output *run
+	split  *split // if the compaction is part of a split, what is then left of that split
+}
+
+// A split is a series of compactions, one for each partition, from the same unpartitioned runs.
+// Those runs are retired once every partition covers their positions.
+type split struct {
+	runs []*run
+	next partition // the first partition whose compaction has not begun
+}
+
+// A planner chooses the next compaction. It lives for one decision, during which Index.mu is held.
+type planner struct {
+	*Index
+	need     need
+	retained uint64 // positions in the runs that are still wanted
+	maxIDs   int64  // the most ids in the new compaction
+	diskIDs  int64  // the ids that the disk has space for
+}
+
+// A situation is all that a planner's decision depends on.
+type situation struct {
+	generation, checkpointed uint64
+	mode                     mode
+	compactions              int
+	diskIDBits               int // the disk's space, roughly
+}
+
+// planCompaction returns the compaction to begin now, or nil, and the index's need. If there was
+// nothing to begin, it does not look again until the situation has changed.
+func (x *Index) planCompaction() (plan *compactionPlan, _ need) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	bg := &x.background
+	p := planner{Index: x, diskIDs: x.compactableIDs()}
+	now := situation{x.runs.generation, x.checkpointed, x.mode, len(bg.compactions), bits.Len64(uint64(p.diskIDs))}
+	if now != bg.nothingToPlan {
+		plan = p.choose()
+		bg.need, bg.nothingToPlan = p.need, now
+		if plan != nil || bg.filters.generation != x.runs.generation {
+			bg.nothingToPlan = situation{}
+		}
+	}
+	return plan, bg.need
+}
+
+// choose sets p.need, and returns the compaction to begin, or nil.
+func (p *planner) choose() *compactionPlan {
+	x := p.Index
+	x.runs.updateLookupShares()
+	for _, s := range x.runs.covered {
+		p.retained += s.from(x.firstWanted()).size()
+	}
+	p.assess()
+
+	// A compaction that would not advance would only hold memory.
+	running := x.background.compactions
+	p.maxIDs = p.diskIDs
+	if len(running) >= maxParallelism || len(running) > 0 && !p.need.urgent {
+		p.maxIDs = min(p.maxIDs, running[0].expectedIDs/2)
+	}
+	if len(running) == maxCompactions {
+		return nil
+	}
+	for _, choose := range []func() *compactionPlan{p.split, p.tiered, p.full} {
+		if plan := choose(); plan != nil {
+			return plan
+		}
+	}
+	return nil
+}
+
+// assess sets p.need.
+func (p *planner) assess() {
+	reads := p.background.filters.reads
+	n := need{mode: p.mode, fewerReads: reads > tolerableReads}
+	var partitionWeight float64
+	for _, list := range p.runs.lists[:partitions] {
+		partitionWeight += weightOf(list) / partitions
+		if n.fewerReads && p.youngShare(list) > overdueShare {
+			for _, r := range list {
+				n.overdueBytes += r.blocks() * int64(r.blockBytes)
+			}
+		}
+	}
+	young := p.runs.lists[unpartitioned]
+	tooManyFiles := len(young) > maxUnpartitionedRuns+maxCompactionInputs
+	overdue := n.overdueBytes > 0 && (reads > urgentReads || p.mode == settling)
+	checks := weightOf(young) + partitionWeight
+	tooManyChecks := checks > urgentChecks || checks > urgentChecksSettling && p.mode == settling
+	n.urgent = p.mode == ingesting || tooManyChecks || tooManyFiles || overdue
+	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > maxPartitionChecksIngesting+4
+	p.need = n
+}
+
+// available reports whether a run may be the input of a new compaction.
+func (p *planner) available(r *run) bool {
+	pastCheckpoint := p.checkpointed > 0 && r.span.end > p.checkpointed
+	if pastCheckpoint && !p.need.urgent || slices.Contains(p.background.split.runs, r) {
+		return false
+	}
+	return !slices.ContainsFunc(p.background.compactions, func(b *builder) bool { return b.reads(r) })
+}
+
+// joinable reports whether one compaction may take two neighbours of a list. They must leave no gap.
+// Unpartitioned runs must also be on the same side of the checkpoint (see [Index.MarkCheckpointed]).
+func (p *planner) joinable(earlier, later *run) bool {
+	acrossCheckpoint := earlier.span.end <= p.checkpointed && p.checkpointed < later.span.end
+	return later.span.first <= earlier.span.end && (later.partition != unpartitioned || !acrossCheckpoint)
+}
+
+// stretches cuts a list into the longest series of runs that are available and joinable.
+func (p *planner) stretches(list []*run) (stretches [][]*run) {
+	start := 0
+	for i, r := range list {
+		if i > start && !p.joinable(list[i-1], r) {
+			stretches, start = append(stretches, list[start:i]), i
+		}
+		if !p.available(r) {
+			stretches, start = append(stretches, list[start:i]), i+1
+		}
+	}
+	return slices.DeleteFunc(append(stretches, list[start:]), func(s []*run) bool { return len(s) == 0 })
+}
+
+// plan describes the compaction of adjacent runs into a partition. It returns nil if that compaction
+// needs more disk space or memory than there is now.
+func (p *planner) plan(runs []*run, into partition) *compactionPlan {
+	plan := new(compactionPlan)
+	whole := spanOf(runs).from(p.firstWanted())
+	next := whole.first
+	for _, r := range runs {
+		plan.inputs = append(plan.inputs, input{r, r.span.from(next)})
+		next = max(next, r.span.end)
+	}
+	plan.ids = expectedIDs(plan.inputs, into)
+	if plan.ids[random]+plan.ids[timeOrdered] > p.maxIDs || whole.size() > into.maxSpan() {
+		return nil
+	}
+	plan.output = p.layOut(whole, into, plan.ids)
+	if p.background.filterBytes()+plan.output.allFilterBytes() > p.budget.compactionFilterBytes() {
+		return nil
+	}
+	return plan
+}
+
+// spanOf returns the span of a series of runs from one list.
+func spanOf(runs []*run) span { return span{runs[0].span.first, runs[len(runs)-1].span.end} }
+
+// split plans the next compaction of the split that is under way, or of a new split.
+func (p *planner) split() *compactionPlan {
+	s := p.background.split
+	if slices.ContainsFunc(s.runs, func(r *run) bool { return r.retired }) || s.next == partitions && p.allAvailableAfter(s) {
+		p.background.split = split{}
+		s = split{}
+	}
+	if s.runs == nil {
+		s.runs = slices.Clone(p.pickSplit())
+	}
+	for ; s.runs != nil && s.next < partitions; s.next++ {
+		if coverageOf(p.runs.lists[s.next]).includes(spanOf(s.runs).from(p.firstWanted())) {
+			continue // as after a crash, or when one partition has lost a run
+		}
+		plan := p.plan(s.runs, s.next)
+		if plan != nil {
+			plan.split = &split{s.runs, s.next + 1}
+		}
+		return plan
+	}
+	if p.background.split.runs != nil {
+		p.background.split.next = partitions
+	}
+	return nil
+}
+
+// allAvailableAfter reports whether none of a split's compactions is unfinished.
+func (p *planner) allAvailableAfter(s split) bool {
+	return !slices.ContainsFunc(p.background.compactions, func(b *builder) bool { return b.reads(s.runs[0]) })
+}
+
+// pickSplit returns adjacent unpartitioned runs that should be split, or none.
+func (p *planner) pickSplit() []*run {
+	for _, stretch := range p.stretches(p.runs.lists[unpartitioned]) {
+		for len(stretch) > 0 {
+			runs, checked, large := p.nextGroup(stretch)
+			size := spanOf(runs).size()
+			due := large && size <= p.retained/runCapDivisor || p.stranded(runs, checked)
+			if due && int64(size) <= p.diskIDs {
+				return runs
+			}
+			stretch = stretch[len(runs):]
+		}
+	}
+	return nil
+}
+
+// nextGroup returns the fewest leading runs of a stretch that are large enough to split, or else as
+// many as one compaction can take. It also reports whether new ids often check any of them.
+func (p *planner) nextGroup(stretch []*run) (runs []*run, checked, large bool) {
+	// One or two runs are often checked even if all ids are time-ordered, and need no split.
+	const minRuns = 4
+	runs = stretch[:min(len(stretch), maxCompactionInputs)]
+	var checkedRuns, checkedIDs int64
+	for i, r := range runs {
+		if ids := r.oftenCheckedIDs(); ids > 0 {
+			checkedRuns, checkedIDs = checkedRuns+1, checkedIDs+ids
+		}
+		if checkedRuns >= minRuns && checkedIDs >= p.splitIDs {
+			return runs[:i+1], true, true
+		}
+	}
+	return runs, checkedRuns > 0, false
+}
+
+// stranded reports whether unpartitioned runs lie among the partitioned ones, or are checked and lie
+// before them. No new runs will join such runs, and they keep full compactions from covering all
+// positions.
+func (p *planner) stranded(runs []*run, checked bool) bool {
+	s, old := spanOf(runs), p.runs.partitioned
+	return p.need.fewerReads && p.mode != ingesting && s.first < old.end && (checked || s.end > old.first)
+}
+
+func (r *run) oftenCheckedIDs() (ids int64) {
+	for c := range classes {
+		if r.lookupShare.byClass[c] >= oftenChecked*r.sharedPassRate() {
+			ids += r.sections[c].ids
+		}
+	}
+	return ids
+}
+
+// tiered plans a tiered compaction in the first list that has too many runs.
+func (p *planner) tiered() *compactionPlan {
+	for number, list := range slices.Backward(p.runs.lists[:]) {
+		into := partition(number)
+		if weightOf(list) <= p.maxChecks(into) && len(list) <= maxUnpartitionedRuns {
+			continue
+		}
+		// The runs of unfinished compactions will soon be gone, so they don't count.
+		var best tier
+		weight, count := 0.0, 0
+		for _, stretch := range p.stretches(list) {
+			best = p.cheapestTier(stretch, best)
+			weight, count = weight+weightOf(stretch), count+len(stretch)
+		}
+		if best.runs == nil || weight <= p.maxChecks(into) && count <= maxUnpartitionedRuns {
+			continue
+		}
+		if plan := p.plan(best.runs, into); plan != nil {
+			return plan
+		}
+	}
+	return nil
+}
+
+// maxChecks returns the weight above which a list needs a tiered compaction.
+func (p *planner) maxChecks(list partition) float64 {
+	switch {
+	case list == unpartitioned && p.mode == ingesting:
+		return maxUnpartitionedChecksIngesting
+	case list == unpartitioned:
+		return maxUnpartitionedChecks
+	case p.mode == ingesting:
+		return maxPartitionChecksIngesting
+	}
+	return maxPartitionChecks
+}
+
+// A tier is a candidate for a tiered compaction.
+type tier struct {
+	runs []*run
+	cost float64 // positions written, for each unit of weight that the compaction removes
+}
+
+// cheapestTier returns the cheapest tier in a stretch of runs, or best if that is cheaper still.
+//
+// There are no levels, because runs come in all sizes and arrive at both ends: a rebuild adds old
+// segments while execution adds new ones. A compaction is worth doing if its output is at least 3.5
+// times its largest input, which makes the write amplification logarithmic. An output of more than
+// half the cap need only be 1.5 times its largest input, since more is seldom possible.
+func (p *planner) cheapestTier(stretch []*run, best tier) tier {
+	into := stretch[0].partition
+	limit := min(p.retained/runCapDivisor, into.maxSpan())
+	for i, first := range stretch {
+		if first.span.first < p.firstWanted() {
+			continue // part of the run has expired, and the rest will follow
+		}
+		var largest uint64
+		var weight, heaviest float64
+		for j := i; j < min(len(stretch), i+maxCompactionInputs); j++ {
+			total := stretch[j].span.end - first.span.first
+			if total > limit || float64(total)*into.share() > float64(p.maxIDs) {
+				break
+			}
+			largest = max(largest, stretch[j].span.size())
+			weight, heaviest = weight+stretch[j].weight(), max(heaviest, stretch[j].weight())
+			nearCap := 2*total > limit
+			growsEnough := 2*total >= 7*largest || nearCap && 2*total >= 3*largest
+			if cost := float64(total) / (weight - heaviest); growsEnough && (best.runs == nil || cost < best.cost) {
+				best = tier{stretch[i : j+1], cost}
+			}
+		}
+	}
+	return best
+}
+
+// full plans the full compaction that is most due, if any is. The partitions take turns, so each is
+// at a different stage, and the reads and writes for each new id stay even over time.
+func (p *planner) full() *compactionPlan {
+	if p.mode == ingesting {
+		return nil
+	}
+	var best []*run
+	bestShare := dueShare
+	if p.need.urgent {
+		bestShare = overdueShare
+	}
+	for _, list := range p.runs.lists[:partitions] {
+		if len(list) == 0 || p.youngShare(list) <= bestShare {
+			continue
+		}
+		for _, stretch := range p.stretches(list) {
+			stretch = p.newestThatFit(stretch)
+			mostlyExpired := p.expiredPositions(stretch[0]) > p.retained/runCapDivisor
+			if share := p.youngShare(stretch); share > bestShare && (p.need.fewerReads || mostlyExpired) {
+				best, bestShare = stretch, share
+			}
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return p.plan(best, best[0].partition)
+}
+
+// newestThatFit leaves out the oldest runs of a stretch until one run can hold the rest.
+func (p *planner) newestThatFit(stretch []*run) []*run {
+	for spanOf(stretch).from(p.firstWanted()).size() > stretch[0].partition.maxSpan() {
+		stretch = stretch[1:]
+	}
+	return stretch
+}
+
+func (p *planner) expiredPositions(r *run) uint64 {
+	return r.span.size() - r.span.from(p.firstWanted()).size()
+}
+
+// youngShare measures how much a full compaction of some runs would help. It is the size of the
+// other runs, or of the expired part of the first run, as a share of the largest run.
+//
+// If the largest run was written with far less memory than the index has now, the run lacks filters
+// that only a compaction can make. The share is then one.
+func (p *planner) youngShare(runs []*run) float64 {
+	if len(runs) == 0 {
+		return 0
+	}
+	largest, total := runs[0], uint64(0)
+	for _, r := range runs {
+		total += r.span.size()
+		if r.span.size() > largest.span.size() {
+			largest = r
+		}
+	}
+	if 2*largest.sections[random].filterCount < p.filtersFor(largest, random) {
+		return 1
+	}
+	return float64(max(total-largest.span.size(), p.expiredPositions(runs[0]))) / float64(largest.span.size())
+}
