@@ -17,7 +17,7 @@ import (
 
 var (
 	sampleLog    = LogID{0: 0xa0, 15: 0xaf}
-	sampleRoster = Roster{Log: sampleLog, Members: SetOf(0, 1, 2), Standbys: SetOf(6), Epoch: 9, Version: 2, Seats: [MaxSlots]Incarnation{0x1111, 0, 0x3333, 6: math.MaxUint64}}
+	sampleRoster = Roster{Log: sampleLog, Members: SetOf(0, 1, 2), Standbys: SetOf(6), Epoch: 9, Version: 2, Disks: [MaxSlots]DiskID{0x4444}, Seats: [MaxSlots]Incarnation{0x1111, 0, 0x3333, 6: math.MaxUint64}}
 )
 
 // samplePoint returns a point whose fields all differ, from each other and from another n's.
@@ -55,10 +55,10 @@ func sampleMessages() []Message {
 		report,
 		Report{History: true, Leading: true},
 		Report{Taken: true, Vouched: true},
-		Report{WentBack: true, HeadTime: 1_700_000_000_000_000_000},
+		Report{WentBack: true, Disk: 0x4444, HeadTime: 1_700_000_000_000_000_000},
 		StartViewChange{View: 5, Head: samplePoint(1)},
 		DoViewChange{View: 5, Head: samplePoint(1), Commit: samplePoint(2)},
-		SeatRequest{View: 5},
+		SeatRequest{View: 5, Disk: 0x4444},
 		RollCall{View: 5, Founding: true},
 		RollAnswer{Caller: 0x1111, Report: report},
 		Keepalive{View: 5, Sent: 1000},

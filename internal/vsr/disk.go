@@ -8,6 +8,8 @@ type HardState struct {
 	EverSeated bool
 	// Vouched says that a [Watermark] was being kept up to date for this disk.
 	Vouched bool
+	// Disk is the id under which the disk is vouched for.
+	Disk DiskID
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the

@@ -76,6 +76,19 @@ type Roster struct {
 	Epoch    uint64                // how often Members or Standbys have changed since the founding
 	Version  uint32                // the cluster version, which the protocol only carries
 	Seats    [MaxSlots]Incarnation // by slot; zero where the seat is vacant
+	Disks    [MaxSlots]DiskID      // the disk under each seat; zero where the seat is vacant or has no watermark
+}
+
+// seat gives a slot's seat to an incarnation on a disk. Zeros vacate the seat.
+func (r *Roster) seat(slot Slot, incarnation Incarnation, disk DiskID) {
+	r.Seats[slot], r.Disks[slot] = incarnation, disk
+}
+
+// Vacated returns the roster with every seat vacant.
+func (r Roster) Vacated() Roster {
+	clear(r.Seats[:])
+	clear(r.Disks[:])
+	return r
 }
 
 // Slots returns the members and the standbys.
@@ -138,7 +151,7 @@ func readPoint(r *wire.Reader) Point {
 }
 
 // maxRosterBytes bounds an encoded roster.
-const maxRosterBytes = len(LogID{}) + 5*binary.MaxVarintLen64 + 8*MaxSlots
+const maxRosterBytes = len(LogID{}) + 5*binary.MaxVarintLen64 + (8+binary.MaxVarintLen64)*MaxSlots
 
 // append encodes the roster. A vacant seat takes no space.
 func (r Roster) append(out []byte) []byte {
@@ -147,6 +160,7 @@ func (r Roster) append(out []byte) []byte {
 	out = wire.AppendUvarints(out, uint64(r.Version), r.Epoch, uint64(r.Members), uint64(r.Standbys), uint64(seated))
 	for slot := range seated.All {
 		out = binary.LittleEndian.AppendUint64(out, uint64(r.Seats[slot]))
+		out = binary.AppendUvarint(out, uint64(r.Disks[slot]))
 	}
 	return out
 }
@@ -158,7 +172,7 @@ func readRoster(r *wire.Reader) (roster Roster) {
 	roster.Version, roster.Epoch = uint32(version), r.Uvarint()
 	roster.Members, roster.Standbys = readSlotSet(r), readSlotSet(r)
 	for slot := range readSlotSet(r).All {
-		roster.Seats[slot] = Incarnation(r.Uint64())
+		roster.seat(slot, Incarnation(r.Uint64()), DiskID(r.Uvarint()))
 		r.Require(roster.Seats[slot] != 0)
 	}
 	return roster

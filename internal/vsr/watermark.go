@@ -15,6 +15,13 @@ type Watermark struct {
 	Stored Point // the log is both durable and committed through this entry
 }
 
+// A DiskID tells apart the disks that have held one slot. A process that starts on a disk which is
+// not vouched for draws a new random id, and its seat records that id.
+//
+// A machine that was replaced may return with its old disk, which still reaches its old watermark.
+// That disk lacks all that its successor acknowledged, and only its id shows it.
+type DiskID uint64
+
 // A DiskState says how far a roll call may trust a disk.
 type DiskState uint8
 
@@ -39,8 +46,9 @@ const watermarkPatience = 4
 // Its invariant: HardState.Vouched becomes true only on a voter that has just stored a
 // watermark, and becomes false once the watermark cannot be kept up to date.
 type watermarkKeeper struct {
-	kept     bool // the host has a place for a watermark
-	wentBack bool // see GoneBack
+	kept     bool   // the host has a place for a watermark
+	wentBack bool   // see GoneBack
+	disk     DiskID // this disk's id; zero if no watermark is kept
 
 	startView View  // the disk's view when the process started
 	startHead Point // the end of the disk's log when the process started
@@ -67,6 +75,11 @@ func (r *Replica) compareWithWatermark(found *Watermark) {
 		keeper.wentBack = true
 	}
 	state.Vouched = state.Vouched && state.EverSeated && ours
+	if state.Vouched {
+		keeper.disk = state.Disk
+	} else if keeper.kept {
+		keeper.disk = DiskID(r.nonce())
+	}
 	if found != nil {
 		// A blank disk takes the view too. Otherwise it could vote in a lower view, lose power
 		// before its first watermark, and then seem to have gone back.
@@ -151,7 +164,7 @@ func (r *Replica) WatermarkWritten(durable bool) {
 	// After a slow write the watermark is already out of date, so it vouches for nothing yet.
 	_, movedOn := r.Watermark()
 	if r.voter && (!movedOn || r.now-k.began <= watermarkPatience*r.tuning.Watermark) {
-		r.hardState.Vouched = true
+		r.hardState.Vouched, r.hardState.Disk = true, k.disk
 	}
 }
 

@@ -13,7 +13,8 @@ func init() {
 		{name: "first-vote-needs-no-watermark", patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return false && `}}},
 		{name: "hung-watermark-blocks-the-vote", stalls: true, patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return r.watermark.stored.View > 0 && `}}},
 
-		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", `report.diskState() >= trusts`, `report.History`}}},
+		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", "\ttrusted := reports.where(", "trusts = Unvouched; trusted := reports.where("}}},
+		{name: "replaced-disk-counts", patches: []patch{{"vsr/coldstart.go", `trusts < Vouched || `, `true || `}}},
 		{name: "silent-slot-is-a-witness", patches: []patch{{"vsr/rollcall.go", ` &^ opening.Absent()`, ``}}},
 		{name: "short-call-skips-committed-roster", patches: []patch{{"vsr/coldstart.go", `return hasQuorum(&r.log.committed.Roster)`, `return hasQuorum(new(r.log.roster()))`}}},
 		{name: "short-call-skips-pending-rosters", patches: []patch{{"vsr/coldstart.go", `if !hasQuorum(e.Roster) {`, `if e == nil {`}}},

@@ -49,6 +49,12 @@ func (s *script) coldStartCommand(verb string, words []string) bool {
 		if _, err := s.resume(s.process(words[0]), s.slots(words[2]), s.token); err != nil {
 			s.note("confirmation at replica %s: %v", words[0], err)
 		}
+	case "wait-left":
+		if left := s.process(words[0]).replica.Status().ColdStart.WaitLeft; left != nil {
+			s.note("replica %s will wait %d more election timeouts", words[0], left.Round(election)/election)
+		} else {
+			s.note("replica %s is not counting down", words[0])
+		}
 	case "disks":
 		var states []string
 		for _, m := range s.machines {
