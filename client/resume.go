@@ -60,7 +60,7 @@ func resumePlanOf(m *pb.ResumeResponse) ResumePlan {
 }
 
 // Predecessor returns the id of the log from which the log in use was salvaged, and the last position
-// that the two share. The id is "" if there is no such log, or if [Options.LogID] was set.
+// that the two share. The id is "" if there is no such log, or until the client has found a replica that is ready.
 func (c *Client) Predecessor() (logID string, sharedThrough uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

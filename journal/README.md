@@ -20,10 +20,15 @@ Some conventions hold throughout:
 - [Votes belong to incarnations, which the log seats in a roster](votes-belong-to-incarnations.md).
   Every process starts without a vote and gets one through the log, so a wiped replica cannot vote twice. **Current.**
 - [A cold start is a roll call that asks every listed slot twice](cold-start-by-roll-call.md).
-  When no quorum of voters is left, one replica asks every listed slot for its log, twice, and the best log goes on. **Current.**
+  When no quorum of voters is left, one replica asks every listed slot for its log, twice, and the best log goes on. **Current.** It is still the default.
+  [A later entry](watermarks-and-the-short-call.md) adds a way to go on without every slot.
 - [A roll call commits on joint quorums, and does not wait for the stalest disk](roll-call-commits-on-joint-quorums.md).
   A roll call commits on a quorum of the new roster and of each earlier one, so an old disk image does not delay a restart.
   **Current.**
+- [A watermark exposes old images, and a cold start may then go on with a quorum](watermarks-and-the-short-call.md).
+  A file on another device shows when a disk has gone back. Going without silent replicas is a setting or a command, and is off by default. **Current.**
+- [A salvage is offline, and begins a log with a new id](salvage-begins-a-new-log.md).
+  When a quorum of disks is lost, one survivor becomes the start of a new log, so that no disk or reader follows the fork unawares. **Current.**
 - [Seat only a process that knows it has no seat, and check the protocol in a model first](reseating-an-unaware-voter.md).
   A model checker found a lost write, so the primary now seats only a process that knows it has no seat. **Current.**
 - [A replica's identity comes from its certificate, and not from its disk](identity-from-certificates.md).

@@ -171,6 +171,8 @@ const (
 type Replica struct {
 	// FoundingTimesOut makes the next call of Found report that it did not finish in time.
 	FoundingTimesOut atomic.Bool
+	// Predecessor, if set, is the log from which Log was salvaged.
+	Predecessor *status.Predecessor
 
 	Log *Log
 
@@ -308,7 +310,7 @@ func (r *Replica) Status() status.Replica {
 	defer r.mu.Unlock()
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
-	report.Rebuild.MaxRate = r.maxRate
+	report.Rebuild.MaxRate, report.Predecessor = r.maxRate, r.Predecessor
 	switch r.mode {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false

@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+)
+
+// The reader must not wait for the replicas that are still down, as it would through an outage.
+func TestATailEndsWhenItsLogIsSalvaged(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		c := w.connected(client.Options{})
+		ended := make(chan error, 1)
+		go func() { ended <- c.Tail(w.within(time.Minute), 1, func([]client.Record) error { return nil }) }()
+		time.Sleep(time.Second)
+		for _, m := range w.machines {
+			m.kill()
+		}
+		survivor := w.machines[1]
+		survivor.Replica = &apitest.Replica{Log: apitest.NewLog(2), Predecessor: &status.Predecessor{LogID: c.LogID(), Position: 7}}
+		survivor.start()
+
+		err := <-ended
+		salvaged, ok := errors.AsType[*client.SalvagedError](err)
+		if !ok || !errors.Is(err, client.ErrWrongLog) || salvaged.Position != 7 || salvaged.New != survivor.LogID().String() {
+			w.Errorf("got %v", err)
+		}
+	})
+}
+
+// The founding of a salvaged log waits for a copy, and so outlasts any one attempt.
+func TestInitRecognisesItsFoundingOfASalvagedLog(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		_, err := w.connected(client.Options{}).Transfer(w.Context(), payment())
+		w.must(err)
+		m := w.machines[0]
+		m.kill()
+		m.Replica = &apitest.Replica{Log: w.log, Predecessor: &status.Predecessor{LogID: "07", Position: 1}}
+		m.FoundingTimesOut.Store(true)
+		m.start()
+		_, err = w.client(client.Options{}).Init(w.Context())
+		w.must(err)
+	})
+}
