@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage)/|^client/internal/flowcontrol/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage|clientflow)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -214,6 +214,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/ledgerlog/ledgerlog/client/internal
+            - github.com/ledgerlog/ledgerlog/internal/clientflow
             - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/pki
             - github.com/ledgerlog/ledgerlog/internal/status
@@ -223,9 +224,9 @@ linters:
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the client imports neither the protocol nor the server }
         client-flow: # pure controllers: samples and a time in, a decision out
-          files: ["**/client/internal/flowcontrol/*.go", "!$test"]
+          files: ["**/internal/clientflow/*.go", "!$test"]
           list-mode: strict
-          allow: [sync, time, github.com/ledgerlog/ledgerlog/client/internal/timing, github.com/ledgerlog/ledgerlog/internal/streamcodec]
+          allow: [time, github.com/ledgerlog/ledgerlog/internal/streamcodec]
         wiring:
           files:
             - "**/internal/**"

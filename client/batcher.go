@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
-	"github.com/ledgerlog/ledgerlog/client/internal/flowcontrol"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	"github.com/ledgerlog/ledgerlog/internal/clientflow"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -18,7 +18,7 @@ import (
 var (
 	errQueueFull = callError(false, fmt.Errorf("%w: too many of this client's calls await an answer", ErrOverloaded))
 	errOverLimit = callError(false, fmt.Errorf("%w: the cluster is taking no more for the moment", ErrOverloaded))
-	errBacklog   = callError(false, fmt.Errorf("%w: answers are taking longer than this call has left", ErrOverloaded))
+	errNoTime    = callError(false, fmt.Errorf("%w: every answer takes longer than this call has left", ErrOverloaded))
 	errTooLate   = callError(false, context.DeadlineExceeded)
 )
 
@@ -35,7 +35,6 @@ type batcher struct {
 	mu         *sync.Mutex     // the client's lock
 	clock      timing.Clock
 	timer      *timing.Timer // runs tick
-	writers    *startLimiter
 	balancer   *balancer.Balancer
 	maxPending int // items of each verb
 
@@ -50,14 +49,14 @@ type batcher struct {
 	sequence uint64                 // the last number given to a batch, or to a request as its tag
 	streams  []*stream              // one for each link that is not dropped, so at most two
 
-	retries flowcontrol.RetryBudget
-	limits  [balancer.Verbs]flowcontrol.ConcurrencyLimit
+	retries clientflow.RetryBudget
+	limits  [balancer.Verbs]clientflow.ConcurrencyLimit
 }
 
 // newBatcher returns a batcher whose balancer is yet to be set.
-func newBatcher(ctx context.Context, mu *sync.Mutex, p *process, maxPending int) *batcher {
-	q := &batcher{ctx: ctx, mu: mu, clock: p.clock, writers: &p.writers, maxPending: maxPending, retries: flowcontrol.NewRetryBudget()}
-	q.timer = timing.NewTimer(p.clock, q.tick)
+func newBatcher(ctx context.Context, mu *sync.Mutex, clock timing.Clock, maxPending int) *batcher {
+	q := &batcher{ctx: ctx, mu: mu, clock: clock, maxPending: maxPending, retries: clientflow.NewRetryBudget()}
+	q.timer = timing.NewTimer(clock, q.tick)
 	return q
 }
 
@@ -106,12 +105,13 @@ func (q *batcher) admit(verb pb.Verb, count int, deadline, now timing.Instant) e
 	}
 	active, pending, limit := q.balancer.Active(), q.pending[verb], &q.limits[verb]
 	switch {
-	case active != nil && active.VerbBacklog(verb).WouldMiss(deadline, now):
-		return errBacklog
 	case pending == 0: // one call may always go, however large it is
+	case active != nil && deadline.Since(now) < active.Latency(verb).Base()*5/4:
+		// A caller that has fallen behind catches up only if such calls cost it nothing.
+		return errNoTime
 	case pending+count > q.maxPending:
 		return errQueueFull
-	case !limit.Allows(pending+count, now):
+	case !limit.Allows(pending+count, now.Reading()):
 		if until := limit.FullUntil(pending); until != 0 {
 			q.refuseUntil[verb].Store(int64(until))
 		}
@@ -178,8 +178,8 @@ func (q *batcher) tick() {
 	failed.notify()
 }
 
-// stopTimerIfIdle stops the timer if there is nothing left to watch. A process with thousands
-// of quiet clients would otherwise wake a thread once more for each call.
+// stopTimerIfIdle stops the timer if there is nothing left to watch. A quiet client would
+// otherwise wake a thread once more for each call.
 func (q *batcher) stopTimerIfIdle() {
 	if len(q.queue) == 0 && q.balancer.Idle() {
 		q.timer.Stop()

@@ -28,14 +28,14 @@
 // again, until each call's deadline. A busy client keeps a spare connection open, and can then
 // switch within a few round trips.
 //
-// When the cluster is overloaded, the client applies backpressure: it retries only within a
-// budget, and fails calls at once with [ErrRefused] and [ErrOverloaded]. Back off before you
-// make such a call again.
+// Each request tells the replica its deadline, and the replica refuses what it could not answer in
+// time. When the cluster is overloaded, the client retries only within a budget, and then fails
+// calls with [ErrRefused] and [ErrOverloaded]. Back off before you make such a call again.
 package client
 
 // For readers of the code: calls.go turns each call into bytes, and hands it to the batcher
 // (batcher.go). The batcher gathers calls into batches (batch.go), and sends those on a stream
-// (stream.go). Package flowcontrol decides when a batch is sent, retried or refused, and package
+// (stream.go). Package clientflow decides when a batch is sent, retried or refused, and package
 // balancer decides which replica the stream goes to.
 
 import (
@@ -87,7 +87,7 @@ type Options struct {
 // A Client talks to one cluster. It is safe for concurrent use.
 type Client struct {
 	options Options
-	process *process
+	clock   timing.Clock
 	ctx     context.Context // done once the client is closed
 	cancel  context.CancelFunc
 	http    func() *http.Client // for the admin service; made on first use
@@ -109,10 +109,10 @@ func New(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
 	logID, _ := hex.DecodeString(options.LogID) // checked above
 
-	c := &Client{options: options, process: joinProcess()}
+	c := &Client{options: options, clock: timing.NewClock()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
-	c.batcher = newBatcher(c.ctx, &c.mu, c.process, options.MaxPending)
+	c.batcher = newBatcher(c.ctx, &c.mu, c.clock, options.MaxPending)
 	c.balancer = balancer.New(c.ctx, balancer.Config{
 		Addresses:   options.Addresses,
 		InOrder:     options.InOrder,
@@ -120,10 +120,9 @@ func New(options Options) (*Client, error) {
 		Transport:   options.transport(),
 		Sender:      c.batcher,
 		Lock:        &c.mu,
-		Clock:       c.process.clock,
+		Clock:       c.clock,
 		Timer:       c.batcher.timer,
 		RetryBudget: &c.batcher.retries,
-		Shared:      c.process.balancers,
 	})
 	c.batcher.balancer = c.balancer
 	c.balancer.Start()
@@ -176,9 +175,9 @@ func (c *Client) withDefaultTimeout(ctx context.Context) (context.Context, conte
 // deadlineOrDefault converts a call's deadline, which is zero if the call has none.
 func (c *Client) deadlineOrDefault(deadline time.Time) timing.Instant {
 	if deadline.IsZero() {
-		return c.process.clock.Now().Add(min(c.options.Timeout, math.MaxInt64/2))
+		return c.clock.Now().Add(min(c.options.Timeout, math.MaxInt64/2))
 	}
-	return c.process.clock.At(deadline)
+	return c.clock.At(deadline)
 }
 
 // Address returns the address of the replica in use, or "" if there is none.
@@ -204,9 +203,6 @@ func (c *Client) LogID() string {
 // commit. Close may be called more than once, and always returns nil.
 func (c *Client) Close() error {
 	c.mu.Lock()
-	if c.ctx.Err() == nil {
-		c.process.leave()
-	}
 	c.cancel()
 	c.balancer.Close() // which puts the batches in flight back in the queue
 	notify := c.batcher.FailQueued(ErrClosed)

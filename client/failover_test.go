@@ -272,25 +272,3 @@ func (w *world) injectRandomFaults(random *rand.Rand, d time.Duration, calm chan
 	}
 	close(calm)
 }
-
-func TestManyClientsTakeTurnsToDial(t *testing.T) {
-	inWorld(t, alone, func(w *world) {
-		m := w.machines[0]
-		m.freeze()
-		var clients []*client.Client
-		for range 100 {
-			clients = append(clients, w.client(client.Options{}))
-		}
-		time.Sleep(time.Second)
-		m.mu.Lock()
-		dialled := len(m.wires)
-		m.mu.Unlock()
-		m.thaw()
-		if dialled != 16 {
-			w.Errorf("%d dialled at once", dialled)
-		}
-		for _, c := range clients {
-			w.must(c.Connect(w.Context()))
-		}
-	})
-}

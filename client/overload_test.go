@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,20 +51,6 @@ func (w *world) backlog(c *client.Client) {
 		_, err = c.Transfer(w.Context(), payment())
 		w.must(err)
 	}
-}
-
-func TestBehindALastingBacklogEvenTheFirstRefusalIsPrompt(t *testing.T) {
-	inWorld(t, alone, func(w *world) {
-		c := w.connected(client.Options{})
-		w.backlog(c)
-		w.machines[0].Set(apitest.Overloaded)
-		began := time.Now()
-		_, err := c.Transfer(w.Context(), payment())
-		w.wantFailure(err, client.ErrOverloaded)
-		if time.Since(began) > 10*time.Millisecond {
-			w.Errorf("it took %v", time.Since(began))
-		}
-	})
 }
 
 func TestUnderOverloadABatchInDoubtDoesNotWaitForTheBacklog(t *testing.T) {
@@ -143,4 +130,51 @@ func TestOnlyUnderOverloadIsALargeBatchSentBeforeItHasItsShare(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARequestCarriesTheTimeThatItsCallerHasLeft(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		_, err := c.Transfer(w.within(700*time.Millisecond), payment())
+		w.must(err)
+		if timeout := w.machines[0].LastWrite().Timeout; timeout != 700*time.Millisecond {
+			w.Errorf("the replica was told %v", timeout)
+		}
+	})
+}
+
+func TestAClientLeavesAReplicaOnlyIfOthersHaveRoom(t *testing.T) {
+	for mode, leaves := range map[apitest.Mode]bool{apitest.Overloaded: false, apitest.OverloadedHere: true} {
+		inWorld(t, []float64{1, 2}, func(w *world) {
+			c := w.connected(client.Options{InOrder: true})
+			w.machines[0].Set(mode)
+			_, err := c.Transfer(w.Context(), payment())
+			if left := c.Address() != w.machines[0].address; left != leaves || (err == nil) != leaves {
+				w.Errorf("mode %d: the client is at %s, and its call ended with %v", mode, c.Address(), err)
+			}
+		})
+	}
+}
+
+// With no pause, simulated time would never advance here.
+func TestCallersThatResendAtOnceDoNotSpin(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		m.Set(apitest.Overloaded)
+		time.AfterFunc(2*time.Second, func() { m.Set(apitest.Healthy) })
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 200 {
+			callers.Go(func() {
+				transfer := payment()
+				for _, err := c.Transfer(w.Context(), transfer); err != nil; {
+					_, err = c.Transfer(w.Context(), transfer)
+				}
+			})
+		}
+		callers.Wait()
+		if took := time.Since(began); took > 3*time.Second {
+			w.Errorf("all were served only after %v", took)
+		}
+	})
 }

@@ -138,6 +138,13 @@ func TestStockClientsMakeRecordingsThatPass(t *testing.T) {
 	runChecked(t.Context(), t, b)
 }
 
+func TestSessionsThatResendMakeRecordingsThatPass(t *testing.T) {
+	b := found(t)
+	b.Plan.Workload.Resend.Timeout.Duration = 500 * time.Millisecond
+	b.Plan.Workload.Resend.BackOff = true
+	runChecked(t.Context(), t, b)
+}
+
 // On a starved machine, writes are committed before a reader has connected.
 func TestReadersStartBeforeTheFirstWrite(t *testing.T) {
 	b := found(t)

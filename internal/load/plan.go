@@ -107,8 +107,9 @@ func (p Plan) addresses(site string, i int) []string {
 
 // A dialer makes a plan's clients.
 type dialer struct {
-	plan Plan
-	tls  *tls.Config
+	plan       Plan
+	tls        *tls.Config
+	handshakes *handshakeLimiter
 }
 
 func newDialer(plan Plan) (dialer, error) {
@@ -121,15 +122,15 @@ func newDialer(plan Plan) (dialer, error) {
 // dialerOf is like newDialer, but accepts a plan whose routes are not known yet.
 func dialerOf(plan Plan) (dialer, error) {
 	if plan.Certificates == "" {
-		return dialer{plan: plan}, nil
+		return dialer{plan, nil, new(handshakeLimiter)}, nil
 	}
 	credentials, err := client.LoadTLS(plan.Certificates, cmp.Or(plan.CertificateName, "write"))
-	return dialer{plan, credentials}, err
+	return dialer{plan, credentials, new(handshakeLimiter)}, err
 }
 
 func (d dialer) dial(addresses ...string) (*client.Client, error) {
 	return client.New(client.Options{
-		Addresses: addresses, InOrder: true, LogID: d.plan.LogID, TLS: d.tls, AllowPlaintext: d.tls == nil,
+		Addresses: addresses, InOrder: true, LogID: d.plan.LogID, TLS: d.tls, AllowPlaintext: d.tls == nil, Dial: d.handshakes.dial,
 	})
 }
 

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/client/internal/flowcontrol"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	"github.com/ledgerlog/ledgerlog/internal/clientflow"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -44,7 +43,7 @@ func withFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f.Balancer = New(ctx, Config{
 			Addresses: []string{"a", "b", "c"}, InOrder: true, LogID: []byte{1},
 			Sender: f, Lock: new(sync.Mutex), Clock: clock, Timer: timing.NewTimer(clock, f.tick),
-			RetryBudget: new(flowcontrol.NewRetryBudget()), Shared: NewShared(),
+			RetryBudget: new(clientflow.NewRetryBudget()),
 		})
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -244,33 +243,6 @@ func TestAnErrorIsPermanentOnlyIfEveryReplicaRejectsTheClient(t *testing.T) {
 		f.replicas[2].lastError = ErrDenied
 		if err := f.PermanentError(); !errors.Is(err, ErrDenied) {
 			t.Errorf("got %v", err)
-		}
-	})
-}
-
-func TestADialQueueWidensWithSuccessAndNarrowsWithFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := newDialQueues()[notReady]
-		turns := make(chan error, 100)
-		for range cap(turns) {
-			go func() { turns <- q.enter(t.Context(), 0) }()
-		}
-		var granted []int
-		count := func() {
-			synctest.Wait()
-			granted = append(granted, len(turns))
-		}
-		count()
-		q.leave(true, false, 0) // frees its own turn, and adds one
-		count()
-		q.leave(false, true, 0) // takes the added turn away
-		count()
-		q.leave(false, true, 0) // frees its turn only after a delay
-		count()
-		time.Sleep(maxRedialDelay)
-		count()
-		if want := []int{4, 6, 6, 6, 7}; !slices.Equal(granted, want) {
-			t.Errorf("turns granted: %v, want %v", granted, want)
 		}
 	})
 }

@@ -35,8 +35,6 @@ const (
 
 // A replica is what one Balancer knows of one address.
 type replica struct {
-	*host
-
 	address     string
 	rank        int             // the index in Balancer.ranked
 	roundTrip   time.Duration   // the shortest that was measured, or unmeasured
@@ -158,9 +156,8 @@ func (b *Balancer) startMeasuring() {
 // for a passing reason. It reports on firstTry whether the first measurement succeeded.
 func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
 	samples := 0
-	reason := disconnected // only the first measurement is urgent
 	for b.ctx.Err() == nil {
-		roundTrip, degraded, ok := b.measure(r, reason)
+		roundTrip, degraded, ok := b.measure(r)
 		if ok {
 			samples++
 			b.mu.Lock()
@@ -172,20 +169,19 @@ func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
 			firstTry = nil
 		}
 		timing.Sleep(b.ctx, timing.Backoff(samples, firstMeasurementGap, maxMeasurementGap))
-		reason = healthy
 	}
 }
 
 // measure opens a connection of its own, and returns the shortest of a few round trips.
-func (b *Balancer) measure(r *replica, reason linkState) (roundTrip time.Duration, degraded, ok bool) {
+func (b *Balancer) measure(r *replica) (roundTrip time.Duration, degraded, ok bool) {
 	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
 	defer cancel()
-	conn, health, err := b.dial(ctx, r, reason)
+	conn, health, err := b.transport.connect(ctx, r.address)
 	if err != nil {
 		return 0, false, false
 	}
 	context.AfterFunc(ctx, conn.close)
-	for range pingsPerMeasurement - 1 { // dial made the first
+	for range pingsPerMeasurement - 1 { // connect made the first
 		if _, err := conn.ping(); err != nil {
 			return 0, false, false
 		}

@@ -67,20 +67,24 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 		timeout           time.Duration
 		sessions, callOps int
 		election          time.Duration
+		goClient          bool
 	}
 	points := []point{
-		{200 * ms, 500, 8, 400 * ms},
-		{time.Second, 500, 8, 2 * time.Second},
-		{100 * ms, 500, 4, 400 * ms},
-		{300 * ms, 4000, 1, 400 * ms},
-		{500 * ms, 100, 40, 800 * ms},
-		{time.Second, 4000, 1, 1500 * ms},
-		{5 * time.Second, 500, 8, 400 * ms},
-		{300 * ms, 500, 8, 5 * time.Second},
+		{200 * ms, 500, 8, 400 * ms, false},
+		{time.Second, 500, 8, 2 * time.Second, true},
+		{100 * ms, 500, 4, 400 * ms, false},
+		{300 * ms, 4000, 1, 400 * ms, false},
+		{500 * ms, 100, 40, 800 * ms, false},
+		{time.Second, 500, 8, 2 * time.Second, false},
+		{time.Second, 4000, 1, 1500 * ms, false},
+		{5 * time.Second, 500, 8, 400 * ms, false},
+		{300 * ms, 500, 8, 5 * time.Second, false},
+		{200 * ms, 4000, 1, 400 * ms, true},
+		{500 * ms, 500, 8, 400 * ms, true},
 	}
 	sweep(t, 2, points, func(t *testing.T, p point) {
 		c := newOverloadCluster(func(plan *plan) { plan.replica.Protocol.Election = p.election })
-		app := &application{slots: everySlot, rate: 10 * linkCapacity, callOps: p.callOps, sessions: p.sessions, timeout: p.timeout}
+		app := &application{slots: everySlot, rate: 10 * linkCapacity, callOps: p.callOps, sessions: p.sessions, timeout: p.timeout, goClient: p.goClient}
 		c.serve(400*ms, app)
 		app.rate = linkCapacity * 3 / 4 // the backlog keeps every session busy
 		c.serve(onset-400*ms, app)

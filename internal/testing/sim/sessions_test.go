@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/clientflow"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -19,21 +20,26 @@ type application struct {
 	callOps  int        // operations in a call
 	sessions int
 	timeout  time.Duration // of each attempt
+	// goClient makes the sessions share the Go client's concurrency limit. Otherwise nothing holds them back.
+	goClient bool
 
 	owed     int // operations that are due, times the steps in a second
 	backlog  []*appCall
 	active   []*appCall
 	pacers   [vsr.MaxSlots]flow.RefusalPacer // as each replica's API has for this tenant
 	lastSlot int
+	limit    clientflow.ConcurrencyLimit
+	inFlight int // operations in attempts that the sessions still wait for
 	tally
 }
 
 // An appCall is a call of an application, through all its attempts.
 type appCall struct {
-	ops     []*operation
-	due     time.Duration
-	attempt *request      // the latest; nil if the call is to be sent
-	heardAt time.Duration // when that attempt's refusal reaches the caller; zero until it has been refused
+	ops      []*operation
+	due      time.Duration
+	attempt  *request      // the latest; nil if the call is to be sent
+	heardAt  time.Duration // when that attempt's refusal reaches the caller; zero until it has been refused
+	resumeAt time.Duration // when the Go client's own refusal reaches the caller
 }
 
 // A tally counts operations over some period.
@@ -75,28 +81,45 @@ func (a *application) arrive(c *overloadCluster) {
 
 // advance moves a call on, and reports whether the call has its receipt.
 func (a *application) advance(c *overloadCluster, call *appCall) (served bool) {
-	switch r := call.attempt; {
-	case r == nil:
-	case r.ended && r.err == nil:
-		a.served += len(call.ops)
-		a.slowest = max(a.slowest, c.now-call.due)
-		return true
-	case r.ended && call.heardAt == 0:
-		a.refused += len(call.ops)
-		call.heardAt = c.now + a.pacers[r.at.slot].Pause(c.now, max(r.began+a.timeout-c.now, 1))
-		return false
-	case r.ended && c.now >= call.heardAt:
-	case c.now-r.began >= a.timeout:
-		a.timedOut += len(call.ops)
-	default:
-		return false
+	if r := call.attempt; r != nil {
+		refused := r.ended && r.err != nil
+		if refused && call.heardAt == 0 {
+			call.heardAt = c.now + a.pacers[r.at.slot].Pause(c.now, max(r.began+a.timeout-c.now, 1))
+		}
+		if refused && c.now < call.heardAt || !r.ended && c.now-r.began < a.timeout {
+			return false
+		}
+		a.inFlight -= a.callOps
+		call.attempt, call.heardAt = nil, 0
+		switch {
+		case refused:
+			a.refused += a.callOps
+			a.limit.Decrease(a.inFlight, c.now)
+		case !r.ended:
+			a.timedOut += a.callOps
+		default:
+			a.served += a.callOps
+			a.slowest = max(a.slowest, c.now-call.due)
+			a.limit.Increase(a.callOps)
+			return true
+		}
 	}
-	call.attempt, call.heardAt = nil, 0
-	a.lastSlot = (a.lastSlot + 1) % len(a.slots)
-	if p := c.machines[a.slots[a.lastSlot]].process; p != nil {
-		call.attempt = c.writeWith(replica.Write{Tenant: a.tenant, Timeout: a.timeout}, p, call.ops...)
+	if c.now >= call.resumeAt {
+		a.send(c, call)
 	}
 	return false
+}
+
+func (a *application) send(c *overloadCluster, call *appCall) {
+	if a.goClient && a.inFlight > 0 && !a.limit.Allows(a.inFlight+a.callOps, c.now) {
+		call.resumeAt = c.now + clientflow.RefusalPause/2 + c.upTo(clientflow.RefusalPause/2)
+		return
+	}
+	a.lastSlot = (a.lastSlot + 1) % len(a.slots)
+	if p := c.machines[a.slots[a.lastSlot]].process; p != nil {
+		a.inFlight += a.callOps
+		call.attempt = c.writeWith(replica.Write{Tenant: a.tenant, Timeout: a.timeout}, p, call.ops...)
+	}
 }
 
 // waiting returns the operations that have arrived and have no receipt yet.

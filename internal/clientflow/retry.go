@@ -1,4 +1,4 @@
-package flowcontrol
+package clientflow
 
 import "github.com/ledgerlog/ledgerlog/internal/streamcodec"
 

@@ -1,21 +1,20 @@
-// Package flowcontrol is the client's flow control. It decides how much the client asks of a
+// Package clientflow is the Go client's flow control. It decides how much the client asks of a
 // cluster, and when:
 //
-//   - [Batching] decides when a batch stops gathering calls and is sent.
+//   - [ShouldSend] decides when a batch stops gathering calls and is sent.
 //   - [ConcurrencyLimit] refuses, in the client, calls that an overloaded cluster would refuse.
 //   - [RetryBudget] bounds how much is sent a second time.
-//   - [Backlog] measures queueing delay, and refuses calls that would miss their deadlines.
+//   - [Latency] tells a busy replica from a distant one.
 //
 // Each type is given samples and the time, and returns a decision. None reads a clock, draws
-// a random number, starts a goroutine or does I/O. Only Backlog is safe for concurrent use.
+// a random number, starts a goroutine or does I/O, so the simulator runs them too. A time named
+// "now" is a positive reading of a monotonic clock.
 //
 // An "item" is one operation in a write, or one id in a read.
-package flowcontrol
+package clientflow
 
 import (
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 )
 
 const (
@@ -27,32 +26,37 @@ const (
 	overloadMemory = time.Second
 )
 
+// RefusalPause is the longest that a blocking call waits before it returns the client's own
+// refusal. Such a refusal costs no round trip. Callers that try again at once would otherwise
+// spin, and leave no processor for the goroutine that reads the responses.
+const RefusalPause = 100 * time.Millisecond
+
 // A ConcurrencyLimit is an adaptive limit on the items that await a response, in the style of
 // AIMD. A refusal by the cluster cuts the limit to what the cluster had accepted, and each
 // response raises the limit a little. Soon after the last refusal, the limit expires.
 //
 // The zero value sets no limit.
 type ConcurrencyLimit struct {
-	items   int            // the limit
-	expires timing.Instant // zero if there has never been a refusal
+	items   int           // the limit
+	expires time.Duration // zero if there has never been a refusal
 }
 
 // Decrease records a refusal that came while the cluster had accepted this many other items.
-func (l *ConcurrencyLimit) Decrease(accepted int, now timing.Instant) {
-	*l = ConcurrencyLimit{items: accepted, expires: now.Add(limitLifetime)}
+func (l *ConcurrencyLimit) Decrease(accepted int, now time.Duration) {
+	*l = ConcurrencyLimit{items: accepted, expires: now + limitLifetime}
 }
 
 // Increase raises the limit by an eighth of the items in a response, rounded up.
 func (l *ConcurrencyLimit) Increase(answered int) { l.items += (answered + 7) / 8 }
 
 // Allows reports whether this many items may await a response.
-func (l *ConcurrencyLimit) Allows(items int, now timing.Instant) bool {
+func (l *ConcurrencyLimit) Allows(items int, now time.Duration) bool {
 	return items <= l.items || now >= l.expires
 }
 
 // FullUntil returns when the limit expires, if the pending items leave no room for even one
 // more. Otherwise it returns zero.
-func (l *ConcurrencyLimit) FullUntil(pending int) timing.Instant {
+func (l *ConcurrencyLimit) FullUntil(pending int) time.Duration {
 	if pending >= l.items {
 		return l.expires
 	}
@@ -61,6 +65,6 @@ func (l *ConcurrencyLimit) FullUntil(pending int) timing.Instant {
 
 // Overloaded reports whether there was a refusal so recently that the cluster is probably
 // still overloaded.
-func (l *ConcurrencyLimit) Overloaded(now timing.Instant) bool {
-	return l.expires != 0 && now < l.expires.Add(overloadMemory)
+func (l *ConcurrencyLimit) Overloaded(now time.Duration) bool {
+	return l.expires != 0 && now < l.expires+overloadMemory
 }

@@ -1,0 +1,50 @@
+package clientflow
+
+import "time"
+
+const (
+	// A response is late if its latency exceeds the base by a threshold. The threshold is the base
+	// itself, kept within these bounds. The scenario "hostile/crowd" set them.
+	minThreshold = 50 * time.Millisecond
+	maxThreshold = 250 * time.Millisecond
+	// maxQueueDelay bounds the delay that is reported, and so how far timeouts are extended.
+	maxQueueDelay = time.Second
+	// delayMemory is how long a late response is remembered when no other follows it.
+	delayMemory = 5 * time.Second
+	// baseMemory is about how long an old minimum takes to be forgotten.
+	baseMemory = 2 * time.Minute
+)
+
+// A Latency divides the latency of one connection's responses into a base and a queueing delay,
+// as TCP Vegas does. A queueing delay means that the replica is alive, and has too much to do.
+//
+// The zero value has seen no response.
+type Latency struct {
+	base, latest time.Duration
+	observedAt   time.Duration // zero until there has been a response
+}
+
+// Observe records the latency of one request.
+func (l *Latency) Observe(latency, now time.Duration) {
+	forgotten := time.Duration(float64(l.base) * float64(now-l.observedAt) / float64(baseMemory))
+	l.base = min(l.base+forgotten, latency)
+	if l.observedAt == 0 {
+		l.base = latency
+	}
+	l.latest, l.observedAt = latency, now
+}
+
+// Base returns about the lowest recent latency, or zero if there has been no response.
+func (l *Latency) Base() time.Duration { return l.base }
+
+// QueueDelay returns by how much the latest response was late, or zero if it was not.
+func (l *Latency) QueueDelay(now time.Duration) time.Duration {
+	if !l.isLate(l.latest) || now-l.observedAt > delayMemory {
+		return 0
+	}
+	return min(l.latest-l.base, maxQueueDelay)
+}
+
+func (l *Latency) isLate(latency time.Duration) bool {
+	return latency-l.base > min(max(l.base, minThreshold), maxThreshold)
+}
