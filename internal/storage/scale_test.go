@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -248,5 +249,26 @@ func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
 		if !found {
 			t.Fatalf("the id at position %d is not found", position)
 		}
+	}
+}
+
+// A replica that read in turn took a minute to catch up on history in segments of 256 KiB.
+func TestTheIndexOfSmallSegmentsIsReadInParallel(t *testing.T) {
+	parallel := false
+	index, err := idindex.Open(memfs.New(), vsr.LogID{1}, idindex.Options{Scheduler: func(string, int) int {
+		parallel = true
+		return 0
+	}})
+	check(t, err)
+	defer index.Close()
+	ids := make([][16]byte, 4000)
+	for i := range ids {
+		binary.LittleEndian.PutUint64(ids[i][:], uint64(i))
+	}
+	check(t, index.ScanSegment(1, len(ids), func(take func([][16]byte)) error { take(ids); return nil }))
+	parallel = false
+	check(t, index.Find(1, uint64(len(ids)), ids[:8], func(int, uint64) {}))
+	if !parallel {
+		t.Error("eight reads were made in turn")
 	}
 }

@@ -40,7 +40,7 @@ type Options struct {
 	Secret uint64
 	// Repairs, if set, is told of each block that is repaired and each run that is dropped.
 	Repairs *repair.Recorder
-	// ParallelReadIDs is the size of run from which the reads of one Find are concurrent. Default 16,384.
+	// ParallelReadIDs is the size of run from which the reads of one Find are concurrent. Default 512.
 	ParallelReadIDs uint64
 	// Scheduler runs those concurrent reads. Nil means goroutines.
 	Scheduler work.Scheduler
@@ -52,7 +52,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.StepBytes = cmp.Or(o.StepBytes, 256<<10)
 	o.OpenFilterBytes = cmp.Or(o.OpenFilterBytes, 2<<30)
 	o.SplitIDs = cmp.Or(o.SplitIDs, budget(o.MemoryBytes).splitIDs(o.BlockBytes))
-	o.ParallelReadIDs = cmp.Or(o.ParallelReadIDs, 1<<14)
+	o.ParallelReadIDs = cmp.Or(o.ParallelReadIDs, 512)
 	if o.MemoryBytes < 0 || o.StepBytes < 0 {
 		return o, errors.New("id index: sizes must not be negative")
 	}
