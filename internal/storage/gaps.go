@@ -41,7 +41,10 @@ func (s *Store) nextGaps(h *History, limit int) (gaps []*gap) {
 		if image := each.image.Load(); image != nil {
 			gaps = append(gaps, &gap{Span: each.Span, image: image})
 		} else if ref := *each.ref.Load(); s.blobs.Has(ref) {
-			gaps = append(gaps, &gap{Span: each.Span, ref: ref})
+			next := &gap{Span: each.Span, ref: ref}
+			if n := len(gaps); n == 0 || !gaps[n-1].join(next, joinedIDs(h.Oldest(), h.End())) {
+				gaps = append(gaps, next)
+			}
 		} else if target.expired(each.End()) {
 			break // this segment will not be repaired, so only the install can complete the index
 		}

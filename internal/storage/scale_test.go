@@ -272,3 +272,20 @@ func TestTheIndexOfSmallSegmentsIsReadInParallel(t *testing.T) {
 		t.Error("eight reads were made in turn")
 	}
 }
+
+func TestALostIndexOfSmallSegmentsIsMadeAgainInGroups(t *testing.T) {
+	const segments = 16 * leastGaps
+	l := newLongHistory(t, segments)
+	steps := 0
+	l.options.Probe = func(name string) {
+		if name == "store: segment indexed again" {
+			steps++
+		}
+	}
+	for !l.indexed(l.history.Load()) {
+		l.must(l.Compact())
+	}
+	if steps > 2*leastGaps {
+		t.Errorf("%d segments were indexed in %d steps", segments, steps)
+	}
+}
