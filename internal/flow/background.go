@@ -17,10 +17,3 @@ func (s *OverloadSignal) Raise(now time.Duration) { s.until = now + s.hold }
 
 // Active reports whether there has been a refusal within [Tuning.OverloadHold].
 func (s *OverloadSignal) Active(now time.Duration) bool { return now < s.until }
-
-// pauseRatio is the pause for each unit of low-priority work under overload. Such work then
-// gets an eighth of the time. The scenario "overload" called for it.
-const pauseRatio = 7
-
-// BackgroundPeriod returns how often low-priority work that takes a given time may start under overload.
-func BackgroundPeriod(work time.Duration) time.Duration { return (1 + pauseRatio) * work }

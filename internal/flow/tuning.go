@@ -65,8 +65,8 @@ type Tuning struct {
 	// MaxFollowerLag is the time to catch up at which [Credit] holds the spare, or [NoLagBound].
 	MaxFollowerLag time.Duration
 
-	// MaxBackgroundPause is the longest that a duty cycle makes low-priority reads wait.
-	MaxBackgroundPause time.Duration
+	// MaxTickGap is the longest gap between two ticks that counts as work, and not as a pause of the process.
+	MaxTickGap time.Duration
 }
 
 // DefaultQueueDelayTarget leaves a caller with a deadline of one second time for a second attempt.
@@ -94,6 +94,6 @@ func (t Tuning) WithDefaults() Tuning {
 	set(&t.ExecutionWindow, target*8/3)
 	set(&t.MaxFollowerLag, DefaultMaxFollowerLag)
 
-	set(&t.MaxBackgroundPause, target*4/3)
+	set(&t.MaxTickGap, target*4/3)
 	return t
 }

@@ -355,7 +355,7 @@ func (r *Replica) tickGateway() {
 
 // tickBusyTime measures the time spent executing by sampling, which costs execution nothing.
 func (r *Replica) tickBusyTime() {
-	elapsed := min(r.now-r.tickedAt, r.config.Flow.MaxBackgroundPause) // any more was a pause of the whole process
+	elapsed := min(r.now-r.tickedAt, r.config.Flow.MaxTickGap) // any more was a pause of the whole process
 	r.tickedAt = r.now
 	busy := r.applied() < r.state.Commit.Index || r.machine.Prefetching()
 	r.flowControl.tick(elapsed, busy)
