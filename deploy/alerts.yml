@@ -163,6 +163,21 @@ groups:
         annotations:
           summary: "More than 0.5% of what replica {{ $labels.slot }} of {{ $labels.cluster }} sends to replica {{ $labels.peer }} is lost on the way."
 
+      # The replicas are ready, so LedgerlogStalled does not fire.
+      - alert: LedgerlogWritesStalled
+        expr: max by (cluster) (ledgerlog_writes_stalled and ledgerlog_ready == 1) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} has a primary, but commits no writes. Check the disks, and the speed and MTU of the links."
+
+      - alert: LedgerlogReplicaSlow
+        expr: ledgerlog_slow == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} is much slower than its peers ({{ $labels.part }}). `ledgerlog status` says what to check."
+
       - alert: LedgerlogPrimaryFlapping
         expr: max by (cluster) (increase(ledgerlog_view_changes_total[10m])) > 6
         labels: { severity: ticket }

@@ -60,6 +60,19 @@ tests:
           - { labels: '{alertname="LedgerlogDiskWentBack"}', value: 1 }
           - { labels: '{alertname="LedgerlogShortColdStart"}', value: 1 }
 
+  - name: a primary that commits nothing, and a slow replica
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_writes_stalled{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_slow{cluster="c",slot="0",part="links"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogWritesStalled"}', value: 1 }
+          - { labels: '{alertname="LedgerlogReplicaSlow"}', value: 1 }
+
   - name: no quorum
     interval: 1m
     input_series: [*up, *unready]

@@ -131,6 +131,8 @@ func (o overview) String() string {
 		fmt.Fprintf(&text, "Cluster %s is available: %d of %d replicas vote, and %d more may fail.\n", o.Cluster, o.Voters, o.Slots, o.Spare)
 	case o.NoSpace:
 		fmt.Fprintf(&text, "Cluster %s is out of disk space: it refuses writes, and serves reads. %d of %d replicas vote.\n", o.Cluster, o.Voters, o.Slots)
+	case o.Stalled:
+		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote, but writes are not committing.\n", o.Cluster, o.Voters, o.Slots)
 	case len(o.Awaiting) > 0:
 		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote. It awaits %s.\n", o.Cluster, o.Voters, o.Slots, status.Name(o.Awaiting))
 	default:

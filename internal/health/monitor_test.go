@@ -46,8 +46,8 @@ func TestABusyProcessorIsNotTakenForDistance(t *testing.T) {
 	} {
 		m := newMonitor()
 		fillSamples(m, start, neighbour, test.trip)
-		if m.Degraded(start) != test.degraded || clearlyNearer(neighbour, m.quorumDistance(start)) != test.degraded {
-			t.Errorf("%s: degraded is %v, with a quorum %v away", test.name, m.Degraded(start), m.quorumDistance(start))
+		if m.Distant(start) != test.degraded || clearlyNearer(neighbour, m.quorumDistance(start)) != test.degraded {
+			t.Errorf("%s: degraded is %v, with a quorum %v away", test.name, m.Distant(start), m.quorumDistance(start))
 		}
 	}
 }
@@ -56,7 +56,7 @@ func TestAJitteryLinkIsNotTakenForAShortageOfProcessors(t *testing.T) {
 	for late, want := range map[time.Duration]bool{ms / 2: false, 8 * ms: true} {
 		m := newMonitor()
 		for i := range time.Duration(500) {
-			m.Tick(i*tick+i%2*late, &vsr.State{}, false)
+			m.Tick(i*tick + i%2*late)
 		}
 		now := 500 * tick
 		fillSamples(m, now, ms, func(i time.Duration) time.Duration { return ms + i*20*ms/8 }) // a jitter of 20 ms
@@ -98,21 +98,6 @@ func TestTheElectionTimeoutGrowsWithJitterUpToThreeTimes(t *testing.T) {
 	}
 }
 
-func TestAMisplacedPrimaryHandsOverOnlyAfterAWhile(t *testing.T) {
-	m := newMonitor()
-	for now := start; now < start+time.Minute; now += 100 * ms {
-		m.Receive(now, 1, follower(now, 20*ms, 20*ms))
-		m.Receive(now, 2, follower(now, 20*ms, ms))
-		if successor, handOver := m.ReviewPlacement(now, true); handOver {
-			if successor != 2 || now-start <= misplacedTimeouts*election {
-				t.Errorf("it handed over to slot %d after %v", successor, now-start)
-			}
-			return
-		}
-	}
-	t.Error("it never handed over")
-}
-
 func TestNearerReplicasAndThenLowerSlotsStandForElectionFirst(t *testing.T) {
 	for peersRTT, want := range map[time.Duration]int{ms: 2, 10 * ms: 1, 40 * ms: 0} {
 		m := newMonitor()
@@ -122,33 +107,5 @@ func TestNearerReplicasAndThenLowerSlotsStandForElectionFirst(t *testing.T) {
 		if got := m.ElectionRank(start); got != want {
 			t.Errorf("10ms from a quorum, with peers at %v: the rank is %d, want %d", peersRTT, got, want)
 		}
-	}
-}
-
-func TestADiskIsSlowOnlyIfItKeepsTrailingCommits(t *testing.T) {
-	m, now := newMonitor(), time.Duration(0)
-	state := vsr.State{Head: vsr.Point{Index: 100}}
-	// run appends an entry at every tick. The lags are in ticks.
-	run := func(span time.Duration, commitLag, diskLag vsr.Index) bool {
-		for range span / tick {
-			now += tick
-			state.Head.Index++
-			state.Commit.Index = state.Head.Index - commitLag
-			state.Durable = state.Head.Index - diskLag
-			m.Tick(now, &state, true)
-		}
-		return m.SlowDisk()
-	}
-	switch {
-	case run(10*time.Second, 20, 20):
-		t.Error("it is slow, though commits are as slow")
-	case run(time.Second/2, 1, 20):
-		t.Error("it is slow after a brief stall")
-	case !run(2*time.Second, 1, 20):
-		t.Error("it is not slow after a long stall")
-	case !run(time.Second, 1, 1):
-		t.Error("it recovered at once")
-	case run(10*time.Second, 1, 1):
-		t.Error("it never recovered")
 	}
 }

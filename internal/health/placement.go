@@ -10,9 +10,6 @@ import (
 // Leader placement: every commit waits for the primary's round trip to a quorum, so the replica
 // for which that round trip is shortest should be the primary.
 
-// misplacedTimeouts is for how many election timeouts a primary must be badly placed before it hands over.
-const misplacedTimeouts = 8
-
 // clearlyNearer reports whether round trip a is shorter than b by a wide margin.
 // The margin keeps noise from moving the primary or the clients.
 func clearlyNearer(a, b time.Duration) bool { return a+a/2+2*time.Millisecond < b }
@@ -28,13 +25,23 @@ func (m *Monitor) eligible(now time.Duration, slot vsr.Slot) bool {
 	return m.Reachable(now, slot) && m.peers[slot].Eligible
 }
 
-// BestSuccessor returns the eligible follower that is nearest to a quorum, or this replica's
+// sound reports whether a peer is eligible, and its progress monitor has found no fault.
+func (m *Monitor) sound(now time.Duration, slot vsr.Slot) bool {
+	return m.eligible(now, slot) && m.peers[slot].Progress.Fault == status.NoFault
+}
+
+// nearer reports whether a peer is clearly nearer to a quorum than this replica is.
+func (m *Monitor) nearer(now time.Duration, slot vsr.Slot) bool {
+	return clearlyNearer(m.peers[slot].QuorumRTT, m.quorumDistance(now))
+}
+
+// BestSuccessor returns the sound follower that is nearest to a quorum, or this replica's
 // own slot if there is none.
 func (m *Monitor) BestSuccessor(now time.Duration) vsr.Slot {
 	best, bestRTT := m.config.Slot, Unreachable
 	for slot := range m.slots() {
 		p := &m.peers[slot]
-		if !m.eligible(now, slot) || p.Role != status.Follower {
+		if !m.sound(now, slot) || p.Role != status.Follower {
 			continue
 		}
 		if bestRTT == Unreachable || clearlyNearer(p.QuorumRTT, bestRTT) {
@@ -50,28 +57,11 @@ func (m *Monitor) ElectionRank(now time.Duration) (rank int) {
 	ownRTT := m.QuorumRTT(now)
 	for slot := range m.slots() {
 		p := &m.peers[slot]
-		candidate := m.eligible(now, slot) && p.Role != status.Primary
+		candidate := m.sound(now, slot) && p.Role != status.Primary
 		winsTie := slot < m.config.Slot && !clearlyNearer(ownRTT, p.QuorumRTT)
 		if candidate && (winsTie || clearlyNearer(p.QuorumRTT, ownRTT)) {
 			rank++
 		}
 	}
 	return rank
-}
-
-// ReviewPlacement is called after each round of beacons. It reports whether this replica, as the
-// primary, has been badly placed for long enough that it should hand over, and to whom.
-func (m *Monitor) ReviewPlacement(now time.Duration, leading bool) (successor vsr.Slot, handOver bool) {
-	best := m.BestSuccessor(now)
-	misplaced := leading && best != m.config.Slot && clearlyNearer(m.peers[best].QuorumRTT, m.quorumDistance(now))
-	switch {
-	case !misplaced:
-		m.misplacedSince = 0
-	case m.misplacedSince == 0:
-		m.misplacedSince = now
-	case now-m.misplacedSince > misplacedTimeouts*m.config.Election:
-		m.misplacedSince = 0
-		return best, true
-	}
-	return best, false
 }

@@ -28,8 +28,11 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 	}
 	alive := func() bool { return describe().Role != status.Stuck }
 	handle("GET /livez", api.Anyone, healthCheck(alive))
-	// A replica that lags still answers. But a load balancer should avoid it, and a rolling restart should wait for it.
-	ready := func() bool { return apiServer.Ready() && !describe().Lagging }
+	// A replica that lags or is slow still answers. But a load balancer should avoid it, and a rolling restart should wait for it.
+	ready := func() bool {
+		s := describe()
+		return apiServer.Ready() && !s.Lagging && s.Progress.Fault == status.NoFault
+	}
 	handle("GET /readyz", api.Anyone, healthCheck(ready))
 	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte

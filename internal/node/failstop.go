@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -30,11 +31,11 @@ func crashOnPanic() {
 var ErrStuck = errors.New("stopped without handing over, because the replica's event loop is stuck: this is a bug, so please report it with the log")
 
 // A healthy loop publishes its status every 50 ms. It counts as stuck once the watchdog has found
-// the same status for three seconds. The watchdog counts its own checks and not elapsed time, so
+// the same status for [replica.StuckAfter]. The watchdog counts its own checks and not elapsed time, so
 // that it does not mistake a pause of the whole process for a stuck loop.
 const (
 	watchdogInterval = 100 * time.Millisecond
-	stuckAfterChecks = 30
+	stuckAfterChecks = int(replica.StuckAfter / watchdogInterval)
 )
 
 // watchLoop is a watchdog. It replaces the status of a stuck loop, which would otherwise say

@@ -40,7 +40,6 @@ type executor struct {
 	sequencer   *sequencer
 	divergence  *divergence
 	space       *diskSpace
-	health      *health.Monitor
 	flowControl *flowControl
 	admission   *flow.Admission
 	afterJob    func() // starts the maintenance that a job has made due
@@ -54,8 +53,8 @@ type executor struct {
 	blocked    bool      // execution needs data that is corrupt
 
 	progressedAt time.Duration // when an entry was last executed, or there was none to execute
-	stalledOn    vsr.Index     // the commit index when a stall began
 	round        catchUpRound
+	busy         busyClock
 }
 
 // An execution is what one job did.
@@ -156,6 +155,7 @@ func (x *executor) readLog() {
 
 func (x *executor) startApply(entries []*vsr.Entry) {
 	x.jobs++
+	x.busy.start(x.now)
 	x.offered = entries[len(entries)-1].Index
 	wantReceipts := len(x.sequencer.pipeline.entries) > 0
 	reachesCommit := x.offered == x.state.Commit.Index
@@ -166,9 +166,12 @@ func (x *executor) startApply(entries []*vsr.Entry) {
 		if entries[0].Index == x.machine.State().Applied.Index+1 {
 			done = apply(x.machine, entries, wantReceipts)
 		}
-		stored := x.machine.State()
+		stored, finishedAt := x.machine.State(), x.env.Now()
 		return func() {
 			x.onExecuted(done, stored)
+			if x.jobs == 0 && !x.waiting {
+				x.busy.stop(finishedAt) // the wait for the loop is no part of execution
+			}
 			// A job that leaves entries behind is long because of a queue, so it is no baseline for admission control.
 			if reachesCommit {
 				x.admission.ObserveExecution(queuedAt, x.now)
@@ -243,6 +246,9 @@ func (x *executor) tick(rebuilding bool) {
 	if lag == 0 {
 		x.progressedAt = x.now
 		x.blocked = false
+		x.busy.stop(x.now)
+	} else if x.jobs == 0 && x.stalled() {
+		x.busy.start(x.now) // something keeps jobs from starting
 	}
 	x.round.advance(x.now, x.applied(), x.state.Commit.Index)
 	if x.installing || rebuilding {
@@ -251,33 +257,11 @@ func (x *executor) tick(rebuilding bool) {
 	caughtUp := x.keepsUp() && !x.installing && !rebuilding
 	intact := !x.blocked && x.machineState.Damaged == 0
 	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
-	x.handOverIfStalled()
 }
 
 // keepsUp reports whether execution is at most a moment behind the commit index.
 func (x *executor) keepsUp() bool {
 	return x.state.Commit.Index <= x.applied()+caughtUpEntries || x.round.quick
-}
-
-// handOverIfStalled deals with a primary that commits but cannot execute, and so answers nobody.
-//
-// Every replica executes the same entries, so whatever stalls one replica may well stall all. A
-// successor must therefore have executed those entries. It may have used the last of its memory
-// for that, so it must also have flushed the results, as a working disk soon does when nothing new
-// commits. A long compaction looks like an unfinished flush, so that condition lapses in the end.
-func (x *executor) handOverIfStalled() {
-	switch stalledFor := x.now - x.progressedAt; {
-	case !x.stalled():
-		x.stalledOn = x.state.Commit.Index
-	case stalledFor > 2*x.tuning.Election && x.state.Leading:
-		successor := x.health.BestSuccessor(x.now)
-		p := x.health.Peer(successor)
-		gotPast := p.Applied >= max(x.stalledOn, x.applied()+1)
-		if gotPast && (!p.Backlogged || stalledFor > 10*x.tuning.Election) {
-			x.probe("primary that cannot execute hands over")
-			x.protocol.HandOver(successor, "it cannot execute")
-		}
-	}
 }
 
 // refreshStored takes in what other lanes have changed in the store. While a job is executing

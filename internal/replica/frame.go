@@ -26,6 +26,7 @@ const (
 	beaconChannel
 	rebuildChannel
 	usageChannel
+	probeChannel
 )
 
 // Rebuild is a message between rebuild agents.
@@ -41,7 +42,8 @@ func (r *Replica) timedHeader(c channel, from vsr.Sender) []byte {
 }
 
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
-// [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon] or [Rebuild]. It shares the frame's memory.
+// [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon], [health.Probe] or [Rebuild].
+// It shares the frame's memory.
 func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err error) {
 	from, _, message, err = decodeFrame(slot, frame)
 	return from, message, err
@@ -66,6 +68,8 @@ func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Re
 		message = gateway.ReadUsage(r)
 	case beaconChannel:
 		message = health.ReadBeacon(r)
+	case probeChannel:
+		message = health.ReadProbe(r)
 	case rebuildChannel:
 		message = Rebuild(r.Take(r.Len()))
 	default:
@@ -112,8 +116,11 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	case health.Beacon:
 		r.observeBeaconClock(from, reading, m.Echo)
 		r.onBeacon(slot, m, sameLog)
+	case health.Probe:
+		r.progress.onProbe(slot, m)
 	case gateway.Forward:
 		if sameLog {
+			r.progress.receivedBytes += int64(len(m.Body))
 			r.sequencer.onForward(slot, m)
 		}
 	case gateway.Result:

@@ -28,6 +28,9 @@ func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 		r.sequencer.onForward(r.config.Slot, m)
 		return
 	}
+	for _, part := range body {
+		r.progress.forwardedBytes += int64(len(part))
+	}
 	r.env.Send(r.state.Primary, append([][]byte{m.AppendHeader(header(forwardChannel, r.state.Sender))}, body...)...)
 }
 

@@ -20,6 +20,7 @@
 //	records.go      reads of the log, as far as a second replica has confirmed it
 //	beacons.go      the exchange of beacons, for package health
 //	peers.go        who the other replicas are, which follows the membership in the log
+//	progress.go     the inputs and decisions of the progress monitor
 //	maintenance.go  flushes, compactions and trimming of the log
 //	background.go   the budget that all background I/O draws on
 //	scrub.go        the search for corruption on disk
@@ -91,7 +92,8 @@ type Config struct {
 	WatermarkName string
 
 	Protocol vsr.Tuning
-	Flow     flow.Tuning // Open fills in Tick
+	Flow     flow.Tuning   // Open fills in Tick
+	Progress health.Tuning // by default, the one that suits Flow
 	Log      wal.Options
 	Store    statemachine.Options
 	Rebuild  rebuild.Config // Open fills in Self, Sites and Repairs
@@ -123,6 +125,7 @@ type Replica struct {
 	health  *health.Monitor
 	gateway *gateway.Gateway
 
+	progress    progress
 	flowControl flowControl
 	sequencer   sequencer
 	executor    executor
@@ -160,6 +163,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
 	config.Flow.Tick = TickInterval
 	config.Flow = config.Flow.WithDefaults()
+	config.Progress = cmp.Or(config.Progress, health.TuningFor(config.Flow.QueueDelayTarget))
 	r := &Replica{shared: shared{
 		config: config, tuning: config.Protocol.WithDefaults(), env: env,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), probe: config.Probe,
@@ -215,6 +219,7 @@ func (r *Replica) wire() {
 	r.health = health.NewMonitor(health.Config{
 		Slot: config.Slot, Sites: config.Sites, Tick: TickInterval, Heartbeat: r.tuning.Heartbeat, Election: r.tuning.Election,
 	})
+	r.progress = progress{shared: s, monitor: health.NewProgress(r.health, config.Progress)}
 	r.gateway = gateway.New(gateway.Config{ID: config.Rand.Uint64(), Tuning: limits}, gatewayHost{r})
 	r.gateway.RenewHorizon()
 	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.machine, r.log)
@@ -225,7 +230,7 @@ func (r *Replica) wire() {
 	r.flowControl = newFlowControl(s, r.health, limits)
 	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
 	r.executor = executor{
-		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, health: r.health,
+		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space,
 		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
 	}
 	r.reader = reader{
@@ -323,6 +328,7 @@ func (r *Replica) Tick() {
 	r.outlook.tick(r.space.report.RoomBytes())
 	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
+	sample := r.sampleProgress()
 	r.tickGateway()
 	r.reader.tick(r.fitToServe())
 
@@ -337,9 +343,10 @@ func (r *Replica) Tick() {
 
 	// Beacons report this replica's condition, so they follow everything that can change it.
 	r.tickPeers()
+	r.health.Tick(r.now)
+	r.progress.tick(sample)
 	r.tickBeacons()
 	r.tickClock()
-	r.tickHealth()
 }
 
 func (r *Replica) tickGateway() {
@@ -404,7 +411,9 @@ func (r *Replica) fitToServe() bool {
 }
 
 // Ready reports whether this replica takes new requests.
-func (r *Replica) Ready() bool { return r.fitToServe() && !r.stopping }
+func (r *Replica) Ready() bool {
+	return r.fitToServe() && !r.stopping && !r.progress.monitor.RefusesClients()
+}
 
 // Err returns why the process must stop, or nil. Once there is an error, the replica does nothing more.
 func (r *Replica) Err() error { return cmp.Or(r.err, r.protocol.Err()) }

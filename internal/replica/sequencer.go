@@ -237,3 +237,15 @@ func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
 	return slices.ContainsFunc(s.queue, func(p forwardedBatch) bool { return kind(p.Kind) }) ||
 		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.batches[0].Kind) })
 }
+
+// oldestWait returns how long ago the oldest unanswered batch arrived, or zero if there is none.
+func (s *sequencer) oldestWait() time.Duration {
+	oldest := s.queue
+	if len(s.pipeline.entries) > 0 {
+		oldest = s.pipeline.entries[0].batches
+	}
+	if len(oldest) == 0 {
+		return 0
+	}
+	return s.now - oldest[0].arrivedAt
+}

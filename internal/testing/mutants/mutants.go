@@ -158,7 +158,7 @@ var mutants = []mutant{
 		{"gateway/forward.go", `g.tuning.ForwardSpacing`, `0`},
 	}},
 	{name: "leadership-never-moves", tests: []string{"./internal/replica", "-run=LeadershipMoves"}, patches: []patch{
-		{"replica/beacons.go", `r.protocol.HandOver(successor, "another replica is nearer to a quorum")`, `_ = successor`},
+		{"health/succession.go", `case s.misplaced.holds && misplaced:`, `case false:`},
 	}},
 	{name: "rebuild-is-not-told-the-commit-latency", tests: []string{"./internal/replica", "-run=ToldTheCommitLatency"}, patches: []patch{
 		{"replica/hosts.go", `r.gateway.WorstLatency()`, `0`},

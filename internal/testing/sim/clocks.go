@@ -126,7 +126,8 @@ type entryID struct {
 type appendTime struct {
 	at          time.Duration // in true time
 	service     time.Duration
-	justResumed bool // the primary had just resumed from a pause, and may have been reading old messages
+	greyDelay   time.Duration // of the primary's latest messages
+	justResumed bool          // the primary had just resumed from a pause, and may have been reading old messages
 }
 
 // wrong returns the slots that count against the fault budget for clocks.
@@ -150,7 +151,10 @@ func (w *world) noteAppends(p *process, before vsr.State) {
 		if _, known := o.appended[id]; known {
 			return
 		}
-		o.appended[id] = appendTime{at: w.now, service: o.service, justResumed: p.resumedAt != 0 && w.now-p.resumedAt < timeSlack}
+		o.appended[id] = appendTime{
+			at: w.now, service: o.service, greyDelay: p.greyDelay.asOf(w.now),
+			justResumed: p.resumedAt != 0 && w.now-p.resumedAt < timeSlack,
+		}
 	}
 }
 
@@ -184,7 +188,7 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	// the monotonic clocks have been running since more replicas were present.
 	ambiguous := o.slowTimers != 0 || o.coldStart && o.lateWalls != 0
 	mustBeCurrent := (o.wrong()&counted).size() <= f && !ambiguous && !born.justResumed
-	if mustBeCurrent && -lead > 2*timeSlack {
+	if mustBeCurrent && -lead > 2*timeSlack+born.greyDelay {
 		violate(timeliness, "entry %v is dated %v behind the true time", e.Point, -lead)
 	}
 	if o.wrong() != 0 && o.wrong().size() <= f {

@@ -42,6 +42,8 @@ var faults = append(crashes, []*fault{
 	{"overtaken rebuild", (*world).overtakenRebuild},
 	{"twin", (*world).twinSlot},
 	{"slow disk", (*world).slowDisk},
+	{"grey fault", (*world).greySpell},
+	{"grey fault", (*world).greySpell},
 	{"hung disk", (*world).hungDisk},
 	{"full disk", (*world).fullDisk},
 	{"short disks", (*world).shortDisks},

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -17,7 +18,8 @@ type processorLimit struct {
 // one turn, inputs wait, and the next turn takes all of them.
 type slowLoop struct {
 	busy    bool
-	inTurn  bool // the inputs of a turn are being handled
+	inTurn  bool          // the inputs of a turn are being handled
+	began   time.Duration // when the loop became busy with this turn
 	waiting []func()
 	bytes   int // of the frames that the next turn must pay for
 }
@@ -27,6 +29,13 @@ func (w *world) slowProcessor(m *machine, limit processorLimit) (end func()) {
 	w.note("processor %d takes %v a step, and handles %d bytes a second", m.slot, limit.stepTime, limit.bytesPerSecond)
 	m.processor = limit
 	return func() { m.processor = processorLimit{} }
+}
+
+// slowAllWork is like [world.slowProcessor], but execution is limited to the same rate.
+func (w *world) slowAllWork(m *machine, limit processorLimit) (end func()) {
+	endLoop := w.slowProcessor(m, limit)
+	m.executeRate = limit.bytesPerSecond
+	return func() { endLoop(); m.executeRate = 0 }
 }
 
 // slowWrites limits the rate at which a machine's disk takes writes, for all lanes together.
@@ -53,8 +62,8 @@ func (p *process) waitsForProcessor(do func()) bool {
 func (p *process) beginTurn() {
 	l, limit := &p.loop, p.machine.processor
 	takes := limit.stepTime + timeFor(l.bytes, limit.bytesPerSecond)
-	l.busy, l.bytes = true, 0
-	p.w.after(takes, func() {
+	l.busy, l.began, l.bytes = true, p.w.now, 0
+	p.w.afterSlowWork(takes, func() bool { return p.machine.processor == limit }, func() {
 		inputs := l.waiting
 		l.waiting, l.inTurn = nil, true
 		for _, do := range inputs {
@@ -64,10 +73,43 @@ func (p *process) beginTurn() {
 	})
 }
 
+// afterSlowWork schedules do for when some work is done, or for when the fault that slows the work has ended.
+func (w *world) afterSlowWork(takes time.Duration, stillSlow func() bool, do func()) {
+	switch {
+	case takes <= election:
+		w.after(takes, do)
+	case stillSlow():
+		w.after(election, func() { w.afterSlowWork(takes-election, stillSlow, do) })
+	default:
+		w.after(0, do)
+	}
+}
+
+// stuck reports whether the watchdog of a real server would report the process as not ready.
+func (p *process) stuck() bool { return p.loop.busy && p.w.now-p.loop.began > replica.StuckAfter }
+
 // chargeFrame makes a slow processor pay for a frame that its process sends or receives.
 func (p *process) chargeFrame(frame []byte) {
 	if p.machine.processor.bytesPerSecond > 0 {
 		p.loop.bytes += len(frame)
+	}
+}
+
+// A greyDelay is the longest that a grey fault has lately delayed a frame to some process. The
+// frame's reading of its sender's clock is that old, and the promise about dates allows for it.
+type greyDelay struct{ length, at time.Duration }
+
+func (d greyDelay) asOf(now time.Duration) time.Duration {
+	if now-d.at > timeSlack {
+		return 0
+	}
+	return d.length
+}
+
+func (p *process) noteGreyDelay(frame *packet) {
+	now := p.w.now
+	if delay := now - frame.sentAt; (frame.queued || p.loop.inTurn) && delay >= p.greyDelay.asOf(now) {
+		p.greyDelay = greyDelay{delay, now}
 	}
 }
 

@@ -130,13 +130,10 @@ func (w *world) removeBottleneck(b *bottleneck) {
 	}
 }
 
-// removeBottlenecks ends the grey faults of the network, except on the routes that keep accepts.
-// keep may be nil.
-func (w *world) removeBottlenecks(keep func(route) bool) {
-	for _, b := range slices.Clone(w.net.bottlenecks) {
-		if keep == nil || !keep(b.route) {
-			w.removeBottleneck(b)
-		}
+// removeBottlenecks ends all grey faults of the network.
+func (w *world) removeBottlenecks() {
+	for len(w.net.bottlenecks) > 0 {
+		w.removeBottleneck(w.net.bottlenecks[0])
 	}
 }
 
@@ -149,6 +146,7 @@ func (w *world) passBottlenecks(p *packet, after int) {
 		case b.loses != nil && b.loses(p):
 			return
 		case b.loses == nil:
+			p.queued = true
 			b.enqueue(p)
 			w.pumpBottleneck(b)
 			return

@@ -29,7 +29,7 @@ func (s *script) greyCommand(verb string, words []string) (known bool) {
 				s.machines[slot].slowness[work.Log] = time.Duration(s.number(words[1])) * election / 100
 			}
 		case "end-grey":
-			s.removeBottlenecks(nil)
+			s.removeBottlenecks()
 			for _, m := range s.machines {
 				m.endSlowness()
 			}

@@ -61,14 +61,19 @@ func (w *world) founded() bool {
 
 // endClusterFaults cancels all running faults, and ends the faults of the network.
 func (w *world) endClusterFaults() {
-	w.stopTasks()
-	w.faultsEnded, w.triggers = true, nil
+	w.stopInjecting()
 	w.reconnectAll()
 	for _, r := range w.net.rules {
 		w.release(r, nil)
 	}
 	w.net.rules = nil
-	w.removeBottlenecks(nil)
+	w.removeBottlenecks()
+}
+
+// stopInjecting cancels all running faults, and ends the faults that strike every machine or link alike.
+func (w *world) stopInjecting() {
+	w.stopTasks()
+	w.faultsEnded, w.triggers = true, nil
 	// A link that is slower than the log's rate of growth is a fault too. So is a disk that takes
 	// too long over each small chunk to copy at that rate.
 	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {
@@ -126,21 +131,12 @@ func (w *world) requireQuorumProgress() {
 	}
 	quorum := w.members().size()/2 + 1
 	core := w.some(quorum, voters&w.members())
-	// A roster change or a roll call that is under way may still unseat one of these voters.
-	broken := func() bool {
-		for a := range core.each {
-			if w.seated(a) && !w.quorumByOwnLog(a, core) {
-				return true // the members are changing
-			}
-			for b := range core.each {
-				if !w.seated(a) || !w.seated(b) || !w.machines[a].process.state.Roster.Has(b, w.machines[b].process.state.Incarnation) {
-					return true
-				}
-			}
-		}
-		return false
-	}
+	broken := w.losesSeat(core)
 	if core.size() < quorum || broken() {
+		return
+	}
+	if w.chance(0.5) {
+		w.requireProgressDespite(core, broken)
 		return
 	}
 	w.note("faults end for %v only", core)
@@ -161,6 +157,24 @@ func (w *world) requireQuorumProgress() {
 	}
 	if !broken() {
 		w.probes["sim: a bare quorum carries on"]++
+	}
+}
+
+// losesSeat returns a condition that holds once some voter in a set has lost its seat. A roster
+// change or a roll call that is under way may cause that even after the faults have ended.
+func (w *world) losesSeat(core slotSet) func() bool {
+	return func() bool {
+		for a := range core.each {
+			if w.seated(a) && !w.quorumByOwnLog(a, core) {
+				return true // the members are changing
+			}
+			for b := range core.each {
+				if !w.seated(a) || !w.seated(b) || !w.machines[a].process.state.Roster.Has(b, w.machines[b].process.state.Incarnation) {
+					return true
+				}
+			}
+		}
+		return false
 	}
 }
 

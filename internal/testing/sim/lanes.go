@@ -164,7 +164,9 @@ func (p *process) finish(which work.Lane, then func()) {
 			p.input(then)
 		}
 	}
-	p.w.after(p.delay(which)/4+p.writeDelay(), func() { p.afterExecuting(executedBytes, next) })
+	delay, writing := p.delay(which)/4, p.writeDelay()
+	stillSlow := func() bool { return writing == 0 || p.machine.writeRate > 0 }
+	p.w.afterSlowWork(delay+writing, stillSlow, func() { p.afterExecuting(executedBytes, next) })
 }
 
 // atRest reports whether the process could close its files now.

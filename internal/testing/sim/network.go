@@ -48,6 +48,8 @@ type packet struct {
 	ownConnection bool // the frame is not ordered with the protocol's frames
 	sender        vsr.Sender
 	message       any
+	sentAt        time.Duration
+	queued        bool // the frame has waited at a bottleneck
 }
 
 // A rule takes matching frames off the network. The frames are lost unless [world.release] delivers
@@ -95,6 +97,7 @@ func (w *world) send(p *packet) {
 	}
 	w.digest.Write(p.frame)
 	w.checkFrame(p)
+	p.sentAt = w.now
 	p.from.chargeFrame(p.frame)
 	w.fireTriggers(p.from, p.message)
 
@@ -189,6 +192,7 @@ func (w *world) arrive(p *packet) {
 	}
 	target.chargeFrame(p.frame)
 	target.input(func() {
+		target.noteGreyDelay(p)
 		target.replica.Receive(p.from.slot, p.frame, func(parts ...[]byte) {
 			w.send(&packet{from: target, to: p.from.slot, target: p.from, frame: bytes.Join(parts, nil)})
 		})

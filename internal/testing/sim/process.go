@@ -74,6 +74,7 @@ type process struct {
 	crashKind   crashKind
 
 	loop             slowLoop
+	greyDelay        greyDelay
 	unpaidWriteBytes int // see [process.writeDelay]
 
 	corruption memoryCorruption

@@ -24,6 +24,7 @@
 //	oracle*.go, reference.go   checks that need global knowledge
 //	spare.go                   the check that as many replicas may fail as status says
 //	heal.go                    the end of the faults, and the checks of liveness (P5)
+//	progress.go                the checks of progress and of status under grey faults
 //
 // The scripts in testdata run particular sequences of events in the same simulator.
 //
@@ -131,6 +132,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.04) {
 		w.requireSparesBesideLaggards()
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.chance(0.2) {
+		pick(w.rand, (*world).requireGreyPrimaryReplaced, (*world).requireGreyPrimaryReplaced, (*world).checkStatusWhileAllAreGrey)(w)
 		w.heal()
 		w.requireRecovery()
 	}

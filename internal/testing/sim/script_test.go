@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -126,6 +128,9 @@ func (s *script) newCluster(words []string) {
 	}
 	if slices.Contains(words, "deep") {
 		p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes = 0, 1
+	}
+	if slices.Contains(words, "patient") {
+		p.replica.Progress = health.TuningFor(flow.DefaultQueueDelayTarget)
 	}
 	if slices.Contains(words, "narrow") {
 		p.replica.Protocol.FlightBytes, p.replica.Protocol.MessageBytes = 512, 1

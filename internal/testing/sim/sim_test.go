@@ -57,6 +57,8 @@ func TestSeeds(t *testing.T) {
 		"operator resumes the cluster", "sim: writes resume without a machine",
 		"standby is swapped in", "sim: cluster grows", "sim: cluster shrinks", "sim: removed machine is erased", "removed replica stops",
 		"sim: fault strikes during a change of membership", "standby that was elected hands over", "primary hands over before it is demoted",
+		"sim: a sound quorum carries the load despite the others", "sim: status reports a stall despite a primary",
+		"replica is slow: links", "replica is slow: gateway", "replica is slow: execution", "replica is slow: disk", "slow replica recovers",
 		"replica is outvoted", "diverged replica is repaired",
 		"sim: entry is dated despite wrong clocks", "sim: history expires by age despite wrong clocks",
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",

@@ -1,0 +1,13 @@
+package gateway
+
+import "time"
+
+// OldestWait returns how long ago the oldest unanswered batch was sent, or arrived if it has not
+// been sent. It returns zero only if there is no such batch.
+func (g *Gateway) OldestWait(now time.Duration) time.Duration {
+	if len(g.batches) == 0 {
+		return 0
+	}
+	b := g.batches[0]
+	return max(now-max(b.SentAt, b.arrivedAt), time.Nanosecond)
+}

@@ -1,0 +1,220 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A bench runs the progress monitor of slot 0, in a cluster of three whose peers are played by the test.
+type bench struct {
+	*Progress
+	now    time.Duration
+	state  vsr.State
+	sample Sample
+	peers  [3]Beacon
+
+	passes    func(vsr.Slot, TrialRequest) bool // whether a peer passes a trial; nil if it always does
+	requests  []TrialRequest
+	probes    []ProbeSend
+	reason    Reason
+	successor vsr.Slot
+}
+
+func newBench(leading bool) *bench {
+	b := &bench{Progress: NewProgress(newMonitor(), TuningFor(300*ms)), now: start}
+	b.state = vsr.State{Sender: vsr.Sender{Voter: true}, InTouch: true, Leading: leading}
+	b.sample = Sample{State: &b.state, Serving: true}
+	for slot := range b.peers {
+		b.peers[slot] = Beacon{Role: status.Follower, Eligible: true, QuorumRTT: ms, Applied: 1 << 30}
+	}
+	if !leading {
+		b.state.Primary, b.peers[1].Role = 1, status.Primary
+	}
+	return b
+}
+
+// run calls each before every tick, and stops early if the monitor hands over.
+func (b *bench) run(span time.Duration, each func()) {
+	for end := b.now + span; b.now < end && b.reason == ""; b.now += tick {
+		each()
+		for _, slot := range []vsr.Slot{1, 2} {
+			peer := &b.peers[slot]
+			if request := b.Report(slot).Request; request.Number != 0 && request.Number != peer.Progress.Result.Number {
+				b.requests = append(b.requests, request)
+				peer.Progress.Result = TrialResult{request.Number, b.passes == nil || b.passes(slot, request)}
+			}
+			peer.Echo = b.now - ms
+			b.Progress.peers.Receive(b.now, slot, *peer)
+		}
+		d := b.Tick(b.now, b.sample)
+		b.probes = append(b.probes, d.Probes...)
+		b.reason, b.successor = d.HandOver, d.Successor
+	}
+}
+
+// committing returns a step that commits at a rate, while the given followers' links are late.
+func (b *bench) committing(bytesPerSecond int64, late ...vsr.Slot) func() {
+	return func() {
+		b.state.AppendedBytes += bytesPerSecond / int64(time.Second/tick)
+		b.sample.Streams = [vsr.MaxSlots]vsr.Delivery{}
+		for _, slot := range late {
+			b.sample.Streams[slot].Silence = 300 * ms
+		}
+	}
+}
+
+func TestOnlyAQuorumOfLateLinksDeposesThePrimary(t *testing.T) {
+	b := newBench(true)
+	b.run(time.Minute, b.committing(1e6, 1))
+	b.run(b.tuning.Patience/2, b.committing(1e6, 1, 2))
+	b.run(time.Minute, b.committing(1e6, 2))
+	if len(b.requests) > 0 {
+		t.Fatalf("it asked for trials: %+v", b.requests)
+	}
+	b.run(b.tuning.Patience+3*tick, b.committing(1e6, 1, 2))
+	if b.reason != LinksAreSlow || b.Fault() != status.SlowLinks || b.requests[0].BytesPerSecond != 1.5e6 {
+		t.Errorf("the reason is %q and the fault %q, after %+v", b.reason, b.Fault(), b.requests)
+	}
+}
+
+func TestAnOverloadedPrimaryStaysUntilItBecomesClearlySlower(t *testing.T) {
+	const capacity = 1e6
+	b := newBench(true)
+	b.passes = func(slot vsr.Slot, r TrialRequest) bool { return slot == 2 && r.BytesPerSecond <= capacity }
+	b.run(time.Minute, b.committing(capacity, 1, 2))
+	if most := 2 + int(time.Minute/b.tuning.TrialPause); b.reason != "" || len(b.requests) > most {
+		t.Fatalf("the reason is %q, after %d trials", b.reason, len(b.requests))
+	}
+	b.run(b.tuning.Patience, b.committing(capacity/4, 1, 2))
+	if b.reason != LinksAreSlow || b.successor != 2 {
+		t.Errorf("the reason is %q, and the successor %d", b.reason, b.successor)
+	}
+}
+
+func TestWritesThatWaitForCreditAreNoFault(t *testing.T) {
+	b := newBench(true)
+	b.run(time.Minute, func() {
+		b.sample.HeldFor = time.Second
+		b.peers[1].Progress.GatewayWait, b.peers[2].Progress.GatewayWait = time.Second, time.Second
+	})
+	if len(b.requests) > 0 || b.Report(1).GatewayLate {
+		t.Errorf("it asked for %+v, and reports %+v", b.requests, b.Report(1))
+	}
+}
+
+func TestExecutionIsSlowOnlyIfPeersNeedFarLessTime(t *testing.T) {
+	for peersBusy, want := range map[float64]Reason{1: "", 0.6: "", 0.35: "", 0.3: ExecutionIsSlow, 0.01: ExecutionIsSlow} {
+		b := newBench(true)
+		b.peers[1].Progress.BusyShare, b.peers[2].Progress.BusyShare = peersBusy, peersBusy
+		b.state.Commit.Index = 50
+		b.run(4*time.Second, func() {
+			b.state.Commit.Index++
+			b.sample.Applied++
+			b.sample.ExecutionBusy += tick
+		})
+		if b.reason != want {
+			t.Errorf("with peers that are busy for %v of the time, the reason is %q", peersBusy, b.reason)
+		}
+	}
+}
+
+func TestAMisplacedPrimaryHandsOverOnlyAfterAWhile(t *testing.T) {
+	for fault, want := range map[status.Fault]Reason{status.NoFault: FartherFromQuorum, status.SlowLinks: ""} {
+		b := newBench(true)
+		for now := start; now < start+time.Minute && b.reason == ""; now += tick {
+			near := follower(now, 20*ms, ms)
+			near.Progress = ProgressReport{Fault: fault, Result: TrialResult{b.Report(2).Request.Number, true}}
+			b.Progress.peers.Receive(now, 1, follower(now, 20*ms, 20*ms))
+			b.Progress.peers.Receive(now, 2, near)
+			d := b.Tick(now, b.sample)
+			b.now, b.reason, b.successor = now, d.HandOver, d.Successor
+		}
+		if b.reason != want || want != "" && (b.successor != 2 || b.now-start < 2*time.Second) {
+			t.Errorf("with the fault %q: the reason is %q and the successor %d, after %v", fault, b.reason, b.successor, b.now-start)
+		}
+	}
+}
+
+// writing returns a step that appends an entry. The lags are in ticks.
+func (b *bench) writing(commitLag, diskLag vsr.Index) func() {
+	return func() {
+		b.state.Head.Index = max(b.state.Head.Index+1, 100)
+		b.state.Commit.Index, b.state.Durable = b.state.Head.Index-commitLag, b.state.Head.Index-diskLag
+		b.sample.Applied = b.state.Commit.Index
+		b.peers[1].Progress.DiskWait = time.Duration(commitLag) * tick
+		b.peers[2].Progress.DiskWait = time.Duration(commitLag) * tick
+	}
+}
+
+func TestADiskIsSlowOnlyIfItKeepsTrailingCommits(t *testing.T) {
+	b := newBench(false)
+	run := func(span time.Duration, commitLag, diskLag vsr.Index) bool {
+		b.run(span, b.writing(commitLag, diskLag))
+		return b.Fault() == status.SlowDisk
+	}
+	switch {
+	case run(10*time.Second, 20, 20):
+		t.Error("it is slow, though commits are as slow")
+	case run(time.Second/2, 1, 20):
+		t.Error("it is slow after a brief stall")
+	case !run(2*time.Second, 1, 20):
+		t.Error("it is not slow after a long stall")
+	case !run(time.Second, 1, 1):
+		t.Error("it recovered at once")
+	case run(10*time.Second, 1, 1):
+		t.Error("it never recovered")
+	}
+}
+
+func TestAPrimaryHandsOverOnlyIfItsDiskAloneHasStalled(t *testing.T) {
+	for commitLag, want := range map[vsr.Index]Reason{1: DiskHasStalled, 40: ""} {
+		b := newBench(true)
+		b.run(time.Second, b.writing(commitLag, 60))
+		if b.reason != want {
+			t.Errorf("with commits after %d ticks, the reason is %q", commitLag, b.reason)
+		}
+	}
+}
+
+func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
+	const rate = 1 << 20
+	b := newBench(false)
+	b.run(2*time.Second, func() { b.sample.ForwardedBytes += rate / 100 })
+	b.peers[1].Progress.GatewayLate = true
+	b.run(tick, func() {})
+	b.peers[1].Progress.GatewayLate = false
+	for _, test := range []struct {
+		repliesAfter time.Duration
+		refuses      bool
+	}{{2 * b.tuning.TrialSpan, true}, {b.tuning.TrialSpan / 2, false}} {
+		for b.probes = nil; len(b.probes) == 0; {
+			b.run(tick, func() {})
+		}
+		b.run(test.repliesAfter, func() {})
+		bytes := 0
+		for _, send := range b.probes {
+			reply, _ := NewProgress(newMonitor(), b.tuning).OnProbe(b.now, 0, send.Probe)
+			b.OnProbe(b.now, send.To, reply)
+			bytes += send.Bytes
+		}
+		b.run(tick, func() {})
+		if b.RefusesClients() != test.refuses || float64(bytes) < 1.4*rate*b.tuning.TrialSpan.Seconds() {
+			t.Errorf("after replies to %d bytes in %v, the fault is %q", bytes, test.repliesAfter, b.Fault())
+		}
+	}
+}
+
+func TestAProgressReportSurvivesItsEncoding(t *testing.T) {
+	want := ProgressReport{
+		Fault: status.SlowLinks, DiskWait: ms, BusyShare: 0.25, ExecutionLate: true, GatewayWait: 3 * ms, Answering: true, GatewayLate: true,
+		Request: TrialRequest{7, 1 << 20, true}, Result: TrialResult{Number: 6},
+	}
+	r := wire.NewReader(want.append(nil))
+	if got := readProgressReport(r); got != want || r.Finish() != nil {
+		t.Errorf("got %+v and %v", got, r.Finish())
+	}
+}

@@ -1,0 +1,220 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A Reason is why a primary hands over, as the end of a sentence about the primary.
+type Reason string
+
+// The reasons for which a [Progress] monitor replaces a primary.
+const (
+	LinksAreSlow    Reason = "its links are much slower than another replica's"
+	ExecutionIsSlow Reason = "it executes much more slowly than the others"
+	DiskHasStalled  Reason = "its disk lags the others'"
+	// Every commit waits for the primary's round trip to a quorum.
+	FartherFromQuorum Reason = "another replica is nearer to a quorum"
+)
+
+const (
+	// maxMessageBytes is the most that can be on its way to a follower and show no progress yet.
+	maxMessageBytes = 512 << 10
+	// A better place for the primary is no emergency. So the primary waits misplacedFactor times
+	// Tuning.Patience before it looks for one, and placementPauseFactor times Tuning.TrialPause
+	// after a nearer replica has failed its trial.
+	misplacedFactor      = 3
+	placementPauseFactor = 20
+)
+
+// clearlyMore returns a rate that exceeds the given rate by enough to be worth a change of primary.
+// The margin also covers the error of a short trial.
+func clearlyMore(bytesPerSecond int64) int64 { return bytesPerSecond + bytesPerSecond/2 }
+
+// A succession is a primary's search for a better primary. It asks one follower at a time for a
+// trial, and hands over to the first that passes, if the reason still holds.
+type succession struct {
+	view      vsr.View
+	decided   bool // the handover has begun
+	misplaced verdict
+	slowSince time.Duration // when the verdict on execution began; zero while there is none
+
+	request   TrialRequest // the trial that is awaited; zero if there is none
+	candidate vsr.Slot
+	askedAt   time.Duration
+
+	failures     [vsr.MaxSlots]failure
+	lastFailedAt time.Duration
+}
+
+// A failure is a follower's last failed trial. The zero value means that there has been none.
+type failure struct {
+	at             time.Duration
+	bytesPerSecond int64
+	unanswered     bool
+}
+
+// reviewPrimary reports whether this replica, as the primary, should hand over now, and to whom.
+func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) {
+	s, state := &p.succession, p.sample.State
+	if !state.Leading || !state.Voter || s.view != state.View {
+		*s = succession{view: state.View}
+		return "", 0
+	}
+	if s.decided {
+		return "", 0
+	}
+	reason := p.reasonToHandOver(now, elapsed)
+	if reason != "" && reason != FartherFromQuorum && p.cutOffFromQuorum(now) {
+		return p.decide(now, reason), p.peers.config.Slot // no trial can be arranged, so no successor is named
+	}
+	if s.request.Number == 0 {
+		if reason != "" {
+			p.askForTrial(now, reason)
+		}
+		return "", 0
+	}
+
+	request, result := s.request, p.peers.Peer(s.candidate).Progress.Result
+	if result.Number != request.Number && now-s.askedAt < 2*p.tuning.Patience {
+		return "", 0
+	}
+	s.request = TrialRequest{}
+	if result.Number != request.Number || !result.Passed {
+		s.failures[s.candidate] = failure{at: now, bytesPerSecond: request.BytesPerSecond, unanswered: result.Number != request.Number}
+		s.lastFailedAt = now
+		return "", 0
+	}
+	// The primary may have recovered during the trial, or have some other reason by now.
+	provedBetter := request.WithoutPrimary && request.BytesPerSecond >= clearlyMore(p.throughput())*8/9
+	if reason == "" || reason == LinksAreSlow && !provedBetter {
+		return "", 0
+	}
+	return p.decide(now, reason), s.candidate
+}
+
+// decide notes that this primary hands over, and returns the reason.
+func (p *Progress) decide(now time.Duration, reason Reason) Reason {
+	if reason == LinksAreSlow {
+		p.suspectLinks(now, &p.slowLinks, p.throughput())
+	}
+	p.succession.decided = true
+	p.counters.Handovers++
+	return reason
+}
+
+// cutOffFromQuorum reports whether beacons fail, in one direction or both, between this replica
+// and enough peers to make a quorum of their own.
+func (p *Progress) cutOffFromQuorum(now time.Duration) bool {
+	cutOff := 0
+	for slot := range p.peers.slots() {
+		exchanges := p.peers.exchangesBeacons(now, slot) && !p.succession.failures[slot].unanswered
+		if slot != p.peers.config.Slot && !exchanges {
+			cutOff++
+		}
+	}
+	return cutOff > p.peers.followersNeeded()
+}
+
+func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
+	s := &p.succession
+	best := p.peers.BestSuccessor(now)
+	misplaced := best != p.peers.config.Slot && p.peers.nearer(now, best)
+	s.misplaced.update(misplaced, elapsed, misplacedFactor*p.tuning.Patience)
+	s.slowSince = cmp.Or(s.slowSince, now)
+	if !p.execution.verdict.holds {
+		s.slowSince = 0
+	}
+	switch {
+	case p.disk.stalled && p.sample.State.Commit.Index > p.sample.State.Durable: // the others commit without it
+		return DiskHasStalled
+	case p.execution.verdict.holds && p.execution.slowNow:
+		return ExecutionIsSlow
+	case p.links.verdict.holds && p.links.lateNow:
+		return LinksAreSlow
+	case s.misplaced.holds && misplaced:
+		return FartherFromQuorum
+	}
+	return ""
+}
+
+// throughput returns an upper bound on the bytes a second that this primary's links carry, to the
+// followers or from the gateways.
+func (p *Progress) throughput() int64 {
+	committed := p.committed.perSecond(min(p.sample.State.UncommittedBytes, maxMessageBytes))
+	return max(committed, p.links.bestDelivery(), p.received.perSecond(0))
+}
+
+// trialFor returns the trial that a successor must pass. If the primary's links are at fault, the
+// successor's must be clearly better. Otherwise they must only be no worse.
+func (p *Progress) trialFor(reason Reason) TrialRequest {
+	if reason == LinksAreSlow {
+		return TrialRequest{BytesPerSecond: clearlyMore(p.throughput()), WithoutPrimary: true}
+	}
+	return TrialRequest{BytesPerSecond: p.committed.perSecond(0)}
+}
+
+// askForTrial chooses a candidate and asks it for a trial, if any candidate is due for one.
+//
+// Every candidate is tried at once. If all fail, the cluster is overloaded, and one candidate is
+// tried after each pause. A candidate is due at once if the primary has become clearly slower.
+func (p *Progress) askForTrial(now time.Duration, reason Reason) {
+	s, request := &p.succession, p.trialFor(reason)
+	pause := p.tuning.TrialPause
+	if reason == FartherFromQuorum {
+		pause *= placementPauseFactor
+	}
+	best := p.peers.config.Slot
+	for slot := range p.peers.slots() {
+		failed := s.failures[slot]
+		due := failed.at == 0 || now-s.lastFailedAt >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
+		if due && p.maySucceed(now, slot, reason) && (best == p.peers.config.Slot || p.triedBefore(slot, best)) {
+			best = slot
+		}
+	}
+	if best == p.peers.config.Slot {
+		return
+	}
+	request.Number = uint64(p.sample.State.Incarnation) + uint64(now) // differs from any earlier primary's
+	s.request, s.candidate, s.askedAt = request, best, now
+	p.peers.HastenBeacon(now)
+}
+
+// maySucceed reports whether a follower would be a better primary, provided that it passes a trial.
+func (p *Progress) maySucceed(now time.Duration, slot vsr.Slot, reason Reason) bool {
+	peer := p.peers.Peer(slot)
+	if !p.peers.eligible(now, slot) || peer.Role != status.Follower {
+		return false
+	}
+	fault := peer.Progress.Fault
+	switch reason {
+	case LinksAreSlow:
+		// A follower's link may have seemed slow only because this primary is at its other end.
+		return fault != status.SlowDisk && fault != status.SlowExecution
+	case DiskHasStalled:
+		return fault == status.NoFault
+	case ExecutionIsSlow:
+		// Whatever stalls one replica's execution may well stall all. A follower may have used the
+		// last of its memory to get further, so it must also have flushed the results. A long
+		// compaction looks like an unfinished flush, so that condition lapses in the end.
+		flushed := !peer.Backlogged || now-p.succession.slowSince > 3*p.tuning.Patience
+		return fault == status.NoFault && !peer.Progress.ExecutionLate && flushed
+	}
+	return fault == status.NoFault && p.peers.nearer(now, slot)
+}
+
+// triedBefore orders candidates: those that failed longest ago, then those without a fault, and
+// then those that are clearly nearer to a quorum.
+func (p *Progress) triedBefore(a, b vsr.Slot) bool {
+	first, second := p.peers.Peer(a), p.peers.Peer(b)
+	if failures := &p.succession.failures; failures[a].at != failures[b].at {
+		return failures[a].at < failures[b].at
+	}
+	if sound := first.Progress.Fault == status.NoFault; sound != (second.Progress.Fault == status.NoFault) {
+		return sound
+	}
+	return clearlyNearer(first.QuorumRTT, second.QuorumRTT)
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// StuckAfter is how long the loop may go without a turn before its owner must report the replica as
+// not ready. The progress monitor runs on the loop, so it cannot do that. The value leaves clients
+// time to move within the five seconds that docs/flow-control.md promises.
+const StuckAfter = 3 * time.Second
+
+// progress connects a replica to its progress monitor: it counts what the monitor needs, sends
+// the monitor's probes, and carries out its decisions.
+type progress struct {
+	*shared
+	monitor *health.Progress
+
+	forwardedBytes int64 // the total that this gateway has sent to other primaries
+	receivedBytes  int64 // the total that other gateways have sent here
+}
+
+// sampleProgress gathers the monitor's inputs. Call it before the gateway's tick, which forgets the latest answers.
+func (r *Replica) sampleProgress() health.Sample {
+	s := health.Sample{
+		State: &r.state, Serving: r.fitToServe(), Applied: r.applied(), ExecutionBusy: r.executor.busy.total(r.now),
+		GatewayWait: r.gateway.OldestWait(r.now), Answered: r.gateway.WorstLatency() > 0,
+		ForwardedBytes: r.progress.forwardedBytes, ReceivedBytes: r.progress.receivedBytes,
+	}
+	if r.state.Leading {
+		s.HeldFor = r.sequencer.oldestWait()
+		for slot := range r.state.Membership.Members.All {
+			s.Streams[slot] = r.protocol.Delivery(slot)
+		}
+	}
+	return s
+}
+
+func (p *progress) tick(sample health.Sample) {
+	was := p.monitor.Fault()
+	decision := p.monitor.Tick(p.now, sample)
+	for _, send := range decision.Probes {
+		p.send(send.To, send.Probe)
+	}
+	if decision.HandOver != "" {
+		p.probe("primary hands over because " + string(decision.HandOver))
+		p.protocol.HandOver(decision.Successor, string(decision.HandOver))
+	}
+
+	fault := p.monitor.Fault()
+	p.protocol.SetReluctant(fault != status.NoFault)
+	switch {
+	case fault == was:
+	case fault == status.NoFault:
+		p.probe("slow replica recovers")
+		p.logEvent("this replica is keeping up again", "fault", was)
+	default:
+		p.probe("replica is slow: " + string(fault))
+		p.logEvent("this replica is slow", "because", fault.Explain())
+	}
+}
+
+func (p *progress) onProbe(from vsr.Slot, m health.Probe) {
+	if reply, send := p.monitor.OnProbe(p.now, from, m); send {
+		p.send(from, reply)
+	}
+}
+
+func (p *progress) send(to vsr.Slot, m health.Probe) {
+	parts := m.Parts(header(probeChannel, p.state.Sender))
+	if m.Kind == health.ProbeLoad {
+		p.env.SendBulk(to, parts...) // so that no forwarded write waits behind it
+	} else {
+		p.env.Send(to, parts...)
+	}
+}
+
+func (p *progress) describe() status.Progress {
+	return status.Progress{Fault: p.monitor.Fault(), Stalled: p.monitor.Stalled(p.now), ProgressCounters: p.monitor.Counters()}
+}
+
+// A busyClock adds up the time for which execution has had work.
+type busyClock struct {
+	sum   time.Duration // of the busy spells that have ended
+	since time.Duration // when the present spell began
+	busy  bool
+}
+
+func (c *busyClock) start(now time.Duration) {
+	if !c.busy {
+		c.since, c.busy = now, true
+	}
+}
+
+func (c *busyClock) stop(now time.Duration) {
+	c.sum, c.busy = c.total(now), false
+}
+
+func (c *busyClock) total(now time.Duration) time.Duration {
+	if c.busy {
+		return c.sum + max(now-c.since, 0)
+	}
+	return c.sum
+}
