@@ -157,7 +157,7 @@ func (c *checkpointCopy) onDownloaded(d *download) {
 	x.due = true
 	x.arrived++
 	contents := d.contents()
-	if contents != nil && len(x.inMemory) < maxCachedBlobs && c.plan.hasSegment(d.ref) {
+	if contents != nil && len(x.inMemory) < storage.MaxIndexers && c.plan.hasSegment(d.ref) {
 		if x.inMemory == nil {
 			x.inMemory = storage.InMemorySegments{}
 		}

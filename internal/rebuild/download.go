@@ -99,47 +99,28 @@ func (r *Receiver) onPiece(p *peer, m pieceReply) {
 		r.onPieceStored(p, d, m.Piece, missing, complete, err)
 		r.fillWindows()
 	}
-	if d.small() {
+	switch {
+	case d.small():
 		r.onSmallBlob(m, func(err error) { done(nil, err == nil, err) })
-		return
+	case m.Piece == tablePiece:
+		r.storeTable(d, m.Data, done)
+	default:
+		r.chunks.waiting = append(r.chunks.waiting, &arrivedChunk{from: p, download: d, reply: m})
+		r.storeChunks()
 	}
-	if m.Piece == tablePiece {
-		r.writePiece(d, done, func() (err error) {
-			d.file, err = r.blobs.Download(d.ref, m.Data)
-			return err
-		})
-		return
-	}
-	// Hashing takes half as long as writing. So a chunk is verified on the Serve lane, while the
-	// Receive lane writes an earlier chunk.
-	r.host.Go(work.Serve, func() func() {
-		data := m.decompressed()
-		chunk, err := d.file.Verify(m.Piece, data)
-		return func() {
-			switch {
-			case d.dropped: // its file is being closed
-				r.storingBytes -= m.size()
-			case err != nil:
-				done(nil, false, err)
-			default:
-				r.downloads.cacheChunk(d, m.Piece, data)
-				r.writePiece(d, done, func() error { return d.file.Write(chunk) })
-			}
-		}
-	})
 }
 
-// writePiece runs write on the Receive lane, and commits the blob if that completed it. If the
-// piece was the table, done is told which chunks the file lacks.
-func (r *Receiver) writePiece(d *download, done func(missing []int, complete bool, err error), write func() error) {
-	isTable := !d.opened()
+// storeTable opens a download's file on the Receive lane. It commits the blob if the disk already
+// has every chunk, and otherwise tells done which chunks are missing.
+func (r *Receiver) storeTable(d *download, table []byte, done func(missing []int, complete bool, err error)) {
 	r.host.Go(work.Receive, func() func() {
 		var missing []int
-		err := write()
+		var err error
+		d.file, err = r.blobs.Download(d.ref, table)
 		complete := err == nil && d.file.Complete()
 		if complete {
 			err = d.file.Commit()
-		} else if err == nil && isTable {
+		} else if err == nil {
 			missing = d.file.Missing()
 		}
 		return func() { done(missing, complete, err) }

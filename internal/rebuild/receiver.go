@@ -8,8 +8,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// maxUnwrittenBytes bounds the received data that waits in memory for the disk.
-const maxUnwrittenBytes = 16 << 20
+// maxUnwrittenBytes bounds the received data that waits in memory for the disk. The copy backs off
+// at half of it, which at 600 MB/s allows for a stall of 50 ms.
+const maxUnwrittenBytes = 64 << 20
 
 // A Receiver is the client side of a rebuild. It works out what the replica lacks, and fetches
 // that from donors.
@@ -37,8 +38,9 @@ type Receiver struct {
 
 	downloads    downloadQueue // the blobs that the copy and the repairs still need
 	small        smallBlobs    // the small blobs that have arrived, and are not yet on the disk
-	storingBytes int           // the size of the pieces that have arrived, and are not yet on the disk
-	credit       diskCredit    // how much more may be requested before the disk is measured again
+	chunks       chunkQueue
+	storingBytes int        // the size of the pieces that have arrived, and are not yet on the disk
+	credit       diskCredit // how much more may be requested before the disk is measured again
 
 	progress progress
 }

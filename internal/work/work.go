@@ -23,7 +23,7 @@ const (
 	Flush                 // writes segments and checkpoints
 	Compact               // flushes and compacts the id index
 	Scrub                 // rereads stored data to find corruption
-	Serve                 // reads bulk data for a peer, and verifies what comes from one
+	Serve                 // reads bulk data for a peer, and verifies small blobs that come from one
 	Receive               // stores bulk data from a peer
 	Index                 // indexes the ids of copied segments
 	Space                 // measures free space

@@ -137,13 +137,13 @@ func (c *Controller) observe(now, trip time.Duration) {
 func (c *Controller) adjust(now, elapsed time.Duration, gain float64) {
 	if !c.full() {
 		c.reviewAt = 0
-		c.rate *= 1 + min(gain*c.growth(), maxGrowth)*elapsed.Seconds()
+		c.rate *= 1 + c.growth(gain)*elapsed.Seconds()
 		return
 	}
 	reaction := reactionTime + c.baseTrip()
 	if c.reviewAt == 0 {
 		// The path has just become full. Take back the growth that the samples don't yet show.
-		c.rate = max(c.rate/(1+c.growth()*reaction.Seconds()), MinFlowRate)
+		c.rate = max(c.rate/(1+c.growth(1)*reaction.Seconds()), MinFlowRate)
 		c.reviewAt = now
 		c.reviewedExcess = 0
 		if c.mayBeNoise() {
@@ -169,10 +169,13 @@ func (c *Controller) cut(factor float64) {
 }
 
 // growth returns the fraction by which the rate may grow in a second.
-func (c *Controller) growth() float64 {
-	if c.lastMax == 0 { // slow start: the flow has yet to find the limit of its path
+func (c *Controller) growth(gain float64) float64 {
+	switch {
+	case gain == 0:
+		return 0
+	case c.lastMax == 0: // slow start: the flow has yet to find the limit of its path
 		return maxGrowth
 	}
 	distance := max(c.rate/c.lastMax-1.01, cutFactor-c.rate/c.lastMax, 0)
-	return min(minGrowth+growthSlope*distance, maxGrowth)
+	return min(gain*(minGrowth+growthSlope*distance), maxGrowth)
 }

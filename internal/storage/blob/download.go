@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	iofs "io/fs"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 // A Download is a resumable copy of a blob whose Ref is known, and whose chunks arrive in any
-// order. It allows one caller at a time, and must end with Commit or Close. A blob may have only
-// one open Download.
+// order. It allows one caller at a time, except that different chunks may be written at once. It
+// must end with Commit or Close. A blob may have only one open Download.
 //
 // Progress is not recorded on disk. A resumed Download hashes the partial file to find the chunks
 // that are there. That is correct after any crash, and needs no sync before Commit.
@@ -20,8 +21,6 @@ type Download struct {
 	table   Table
 	file    vfs.File // the partial file; nil after Commit or Close
 	present []bool   // for each chunk, whether the file holds it
-	missing int      // chunks that are not present
-	buffer  []byte   // aligned memory for one write
 }
 
 // Download starts or resumes a copy. It reuses every intact chunk that this disk has from an
@@ -31,7 +30,7 @@ func (s *Store) Download(ref Ref, table Table) (*Download, error) {
 	if !table.Describes(ref) {
 		return nil, fmt.Errorf("table of %v: %w", ref, ErrDamaged)
 	}
-	d := &Download{store: s, ref: ref, table: table, present: make([]bool, ref.Chunks()), missing: ref.Chunks()}
+	d := &Download{store: s, ref: ref, table: table, present: make([]bool, ref.Chunks())}
 	mode := vfs.Cached
 	if d.direct() {
 		mode = vfs.Direct
@@ -67,7 +66,7 @@ func (d *Download) prepare(resumed bool) error {
 		return err
 	}
 	if resumed {
-		if err := d.scanIntactChunks(d.file, func(i int, _ []byte) error { d.markPresent(i); return nil }); err != nil {
+		if err := d.scanIntactChunks(d.file, func(i int, _ []byte) error { d.present[i] = true; return nil }); err != nil {
 			return err
 		}
 	}
@@ -94,7 +93,7 @@ func (d *Download) scanIntactChunks(file vfs.File, found func(i int, chunk []byt
 
 // Missing lists the chunks that have not arrived, in order.
 func (d *Download) Missing() []int {
-	missing := make([]int, 0, d.missing)
+	var missing []int
 	for i, present := range d.present {
 		if !present {
 			missing = append(missing, i)
@@ -104,7 +103,7 @@ func (d *Download) Missing() []int {
 }
 
 // Complete reports whether every chunk has arrived.
-func (d *Download) Complete() bool { return d.missing == 0 }
+func (d *Download) Complete() bool { return !slices.Contains(d.present, false) }
 
 // A Chunk is a chunk's data that [Download.Verify] has accepted.
 type Chunk struct {
@@ -132,28 +131,23 @@ func (d *Download) Write(c Chunk) error {
 func (d *Download) writeChunk(i int, chunk []byte) error {
 	offset, _ := d.ref.Chunk(i)
 	if d.direct() {
-		chunk = d.blocks(chunk)
+		chunk = inBlocks(chunk)
 	}
 	if _, err := d.file.WriteAt(chunk, offset); err != nil {
 		return err
 	}
-	d.markPresent(i)
+	d.present[i] = true
 	return nil
 }
 
-func (d *Download) markPresent(i int) {
-	d.present[i] = true
-	d.missing--
-}
-
-// blocks returns b, aligned and padded, in a buffer that the next call reuses.
-func (d *Download) blocks(b []byte) []byte {
-	n := padded(len(b))
-	if len(d.buffer) < n {
-		d.buffer = vfs.Aligned(n)
+// inBlocks returns b as direct I/O needs it, aligned and padded. It copies b only if it must.
+func inBlocks(b []byte) []byte {
+	if vfs.IsAligned(b) && len(b) == padded(len(b)) {
+		return b
 	}
-	clear(d.buffer[copy(d.buffer, b):n])
-	return d.buffer[:n]
+	blocks := vfs.Aligned(padded(len(b)))
+	copy(blocks, b)
+	return blocks
 }
 
 // Commit makes a complete blob durable, in place of any damaged copy.
@@ -163,7 +157,7 @@ func (d *Download) Commit() error {
 		panic("blob: commit of an incomplete download")
 	}
 	if len(d.table) > 0 {
-		if _, err := d.file.WriteAt(d.blocks(d.table), d.ref.tableOffset()); err != nil {
+		if _, err := d.file.WriteAt(inBlocks(d.table), d.ref.tableOffset()); err != nil {
 			return err
 		}
 	}

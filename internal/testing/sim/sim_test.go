@@ -64,7 +64,7 @@ func TestSeeds(t *testing.T) {
 		"sim: message is replayed after a roster change", "sim: unseated voter returns unaware", "sim: downgrade",
 		"store: accounts loaded from several parts", "store: accounts loaded ahead of an install", "store: repeated batch found from a sample",
 		"concurrent: read-ahead of a checkpoint", "concurrent: insertion of accounts", "concurrent: warm-up of the index",
-		"concurrent: indexing of copied segments", "concurrent: shares of a search", "concurrent: reads of the index", "concurrent: reads of records",
+		"concurrent: indexing of copied segments", "concurrent: storing of copied chunks", "concurrent: shares of a search", "concurrent: reads of the index", "concurrent: reads of records",
 	} {
 		if !reached[name] {
 			t.Errorf("no seed reached %q", name)
