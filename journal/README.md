@@ -124,6 +124,8 @@ Some conventions hold throughout:
   [outside the quorum](prefer-donors-outside-the-quorum.md) is now preferred to the near one.
 - [Donors share a copy by fixed weights, and retransmissions are not taken for a queue](fixed-donor-weights.md).
   One controller for each donor replaces three rules for choosing among donors. **Current.**
+- [A fast copy verifies and writes its chunks in parallel](store-chunks-in-parallel.md).
+  Two serial stages with little slack held a copy to about 300 MB/s. **Current.**
 - [A rebuild compresses chunks on the wire, and hashes, writes and indexes them in parallel](compress-and-pipeline-rebuilds.md).
   Chunks travel compressed with S2, and the receiver no longer limits a fast link. **Partly superseded.** The last section is
   wrong on two counts: [the disk was the cause, and the choice of donor does matter](prefer-donors-outside-the-quorum.md).
