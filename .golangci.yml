@@ -193,6 +193,11 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing of ours }
+        connections: # they serve connections, whatever those carry
+          files: ["**/internal/{h2,reactor}/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing of ours }
         transport: # carries frames without knowing what they hold
           files: ["**/internal/transport/*.go", "!$test"]
           list-mode: lax

@@ -166,7 +166,12 @@ Some conventions hold throughout:
   is gone: [revocations are kept in the log](revocations-in-the-log.md). Unauthenticated connections now have
   [limits of their own](limits-before-authentication.md).
 - [Every port limits connections before they authenticate, and HTTP/2 streams are charged by their frames](limits-before-authentication.md).
-  The memory and processor time that any connection can cost are bounded, with or without a certificate. **Current.**
+  The memory and processor time that any connection can cost are bounded, with or without a certificate. **Partly superseded.**
+  [Our own HTTP/2 server](own-http2-server.md) now charges its streams itself.
+- [An idle client connection has no goroutine, and a poller takes the place of the limit on system calls](idle-connections-have-no-goroutine.md).
+  With 8,000 goroutines and a semaphore, each garbage collection stalled a replica's clients. **Current.**
+- [The client port has its own HTTP/2 server, so that a stock gRPC call needs no goroutine](own-http2-server.md).
+  40,000 stock gRPC connections made the cluster collapse, and now get the full rate. **Current.**
 - [Plain text is off unless it is asked for](plain-text-is-opt-in.md).
   A port on loopback no longer takes plain text by default, because a proxy makes every caller look local. **Current.**
 - [Revocations are kept in the log, and nowhere else](revocations-in-the-log.md).

@@ -1,6 +1,6 @@
 # Every port limits connections before they authenticate, and HTTP/2 streams are charged by their frames
 
-**Status: current.**
+**Status: partly superseded.** [Our own HTTP/2 server](own-http2-server.md) now charges its streams itself.
 
 Connections could exhaust a replica's memory or processors, some of them without any certificate. Each port now bounds the
 connections that have not authenticated. The memory that an authenticated connection holds is charged to the quota as its HTTP/2

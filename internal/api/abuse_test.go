@@ -85,7 +85,18 @@ func TestWhatAConnectionCanMakeTheServerHoldIsBounded(t *testing.T) {
 	}
 }
 
-// The test above has so small a quota that a large request is evicted before it is decoded. Here it is answered.
+func TestHeadersThatAreStillArrivingAreCharged(t *testing.T) {
+	var held atomic.Int64
+	d := open(t, api.Options{Held: &held})
+	headers := abuse.Attacks[slices.IndexFunc(abuse.Attacks, func(a abuse.Attack) bool { return a.Name == "2 KiB of headers" })]
+	d.eventually("the headers were charged", func() bool {
+		d.attack(headers, d.credentials("read"), 1)
+		time.Sleep(100 * time.Millisecond)
+		return held.Load() > 0
+	})
+}
+
+// TestWhatAConnectionCanMakeTheServerHoldIsBounded has so small a quota that a large request is evicted before it is decoded. Here it is answered.
 func TestAnIdleSessionKeepsNothingOfItsLastRequest(t *testing.T) {
 	const connections = 32
 	d := open(t, api.Options{})

@@ -35,7 +35,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this release speaks "+streamcodec.UpgradeProtocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	if f := connInfoOf(r).socket.admit(); f != nil {
+	if f := socketOf(r).admit(); f != nil {
 		w.Header().Set("Connection", "close")
 		http.Error(w, f.GetMessage(), http.StatusServiceUnavailable)
 		return
@@ -47,7 +47,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	conn.(*httpConn).leaveHTTP()
-	stream := &upgradedStream{conn: conn, socket: connInfoOf(r).socket, reader: streamcodec.NewReader(conn, streamcodec.MaxRequestBytes)}
+	stream := &upgradedStream{conn: conn, socket: socketOf(r), reader: streamcodec.NewReader(conn, streamcodec.MaxRequestBytes)}
 	response := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamcodec.UpgradeProtocol + "\r\n\r\n"
 	early := buffered.Reader.Buffered() > 0
 	if early {
@@ -59,13 +59,13 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	stream.memory = s.newReservation(r)
 	stream.reader.Meter = stream.memory
-	// Run the session on a new goroutine. When this one returns, it frees net/http's buffers and
-	// the large stack that it has grown.
-	go func() {
-		defer stream.abort()
-		defer stream.memory.close()
-		s.serve(stream, role, stream.memory)
-	}()
+	session := s.newSession(stream, role, stream.memory)
+	// Leave this goroutine, so that net/http frees its buffers.
+	go stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
+		session.finish()
+		stream.memory.close()
+		stream.abort()
+	})
 }
 
 // envelopeBytes is enough for the fields of a typical response other than its payload.
@@ -83,9 +83,6 @@ type upgradedStream struct {
 
 func (c *upgradedStream) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
-	if err == nil && request.GetVerb() != pb.Verb_VERB_PING {
-		c.socket.limitSyscalls()
-	}
 	return frameFailure(err), err == nil
 }
 
@@ -121,7 +118,10 @@ func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb
 	caller := callerOf(ctx)
 	messages := &grpcStream{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
 	messages.reader.Meter = caller.memory
-	s.serve(messages, caller.role, caller.memory)
+	session := s.newSession(messages, caller.role, caller.memory)
+	defer session.finish()
+	for session.serveNext() {
+	}
 	return messages.err
 }
 

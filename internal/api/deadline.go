@@ -27,12 +27,19 @@ var grpcTimeUnits = map[byte]time.Duration{
 
 // timeoutIn is [timeoutOf] for a call that the RPC library has not seen yet.
 func timeoutIn(header http.Header) time.Duration {
-	digits, unit := header.Get("Connect-Timeout-Ms"), time.Millisecond
 	if text := header.Get("Grpc-Timeout"); text != "" {
-		digits, unit = text[:len(text)-1], grpcTimeUnits[text[len(text)-1]]
+		return parseGRPCTimeout(text)
 	}
-	count, _ := strconv.ParseUint(digits, 10, 32) // zero if it is malformed
-	return time.Duration(min(float64(count)*float64(unit), float64(time.Hour)))
+	return parseGRPCTimeout(header.Get("Connect-Timeout-Ms") + "m")
+}
+
+// parseGRPCTimeout returns zero if the text is empty or malformed, and at most an hour.
+func parseGRPCTimeout(text string) time.Duration {
+	if text == "" {
+		return 0
+	}
+	count, _ := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	return time.Duration(min(float64(count)*float64(grpcTimeUnits[text[len(text)-1]]), float64(time.Hour)))
 }
 
 // refusalPause returns how long to hold back the answer to a request that ended with err.
@@ -56,10 +63,28 @@ func (t *tenant) holdRefusal(ctx context.Context, err error, timeLeft time.Durat
 	}
 }
 
+// timeLeft returns what is left of a request's timeout. No timeout gives zero.
+func timeLeft(arrivedAt time.Time, timeout time.Duration) time.Duration {
+	if timeout == 0 {
+		return 0
+	}
+	return max(timeout-time.Since(arrivedAt), time.Nanosecond)
+}
+
+// answerPaced runs answer on a goroutine that may block: at once, or after the pause that a
+// refusal calls for. It never blocks.
+func (c unaryCall) answerPaced(err error, answer func()) {
+	if pause := c.tenant.refusalPause(err, timeLeft(c.arrivedAt, c.timeout)); pause > 0 {
+		time.AfterFunc(pause, func() { c.server.pool.Go(answer) })
+		return
+	}
+	c.server.pool.Go(answer)
+}
+
 // postPaced is [session.post] for the reply to a request that the backend may have refused. It never blocks.
 func (s *session) postPaced(r reply, arrivedAt time.Time, timeout time.Duration) {
-	if r.err != nil && timeout > 0 {
-		timeout = max(timeout-time.Since(arrivedAt), time.Nanosecond)
+	if r.err != nil {
+		timeout = timeLeft(arrivedAt, timeout)
 	}
 	if pause := s.memory.tenant.refusalPause(r.err, timeout); pause > 0 {
 		held := r // so that only a refusal is copied to the heap

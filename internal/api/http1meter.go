@@ -42,7 +42,7 @@ func (m *http1Meter) received(p []byte) {
 	}
 }
 
-func (m *http1Meter) sent([]byte) {
+func (m *http1Meter) sent() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.setLines(m.lastReadLines)

@@ -19,14 +19,17 @@ import (
 // With loopbackHostsOnly, every request must name a loopback host. That also stops a page from
 // reading through DNS rebinding.
 func CheckPlaintext(r *http.Request, loopbackHostsOnly bool) error {
-	host := (&url.URL{Host: r.Host}).Hostname()
+	return checkPlaintext(r.Host, r.Header.Get("Origin"), loopbackHostsOnly)
+}
+
+func checkPlaintext(authority, origin string, loopbackHostsOnly bool) error {
+	host := (&url.URL{Host: authority}).Hostname()
 	address, _ := netip.ParseAddr(host) // invalid if the host is a name
 	loopback := host == "localhost" || address.IsLoopback()
 	if loopbackHostsOnly && !loopback {
 		return errors.New("plain text is taken only for localhost or a loopback address: use one of those, or connect with TLS and a certificate")
 	}
-	origin := r.Header.Get("Origin")
-	ownPage := origin == "http://"+r.Host && (loopback || address.IsValid())
+	ownPage := origin == "http://"+authority && (loopback || address.IsValid())
 	if origin != "" && !ownPage {
 		return errors.New("plain text is not taken from a web page")
 	}

@@ -33,11 +33,10 @@ const maxTimeoutMicros = 1 << 32
 // A session is one client's batch stream: pipelined requests, answered in any order, under a
 // flow-control window of sessionBytes.
 //
-// One goroutine reads requests and passes them to the backend. Results arrive on the backend's
-// goroutines, which must never wait for a client, so they are only appended to the outbox. While
-// the outbox is not empty, the session borrows a goroutine from the [writerPool], which sends
-// everything in the outbox at once. An idle session therefore costs one goroutine and one small
-// buffer.
+// One goroutine at a time reads requests and passes them to the backend. Results arrive on the
+// backend's goroutines, which must never wait for a client, so they are only appended to the outbox. While
+// the outbox is not empty, the session borrows a goroutine from the server's pool, which sends
+// everything in the outbox at once. An idle session on an upgraded connection has no goroutine.
 //
 // If a client stops reading, its window fills and the session stops reading requests. This
 // backpressure affects no other client. The [quota] bounds the memory of all sessions together.
@@ -46,7 +45,10 @@ type session struct {
 	stream messageStream
 	role   pki.Role
 	memory *reservation
-	ended  atomic.Bool // serve has finished with the session
+	ended  atomic.Bool // finish has returned
+
+	request  pb.StreamRequest // the request that is being read; kept here to save an allocation
+	writeJob func()           // the method write, bound once for the same reason
 
 	mu             sync.Mutex
 	settled        sync.Cond // signalled when held falls, the writer leaves, or the session dies
@@ -73,26 +75,28 @@ type reply struct {
 	failure  *pb.Failure // from the session
 }
 
-// serve runs a session until the client ends it or is disconnected.
-func (s *Server) serve(stream messageStream, role pki.Role, memory *reservation) {
+// newSession starts a session. The caller must call serveNext until that returns false, and then finish.
+func (s *Server) newSession(stream messageStream, role pki.Role, memory *reservation) *session {
 	session := &session{server: s, stream: stream, role: role, memory: memory}
 	session.settled.L = &session.mu
-	defer s.unregister(session)
-	defer session.finish()
+	session.writeJob = session.write
 	if !s.register(session) {
-		return
+		session.abort()
 	}
-	var request pb.StreamRequest
-	for {
-		if failure, ok := stream.receive(&request); !ok {
-			if failure != nil {
-				session.post(reply{failure: failure})
-			}
-			return
-		}
-		session.handle(&request)
-		request.Reset() // an idle session must not keep any of the request's memory
+	return session
+}
+
+// serveNext reads a request and starts it. It returns false when there will be no more.
+func (s *session) serveNext() bool {
+	defer s.request.Reset() // an idle session must not keep any of the request's memory
+	failure, ok := s.stream.receive(&s.request)
+	switch {
+	case ok:
+		s.handle(&s.request)
+	case failure != nil:
+		s.post(reply{failure: failure})
 	}
+	return ok
 }
 
 // handle starts one request. It answers pings and invalid requests itself.
@@ -249,7 +253,7 @@ func (s *session) postLocked(r reply) {
 	s.outbox = append(s.outbox, r)
 	if !s.writing {
 		s.writing = true
-		s.server.writers.write(s)
+		s.server.pool.Go(s.writeJob)
 	}
 }
 
@@ -264,7 +268,7 @@ func (s *session) announce() {
 	}
 }
 
-// write sends replies until the outbox is empty. It runs on a goroutine of the writer pool.
+// write sends replies until the outbox is empty. It runs on a goroutine of the server's pool.
 func (s *session) write() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -376,6 +380,7 @@ func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r 
 // finish ends the session. It first waits until every request has been answered, because the
 // client may have closed only its sending side.
 func (s *session) finish() {
+	defer s.server.unregister(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.writing || s.held > 0 && !s.dead {

@@ -117,11 +117,11 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 
 // checkCaller returns an error if the settings revoke the caller's certificate.
 func checkCaller(ctx context.Context, settings statemachine.Settings) error {
-	connection := callerOf(ctx).tls
-	if connection == nil {
+	holder := callerOf(ctx).holder
+	if holder == nil {
 		return nil
 	}
-	return pki.Revocations(settings.Revoked.Cutoffs()).Check(connection.PeerCertificates[0])
+	return pki.Revocations(settings.Revoked.Cutoffs()).CheckHolder(*holder)
 }
 
 func changeError(err error) error {

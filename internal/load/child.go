@@ -108,8 +108,11 @@ func processorsFor(pacers int) int { return 2 + 4*pacers }
 
 // CollectRarely makes garbage collection rare in a process that only generates load, until undo is
 // called. The live heap is so small that by default the process would collect many times a second,
-// and add its own pauses to the latencies.
+// and add its own pauses to the latencies. An explicit GOGC takes precedence.
 func CollectRarely() (undo func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
 	ballast := make([]byte, 128<<20) // never touched, so it takes no memory
 	percent := debug.SetGCPercent(200)
 	return func() {

@@ -48,6 +48,14 @@ func AppendFrame(b []byte, message proto.Message) []byte {
 	return b
 }
 
+// SoleMessage returns the message in b, if b is exactly one frame.
+func SoleMessage(b []byte) (message []byte, ok bool) {
+	if len(b) < headerBytes || b[0] != 0 {
+		return nil, false
+	}
+	return b[headerBytes:], int64(binary.BigEndian.Uint32(b[1:])) == int64(len(b)-headerBytes)
+}
+
 // A FrameError reports a frame that can't be read, after which the stream is unusable.
 type FrameError struct{ Problem string }
 
@@ -81,6 +89,13 @@ func (unmetered) Give(int)      {}
 // NewReader returns a Reader of messages of up to limit bytes.
 func NewReader(in io.Reader, limit int) *Reader {
 	return &Reader{Meter: unmetered{}, in: bufio.NewReaderSize(in, 4096), limit: limit}
+}
+
+// Await waits for the first byte of the next message, and returns the stream's error if there is
+// none. An error consumes nothing, so the caller may try again later.
+func (r *Reader) Await() error {
+	_, err := r.in.Peek(1)
+	return err
 }
 
 // Read decodes the next message, which then shares no memory with the Reader.

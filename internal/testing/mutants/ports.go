@@ -15,10 +15,16 @@ func init() {
 			{"api/anonymous.go", `MaxConcurrentStreams = 1`, `MaxConcurrentStreams = 250`},
 		}},
 		{name: "streams-are-not-charged", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
-			{"api/port.go", `conn.meter = memory`, ``},
+			{"h2/conn.go", `c.heldBytes+c.output.capacity()-freeBytes`, `c.output.capacity()-freeBytes`},
+		}},
+		{name: "headers-are-not-charged", tests: []string{"./internal/api", "-run=StillArrivingAreCharged"}, patches: []patch{
+			{"api/port.go", `conn.meter = &http1Meter{meter: memory}`, ``},
+		}},
+		{name: "shortcut-ignores-the-role", tests: []string{"./internal/api", "-run=ShortcutAnswers"}, patches: []patch{
+			{"api/shortcut.go", `return holder.Role.Allows(needed)`, `return true`},
 		}},
 		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=IdleSessionKeepsNothing"}, patches: []patch{
-			{"api/session.go", `request.Reset()`, `request.Payload = nil`},
+			{"api/session.go", `defer s.request.Reset()`, `defer func() { s.request.Payload = nil }()`},
 		}},
 		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=UntrustedKey"}, patches: []patch{
 			{"pki/chain.go", `issuer.Verify(options); err == nil`, `issuer.Verify(options); err == nil || true`},

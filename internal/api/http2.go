@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/h2"
+)
+
+// serveHTTP2 serves an HTTP/2 connection that has credentials.
+func (s *Server) serveHTTP2(conn *httpConn, memory *reservation) {
+	socket := conn.socket
+	served := h2.NewConn(conn, h2.Options{
+		Context:        withClientConn(context.Background(), conn),
+		Handler:        http.HandlerFunc(s.route),
+		Shortcut:       shortcut{s, socket, memory},
+		Meter:          memory,
+		Logger:         s.options.Logger,
+		Go:             s.pool.Go,
+		Close:          func() { socket.Close() },
+		MaxHeaderBytes: maxHeaderBytes,
+		WriteTimeout:   stuckLimit,
+	})
+	s.mu.Lock()
+	s.http2[served] = socket
+	s.mu.Unlock()
+	switch {
+	case s.closed.Err() != nil:
+		socket.Close()
+	case s.draining.Err() != nil:
+		served.Shutdown()
+	}
+	socket.serveMessages(served.Await, served.ServeFrame, func() {
+		socket.Close()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.http2, served)
+	})
+}
+
+// shutDownHTTP asks HTTP clients to send no more requests. It waits until the requests in
+// progress have been answered, or until ctx ends.
+func (s *Server) shutDownHTTP(ctx context.Context) {
+	s.mu.Lock()
+	conns := slices.Collect(maps.Keys(s.http2))
+	s.mu.Unlock()
+	for _, conn := range conns {
+		conn.Shutdown()
+	}
+	s.http.Shutdown(ctx) //nolint:errcheck // Close disconnects any client that stays
+	for _, conn := range conns {
+		pollUntil(ctx, conn.Idle)
+	}
+}
+
+// closeHTTP disconnects every HTTP client.
+func (s *Server) closeHTTP() {
+	s.http.Close()
+	s.anonymous.Close()
+	s.mu.Lock()
+	sockets := slices.Collect(maps.Values(s.http2))
+	s.mu.Unlock()
+	for _, socket := range sockets {
+		socket.Close()
+	}
+}
