@@ -38,7 +38,7 @@ func TestJSON(t *testing.T) {
 		{"Lookup", `{"id":"` + uuid + `"}`, 200, `"operation":{"transfer":` + rent + `}},"position":"2"`},
 		{"Submit", `{"operations":[{"transfer":{"id":"t","debit":"a","credit":"b","amount":1,"memoBytes":"/w=="}},{"openAccount":{"id":"t","currency":"EUR"}}]}`, 200, "OUTCOME_ID_CONFLICT"},
 		{"ReadLog", `{"from":3}`, 200, `"memoBytes":"/w=="`},
-		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}}}]}`},
+		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}}}],"logId":"01000000000000000000000000000000"}`},
 
 		{"OpenAccount", `{"id":"carol","currency":"EUR","overdraught":5}`, 400, `unknown field \"overdraught\"`},
 		{"OpenAccount", `{"id":"carol","currency":"euro"}`, 400, "use a code such as USD"},
