@@ -33,12 +33,12 @@ type quota struct {
 	ticks  atomic.Int64  // a coarse clock that is cheap to read: one tick for each healthPeriod
 
 	usageMu sync.Mutex // taken after any other lock
-	bytes   flow.FairQuota[*tenant]
-	inUse   [numResources]flow.FairQuota[*tenant]
+	bytes   flow.FairQuota[flow.Tenant]
+	inUse   [numResources]flow.FairQuota[flow.Tenant]
 
 	mu          sync.Mutex
-	tenants     map[string]*tenant // by name; a tenant exists while it has a reservation
-	nextWarning int64              // the first tick at which another warning may be logged
+	tenants     map[flow.Tenant]*tenant // a tenant exists while it has a reservation
+	nextWarning int64                   // the first tick at which another warning may be logged
 }
 
 // A tenant is the usage of one certificate identity, or of one address without a certificate.
@@ -79,13 +79,14 @@ const (
 func (q *quota) open(name string, socket io.Closer) *reservation {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t := q.tenants[name]
+	id := flow.TenantOf(name)
+	t := q.tenants[id]
 	if t == nil {
 		t = &tenant{
-			name: name, id: flow.TenantOf(name), since: time.Now(),
+			name: name, id: id, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), reservations: map[*reservation]struct{}{},
 		}
-		q.tenants[name] = t
+		q.tenants[id] = t
 	}
 	r := &reservation{quota: q, tenant: t, socket: socket}
 	t.reservations[r] = struct{}{}
@@ -98,7 +99,7 @@ func (r *reservation) close() {
 	defer r.quota.mu.Unlock()
 	delete(r.tenant.reservations, r)
 	if len(r.tenant.reservations) == 0 {
-		delete(r.quota.tenants, r.tenant.name)
+		delete(r.quota.tenants, r.tenant.id)
 	}
 }
 
@@ -132,7 +133,7 @@ func (r *reservation) addLocked(bytes int64) {
 	r.quota.held.Add(bytes)
 	r.quota.usageMu.Lock()
 	defer r.quota.usageMu.Unlock()
-	r.quota.bytes.Add(r.tenant, int(bytes))
+	r.quota.bytes.Add(r.tenant.id, int(bytes))
 }
 
 // cancel releases all of the reservation's bytes, and makes later calls of Take fail.
@@ -155,7 +156,7 @@ func (r *reservation) weight() int64 {
 func (r *reservation) tenantOverHalf() bool {
 	r.quota.usageMu.Lock()
 	defer r.quota.usageMu.Unlock()
-	return int64(r.quota.bytes.Held(r.tenant)) > r.quota.limit/2
+	return int64(r.quota.bytes.Held(r.tenant.id)) > r.quota.limit/2
 }
 
 // evict closes connections if the quota is over its limit. It goes on until a sixteenth of the
@@ -189,12 +190,12 @@ func (q *quota) evict() {
 	}
 }
 
-// largest returns the tenant that holds the most, or nil if nothing is held.
+// largest returns the tenant that holds the most, or nil if nothing is held. The caller must hold mu.
 func (q *quota) largest() (t *tenant, bytes int) {
 	q.usageMu.Lock()
 	defer q.usageMu.Unlock()
-	t = q.bytes.Largest()
-	return t, q.bytes.Held(t)
+	id := q.bytes.Largest()
+	return q.tenants[id], q.bytes.Held(id)
 }
 
 func (t *tenant) heaviestFirst() (sorted []*reservation) {
@@ -225,9 +226,9 @@ const maxLogReaders = 1024
 func (r *reservation) acquire(kind resource) bool {
 	r.quota.usageMu.Lock()
 	defer r.quota.usageMu.Unlock()
-	admitted := r.quota.inUse[kind].Admits(r.tenant, maxLogReaders)
+	admitted := r.quota.inUse[kind].Admits(r.tenant.id, maxLogReaders)
 	if admitted {
-		r.quota.inUse[kind].Add(r.tenant, 1)
+		r.quota.inUse[kind].Add(r.tenant.id, 1)
 	}
 	return admitted
 }
@@ -236,5 +237,5 @@ func (r *reservation) acquire(kind resource) bool {
 func (r *reservation) release(kind resource) {
 	r.quota.usageMu.Lock()
 	defer r.quota.usageMu.Unlock()
-	r.quota.inUse[kind].Add(r.tenant, -1)
+	r.quota.inUse[kind].Add(r.tenant.id, -1)
 }

@@ -96,13 +96,16 @@ func (a *Admission) ProgressedAt() time.Duration { return a.period.began }
 // FractionFor returns the fraction of the limit at which a write is answered well within a given
 // time. It returns 1 unless the cluster is saturated, since only then is its capacity known.
 func (a *Admission) FractionFor(now, timeLeft time.Duration) float64 {
-	if now >= a.saturatedUntil {
+	if !a.Saturated(now) {
 		return 1
 	}
 	// The queue gets a part of what the baseline leaves, so that a short limit keeps the cluster busy.
 	latency := a.baseline() + time.Duration(deadlineUse*float64(timeLeft-a.baseline()))
 	return min(max(a.doneBytes, a.latestBytes)*a.inTargetDelays(latency)/float64(a.Limit()), 1)
 }
+
+// Saturated reports whether a queue has lately stood, so that the throughput is the cluster's capacity.
+func (a *Admission) Saturated(now time.Duration) bool { return now < a.saturatedUntil }
 
 // StillSaturated notes that a write was refused by a fraction of the limit. Such refusals can keep
 // the queue too short to show, although the cluster is as busy as before.
@@ -156,9 +159,6 @@ func (a *Admission) ObserveSync(queuedAt, now time.Duration) { a.syncs.finished(
 func (a *Admission) ObserveExecution(queuedAt, now time.Duration) {
 	a.executions.finished(queuedAt, now)
 }
-
-// ShowsQueue reports whether a batch of this age is clearly older than the network and the disks explain.
-func (a *Admission) ShowsQueue(age time.Duration) bool { return a.isQueueing(age - a.modelledLatency) }
 
 // Reset drops the limit to its minimum. It is for when the primary is in touch but no answers come.
 func (a *Admission) Reset() { a.doneBytes, a.latestBytes, a.burstLeftBytes = 0, 0, 0 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // With n tenants, the total stays under about ln(n)+1 times the limit.
 //
 // The zero value is an empty quota. A FairQuota is not safe for concurrent use.
-type FairQuota[Tenant comparable] struct {
+type FairQuota[Tenant cmp.Ordered] struct {
 	held  map[Tenant]int // units; a tenant that holds nothing is absent
 	total int            // units, over all tenants
 }
@@ -57,12 +58,12 @@ func (q *FairQuota[Tenant]) Level(limit int) int {
 	return (limit + sharers - 1) / sharers
 }
 
-// Largest returns a tenant that holds the most. It is the tenant to evict from, if the
-// resource can be taken back.
+// Largest returns the tenant that holds the most, or the first of several. It is the tenant to evict
+// from, if the resource can be taken back.
 func (q *FairQuota[Tenant]) Largest() (largest Tenant) {
 	most := 0
 	for t, held := range q.held {
-		if held > most {
+		if held > most || held == most && t < largest {
 			largest, most = t, held
 		}
 	}

@@ -72,7 +72,7 @@ func TestSharesAreDividedAmongTenantsAndThenAmongGateways(t *testing.T) {
 		t.Errorf("the full tenants are %v", full)
 	}
 	s.Tick(now+time.Second, 1_000_000)
-	if !s.Admits(bulk, 1000, 1) || s.Admits(bulk, 1000, 0.25) {
+	if !s.Admits(other, 1000, 1) || s.Admits(other, 1000, 0.25) {
 		t.Error("the reports did not expire, or a fraction of the limit is no smaller")
 	}
 }
@@ -94,5 +94,16 @@ func TestOnlyAFloodOfRefusalsIsHeldBack(t *testing.T) {
 	}
 	if pause := p.Pause(now+maxRefusalPause+10*ms, 0); pause > 0 {
 		t.Errorf("after the flood, a refusal was held for %v", pause)
+	}
+}
+
+func TestAModestTenantIsAdmittedWhileAFloodDrains(t *testing.T) {
+	const bulk, modest = 1, 2
+	s := NewShares(tuning)
+	s.Add(bulk, 3_000_000)
+	s.Add(modest, 500_000)
+	s.Tick(time.Minute, 600_000)
+	if s.Admits(bulk, 1000, 1) || !s.Admits(modest, 1000, 1) {
+		t.Errorf("the full tenants are %v", s.AppendFull(nil))
 	}
 }

@@ -19,7 +19,7 @@ func TenantOf(name string) Tenant {
 
 // A Usage is one gateway's report to the other gateways.
 type Usage struct {
-	Shedding bool      // it has lately refused a write as overloaded
+	Busy     bool      // it has lately refused a write as overloaded, or seen a standing queue
 	Holdings []Holding // largest first
 }
 
@@ -57,15 +57,17 @@ type Shares struct {
 	peers []peerUsage       // the reports that have not expired
 
 	// These are as of the last Tick.
-	level     int // bytes that a tenant may hold in the whole cluster
-	peerBytes int // that are unanswered at all other gateways
+	level        int    // bytes that a tenant may hold in the whole cluster
+	largest      Tenant // the tenant that holds the most in the whole cluster
+	largestBytes int    // what that tenant holds
+	peerBytes    int    // that are unanswered at all other gateways
 }
 
 type peerUsage struct {
-	slot     int
-	heardAt  time.Duration
-	shedding bool
-	bytes    map[Tenant]int
+	slot    int
+	heardAt time.Duration
+	busy    bool
+	bytes   map[Tenant]int
 }
 
 // NewShares returns the shares of one gateway. Call [Shares.Tick] before the first write.
@@ -93,7 +95,19 @@ func (s *Shares) Admits(t Tenant, bytes int, fraction float64) bool {
 	for _, peer := range s.peers {
 		total += min(peer.bytes[t], own+bytes)
 	}
-	return total <= int(fraction*float64(s.level))
+	return total <= max(int(fraction*float64(s.level)), s.assured(t))
+}
+
+// assured returns what a tenant may hold however low the limit is.
+//
+// The queue can be far longer than the limit allows, after a sudden flood or a fall in capacity. Every
+// tenant's holdings then grow with the queue's delay, though only the largest tenant is to blame.
+// Half of that tenant's holdings is a bound that falls as the queue drains.
+func (s *Shares) assured(t Tenant) int {
+	if t == s.largest {
+		return 0
+	}
+	return s.largestBytes / 2
 }
 
 // AppendFull appends the tenants that have no room for any write, in ascending order.
@@ -124,6 +138,8 @@ func (s *Shares) Tick(now time.Duration, limit int) {
 		cluster.Add(t, bytes)
 	}
 	s.level = cluster.Level(limit)
+	s.largest = cluster.Largest()
+	s.largestBytes = cluster.Held(s.largest)
 }
 
 // TakeHoldings returns this gateway's holdings for a report, or nil if they are not worth one.
@@ -149,23 +165,23 @@ func (s *Shares) TakeHoldings() (holdings []Holding) {
 
 // Observe takes in another gateway's report.
 func (s *Shares) Observe(now time.Duration, slot int, u Usage) {
-	peer := peerUsage{slot: slot, heardAt: now, shedding: u.Shedding, bytes: make(map[Tenant]int, len(u.Holdings))}
+	peer := peerUsage{slot: slot, heardAt: now, busy: u.Busy, bytes: make(map[Tenant]int, len(u.Holdings))}
 	for _, h := range u.Holdings {
 		peer.bytes[h.Tenant] = h.Bytes
 	}
 	s.peers = append(slices.DeleteFunc(s.peers, func(old peerUsage) bool { return old.slot == slot }), peer)
 }
 
-// MostPeersHaveRoom reports whether over half of the other gateways are refusing nothing. A dead
+// MostPeersHaveRoom reports whether fewer than half of the other gateways are busy. A dead
 // gateway counts as having room, but while there is a quorum at most half of them are dead.
 func (s *Shares) MostPeersHaveRoom(replicas int) bool {
-	shedding := 0
+	busy := 0
 	for _, peer := range s.peers {
-		if peer.shedding {
-			shedding++
+		if peer.busy {
+			busy++
 		}
 	}
-	return 2*shedding < replicas-1
+	return 2*busy < replicas-1
 }
 
 // LocalBytes returns the bytes that are unanswered at this gateway.

@@ -15,7 +15,7 @@ import (
 type earlyRefusals struct {
 	full    atomic.Pointer[[]flow.Tenant] // the tenants that have their share, in ascending order
 	scratch []flow.Tenant                 // for the loop to compute the next such list
-	alone   atomic.Bool                   // this gateway keeps refusing, and most others do not
+	alone   atomic.Bool                   // this gateway keeps refusing, and most others are not busy
 
 	overShare, backlog atomic.Int64 // operations refused since the last tick
 }
@@ -140,8 +140,9 @@ func (g *Gateway) tickShares(now time.Duration, replicas int) {
 
 	if now-g.reportedAt >= g.tuning.UsagePeriod {
 		g.reportedAt = now
-		if holdings := g.shares.TakeHoldings(); len(holdings) > 0 || shedding {
-			g.host.Report(Usage{Shedding: shedding, Holdings: holdings})
+		m := Usage{Busy: shedding || g.admission.Saturated(now), Holdings: g.shares.TakeHoldings()}
+		if m.Busy || len(m.Holdings) > 0 {
+			g.host.Report(m)
 		}
 	}
 }

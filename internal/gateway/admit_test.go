@@ -78,7 +78,7 @@ func TestOnlyAGatewayThatRefusesAloneSaysToTryAnother(t *testing.T) {
 			if _, advised := errors.AsType[OverloadedHereError](f.RefuseEarly(0, 1)); advised != (!peersShed && elapsed > tuning.OverloadHold) {
 				t.Fatalf("peers shedding %v, after %v: advised %v", peersShed, elapsed, advised)
 			}
-			f.OnUsage(f.now, 1, Usage{Shedding: peersShed})
+			f.OnUsage(f.now, 1, Usage{Busy: peersShed})
 			f.tick(tuning.Tick)
 		}
 	}

@@ -124,7 +124,7 @@ type Usage flow.Usage
 
 // Append encodes the report.
 func (m Usage) Append(b []byte) []byte {
-	b = wire.AppendUvarints(wire.AppendBool(b, m.Shedding), uint64(len(m.Holdings)))
+	b = wire.AppendUvarints(wire.AppendBool(b, m.Busy), uint64(len(m.Holdings)))
 	for _, h := range m.Holdings {
 		b = wire.AppendUvarints(b, uint64(h.Tenant), uint64(h.Bytes))
 	}
@@ -133,7 +133,7 @@ func (m Usage) Append(b []byte) []byte {
 
 // ReadUsage decodes a Usage, and leaves any error in the reader.
 func ReadUsage(r *wire.Reader) Usage {
-	m := Usage{Shedding: r.Bool()}
+	m := Usage{Busy: r.Bool()}
 	m.Holdings = make([]flow.Holding, r.Count(2))
 	for i := range m.Holdings {
 		tenant, bytes := r.Uvarint(), r.Uvarint()

@@ -2,8 +2,8 @@ package replica
 
 import "github.com/ledgerlog/ledgerlog/internal/vsr"
 
-// longPauseTimeouts is the longest pause, in election timeouts, after which a process may serve at once.
-const longPauseTimeouts = 4
+// longPauseStalls is the longest pause, in units of [Config.StallAfter], after which a process may serve at once.
+const longPauseStalls = 4
 
 // A catchUpBarrier is a read barrier that keeps a replica from serving after a long pause, until it
 // has executed everything that was committed when it woke.

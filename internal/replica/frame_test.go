@@ -58,7 +58,7 @@ func sampleMessages() []any {
 		health.Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, FallingBehind: true,
 		}},
-		gateway.Usage{Shedding: true, Holdings: []flow.Holding{{Tenant: 1 << 63, Bytes: 900}, {Tenant: 2, Bytes: 1}}},
+		gateway.Usage{Busy: true, Holdings: []flow.Holding{{Tenant: 1 << 63, Bytes: 900}, {Tenant: 2, Bytes: 1}}},
 		Rebuild("opaque"),
 		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
 		progress,

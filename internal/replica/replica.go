@@ -105,6 +105,10 @@ type Config struct {
 	// ScrubPause is the pause between rounds of scrubbing. Default 10 s.
 	ScrubPause time.Duration
 
+	// StallAfter is how long this replica's own work may stand still before that counts as a stall. It is
+	// the unit of the timers that have nothing to do with failover or with queues. Default 400 ms.
+	StallAfter time.Duration
+
 	// SpaceMarginBytes is [headroom.Needs.MarginBytes]. Default 8 MiB.
 	SpaceMarginBytes int64
 
@@ -161,6 +165,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, 24*time.Hour)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 30*time.Second)
+	config.StallAfter = cmp.Or(config.StallAfter, 400*time.Millisecond)
 	config.Flow.Tick = TickInterval
 	config.Flow = config.Flow.WithDefaults()
 	config.Progress = cmp.Or(config.Progress, health.TuningFor(config.Flow.QueueDelayTarget))
@@ -198,7 +203,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.state = r.protocol.State()
 	r.machineState = r.machine.State()
 	r.clock = clock.New(config.Slot, r.state.Membership, 2*r.tuning.Election)
-	r.ageClock.maxWait = r.tuning.Election
+	r.ageClock.maxWait = config.StallAfter
 	r.lastContact = r.now
 
 	r.wire()

@@ -62,7 +62,7 @@ func (s *shared) Position() ledger.Position { return s.machineState.Position }
 func (s *shared) readClock() {
 	last := s.now
 	s.now = s.env.Now()
-	if s.now-last > longPauseTimeouts*s.tuning.Election {
+	if s.now-last > longPauseStalls*s.config.StallAfter {
 		s.probe("replica wakes from a long pause")
 		s.barrier = catchUpBarrier{ticket: s.protocol.BeginRead()}
 	}

@@ -63,7 +63,7 @@ func steadyPlan(slots int) plan {
 			Store:               statemachine.Options{Index: idindex.Options{MemoryBytes: 64 << 10, BlockBytes: 256, StepBytes: 512}},
 			Rebuild:             rebuild.Config{Timeout: election / 2, PollInterval: election / 4},
 			ScrubBytesPerSecond: 4 << 20, ScrubPause: 5 * election, VerifyInterval: 20 * election,
-			SpaceMarginBytes: spaceMarginBytes,
+			SpaceMarginBytes: spaceMarginBytes, StallAfter: election,
 		},
 	}
 	for lane := range p.jobTime {
