@@ -45,6 +45,11 @@ const (
 	Limited  EventKind = "limited"
 	Enlarged EventKind = "enlarged"
 
+	// A Slowed replica has a thin or distant link, or loses large packets, until it is Quickened. The
+	// checker then expects no quorum with that replica to carry the load, but does not allow a stall.
+	Slowed    EventKind = "slowed"
+	Quickened EventKind = "quickened"
+
 	Cut    EventKind = "cut" // nothing that Slot sends reaches Peer
 	Joined EventKind = "joined"
 
@@ -64,15 +69,17 @@ type Event struct {
 
 // A Sample is the status that a replica reported at some moment between Sent and Done.
 type Sample struct {
-	Sent        int64  `json:"sent"`
-	Done        int64  `json:"done"`
-	Slot        int    `json:"slot"`
-	Incarnation string `json:"incarnation"`
-	Voter       bool   `json:"voter,omitempty"`
-	Primary     bool   `json:"primary,omitempty"`
-	View        uint64 `json:"view"`
-	Applied     uint64 `json:"applied"` // the last entry executed
-	Hash        string `json:"hash"`    // of the state after that entry
+	Sent         int64  `json:"sent"`
+	Done         int64  `json:"done"`
+	Slot         int    `json:"slot"`
+	Incarnation  string `json:"incarnation"`
+	Voter        bool   `json:"voter,omitempty"`
+	Primary      bool   `json:"primary,omitempty"`
+	Available    bool   `json:"available,omitempty"`     // what status says of the cluster, by this replica's report alone
+	FailedWrites int64  `json:"failed_writes,omitempty"` // refused or left unanswered, since the process started
+	View         uint64 `json:"view"`
+	Applied      uint64 `json:"applied"` // the last entry executed
+	Hash         string `json:"hash"`    // of the state after that entry
 }
 
 type journalLine struct {
@@ -150,7 +157,7 @@ type JournalContents struct {
 func readJournal(in io.Reader, replicas int) (JournalContents, error) {
 	var c JournalContents
 	slot := func(n int) bool { return n >= 0 && n < replicas }
-	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Restored, Limited, Enlarged, Cut, Joined, ClockSet}
+	kinds := []EventKind{Down, Up, Wiped, Impaired, Twinned, Restored, Limited, Enlarged, Slowed, Quickened, Cut, Joined, ClockSet}
 	validEvent := func(e *Event) bool { return slot(e.Slot) && slot(e.Peer) && slices.Contains(kinds, e.Kind) }
 	for decoder := json.NewDecoder(in); decoder.More(); {
 		var line journalLine

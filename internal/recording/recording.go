@@ -161,6 +161,8 @@ type Meta struct {
 	// Skew bounds the difference between the clocks of any two witnesses'
 	// machines. Witnesses on one machine are compared exactly.
 	Skew time.Duration `json:"skew_ns,omitempty"`
+	// QuorumCarriesLoad says that the load is within the capacity of any quorum of sound replicas.
+	QuorumCarriesLoad bool `json:"quorum_carries_load,omitempty"`
 	// ResumeWithin is how long a cluster with enough healthy replicas may leave
 	// writes unanswered. The default is ten seconds.
 	ResumeWithin time.Duration `json:"resume_within_ns,omitempty"`

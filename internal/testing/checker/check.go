@@ -100,6 +100,7 @@ type worker struct {
 	last    uint64
 	reads   []balanceRead
 	inDoubt []inDoubtCall
+	load    []secondOfLoad
 	batched bool // this worker has seen a call that is part of a batch
 }
 

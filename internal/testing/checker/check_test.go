@@ -418,6 +418,8 @@ var mutations = map[string]struct {
 		from, to := stall(s)
 		s.during(from, to, recording.Limited, recording.Enlarged, 0, 1, 2, 3, 4)
 	}},
+	"P5: two slow links stop the others": {[]rule{quorumCarriesLoad}, func(s *fixture) { stallWhileSlowed(s, 0, 1) }},
+	"P5: a stalled cluster is available": {[]rule{availableMeansCommits}, func(s *fixture) { stallWithStatus(s, 6*time.Second, true) }},
 	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *fixture) {
 		s.during(at(100), at(110), recording.Wiped, recording.Up, 4)
 		s.finals[4] = nil

@@ -52,6 +52,8 @@ func (c *checker) checkReplicas() error {
 	c.checkFinalLogs(w)
 	c.checkSamples(w)
 	c.checkWipes(w)
+	c.checkProgress(w)
+	c.checkAvailability(w)
 	c.checkResumption(w)
 	return nil
 }

@@ -147,6 +147,7 @@ func (c *checker) gatherCalls() error {
 				w.writes[call.Status]++
 				w.batched = w.batched || call.Follows
 				c.activity.add(call)
+				c.countLoad(w, call)
 			}
 			if call.Status != recording.Answered {
 				return

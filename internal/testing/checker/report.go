@@ -38,6 +38,8 @@ const (
 	recoveringNotCounted
 	noQuorumNoAnswer
 
+	quorumCarriesLoad
+	availableMeansCommits
 	writesResume
 	replicasReturn
 	spaceWasShort
@@ -47,31 +49,33 @@ const (
 )
 
 var rules = [ruleCount]struct{ promise, text, unit string }{
-	receiptsMatch:        {"P1", "an acknowledged write keeps its position, outcome and time", "receipts"},
-	logsReachTheEnd:      {"P1", "a replica's final log holds all that anyone had seen", "final logs"},
-	expiryIsJustified:    {"P1", "only retention removes history", "expiries"},
-	logsAgree:            {"P2", "all readers of the log see one order", "records"},
-	tailsHaveNoGaps:      {"P2", "a tail skips and repeats nothing", "pages"},
-	exactlyOnce:          {"P2", "no retained id is executed twice", "operations"},
-	recordsWereSent:      {"P2", "the log holds only what was sent and not refused", "operations"},
-	noStrayCopyRuns:      {"P2", "a call runs at most once, and only where its receipt says", "operations"},
-	writesInRealTime:     {"P2", "a write follows all that was seen before it was sent", "operations"},
-	receiptsAreDated:     {"P2", "a receipt bears the time of its call, unless most clocks were wrong", "receipts"},
-	batchesKeepOrder:     {"P2", "a batch runs in the order given", "pairs"},
-	readsInRealTime:      {"P2", "a read reflects all that was seen before it was sent", "reads"},
-	lookupsMatch:         {"P2", "a look-up finds what the log holds", "look-ups"},
-	outcomesMatch:        {"P2", "outcomes match a replay", "operations"},
-	balancesMatch:        {"P2", "balances match a replay", "balances"},
-	statesAgree:          {"P2", "replicas at one entry have one state", "samples"},
-	linearizable:         {"P2", "Porcupine finds the calls linearizable", "calls"},
-	onlyVotersLead:       {"P3", "a view has one primary, and it is a voter", "samples"},
-	recoveryNeedsQuorum:  {"P3", "a wiped replica votes only after hearing a quorum", "wipes"},
-	recoveringNotCounted: {"P3", "a recovering replica completes no quorum", "calls"},
-	noQuorumNoAnswer:     {"P4", "nothing is answered while no quorum can talk", "calls"},
-	writesResume:         {"P5", "writes resume once enough replicas are healthy", "healthy periods"},
-	replicasReturn:       {"P5", "every running replica serves again by the end", "replicas"},
-	spaceWasShort:        {"P5", "a write is refused for space only if no quorum has room", "refusals"},
-	recordIsComplete:     {"--", "the record covers every position", "positions"},
+	receiptsMatch:         {"P1", "an acknowledged write keeps its position, outcome and time", "receipts"},
+	logsReachTheEnd:       {"P1", "a replica's final log holds all that anyone had seen", "final logs"},
+	expiryIsJustified:     {"P1", "only retention removes history", "expiries"},
+	logsAgree:             {"P2", "all readers of the log see one order", "records"},
+	tailsHaveNoGaps:       {"P2", "a tail skips and repeats nothing", "pages"},
+	exactlyOnce:           {"P2", "no retained id is executed twice", "operations"},
+	recordsWereSent:       {"P2", "the log holds only what was sent and not refused", "operations"},
+	noStrayCopyRuns:       {"P2", "a call runs at most once, and only where its receipt says", "operations"},
+	writesInRealTime:      {"P2", "a write follows all that was seen before it was sent", "operations"},
+	receiptsAreDated:      {"P2", "a receipt bears the time of its call, unless most clocks were wrong", "receipts"},
+	batchesKeepOrder:      {"P2", "a batch runs in the order given", "pairs"},
+	readsInRealTime:       {"P2", "a read reflects all that was seen before it was sent", "reads"},
+	lookupsMatch:          {"P2", "a look-up finds what the log holds", "look-ups"},
+	outcomesMatch:         {"P2", "outcomes match a replay", "operations"},
+	balancesMatch:         {"P2", "balances match a replay", "balances"},
+	statesAgree:           {"P2", "replicas at one entry have one state", "samples"},
+	linearizable:          {"P2", "Porcupine finds the calls linearizable", "calls"},
+	onlyVotersLead:        {"P3", "a view has one primary, and it is a voter", "samples"},
+	recoveryNeedsQuorum:   {"P3", "a wiped replica votes only after hearing a quorum", "wipes"},
+	recoveringNotCounted:  {"P3", "a recovering replica completes no quorum", "calls"},
+	noQuorumNoAnswer:      {"P4", "nothing is answered while no quorum can talk", "calls"},
+	quorumCarriesLoad:     {"P5", "a sound quorum carries the load within 5 s", "seconds"},
+	availableMeansCommits: {"P5", "writes commit while status says available", "samples"},
+	writesResume:          {"P5", "writes resume once enough replicas are healthy", "healthy periods"},
+	replicasReturn:        {"P5", "every running replica serves again by the end", "replicas"},
+	spaceWasShort:         {"P5", "a write is refused for space only if no quorum has room", "refusals"},
+	recordIsComplete:      {"--", "the record covers every position", "positions"},
 }
 
 // A Violation is a broken promise, with one instance of it.

@@ -28,7 +28,7 @@ type epoch struct {
 
 	// The faults in force.
 	down, impaired, twinned slotSet
-	limited                 slotSet
+	limited, slowed         slotSet
 	cut                     [recording.MaxReplicas]slotSet // by sender: the replicas that the sender cannot reach
 	// The roles that the replicas reported. An incarnation never goes from voter back to non-voter, so
 	// two samples with the same role prove the role for all the time between them.
@@ -62,6 +62,8 @@ func (c *checker) epochs() []epoch {
 			now.twinned.set(e.Slot, e.Kind == recording.Twinned)
 		case recording.Limited, recording.Enlarged:
 			now.limited.set(e.Slot, e.Kind == recording.Limited)
+		case recording.Slowed, recording.Quickened:
+			now.slowed.set(e.Slot, e.Kind == recording.Slowed)
 		case recording.Cut, recording.Joined:
 			now.cut[e.Slot].set(e.Peer, e.Kind == recording.Cut)
 		case recording.ClockSet: // see findClockErrors

@@ -263,6 +263,11 @@ func (d *stepRun) heal() error {
 
 func (c *cluster) limit(m *member, shape Shape) error {
 	c.locked(func() { m.limit = shape })
+	if shape == (Shape{}) {
+		defer c.note(recording.Quickened, m)
+	} else {
+		c.note(recording.Slowed, m)
+	}
 	return c.links.control.Call("Links.Limit", LimitRequest{m.node().Name, shape.emulated()}, nil)
 }
 

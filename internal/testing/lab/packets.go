@@ -76,13 +76,13 @@ func (d *stepRun) setLoss() error {
 func (s *Scenario) checkPackets() (err error) {
 	dropsPackets := slices.ContainsFunc(s.Links, func(l Link) bool { return l.Loss != 0 })
 	for i, step := range s.Steps {
-		dropsPackets = dropsPackets || step.Do == "set-loss" || step.MTU != 0
+		dropsPackets = dropsPackets || step.Do == "set-loss"
 		if s.Packets && slices.Contains([]string{"hold", "release", "replace", "abuse", "chaos"}, step.Do) {
 			err = errors.Join(err, fmt.Errorf("step %d: %s works only with the proxies; leave out packets = true", i+1, step.Do))
 		}
 	}
 	if dropsPackets && !s.Packets {
-		return errors.New("a proxy cannot lose a packet; to use loss or mtu, add packets = true")
+		return errors.New("a proxy cannot lose a packet; to use loss, add packets = true")
 	}
 	return err
 }

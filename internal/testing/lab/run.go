@@ -184,7 +184,8 @@ func (l *lab) setUp(ctx context.Context) error {
 		l.plan.RecordingDir = l.memory.path("history")
 	}
 	l.journal, err = recording.Create(l.memory.path("history"), recording.Meta{
-		Shape: s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
+		QuorumCarriesLoad: s.QuorumCarriesLoad,
+		Shape:             s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
 		Retention: s.tightestRetention(),
 	})
 	if err != nil {

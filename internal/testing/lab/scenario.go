@@ -39,6 +39,8 @@ type Scenario struct {
 	ClientTLS bool `toml:"client_tls"`
 	// Watermarks gives each replica a watermark, outside its data directory but on the lab's one device.
 	Watermarks bool `toml:"watermarks"`
+	// QuorumCarriesLoad says that any sound quorum can carry the load, so the checker may demand that.
+	QuorumCarriesLoad bool `toml:"quorum_carries_load"`
 	// ResumeWithin is how long a healthy cluster may take to commit again.
 	ResumeWithin config.Duration `toml:"resume_within"`
 
@@ -75,9 +77,10 @@ type Shape struct {
 	RoundTrip config.Duration `toml:"round_trip"`
 	Jitter    config.Duration `toml:"jitter"`
 	Bandwidth Bandwidth       `toml:"bandwidth"`
-	Queue     config.Duration `toml:"queue"` // how long a full queue takes to drain
-	Loss      float64         `toml:"loss"`  // of a link: the fraction of packets that it drops
-	MTU       int             `toml:"mtu"`   // of a replica's limit: larger packets vanish
+	Queue     config.Duration `toml:"queue"`    // how long a full queue takes to drain
+	Outbound  Bandwidth       `toml:"outbound"` // of a replica's limit: the cap on what it sends
+	Loss      float64         `toml:"loss"`     // of a link: the fraction of packets that it drops
+	MTU       int             `toml:"mtu"`      // of a replica's limit: larger packets vanish
 }
 
 const defaultQueue = 10 * time.Millisecond
@@ -88,7 +91,8 @@ func (s Shape) emulated() link.Shape {
 	}
 	return link.Shape{
 		RoundTrip: s.RoundTrip.Duration, Jitter: s.Jitter.Duration,
-		BytesPerSecond: int64(s.Bandwidth), Queue: s.Queue.Duration, Loss: s.Loss, MTU: s.MTU,
+		BytesPerSecond: int64(s.Bandwidth), OutboundBytesPerSecond: int64(s.Outbound),
+		Queue: s.Queue.Duration, Loss: s.Loss, MTU: s.MTU,
 	}
 }
 

@@ -55,6 +55,7 @@ func (s *Scenario) Shrink() {
 	for i := range s.Steps {
 		step := &s.Steps[i]
 		step.Bandwidth /= shrinkBandwidth
+		step.Outbound /= shrinkBandwidth
 		step.Load.Rate /= shrinkRate
 		if step.Do == "abuse" {
 			step.Count = min(step.Count, smallAbusers)

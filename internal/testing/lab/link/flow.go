@@ -22,14 +22,16 @@ type flow struct {
 	from, to   *socket
 	buffer     ring
 
-	sending  stage   // read, and waiting for the queue between the sites
+	read     stage   // waiting for the sender's own queue
+	sending  stage   // waiting for the queue between the sites
 	arriving stage   // crossing the wire, then waiting for the receiver's queue
 	leaving  packets // through both queues when their time comes
 	ready    int     // bytes that are due, but that the receiver has no room for
 
 	backpressure bool // the sender has bytes that the flow has declined to read
 	held         bool
-	stalled      bool    // was cut or held when last advanced
+	blocked      bool    // a packet was too large, and TCP would resend it in vain
+	stalled      bool    // was cut, held or blocked when last advanced
 	drained      bool    // the sender has closed, and everything it sent has been read
 	endsAt       instant // when the receiver learns of the close; zero until the close is on the wire
 	ended        bool
@@ -100,22 +102,25 @@ func (f *flow) wantsBytes(at instant) bool {
 		return false
 	}
 	// A held flow takes all it can, since its sender is about to die.
-	return f.held || f.sending.empty() && f.arriving.due() > at && f.ready == 0
+	return f.held || f.read.empty() && f.sending.empty() && f.arriving.due() > at && f.ready == 0
 }
 
 // move takes the packets through the stages as far as they can go by now.
 func (f *flow) move(at instant, random *rand.Rand) {
 	wasStalled := f.stalled
-	f.stalled = f.held || f.path.cut.Load()
+	f.stalled = f.held || f.blocked || f.path.cut.Load()
 	if wasStalled && !f.stalled {
 		f.sending.again = max(f.sending.again, at)
+	}
+	for f.read.next() <= at {
+		f.sending.push(f.read.pass(&f.path.from.outbound))
 	}
 	for !f.stalled && f.sending.next() <= at {
 		p := f.sending.pass(&f.path.wire.queue)
 		p.due = f.cross(p.due, random)
 		f.arriving.push(p)
 	}
-	closePending := f.drained && f.sending.empty() && f.endsAt == 0
+	closePending := f.drained && f.read.empty() && f.sending.empty() && f.endsAt == 0
 	if closePending && !f.stalled {
 		f.endsAt = f.cross(at, random)
 	}
@@ -136,7 +141,7 @@ func (f *flow) cross(at instant, random *rand.Rand) instant {
 
 // next returns when the flow can move again without news from a socket.
 func (f *flow) next() instant {
-	next := min(f.arriving.next(), f.leaving.due())
+	next := min(f.read.next(), f.arriving.next(), f.leaving.due())
 	if !f.stalled {
 		next = min(next, f.sending.next())
 	}

@@ -188,7 +188,8 @@ func (l *loop) receive(f *flow) {
 			age = 0
 		}
 		f.buffer.write(bytes)
-		f.sending.push(packet{len(bytes), now() - min(age, maxLateness)})
+		f.blocked = f.blocked || f.path.from.tooLarge(len(bytes)) || f.path.to.tooLarge(len(bytes))
+		f.read.push(packet{len(bytes), now() - min(age, maxLateness)})
 	}
 	f.backpressure = f.backpressure && f.from.readable
 }

@@ -4,7 +4,7 @@
 // no privileges. Each route is a TCP proxy whose bytes are cut into packets,
 // and every packet crosses the same stages as on a real path:
 //
-//	sender → the queue that two sites share → the wire → the receiver's own queue → receiver
+//	sender → its own queue → the queue that two sites share → the wire → the receiver's own queue → receiver
 //
 // A proxy cannot lose a packet, because TCP has already acknowledged it. So a
 // full queue makes its senders wait their turn instead, and a cut link holds
@@ -42,9 +42,12 @@ type Shape struct {
 	BytesPerSecond int64         // zero means no cap
 	Queue          time.Duration // how long a full queue takes to drain
 
-	// These apply only to attached hosts.
+	// These apply only to a node's own link.
+	OutboundBytesPerSecond int64 // caps what the node sends; zero means no cap
+	MTU                    int   // larger packets vanish, and a proxy stops at the first larger write; zero means no limit
+
+	// This applies only to attached hosts.
 	Loss float64 // the fraction of a link's packets that are dropped at random
-	MTU  int     // a node's own link silently drops larger packets; zero means no limit
 }
 
 // A Link joins two sites, or a site to itself.
@@ -90,9 +93,10 @@ type wire struct {
 
 // A port is a node's own link.
 type port struct {
-	queue bottleneck
-	delay atomic.Int64 // nanoseconds added to whatever the node sends or receives
-	mtu   atomic.Int64 // Shape.MTU
+	queue    bottleneck // of what the node receives
+	outbound bottleneck
+	delay    atomic.Int64 // nanoseconds added to whatever the node sends or receives
+	mtu      atomic.Int64 // Shape.MTU
 }
 
 func (p *port) tooLarge(packetBytes int) bool {
@@ -108,6 +112,8 @@ type path struct {
 	cut      atomic.Bool
 	bytes    atomic.Int64 // delivered
 }
+
+func (p *path) limitsPackets() bool { return p.from.mtu.Load() > 0 || p.to.mtu.Load() > 0 }
 
 // New starts a network with no routes. Sites that no link joins have no delay
 // and no cap between them. The seed fixes the jitter's draws.
@@ -248,12 +254,14 @@ func (n *Network) Cut(paths []Path) {
 	n.eachFlow(func(*flow) {})
 }
 
-// Limit caps what a node receives, and adds half of the shape's round trip to
-// whatever it sends or receives. The zero Shape lifts both.
+// Limit caps what a node receives and sends, and the size of its packets. It adds half of the shape's round trip to
+// whatever it sends or receives. The zero Shape lifts all that.
 func (n *Network) Limit(node string, shape Shape) {
 	n.mutex.Lock()
+	defer n.eachFlow(func(f *flow) { f.blocked = f.blocked && f.path.limitsPackets() })
 	defer n.mutex.Unlock()
 	n.port(node).queue.set(shape.BytesPerSecond, shape.Queue)
+	n.port(node).outbound.set(shape.OutboundBytesPerSecond, shape.Queue)
 	n.port(node).delay.Store(int64(shape.RoundTrip / 2))
 	n.port(node).mtu.Store(int64(shape.MTU))
 }

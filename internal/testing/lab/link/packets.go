@@ -134,7 +134,10 @@ func (l *line) send(p *datagram, random *rand.Rand) {
 	if lost || l.cut.Load() || l.from.tooLarge(p.size) || l.to.tooLarge(p.size) {
 		return
 	}
-	left, ok := l.wire.queue.admit(now(), p.size)
+	left, ok := l.from.outbound.admit(now(), p.size)
+	if ok {
+		left, ok = l.wire.queue.admit(left, p.size)
+	}
 	if !ok {
 		return
 	}
