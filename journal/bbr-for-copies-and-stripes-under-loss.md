@@ -42,7 +42,8 @@ to the others. The added sockets use BBR if they can. Then 4 or 8 are enough at 
 
 - **Stripes are added on demand.** A clean link keeps its one socket, and the commit path is as it was. The price is a second or two of lag when loss
   begins, and again after each reconnection.
-- **Only loss without a queue counts,** as in TCP Veno. More sockets on a full link would only take bandwidth from others.
+- **Loss without a queue is taken to be random,** as in TCP Veno. At first nothing else counted, since more sockets on a full link only take bandwidth from others.
+  But jitter looks like a queue, and would have left commits on one slow socket. So on such a path the sockets are doubled for as long as that raises the rate by a quarter.
 - **A full send buffer counts too.** We do not set `SO_SNDBUF`, because Linux caps it at `net.core.wmem_max`, often 208 KiB, and then stops growing the buffer itself.
 - **The kernel holds at most 256 KiB of unsent data.** Otherwise up to 4 MiB could be stuck behind the first socket when loss began.
 

@@ -18,6 +18,8 @@ const (
 	// firstStripes is how many sockets a connection has once it is first found to be limited.
 	// The number doubles at each later review that finds a limit.
 	firstStripes = 4
+	// Doubling the sockets has helped if it raised the rate by this factor. Under random loss it doubles the rate.
+	helpfulGain = 1.25
 	// lastingReviews in a row must find a limit before status reports it. By then the connection
 	// has had time to reach maxStripes.
 	lastingReviews = 6
@@ -63,15 +65,19 @@ func (s tcpSample) queued() bool {
 
 // A linkMeter finds out whether TCP itself holds a connection below what its path could carry.
 //
-// As in TCP Veno, loss on a path without a queue is taken to be random, and loss on a path with a
-// queue to be congestion. More sockets cure the first, and would only worsen the second. So a full
-// link is never reported as limited, and neither is a peer that is slow to read.
+// As in TCP Veno, loss on a path without a queue is taken to be random, and more sockets cure it.
+// Loss on a path with a queue may be congestion, which more sockets would only worsen. But jitter and
+// other people's traffic look like a queue too. So there the meter tries more sockets, and goes on
+// only while they help. It never reports such a path as limited, nor a peer that is slow to read.
 type linkMeter struct {
 	samples, waiting, queued int       // counts of the samples since the last review
 	reviewed                 tcpSample // the sample at the last review
 
 	limit      status.LinkLimit // what the last review found
 	limitedRun int              // reviews in a row that found a limit
+
+	wantsStripes bool    // the last review called for more sockets
+	triedAtBytes float64 // delivered in the period of the last review that did
 
 	recentSent, recentResent float64 // bytes, decaying over lossMemory
 }
@@ -93,14 +99,23 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 	m.recentSent = kept*m.recentSent + float64(s.sentBytes-m.reviewed.sentBytes)
 	m.recentResent = kept*m.recentResent + float64(s.resentBytes-m.reviewed.resentBytes)
 
+	delivered := float64(s.sentBytes - s.resentBytes - (m.reviewed.sentBytes - m.reviewed.resentBytes))
+
 	switch {
-	case 2*m.queued > m.samples:
-		m.limit = status.NoLimit
 	case s.bufferLimited-m.reviewed.bufferLimited > time.Duration(s.sockets)*period/2:
 		m.limit = status.LimitedByBuffers
 	case m.waiting >= waitingSamples && m.recentResent >= minResentBytes:
 		m.limit = status.LimitedByLoss
 	default:
+		m.limit = status.NoLimit
+	}
+	queued := 2*m.queued > m.samples
+	helpedOrPathChanged := delivered > helpfulGain*m.triedAtBytes || delivered < m.triedAtBytes/2
+	m.wantsStripes = m.limit != status.NoLimit && (!queued || helpedOrPathChanged)
+	if m.wantsStripes {
+		m.triedAtBytes = delivered
+	}
+	if queued {
 		m.limit = status.NoLimit
 	}
 	m.limitedRun++
@@ -123,6 +138,9 @@ func (m *linkMeter) report() status.Link {
 	}
 	return link
 }
+
+// moreStripes returns how many sockets a connection should have, if those that it has are too few.
+func moreStripes(sockets int) int { return min(max(2*sockets, firstStripes), maxStripes) }
 
 // watchLink measures a connection that this replica dialled, until the connection ends. It adds
 // stripes while TCP limits the connection, and keeps the connection's report up to date.
@@ -156,12 +174,12 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 		link.Peer, link.Traffic, link.CongestionControl = int(p.slot), c.class.String(), congestionControl(all[len(all)-1].raw)
 		c.link.Store(&link)
 
-		if meter.limit == status.NoLimit || sum.sockets == maxStripes {
+		if !meter.wantsStripes || sum.sockets == maxStripes {
 			continue
 		}
-		wanted := min(max(2*sum.sockets, firstStripes), maxStripes)
+		wanted := moreStripes(sum.sockets)
 		t.config.Logger.Info("striping a connection over more sockets",
-			"peer", p.slot, "class", c.class, "limited_by", meter.limit, "sockets", wanted)
+			"peer", p.slot, "class", c.class, "loss", link.Loss, "sockets", wanted)
 		for int(sockets.Load()) < wanted {
 			sockets.Add(1)
 			stripes.Go(func() {

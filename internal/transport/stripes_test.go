@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -130,7 +131,7 @@ func TestAJoinerRefusesFragmentsThatNoSplitterSends(t *testing.T) {
 	}
 }
 
-func TestOnlyALimitOfTCPItselfCallsForStripes(t *testing.T) {
+func TestOnlyALimitOfTCPItselfIsReported(t *testing.T) {
 	const trip = 20 * time.Millisecond
 	for name, c := range map[string]struct {
 		waitingSamples int // in each review
@@ -159,5 +160,23 @@ func TestOnlyALimitOfTCPItselfCallsForStripes(t *testing.T) {
 		}
 		expect(t, name, meter.report().LimitedBy, c.want)
 		expect(t, name+", lost in a thousand", int(meter.report().Loss*1000+0.5), int(c.resentBytes/300))
+	}
+}
+
+// The path always shows a queue and loses packets. Each socket can carry 1 MB/s, up to the link's capacity.
+func TestOnAQueuedPathStripesAreAddedOnlyWhileTheyHelp(t *testing.T) {
+	for capacity, want := range map[int]int{1: 4, 3: 8, 6: 16, 100: maxStripes} {
+		var meter linkMeter
+		sample := tcpSample{sockets: 1, roundTrip: 30 * time.Millisecond, minRoundTrip: 20 * time.Millisecond}
+		for range 100 * reviewSamples {
+			sample.waiting = sample.sockets
+			sample.sentBytes += int64(min(sample.sockets, capacity)) * 100_000
+			sample.resentBytes += 1000
+			reviewed := meter.observe(sample)
+			if reviewed && meter.wantsStripes {
+				sample.sockets = moreStripes(sample.sockets)
+			}
+		}
+		expect(t, fmt.Sprintf("sockets on a link of %d MB/s", capacity), sample.sockets, want)
 	}
 }
