@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,7 +99,6 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 	kept := 1 - period.Seconds()/lossMemory.Seconds()
 	m.recentSent = kept*m.recentSent + float64(s.sentBytes-m.reviewed.sentBytes)
 	m.recentResent = kept*m.recentResent + float64(s.resentBytes-m.reviewed.resentBytes)
-
 	delivered := float64(s.sentBytes - s.resentBytes - (m.reviewed.sentBytes - m.reviewed.resentBytes))
 
 	switch {
@@ -179,7 +179,7 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 		}
 		wanted := moreStripes(sum.sockets)
 		t.config.Logger.Info("striping a connection over more sockets",
-			"peer", p.slot, "class", c.class, "loss", link.Loss, "sockets", wanted)
+			"peer", p.slot, "class", c.class, "loss", fmt.Sprintf("%.2g%%", 100*link.Loss), "sockets", wanted)
 		for int(sockets.Load()) < wanted {
 			sockets.Add(1)
 			stripes.Go(func() {

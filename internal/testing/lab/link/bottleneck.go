@@ -30,6 +30,7 @@ type bottleneck struct {
 	mutex  sync.Mutex
 	length time.Duration
 	empty  instant
+	latest instant // the latest arrival that admit has seen
 }
 
 func (b *bottleneck) set(bytesPerSecond int64, length time.Duration) {
@@ -69,7 +70,9 @@ func (b *bottleneck) admit(ready instant, bytes int) (left instant, ok bool) {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.empty-ready > b.length {
+	// A packet whose goroutine ran late must not be dropped for the queue that later packets have built.
+	b.latest = max(b.latest, ready)
+	if b.empty-b.latest > b.length {
 		return 0, false
 	}
 	b.empty = max(b.empty, ready) + time.Duration(int64(bytes)*int64(time.Second)/rate)
