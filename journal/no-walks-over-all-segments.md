@@ -41,6 +41,8 @@ These are single runs, with 1 GB of history and 2,000 transfers a second. The ma
 | 34,721 segments, now | 47 s |
 | 16 segments | 16 s |
 
+A checked run of `rebuild-2tb-model` at an eighth of its size, on a still busier machine, took 24 s against 4 with few segments.
+
 So a small segment still costs more than its bytes. In the receiver's profile, a quarter of the time goes to creating and syncing files, and nearly as much to reading them back for the index.
 Packing small segments into shared files would remove that. We did not, because real segments are two thousand times as large.
 
