@@ -60,6 +60,9 @@ import (
 type Options struct {
 	// Addresses are the replicas' client ports, as host:port.
 	Addresses []string
+	// FixedAddresses keeps the client to Addresses, for example behind a proxy. By default the client
+	// also uses the addresses of replicas that are later added or moved, which the cluster tells it.
+	FixedAddresses bool
 	// InOrder makes the client prefer replicas in the order of Addresses. By default the client
 	// measures the round trip to each replica, and picks at random among the nearest.
 	InOrder bool
@@ -116,6 +119,7 @@ func New(options Options) (*Client, error) {
 	c.balancer = balancer.New(c.ctx, balancer.Config{
 		Addresses:   options.Addresses,
 		InOrder:     options.InOrder,
+		MayDial:     options.mayDial,
 		LogID:       logID,
 		Transport:   options.transport(),
 		Sender:      c.batcher,
@@ -134,12 +138,8 @@ func (o *Options) check() error {
 		return errors.New("give the address of at least one replica")
 	}
 	for _, address := range o.Addresses {
-		host, _, err := net.SplitHostPort(address)
-		if err != nil {
-			return fmt.Errorf("write each replica's address as host:port: %w", err)
-		}
-		if ip, _ := netip.ParseAddr(host); o.TLS == nil && !o.AllowPlaintext && host != "localhost" && !ip.IsLoopback() {
-			return fmt.Errorf("%s is not a loopback address: give a certificate, or allow plain text explicitly", address)
+		if err := o.checkAddress(address); err != nil {
+			return err
 		}
 	}
 	if id, err := hex.DecodeString(o.LogID); err != nil || len(id) != 0 && len(id) != 16 {
@@ -149,6 +149,22 @@ func (o *Options) check() error {
 		return errors.New("the timeout and the bound on pending operations cannot be negative")
 	}
 	return nil
+}
+
+func (o *Options) checkAddress(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("write each replica's address as host:port: %w", err)
+	}
+	if ip, _ := netip.ParseAddr(host); o.TLS == nil && !o.AllowPlaintext && host != "localhost" && !ip.IsLoopback() {
+		return fmt.Errorf("%s is not a loopback address: give a certificate, or allow plain text explicitly", address)
+	}
+	return nil
+}
+
+// mayDial reports whether the client may use an address that the cluster has announced.
+func (o *Options) mayDial(address string) bool {
+	return !o.FixedAddresses && o.checkAddress(address) == nil
 }
 
 func (o *Options) transport() balancer.Transport {

@@ -78,6 +78,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. Read its log, and start it. Use an empty directory only if its disk is gone."
 
+      # A swap uses up a standby, so this also fires while the replica that it replaced is rebuilt.
+      - alert: LedgerlogStandbyNotReady
+        expr: min by (cluster) ((ledgerlog_standbys - ledgerlog_ready_standbys) and ledgerlog_ready == 1) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A standby of {{ $labels.cluster }} could not take a lost member's place now. `ledgerlog status` shows whether it is down or still copying."
+
       - alert: LedgerlogReplicaStuck
         expr: ledgerlog_ready == 0 unless ledgerlog_rebuild_active == 1
         for: 10m

@@ -219,3 +219,15 @@ tests:
           - { labels: '{alertname="LedgerlogDiskFull"}', value: 1 }
           - { labels: '{alertname="LedgerlogDiskFullWithinHours"}', value: 1 }
           - { labels: '{alertname="LedgerlogDiskFilling"}', value: 1 }
+
+  - name: a standby is not ready
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_standbys{cluster="c",slot="0"}', values: 2x20 }
+      - { series: 'ledgerlog_ready_standbys{cluster="c",slot="0"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogStandbyNotReady"}', value: 1 }

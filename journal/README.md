@@ -31,6 +31,8 @@ Some conventions hold throughout:
   When a quorum of disks is lost, one survivor becomes the start of a new log, so that no disk or reader follows the fork unawares. **Current.**
 - [Seat only a process that knows it has no seat, and check the protocol in a model first](reseating-an-unaware-voter.md).
   A model checker found a lost write, so the primary now seats only a process that knows it has no seat. **Current.**
+- [A standby is swapped in by an ordinary change of members, on joint quorums](standbys-and-joint-changes-of-members.md).
+  Members live in the log, one entry changes them, and the primary makes that change itself when a member is lost. **Current.**
 - [A replica's identity comes from its certificate, and not from its disk](identity-from-certificates.md).
   The certificate proves the slot, the incarnation names the process, and the log grants the vote. **Partly superseded.** A second
   process with the same certificate no longer gives up after a fixed five seconds:

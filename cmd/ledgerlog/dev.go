@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/dev"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -27,12 +28,13 @@ func (v *devVerb) connect() (*client.Client, error) {
 }
 
 type devUpVerb struct {
-	Replicas int `default:"5" enum:"3,5,7" help:"How many replicas a new cluster has."`
+	Replicas int `default:"5" enum:"3,5,7" help:"How many members a new cluster has."`
+	Standbys int `default:"0" enum:"0,1,2" help:"How many standbys it has besides. One takes the place of a wiped member at once."`
 	Port     int `default:"7400" env:"LEDGERLOG_DEV_PORT" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
 }
 
 func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {
-	cluster, err := dev.Start(dev.Options{Dir: parent.Dir, Replicas: v.Replicas, Port: v.Port, Out: os.Stdout})
+	cluster, err := dev.Start(dev.Options{Dir: parent.Dir, Replicas: v.Replicas, Standbys: v.Standbys, Port: v.Port, Out: os.Stdout})
 	if err != nil {
 		return err
 	}
@@ -94,23 +96,39 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 	if int(v.Slot) >= len(reports) {
 		return fmt.Errorf("there is no replica %d: choose one from 0 to %d", v.Slot, len(reports)-1)
 	}
-	others := 0
+	others, quorum := 0, 1
 	for slot, report := range reports {
 		if slot != int(v.Slot) && report.Err == nil && report.Status.Role.Votes() {
 			others++
+			quorum = report.Status.Quorum
 		}
 	}
-	if others < (vsr.Membership{Members: vsr.FirstSlots(len(reports))}).Quorum() {
+	if others < quorum {
 		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others)
 	}
+	epoch := fetchOverview(ctx, c, watchPeriod).Epoch
 	if err := dev.Wipe(ctx, parent.Dir, v.Slot); err != nil {
 		return err
 	}
 	fmt.Printf("Killed replica %d and destroyed its disk. It starts again, blank.\n", v.Slot)
+	return v.watch(ctx, c, epoch)
+}
+
+// watch shows the rebuild until it ends, and any swap that follows a given epoch.
+func (v *devWipeVerb) watch(ctx context.Context, c *client.Client, epoch uint64) error {
 	for start, shown := time.Now(), ""; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		r := c.Status(ctx)[v.Slot].Status
+		o := fetchOverview(ctx, c, watchPeriod)
+		r := o.Replicas[v.Slot].Replica
 		if r == nil {
 			continue
+		}
+		if o.Epoch > epoch && o.Voters == o.Slots {
+			epoch = o.Epoch
+			fmt.Printf("  %5.1f s  a standby has taken its place, so %d replicas vote again\n", time.Since(start).Seconds(), o.Voters)
+		}
+		if r.Ready && r.Role == status.Standby {
+			fmt.Printf("Replica %d is a standby after %.1f s, at position %d.\n", v.Slot, time.Since(start).Seconds(), r.Position)
+			return nil
 		}
 		if r.Ready && r.Role.Votes() {
 			fmt.Printf("Replica %d votes again after %.1f s, at position %d.\n", v.Slot, time.Since(start).Seconds(), r.Position)

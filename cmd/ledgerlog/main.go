@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // verbs lists the commands. Each has a file of its own.
@@ -32,6 +33,7 @@ type verbs struct {
 	Start   startVerb   `cmd:"" group:"Run a cluster:" help:"Run one replica: the same for a first start, a restart and a blank disk."`
 	Init    initVerb    `cmd:"" group:"Run a cluster:" help:"Found a new cluster, once all of its replicas are running."`
 	Status  statusVerb  `cmd:"" group:"Run a cluster:" help:"Show every replica, and how many more may fail. Needs no quorum."`
+	Member  memberVerb  `cmd:"" group:"Run a cluster:" help:"List, add, move and remove replicas while the cluster runs."`
 	Set     setVerb     `cmd:"" group:"Run a cluster:" help:"Change a setting while the cluster runs."`
 	Resume  resumeVerb  `cmd:"" group:"Run a cluster:" help:"Restart a stalled cluster without some of its machines. Prints a plan first."`
 	Salvage salvageVerb `cmd:"" group:"Run a cluster:" help:"As a last resort, begin a new log from one surviving disk. Prints a plan first."`
@@ -43,11 +45,12 @@ type verbs struct {
 const (
 	exitDeclined = 2 // the ledger declined the operation, or found nothing; this is final
 	exitUnknown  = 3 // the outcome is unknown: run the command again with the same id
+	exitRemoved  = 4 // the replica has been removed from its cluster, and should not be started again
 )
 
 const description = `A replicated ledger that commits each transfer exactly once, and rebuilds a lost disk by itself.
 
-Exit codes: 0 done; 1 failed, and nothing was committed; 2 the ledger declined or found nothing; 3 outcome unknown: repeat the command with the same id.`
+Exit codes: 0 done; 1 failed, and nothing was committed; 2 the ledger declined or found nothing; 3 outcome unknown: repeat the command with the same id; 4 this replica has been removed from its cluster.`
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -67,13 +70,16 @@ func main() {
 	if errors.Is(err, client.ErrUnknown) {
 		err = exitError{err, exitUnknown}
 	}
+	if errors.Is(err, vsr.ErrRemoved) {
+		err = exitError{err, exitRemoved}
+	}
 	command.FatalIfErrorf(err)
 }
 
 // exit exits with one of the documented codes. It replaces the parser's own code for a bad flag
 // with 1.
 func exit(code int) {
-	if code > exitUnknown {
+	if code > exitRemoved {
 		code = 1
 	}
 	os.Exit(code)

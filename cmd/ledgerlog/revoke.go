@@ -54,7 +54,7 @@ func awaitSettings(ctx context.Context, c *client.Client, version uint64) (laggi
 	deadline := time.Now().Add(2 * time.Second)
 	for {
 		lagging = nil
-		for _, report := range c.Status(ctx) {
+		for _, report := range c.Survey(ctx) {
 			if report.Err != nil || report.Status.SettingsVersion < version {
 				lagging = append(lagging, report.Address)
 			}

@@ -49,7 +49,7 @@ func (v *startVerb) Run(ctx context.Context) error {
 		}()
 	}
 	return server.Run(ctx, server.Options{
-		Config: cluster, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
+		Config: cluster, ConfigPath: v.Config, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
 		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice,
 	})
 }

@@ -55,7 +55,7 @@ func fetchOverview(ctx context.Context, c *client.Client, timeout time.Duration)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var reports []status.Report
-	for _, r := range c.Status(ctx) {
+	for _, r := range c.Survey(ctx) {
 		report := status.Report{Address: r.Address, Replica: r.Status}
 		if errors.Is(r.Err, context.DeadlineExceeded) {
 			report.Error = r.Address + ": no answer in time: it is frozen, starting or cut off"
@@ -138,6 +138,9 @@ func (o overview) String() string {
 	default:
 		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote.\n", o.Cluster, o.Voters, o.Slots)
 	}
+	if o.LogID != "" && o.Standbys > 0 {
+		fmt.Fprintf(&text, "Standbys: %d of %d ready.\n", o.ReadyStandbys, o.Standbys)
+	}
 	if o.LogID != "" {
 		fmt.Fprintf(&text, "Log %s, in view %d, at position %d.\n", o.LogID, o.View, o.Position)
 	}
@@ -167,13 +170,21 @@ func (o overview) table() string {
 		if m.Role == status.Unreachable {
 			progress = "-\t-\t-\t-\t-"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, m.Address, m.Role, progress, m.Remark)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, cmp.Or(m.Address, m.ClientAddress), showRole(m), progress, m.Remark)
 	}
 	table.Flush()
 	for line := range strings.Lines(padded.String()) {
 		fmt.Fprintln(&text, strings.TrimRight(line, " \n"))
 	}
 	return text.String()
+}
+
+// showRole also names a standby that is not doing a standby's work.
+func showRole(m status.Member) string {
+	if m.Standby && m.Role != status.Standby {
+		return fmt.Sprintf("%s (standby)", m.Role)
+	}
+	return string(m.Role)
 }
 
 // showTimeUntilFull says when a disk will have only its headroom left.

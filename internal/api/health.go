@@ -49,15 +49,18 @@ func (s *Server) refreshHealth() *pb.Health {
 	case s.draining.Err() != nil:
 	case report.Ready:
 		readiness = pb.Readiness_READINESS_READY
-	case report.Role.Votes():
+	case report.Role.Seated():
 		readiness = pb.Readiness_READINESS_WAITING
 	}
 	old := s.health.Load()
 	sameLog := bytes.Equal(old.GetLogId(), logID) && (old.GetPredecessorLogId() == nil) == (report.Predecessor == nil)
-	if old.GetReadiness() == readiness && old.GetDegraded() == report.Degraded && sameLog {
+	addresses, removed := announcements(&report)
+	sameCluster := slices.Equal(old.GetAddresses(), addresses) && slices.Equal(old.GetRemovedSlots(), removed)
+	if old.GetReadiness() == readiness && old.GetDegraded() == report.Degraded && sameLog && sameCluster {
 		return old
 	}
 	health := &pb.Health{Readiness: readiness, LogId: logID, Slot: uint32(report.Slot), Degraded: report.Degraded}
+	health.Addresses, health.RemovedSlots = addresses, removed
 	if predecessor := report.Predecessor; predecessor != nil {
 		health.PredecessorLogId, _ = hex.DecodeString(predecessor.LogID) // the replica wrote it
 		health.PredecessorPosition = predecessor.Position

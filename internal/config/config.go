@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -45,6 +46,13 @@ type Replica struct {
 	Site   string `toml:"site,omitempty"` // names a group of replicas that are near each other and may fail together
 	Peer   string `toml:"peer"`           // host:port for other replicas
 	Client string `toml:"client"`         // host:port for clients and operators
+
+	// Standby says that `init` makes this replica a standby. After that, only the log says which replicas are members.
+	Standby bool `toml:"standby,omitempty"`
+	// Slot lets a file skip slots. [Parse] turns it into an index of Cluster.Replicas, and leaves it nil.
+	Slot *int `toml:"slot,omitempty"`
+	// Unlisted marks a slot that the file skips.
+	Unlisted bool `toml:"-"`
 }
 
 // Clients configures the client port.
@@ -157,6 +165,9 @@ func Parse(text []byte) (*Cluster, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explain(err)
 	}
+	if err := c.placeReplicas(); err != nil {
+		return nil, err
+	}
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
@@ -182,7 +193,9 @@ func explain(err error) error {
 
 // Save writes c as a file that [Load] reads.
 func (c *Cluster) Save(path string) error {
-	text, err := toml.Marshal(c)
+	file := *c
+	file.Replicas = c.tables()
+	text, err := toml.Marshal(file)
 	if err != nil {
 		return err
 	}
@@ -192,14 +205,9 @@ func (c *Cluster) Save(path string) error {
 // Sites returns each slot's site.
 func (c *Cluster) Sites() []string { return c.column(func(r Replica) string { return r.Site }) }
 
-// PeerAddresses returns each slot's address for other replicas.
-func (c *Cluster) PeerAddresses() []string {
-	return c.column(func(r Replica) string { return r.Peer })
-}
-
-// ClientAddresses returns each slot's address for clients.
+// ClientAddresses returns each listed replica's address for clients.
 func (c *Cluster) ClientAddresses() []string {
-	return c.column(func(r Replica) string { return r.Client })
+	return slices.DeleteFunc(c.column(func(r Replica) string { return r.Client }), func(address string) bool { return address == "" })
 }
 
 // Hosts returns the names that each slot's certificate should bear.
@@ -213,8 +221,12 @@ func (c *Cluster) Hosts() []pki.Host {
 
 // CheckSlot fails unless the cluster has such a slot.
 func (c *Cluster) CheckSlot(slot vsr.Slot) error {
-	if int(slot) >= len(c.Replicas) {
-		return fmt.Errorf("there is no slot %d: the configuration lists slots 0 to %d", slot, len(c.Replicas)-1)
+	switch listed := c.Membership().Slots(); {
+	case listed.Has(slot):
+	case listed.Len() == listed.End():
+		return fmt.Errorf("there is no slot %d: the configuration lists slots 0 to %d", slot, listed.End()-1)
+	default:
+		return fmt.Errorf("there is no slot %d: the configuration lists slots %v", slot, listed)
 	}
 	return nil
 }

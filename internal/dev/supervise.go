@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -58,6 +59,10 @@ func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 				os.Remove(request)
 				continue
 			}
+		}
+		if strings.Contains(string(lastLine(pathOf(dir, slot, ".log"))), vsr.ErrRemoved.Error()) {
+			fmt.Fprintf(c.options.Out, "Replica %d has been removed from the cluster, and stays stopped.\n", slot)
+			return
 		}
 		// Wait before reporting the exit. Ctrl-C also reaches the replicas, perhaps before it
 		// ends ctx.

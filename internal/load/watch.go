@@ -56,10 +56,10 @@ func (w *watcher) watch(ctx context.Context, c *client.Client) {
 		if w.journal != nil {
 			w.journal.Sample(recording.Sample{
 				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
-				Voter: s.Role.Votes(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
+				Voter: s.Role.Seated(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
 			})
 		}
-		voted = voted || s.Role.Votes()
+		voted = voted || s.Role.Seated()
 		if voted {
 			w.note(s)
 		}
@@ -70,9 +70,9 @@ func (w *watcher) note(s *status.Replica) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch a := &w.first; {
-	case a.from.IsZero() && !s.Role.Votes():
+	case a.from.IsZero() && !s.Role.Seated():
 		a.slot, a.from = s.Slot, time.Now()
-	case a.ongoing() && a.slot == s.Slot && s.Role.Votes():
+	case a.ongoing() && a.slot == s.Slot && s.Role.Seated():
 		a.to, a.copied = time.Now(), s.Rebuild.BytesByDonor
 	}
 }

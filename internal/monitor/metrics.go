@@ -48,17 +48,20 @@ type scrape struct {
 func (s scrape) cluster() {
 	overview := assess(s.Replica)
 	s.gauge("ready", "Whether this replica serves clients.", boolValue(s.Ready))
-	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Recovering, status.RollCall, status.Blank, status.Stuck} {
+	for _, role := range []status.Role{status.Primary, status.Follower, status.Electing, status.Standby, status.Recovering, status.RollCall, status.Blank, status.Stuck} {
 		s.gauge("role", "Whether this replica is in the role.", boolValue(s.Role == role), "role", string(role))
 	}
 	s.gauge("voters", "Voters that this replica knows to be working.", float64(overview.Voters))
-	s.gauge("slots", "Replicas in the cluster's description.", float64(overview.Slots))
+	s.gauge("slots", "Members of the cluster, which does not count standbys.", float64(overview.Slots))
+	s.gauge("standbys", "Standbys of the cluster, whatever their state.", float64(overview.Standbys))
+	s.gauge("ready_standbys", "Standbys that this replica knows to be running, with a seat.", float64(overview.ReadyStandbys))
+	s.gauge("membership_epoch", "How often the members or the standbys have changed.", float64(s.Epoch))
 	s.gauge("spare_replicas", "How many more replicas may fail without stopping writes for five seconds, as this one sees it.", float64(overview.Spare))
 	s.gauge("view", "The view that this replica is in.", float64(s.View))
 	s.counter("view_changes_total", "Times that this replica saw a new primary.", s.Counters.ViewChanges)
 	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))
 	for _, p := range s.Peers {
-		if peer := strconv.Itoa(p.Slot); p.Slot != s.Slot {
+		if peer := strconv.Itoa(p.Slot); p.Slot != s.Slot && !p.Absent {
 			s.gauge("peer_reachable", "Whether it has lately heard the peer.", boolValue(p.Reachable), "peer", peer)
 			if p.RoundTrip > 0 {
 				s.gauge("peer_round_trip_seconds", "The shortest of the latest round trips to the peer.", p.RoundTrip.Seconds(), "peer", peer)

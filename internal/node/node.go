@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/transport"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -31,11 +32,11 @@ var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, w
 
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {
-	Replica       replica.Config // Start sets its Rand
-	PeerAddresses []string       // by slot
-	PeerListener  net.Listener
-	Credentials   *pki.Credentials
-	Wall          func() time.Time // the wall clock; nil means the system's
+	Replica      replica.Config         // Start sets its Rand
+	ClusterFile  statemachine.Directory // the replicas' locations, as the cluster file lists them
+	PeerListener net.Listener
+	Credentials  *pki.Credentials
+	Wall         func() time.Time // the wall clock; nil means the system's
 
 	CongestionControl string // see [transport.Config]
 }
@@ -63,6 +64,7 @@ type Node struct {
 	ticks    int             // ticks so far
 	position ledger.Position // the confirmed position, as of the last turn
 	revoker  revoker
+	peers    replica.Peers // as the transport was last told
 
 	done chan struct{}
 	err  error // set before done is closed
@@ -100,7 +102,7 @@ func Start(config Config) (*Node, error) {
 	n.revoker = revoker{credentials: config.Credentials, logger: config.Replica.Logger}
 	n.revoker.follow(n.replica.Store())
 	n.transport, err = transport.New(transport.Config{
-		Self: config.Replica.Slot, Addresses: config.PeerAddresses, Listener: config.PeerListener,
+		Self: config.Replica.Slot, Listener: config.PeerListener,
 		Credentials: config.Credentials, Logger: config.Replica.Logger, CongestionControl: config.CongestionControl,
 		Deliver: n.deliver,
 		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
@@ -109,6 +111,8 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.replica.Close())
 	}
+	n.replica.SetClusterFile(config.ClusterFile)
+	n.followPeers()
 	n.publish()
 	for name, lane := range n.lanes {
 		n.workers.Go(func() { n.runLane(lane, &slowJobLog{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
@@ -169,6 +173,7 @@ func (n *Node) tick() {
 func (n *Node) endTurn() bool {
 	if n.tickDue {
 		n.replica.Tick()
+		n.followPeers()
 		n.ticks++
 	}
 	n.replica.Step()

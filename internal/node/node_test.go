@@ -75,7 +75,7 @@ func (c *cluster) start(slot int, disk vfs.FS, listener net.Listener) *node.Node
 			Cluster: "test", Slot: vsr.Slot(slot), Sites: []string{"a", "a", "b"}, FS: disk,
 			Protocol: vsr.Tuning{Taken: time.Second, Stall: c.stall},
 		},
-		PeerAddresses: c.addresses, PeerListener: listener, Credentials: credentials,
+		ClusterFile: c.file(), PeerListener: listener, Credentials: credentials,
 	})
 	check(c.t, err)
 	c.t.Cleanup(func() { _ = n.Shutdown(c.t.Context()) })
@@ -202,4 +202,12 @@ func TestDiskOfAnotherLogIsRefused(t *testing.T) {
 	if receipt := c.open(0, 1); receipt.Position != 1 {
 		t.Fatalf("the other log leaked in: %+v", receipt)
 	}
+}
+
+// file returns what the cluster file would say.
+func (c *cluster) file() (file statemachine.Directory) {
+	for slot, address := range c.addresses {
+		file = file.With(vsr.Slot(slot), statemachine.Location{Site: []string{"a", "a", "b"}[slot], Peer: address})
+	}
+	return file
 }

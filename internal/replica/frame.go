@@ -103,7 +103,7 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		return
 	}
 	if m, ok := message.(vsr.Message); ok {
-		if poll, ok := m.(vsr.Poll); ok && back != nil && (!from.Voter || !r.peers.slots.Has(slot)) {
+		if poll, ok := m.(vsr.Poll); ok && back != nil && (!from.Voter || !r.peers.Slots.Has(slot)) {
 			r.pollReplies = append(r.pollReplies, pollReply{slot, poll.Nonce, back})
 		}
 		r.clock.Observe(int(slot), uint64(from.Incarnation), reading)

@@ -38,7 +38,7 @@ func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 func (h gatewayHost) Report(m gateway.Usage) {
 	r := h.r
 	frame := m.Append(header(usageChannel, r.state.Sender))
-	for slot := range r.peers.slots.All {
+	for slot := range r.peers.Slots.All {
 		r.env.SendUrgent(slot, frame)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -15,31 +16,37 @@ import (
 // that is behind may need to reach replicas that joined while it was away, before it can catch up.
 // So peers put their directory in their beacons to it.
 type peerTable struct {
+	Peers
 	fileSlots vsr.SlotSet // the slots that the cluster file lists
-	fileSites vsr.Sites
 
 	heard   statemachine.Directory // the latest from a peer's beacon
 	heardAt vsr.Index              // the last entry that the peer had executed
 
-	directory statemachine.Directory // the later of heard and this replica's own
-	slots     vsr.SlotSet            // the other replicas to talk to
-	sites     vsr.Sites              // this replica's included
+	locations statemachine.Locations // merged from Directory and File; this replica's included
 }
 
-// update works out the table anew, and returns the slots that the hints alone name.
-func (t *peerTable) update(self vsr.Slot, membership vsr.Membership) (hinted vsr.SlotSet) {
-	hinted, t.sites = t.fileSlots, t.fileSites
-	for slot, location := range t.directory.Locations() {
+// Peers says whom a replica talks to, and where to look for them.
+type Peers struct {
+	Slots     vsr.SlotSet            // the other replicas
+	Directory statemachine.Directory // the latest that the replica knows from the log
+	File      statemachine.Directory // what its cluster file says
+}
+
+// locate returns each slot's location: from a directory in the log, or else from the cluster file.
+// It also returns the slots that those two name, and that have not been removed.
+func (t *peerTable) locate(directory statemachine.Directory) (locations statemachine.Locations, hinted vsr.SlotSet) {
+	locations, hinted = t.File.Locations(), t.fileSlots
+	for slot, location := range directory.Locations() {
 		switch {
 		case location.Removed:
+			locations[slot].Removed = true
 			hinted &^= vsr.SetOf(vsr.Slot(slot))
 		case location != statemachine.Location{}:
+			locations[slot] = location
 			hinted |= vsr.SetOf(vsr.Slot(slot))
-			t.sites[slot] = location.Site
 		}
 	}
-	t.slots = (membership.Slots() | hinted) &^ vsr.SetOf(self)
-	return hinted
+	return locations, hinted
 }
 
 // onBeacon takes in a peer's directory, if the beacon has one.
@@ -76,10 +83,21 @@ func (c *Config) checkSlots() error {
 	return nil
 }
 
-// SetClusterFile tells the replica which slots the cluster file lists now, and their sites by slot.
-func (r *Replica) SetClusterFile(slots vsr.SlotSet, sites []string) {
-	r.peers.fileSlots, r.peers.fileSites = slots, vsr.Sites{}
-	copy(r.peers.fileSites[:], sites)
+// openPeers fills the table from the configuration.
+func (r *Replica) openPeers() {
+	r.peers.fileSlots = r.config.founding().Slots()
+	for slot := range r.peers.fileSlots.All {
+		r.peers.File = r.peers.File.With(slot, statemachine.Location{Site: r.config.Sites[slot]})
+	}
+	r.peers.Directory = r.machineState.Settings.Directory
+	r.followMembership()
+}
+
+// SetClusterFile tells the replica what its cluster file says now.
+func (r *Replica) SetClusterFile(file statemachine.Directory) {
+	locations := file.Locations()
+	r.peers.File = file
+	r.peers.fileSlots = vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool { return locations[slot].Peer != "" })
 	r.followMembership()
 }
 
@@ -89,8 +107,8 @@ func (r *Replica) tickPeers() {
 	if r.peers.heardAt > r.applied() {
 		directory = r.peers.heard
 	}
-	if directory != r.peers.directory {
-		r.peers.directory = directory
+	if directory != r.peers.Directory {
+		r.peers.Directory = directory
 		r.followMembership()
 	}
 }
@@ -98,19 +116,41 @@ func (r *Replica) tickPeers() {
 // followMembership tells every part of the replica who its peers are, and which of them count.
 func (r *Replica) followMembership() {
 	membership, self := r.state.Membership, r.config.Slot
-	hinted := r.peers.update(self, membership)
+	locations, hinted := r.peers.locate(r.peers.Directory)
+	r.peers.locations = locations
+	r.peers.Slots = (membership.Slots() | hinted) &^ vsr.SetOf(self)
 
-	r.protocol.SetHints(hinted, r.peers.sites)
+	sites := locations.Sites()
+	r.protocol.SetHints(hinted, sites)
 	r.clock.SetMembership(membership)
-	r.health.SetMembership(membership, r.peers.sites[:])
-	r.agent.SetPeers(r.peers.slots, r.peers.sites[:])
+	r.health.SetMembership(membership, sites[:])
+	r.agent.SetPeers(r.peers.Slots, sites[:])
 	earlier := membership.Members & vsr.FirstSlots(int(self))
 	r.ioBudget.SetPlace(earlier.Len(), membership.Members.Len())
 }
 
-// Peers returns the other replicas that this replica talks to, and the latest directory that it knows.
-func (r *Replica) Peers() (vsr.SlotSet, statemachine.Directory) {
-	return r.peers.slots, r.peers.directory
+// Peers returns whom this replica talks to. The host must follow any change.
+func (r *Replica) Peers() Peers { return r.peers.Peers }
+
+// describeMembership adds to a status what each slot is to the cluster, and where it is.
+func (r *Replica) describeMembership(out *status.Replica) {
+	membership, logged := r.state.Membership, r.peers.Directory.Locations()
+	out.Epoch = r.state.Roster.Epoch
+	for i := range out.Peers {
+		p, slot := &out.Peers[i], vsr.Slot(i)
+		p.Standby, p.Absent = membership.Standbys.Has(slot), !membership.Slots().Has(slot)
+		p.PeerAddress, p.ClientAddress = r.peers.locations[slot].Peer, r.peers.locations[slot].Client
+		if !membership.Members.Has(slot) && p.Role != status.Primary && p.Role.Votes() {
+			p.Role = status.Standby // it has yet to hear that it was demoted
+		}
+	}
+	for slot, location := range logged {
+		if location.Removed {
+			out.Removed = append(out.Removed, slot)
+		} else if location.Client != "" && membership.Slots().Has(vsr.Slot(slot)) {
+			out.Announced = append(out.Announced, status.Address{Slot: slot, Client: location.Client})
+		}
+	}
 }
 
 // standby reports whether this replica is no member, as far as its log shows.
@@ -118,18 +158,17 @@ func (s *shared) standby() bool { return !s.state.Membership.Members.Has(s.confi
 
 // A Layout is the cluster's membership, with the settings that say where its replicas are.
 type Layout struct {
-	Roster   vsr.Roster // the latest that is committed
-	Settings statemachine.Settings
-	Sites    vsr.Sites // from the settings, or else from this replica's cluster file
+	Roster    vsr.Roster // the latest that is committed
+	Settings  statemachine.Settings
+	Locations statemachine.Locations // from the settings, or else from this replica's cluster file
 }
 
 // ReadLayout calls done with a layout that includes every change committed before the call.
 func (r *Replica) ReadLayout(done func(Layout, error)) {
 	r.Read(Query{}, func(_ Answer, err error) {
 		state := r.machine.State()
-		table := peerTable{fileSites: r.peers.fileSites, directory: state.Settings.Directory}
-		table.update(r.config.Slot, vsr.Membership{})
-		done(Layout{Roster: state.Applied.Roster, Settings: state.Settings, Sites: table.sites}, err)
+		locations, _ := r.peers.locate(state.Settings.Directory)
+		done(Layout{Roster: state.Applied.Roster, Settings: state.Settings, Locations: locations}, err)
 	})
 }
 

@@ -207,7 +207,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	r.lastContact = r.now
 
 	r.wire()
-	r.SetClusterFile(config.founding().Slots(), config.Sites)
+	r.openPeers()
 	if err := errors.Join(r.space.open(), r.scrubber.open()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}

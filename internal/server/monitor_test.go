@@ -111,14 +111,11 @@ func TestMetricsCountCommitsAndBackEveryAlert(t *testing.T) {
 	reader.await("/metrics", `ledgerlog_commit_latency_seconds_count\{cluster="test",site="",slot="0"\} [1-9]`)
 	reader.await("/metrics", `ledgerlog_spare_replicas\{.*\} 1\n`)
 
-	served := reader.get("/metrics")
 	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		c.must(err)
 		for _, name := range regexp.MustCompile(`ledgerlog_\w+`).FindAllString(string(text), -1) {
-			if !strings.Contains(served, "\n"+name+"{") {
-				t.Errorf("%s speaks of %s, which is not served", path, name)
-			}
+			reader.await("/metrics", `\n`+name+`\{`) // some appear only after a first measurement
 		}
 	}
 	c.stops[2]()

@@ -2,24 +2,49 @@ package server
 
 import (
 	"context"
-	"log/slog"
-	"os"
+	"fmt"
 
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/node"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
-// reloadOnRequest rereads the certificates whenever a signal arrives, and logs the outcome.
-func reloadOnRequest(ctx context.Context, requests <-chan os.Signal, credentials *pki.Credentials, logger *slog.Logger) {
+// reloadOnRequest rereads the certificates and the replicas' addresses whenever a signal arrives,
+// and logs the outcome. Neither needs a quorum.
+func (o *Options) reloadOnRequest(ctx context.Context, credentials *pki.Credentials, replica *node.Node) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case signal := <-requests:
-			if err := credentials.Reload(); err != nil {
-				logger.Warn("cannot reload the certificates; keeping the old ones", "signal", signal, "error", err)
+		case signal := <-o.Reload:
+			if cluster, err := o.rereadReplicas(); err != nil {
+				o.Logger.Warn("cannot reload the replicas' addresses; keeping the old ones", "signal", signal, "error", err)
 			} else {
-				logger.Info("reloaded the certificates; a change to the configuration file needs a restart", "signal", signal, "expires", credentials.Expires())
+				replica.SetClusterFile(locations(cluster))
+				o.Logger.Info("reloaded the replicas' addresses; any other change to the configuration file needs a restart", "signal", signal)
+			}
+			if err := credentials.Reload(); err != nil {
+				o.Logger.Warn("cannot reload the certificates; keeping the old ones", "signal", signal, "error", err)
+			} else {
+				o.Logger.Info("reloaded the certificates", "signal", signal, "expires", credentials.Expires())
 			}
 		}
 	}
+}
+
+// rereadReplicas returns the configuration, with the replicas that its file lists now.
+func (o *Options) rereadReplicas() (*config.Cluster, error) {
+	if o.ConfigPath == "" {
+		return o.Config, nil
+	}
+	file, err := config.Load(o.ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	if file.Name != o.Config.Name {
+		return nil, fmt.Errorf("%s now describes cluster %q, not %q", o.ConfigPath, file.Name, o.Config.Name)
+	}
+	cluster := *o.Config
+	cluster.Replicas = file.Replicas
+	return &cluster, cluster.CheckSlot(o.Slot)
 }

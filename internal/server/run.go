@@ -43,5 +43,8 @@ func Run(ctx context.Context, o Options) error {
 			return nil
 		case <-time.After(wait):
 		}
+		if cluster, err := o.rereadReplicas(); err == nil {
+			o.Config = cluster // or the restart would undo a reload
+		}
 	}
 }

@@ -37,6 +37,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 	storage := withMemoryDefaults(c.Storage, usableMemory(os.DirFS("/")))
 	return replica.Config{
 		Cluster: c.Name, Slot: slot, Sites: c.Sites(),
+		Standbys: c.Membership().Standbys, Unlisted: vsr.FirstSlots(len(c.Replicas)) &^ c.Membership().Slots(),
 		Protocol: vsr.Tuning{
 			Heartbeat: c.Protocol.Heartbeat.Duration, Election: c.Protocol.Election.Duration,
 			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration, ColdStart: c.Protocol.ColdStartWait.Limit,
@@ -61,4 +62,12 @@ func maxFollowerLag(c *config.Cluster) time.Duration {
 		return flow.DefaultMaxFollowerLag
 	}
 	return cmp.Or(c.Protocol.MaxFollowerLag.Duration, flow.NoLagBound)
+}
+
+// locations returns where the configuration file says that the replicas are.
+func locations(c *config.Cluster) (file statemachine.Directory) {
+	for slot, r := range c.Replicas {
+		file = file.With(vsr.Slot(slot), statemachine.Location{Site: r.Site, Peer: r.Peer, Client: r.Client})
+	}
+	return file
 }

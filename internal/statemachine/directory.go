@@ -19,6 +19,17 @@ type Location struct {
 	Removed bool
 }
 
+// Locations holds a location for each slot.
+type Locations [vsr.MaxSlots]Location
+
+// Sites returns each slot's site.
+func (l *Locations) Sites() (sites vsr.Sites) {
+	for slot := range l {
+		sites[slot] = l[slot].Site
+	}
+	return sites
+}
+
 // A Directory holds the locations that operators have set since the founding. For any other slot,
 // each replica goes by its own cluster file.
 //
@@ -26,7 +37,7 @@ type Location struct {
 type Directory struct{ encoded string }
 
 // Locations returns every slot's location. A slot that the directory lacks has the zero Location.
-func (d Directory) Locations() [vsr.MaxSlots]Location {
+func (d Directory) Locations() Locations {
 	return readLocations(wire.NewReader([]byte(d.encoded)))
 }
 
@@ -57,7 +68,7 @@ func DecodeDirectory(encoded string) (Directory, error) {
 	return Directory{encoded}, r.Err()
 }
 
-func readLocations(r *wire.Reader) (locations [vsr.MaxSlots]Location) {
+func readLocations(r *wire.Reader) (locations Locations) {
 	for next := 0; r.Len() > 0 && r.Err() == nil; {
 		slot, removed := int(r.Byte()), r.Bool()
 		l := Location{Site: string(r.Bytes()), Peer: string(r.Bytes()), Client: string(r.Bytes()), Removed: removed}

@@ -45,12 +45,13 @@ var errOversized = fmt.Errorf("a frame is larger than %d bytes", MaxFrameBytes)
 // each direction. The writer sends everything that was queued while it was busy, so batches grow
 // with the load and a single frame is never delayed.
 type connection struct {
-	socket *socket
-	secure *tls.Conn
-	peer   vsr.Slot
-	class  trafficClass
-	log    *throttledLog
-	wake   chan struct{} // signals the writer
+	socket  *socket
+	secure  *tls.Conn
+	peer    vsr.Slot
+	address string // where it was dialled; empty if it was accepted
+	class   trafficClass
+	log     *throttledLog
+	wake    chan struct{} // signals the writer
 
 	link    atomic.Pointer[status.Link] // the latest report of watchLink, if any
 	helpers sync.WaitGroup              // the goroutines that run waits for

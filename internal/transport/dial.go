@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 )
@@ -25,7 +26,8 @@ const (
 // keepDialled keeps one connection to a peer open, and redials with exponential backoff, until
 // the transport closes.
 func (t *Transport) keepDialled(p *peer, class trafficClass) {
-	address := t.config.Addresses[p.slot]
+	var addresses rotation
+	var address string
 	note := func(level slog.Level, message string, args ...any) {
 		if t.ctx.Err() == nil {
 			t.log.print(level, message, int(p.slot), append(args, "peer", p.slot, "address", address)...)
@@ -41,13 +43,20 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 	backOff, timeout, failing := time.Duration(0), dialTimeout, false
 	for t.sleep(backOff, p.redial[class]) {
 		backOff = min(max(2*backOff, firstBackOff), maxBackOff)
-		c, err := t.dial(p, class, timeout)
+		address = addresses.choose(p.addresses.get())
+		if address == "" {
+			backOff = math.MaxInt64 / 4 // until SetAddresses
+			continue
+		}
+		c, err := t.dial(p, address, class, timeout)
 		timeout = dialTimeout
 		if err == nil {
 			note(levels.up, "connected to a peer", "class", class)
 			began := time.Now()
 			p.dialled[class].Store(c)
+			p.closeIfUnlisted(c) // the addresses may have changed during the dial
 			err = t.serve(p, c)
+			addresses.lost()
 			p.dialled[class].Store(nil)
 			note(levels.down, "lost the connection to a peer", "class", class, "error", err)
 			failing = false
@@ -56,6 +65,7 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 			}
 			continue
 		}
+		addresses.failed()
 		if class == protocolClass {
 			t.countConnections(p, 0)
 		}
@@ -75,12 +85,12 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 	}
 }
 
-func (t *Transport) dial(p *peer, class trafficClass, timeout time.Duration) (*connection, error) {
+func (t *Transport) dial(p *peer, address string, class trafficClass, timeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
 	var raw net.Conn
 	var err error
-	if address := t.config.Addresses[p.slot]; t.config.Dial != nil {
+	if t.config.Dial != nil {
 		raw, err = t.config.Dial(ctx, address)
 	} else {
 		raw, err = new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -98,5 +108,7 @@ func (t *Transport) dial(p *peer, class trafficClass, timeout time.Duration) (*c
 	if class == bulkClass {
 		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}
-	return t.newConnection(socket, secure, p.slot, class), nil
+	c := t.newConnection(socket, secure, p.slot, class)
+	c.address = address
+	return c, nil
 }

@@ -20,7 +20,7 @@ import (
 // refusing. So a configuration error appears in the logs of both ends. The format of these two
 // messages must never change.
 //
-//	hello   "LLog", oldest version, newest version, traffic class, slot dialled, cluster size
+//	hello   "LLog", oldest version, newest version, traffic class, slot dialled
 //	answer  the version to speak, or 0; the length of a reason; the reason
 const (
 	// A release that changes what frames mean raises the newest version, and keeps
@@ -30,7 +30,7 @@ const (
 	newestVersion = 5
 
 	helloMagic       = "LLog"
-	helloBytes       = len(helloMagic) + 5
+	helloBytes       = len(helloMagic) + 4
 	maxReasonBytes   = 255
 	handshakeTimeout = 10 * time.Second
 )
@@ -40,16 +40,15 @@ type hello struct {
 	oldest, newest uint8 // the range of protocol versions that the dialler speaks
 	class          trafficClass
 	to             vsr.Slot // the slot that the dialler expects to reach
-	size           uint8    // the number of replicas in the dialler's cluster file
 }
 
 func (h hello) encode() []byte {
-	return append([]byte(helloMagic), h.oldest, h.newest, byte(h.class), byte(h.to), h.size)
+	return append([]byte(helloMagic), h.oldest, h.newest, byte(h.class), byte(h.to))
 }
 
 func decodeHello(b [helloBytes]byte) (h hello, ok bool) {
 	magic, f := b[:len(helloMagic)], b[len(helloMagic):]
-	return hello{oldest: f[0], newest: f[1], class: trafficClass(f[2]), to: vsr.Slot(f[3]), size: f[4]}, string(magic) == helloMagic
+	return hello{oldest: f[0], newest: f[1], class: trafficClass(f[2]), to: vsr.Slot(f[3])}, string(magic) == helloMagic
 }
 
 // A configError is a handshake failure that lasts until an operator acts, unlike an outage.
@@ -92,7 +91,7 @@ func (t *Transport) limitHandshake(socket *socket) (done func()) {
 func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClass) (*tls.Conn, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Client(socket, t.client)
-	h := hello{oldest: oldestVersion, newest: newestVersion, class: class, to: to, size: uint8(len(t.peers))}
+	h := hello{oldest: oldestVersion, newest: newestVersion, class: class, to: to}
 	if _, err := secure.Write(h.encode()); err != nil {
 		return nil, diagnose(socket, err)
 	}
@@ -165,8 +164,8 @@ func (t *Transport) checkHello(id pki.Identity, b [helloBytes]byte) (hello, erro
 	case max(h.oldest, oldestVersion) > min(h.newest, newestVersion) || h.class > stripeClass:
 		return h, fmt.Errorf("slot %d speaks protocol versions %d to %d, and slot %d speaks %d to %d; upgrade one release at a time",
 			id.Slot, h.oldest, h.newest, self, oldestVersion, newestVersion)
-	case int(h.size) != len(t.peers) || id.Slot >= len(t.peers):
-		return h, fmt.Errorf("slot %d has %d replicas in its cluster file, and slot %d has %d; give them the same file", id.Slot, h.size, self, len(t.peers))
+	case id.Slot >= vsr.MaxSlots:
+		return h, fmt.Errorf("there is no slot %d", id.Slot)
 	case h.to != self || id.Slot == int(self):
 		return h, fmt.Errorf("slot %d dialled slot %d and reached slot %d; check the peer addresses in the cluster file", id.Slot, h.to, self)
 	}

@@ -26,9 +26,6 @@ func TestConfigErrorsAreExplainedAtBothEnds(t *testing.T) {
 		}, `replica 1 of cluster \"other\" was not signed`, "the other end refused us"},
 		"slot": {2, func(*network, *Config) {}, "slot 1's address is answered by replica 2", "slot 0 dialled slot 1 and reached slot 2"},
 		"twin": {0, func(*network, *Config) {}, "slot 1's address is answered by replica 0", "slot 0 dialled slot 1 and reached slot 0"},
-		"size": {1, func(_ *network, c *Config) {
-			c.Addresses = make([]string, 5)
-		}, "slot 0 has 3 replicas in its cluster file, and slot 1 has 5", "slot 0 has 3 replicas"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inNetwork(t, func(t *testing.T, n *network) {
@@ -60,8 +57,8 @@ func (n *network) intrude(name string, data []byte) (version uint8, reason strin
 }
 
 func TestHello(t *testing.T) {
-	speaks := func(oldest, newest uint8) []byte { return hello{oldest: oldest, newest: newest, size: 2}.encode() }
-	good := hello{oldest: oldestVersion, newest: newestVersion, size: 2}
+	speaks := func(oldest, newest uint8) []byte { return hello{oldest: oldest, newest: newest}.encode() }
+	good := hello{oldest: oldestVersion, newest: newestVersion}
 	unknownClass := good
 	unknownClass.class = stripeClass + 1
 	for name, test := range map[string]struct {
@@ -74,7 +71,6 @@ func TestHello(t *testing.T) {
 		"the next release":     {"replica-1", speaks(newestVersion, newestVersion+1), ""},
 		"a far release":        {"replica-1", speaks(newestVersion+1, newestVersion+2), fmt.Sprintf("slot 1 speaks protocol versions %d to %d", newestVersion+1, newestVersion+2)},
 		"an unknown class":     {"replica-1", unknownClass.encode(), "speaks protocol versions"},
-		"a slot too many":      {"replica-2", good.encode(), "give them the same file"},
 		"HTTP":                 {"replica-1", []byte("GET / HTTP/1.1\r\n"), "did not say hello"},
 		"a reader":             {"read", good.encode(), "is not a replica"},
 		"a writer":             {"write", good.encode(), "is not a replica"},
@@ -131,7 +127,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 		b.Send(0, []byte("hello"))
 		expect(t, "the peer", a.heard(), "1:hello")
 
-		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 5, newest: 5, size: 2}.encode(), MaxFrameBytes+1))
+		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 5, newest: 5}.encode(), MaxFrameBytes+1))
 		pass(handshakeTimeout)
 		expect(t, "unauthenticated connections left", waiting(), 0)
 		expect(t, "lines about noise", a.complaints("does not speak TLS"), 1)
@@ -140,7 +136,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 }
 
 func FuzzHandshake(f *testing.F) {
-	f.Add(hello{oldest: 5, newest: 5, size: 3}.encode(), uint8(1), true)
+	f.Add(hello{oldest: 5, newest: 5}.encode(), uint8(1), true)
 	f.Add([]byte{0, 2, 'n', 'o'}, uint8(0), false)
 	f.Fuzz(func(t *testing.T, data []byte, slot uint8, replica bool) {
 		_, _, _ = readAnswer(bytes.NewReader(data))
@@ -150,8 +146,8 @@ func FuzzHandshake(f *testing.F) {
 		}
 		var b [helloBytes]byte
 		copy(b[:], data)
-		h, err := (&Transport{peers: make([]*peer, 3)}).checkHello(id, b)
-		if err == nil && (!replica || slot == 0 || slot > 2 || h.class >= numClasses || !bytes.Equal(h.encode(), b[:])) {
+		h, err := (&Transport{}).checkHello(id, b)
+		if err == nil && (!replica || slot == 0 || slot >= vsr.MaxSlots || h.class >= numClasses || !bytes.Equal(h.encode(), b[:])) {
 			t.Fatalf("admitted %v with %+v", id, h)
 		}
 	})

@@ -73,7 +73,7 @@ func (c *connection) runStripe(s *socket, carry func() error) {
 // dialStripe adds a stripe to a connection that this replica dialled, and returns when the stripe
 // ends. If the stripe cannot be made, the connection goes on without it.
 func (t *Transport) dialStripe(p *peer, c *connection) {
-	added, err := t.dial(p, stripeClass, dialTimeout)
+	added, err := t.dial(p, c.address, stripeClass, dialTimeout)
 	if err != nil {
 		return
 	}

@@ -43,7 +43,7 @@ const MaxFrameBytes = 16 << 20
 // A Config configures the transport of one replica.
 type Config struct {
 	Self        vsr.Slot
-	Addresses   []string     // host:port, by slot
+	Addresses   []string     // host:port by slot, or empty, until [Transport.SetAddresses] says otherwise
 	Listener    net.Listener // closed by [Transport.Close]
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
@@ -103,11 +103,12 @@ type Transport struct {
 }
 
 type peer struct {
-	slot     vsr.Slot
-	dialled  [numClasses]atomic.Pointer[connection] // nil while down
-	redial   [numClasses]chan struct{}              // ends the backoff before the next dial
-	accepted connectionSet
-	bulkRate atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
+	slot      vsr.Slot
+	dialled   [numClasses]atomic.Pointer[connection] // nil while down
+	redial    [numClasses]chan struct{}              // ends the backoff before the next dial
+	addresses addressList
+	accepted  connectionSet
+	bulkRate  atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
 
 	mu           sync.Mutex
 	connected    int  // protocol connections, in either direction
@@ -116,9 +117,6 @@ type peer struct {
 
 // New starts listening and dialling. It does not wait for any peer.
 func New(config Config) (*Transport, error) {
-	if n := len(config.Addresses); int(config.Self) >= n || n > vsr.MaxSlots {
-		return nil, fmt.Errorf("slot %d is not one of a cluster of %d; a cluster has at most %d", config.Self, n, vsr.MaxSlots)
-	}
 	if id := config.Credentials.Identity(); id.Role != pki.RoleReplica || id.Slot != int(config.Self) {
 		return nil, fmt.Errorf("this is slot %d, but its certificate is that of %v; give it %s.crt and its key",
 			config.Self, id, pki.ReplicaName(int(config.Self)))
@@ -136,7 +134,7 @@ func New(config Config) (*Transport, error) {
 		config:          config,
 		server:          tune(config.Credentials.ServerConfig()),
 		client:          tune(config.Credentials.ClientConfig()),
-		peers:           make([]*peer, len(config.Addresses)),
+		peers:           make([]*peer, vsr.MaxSlots),
 		log:             throttledLog{logger: config.Logger},
 		unauthenticated: preauth.New(preauth.Limits{Connections: maxUnauthenticated, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
 	}
@@ -147,6 +145,9 @@ func New(config Config) (*Transport, error) {
 		}
 		p := &peer{slot: slot, accepted: connectionSet{limit: maxAcceptedPerPeer}}
 		t.peers[slot] = p
+		if int(slot) < len(config.Addresses) {
+			p.addresses.set(config.Addresses[slot : slot+1])
+		}
 		for class := range numClasses {
 			p.redial[class] = make(chan struct{}, 1)
 			t.running.Go(func() { t.keepDialled(p, class) })
@@ -224,7 +225,7 @@ func (t *Transport) Connected(to vsr.Slot) bool {
 	return p != nil && p.dialled[protocolClass].Load() != nil && p.dialled[bulkClass].Load() != nil
 }
 
-// peer returns nil for this replica, and for a slot that the cluster lacks.
+// peer returns nil for this replica, and for a slot that is out of range.
 func (t *Transport) peer(slot vsr.Slot) *peer {
 	if int(slot) >= len(t.peers) {
 		return nil

@@ -2,6 +2,7 @@ package vsr
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -44,9 +45,9 @@ var explanations = map[Reason]string{
 	NotCaughtUp: "a standby must be running and must have caught up before it votes: wait for SLOTS",
 	NoQuorum:    "too few of the old or of the new members are answering, so the change would stall the cluster: bring back SLOTS",
 	SiteMajority: "one site would hold a majority of the members, with SLOTS, and losing that site would stall the cluster: " +
-		"choose another site, or allow a site majority",
+		"choose another site, or give --allow-site-majority",
 	NoWatermark: "a cluster that has grown tolerates more old disk images only if every member keeps a watermark, and none vouches for SLOTS: " +
-		"start each with a watermark, or allow unvouched members",
+		"start each with --watermark, or give --allow-unvouched",
 	Uninformed: "every replica that stays must first confirm the present members, or it could later restart the cluster with the old ones: " +
 		"wait for SLOTS, or remove any that is gone for good in the same command",
 }
@@ -65,3 +66,11 @@ func (r Refusal) Error() string {
 
 // Temporary reports whether the same request is likely to be accepted in a moment.
 func (r Refusal) Temporary() bool { return r.Reason == Busy || r.Reason == HandingOver }
+
+// MayPass reports whether the refusal may have come only from an answer that is still on its way.
+func (r Refusal) MayPass() bool { return r.Temporary() || r.Unsafe() && r.Reason != SiteMajority }
+
+// Unsafe reports whether the change is a valid one, which would harm the cluster as it is now.
+func (r Refusal) Unsafe() bool {
+	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed}, r.Reason)
+}

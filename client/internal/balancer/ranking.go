@@ -42,6 +42,11 @@ type replica struct {
 	degraded    bool            // it has said that its disk or link is slower than its peers'
 	lastError   error           // why the last dial failed, or nil
 
+	slot      uint32 // as the replica last reported it
+	slotKnown bool
+	learned   bool // the address was announced by the cluster, and not given by the application
+	retired   bool // the cluster no longer has a replica at this address
+
 	// Outlier ejection: the client avoids a replica that has just failed it, and for longer
 	// each time, so that it doesn't flap between a faulty replica and a healthy one. An ejected
 	// replica is still dialled, after the others, when the active link is at fault.
@@ -92,7 +97,7 @@ func shuffle(replicas []*replica) {
 }
 
 // rankReplicas orders replicas by site, nearest first, and within a site as they are given.
-// Degraded replicas come after all the others.
+// Degraded and retired replicas come after all the others.
 func rankReplicas(replicas []*replica) []*replica {
 	var ranked []*replica
 	for rest := slices.Clone(replicas); len(rest) > 0; {
@@ -105,8 +110,8 @@ func rankReplicas(replicas []*replica) []*replica {
 			return sameSite
 		})
 	}
-	degraded := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.degraded })
-	return append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.degraded }), degraded...)
+	last := slices.DeleteFunc(slices.Clone(ranked), func(r *replica) bool { return !r.degraded && !r.retired })
+	return append(slices.DeleteFunc(ranked, func(r *replica) bool { return r.degraded || r.retired }), last...)
 }
 
 // rerank ranks the replicas again, and reports whether their order has changed.
@@ -133,13 +138,14 @@ func (b *Balancer) updateRank(r *replica, roundTrip time.Duration, degraded bool
 // to choose a replica by: every first try has ended, or measurementGrace has passed since the
 // first success, or a second has passed with no success.
 func (b *Balancer) startMeasuring() {
-	firstTries := make(chan bool, len(b.replicas))
-	for _, r := range b.replicas {
+	replicas := b.replicas // the first measurement may discover more
+	firstTries := make(chan bool, len(replicas))
+	for _, r := range replicas {
 		go b.keepMeasuring(r, firstTries)
 	}
 	enough := time.After(time.Second)
 	anyMeasured := false
-	for range b.replicas {
+	for range replicas {
 		select {
 		case ok := <-firstTries:
 			if ok && !anyMeasured {
@@ -174,9 +180,12 @@ func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
 
 // measure opens a connection of its own, and returns the shortest of a few round trips.
 func (b *Balancer) measure(r *replica) (roundTrip time.Duration, degraded, ok bool) {
+	if b.isRetired(r) {
+		return 0, false, false
+	}
 	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
 	defer cancel()
-	conn, health, err := b.transport.connect(ctx, r.address)
+	conn, health, err := b.connect(ctx, r)
 	if err != nil {
 		return 0, false, false
 	}

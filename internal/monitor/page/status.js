@@ -111,8 +111,9 @@ function announce(tone, word, rest, advice) {
 
 function showVerdict(o) {
   const votes = `${o.voters} of ${o.slots} replicas vote`;
+  const standbys = o.standbys ? ` Standbys: ${o.ready_standbys} of ${o.standbys} ready.` : "";
   if (o.available) {
-    announce(o.voters === o.slots ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.`, o.advice);
+    announce(o.voters === o.slots ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.${standbys}`, o.advice);
   } else if (o.no_space) {
     announce("bad", "Out of disk space", `Writes are refused, and reads are served. ${votes}.`, o.advice);
   } else if (o.log_id) {
@@ -132,13 +133,13 @@ function untilFull(disk) {
 function replica(m) {
   const figures = make("dl", make("dt", "position"), make("dd", count(m.position)), make("dt", "lag"), make("dd", count(m.lag)),
     ...m.disk ? [make("dt", "disk free"), make("dd", bytes(m.disk.free_bytes)), make("dt", "full in"), make("dd", untilFull(m.disk))] : []);
-  return make(`div.replica.${m.role}${m.counts ? "" : ".absent"}`, make("h3", `Replica ${m.slot}`), make("p.role", m.role),
+  return make(`div.replica.${m.role}${m.counts ? "" : ".absent"}`, make("h3", `Replica ${m.slot}`), make("p.role", m.standby && m.role !== "standby" ? `${m.role} (standby)` : m.role),
     m.role !== "unreachable" && figures, m.remark && make("p.remark", m.remark));
 }
 
 function site([name, members]) {
   const voters = members.filter(m => m.counts).length;
-  const card = make("div.card.site", make("h2", name || "Replicas", make("span.quiet", `${voters} of ${members.length} voting`)),
+  const card = make("div.card.site", make("h2", name || "Replicas", make("span.quiet", `${voters} of ${members.filter(m => !m.standby).length} voting`)),
     make("div.replicas", ...members.map(replica)));
   card.style.setProperty("--size", members.length);
   return card;

@@ -83,8 +83,8 @@ func (p *process) hasAddress(to vsr.Slot) bool {
 	if p.w.plan.slots == p.w.plan.members {
 		return true
 	}
-	peers, directory := p.replica.Peers()
-	return peers.Has(to) && (!p.w.plan.replica.Unlisted.Has(to) || directory.Locations()[to].Peer != "")
+	peers := p.replica.Peers()
+	return peers.Slots.Has(to) && (!p.w.plan.replica.Unlisted.Has(to) || peers.Directory.Locations()[to].Peer != "")
 }
 
 // drawChange draws a change of the committed roster. Most are valid, but need not be wise.

@@ -1024,7 +1024,7 @@ var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x18ledgerlog/v1/admin.proto\x12\fledgerlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
+	"\x18ledgerlog/v1/admin.proto\x12\fledgerlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dledgerlog/v1/membership.proto\"\x12\n" +
 	"\x10GetStatusRequest\"D\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\"\r\n" +
@@ -1080,7 +1080,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x10UnrevokeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xde\x05\n" +
+	"\x19SetRebuildMaxRateResponse2\xef\a\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -1089,7 +1089,10 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12[\n" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
-	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12d\n" +
+	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
+	"\rGetMembership\x12\".ledgerlog.v1.GetMembershipRequest\x1a#.ledgerlog.v1.GetMembershipResponse\x12a\n" +
+	"\x10ChangeMembership\x12%.ledgerlog.v1.ChangeMembershipRequest\x1a&.ledgerlog.v1.ChangeMembershipResponse\x12R\n" +
+	"\vSetLocation\x12 .ledgerlog.v1.SetLocationRequest\x1a!.ledgerlog.v1.SetLocationResponse\x12d\n" +
 	"\x11SetRebuildMaxRate\x12&.ledgerlog.v1.SetRebuildMaxRateRequest\x1a'.ledgerlog.v1.SetRebuildMaxRateResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
@@ -1129,6 +1132,12 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*structpb.Struct)(nil),           // 20: google.protobuf.Struct
 	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 23: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 24: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 25: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 26: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 27: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 28: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	20, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
@@ -1147,18 +1156,24 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	12, // 13: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
 	14, // 14: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
 	16, // 15: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	18, // 16: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 17: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 18: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 19: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 20: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 21: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 22: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	15, // 23: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	17, // 24: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	19, // 25: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
+	23, // 16: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	24, // 17: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	25, // 18: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	18, // 19: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 20: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 21: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 22: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 23: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 24: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 25: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	15, // 26: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	17, // 27: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	26, // 28: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	27, // 29: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	28, // 30: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	19, // 31: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	20, // [20:32] is the sub-list for method output_type
+	8,  // [8:20] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1169,6 +1184,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 	if File_ledgerlog_v1_admin_proto != nil {
 		return
 	}
+	file_ledgerlog_v1_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -212,6 +212,8 @@ const (
 	// The change would shorten the duplicate window, and the request did not set
 	// confirm_shortening.
 	Reason_REASON_UNCONFIRMED Reason = 14
+	// The change of membership would stall the cluster, or put it at risk, as things are now.
+	Reason_REASON_UNSAFE Reason = 20
 )
 
 // Enum value maps for Reason.
@@ -232,6 +234,7 @@ var (
 		12: "REASON_NO_SPACE",
 		13: "REASON_SETTINGS_CONFLICT",
 		14: "REASON_UNCONFIRMED",
+		20: "REASON_UNSAFE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -249,6 +252,7 @@ var (
 		"REASON_NO_SPACE":          12,
 		"REASON_SETTINGS_CONFLICT": 13,
 		"REASON_UNCONFIRMED":       14,
+		"REASON_UNSAFE":            20,
 	}
 )
 
@@ -487,6 +491,10 @@ type Health struct {
 	Slot uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The replica serves clients, but its link or its disk is much slower than its peers'.
 	Degraded bool `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// The client addresses of the replicas that operators have added or moved since the founding.
+	Addresses []string `protobuf:"bytes,10,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The slots that operators have removed from the cluster.
+	RemovedSlots []uint32 `protobuf:"varint,11,rep,packed,name=removed_slots,json=removedSlots,proto3" json:"removed_slots,omitempty"`
 	// If the log was salvaged from another: that log's id, and the last position that the two share.
 	PredecessorLogId    []byte `protobuf:"bytes,14,opt,name=predecessor_log_id,json=predecessorLogId,proto3" json:"predecessor_log_id,omitempty"`
 	PredecessorPosition uint64 `protobuf:"varint,15,opt,name=predecessor_position,json=predecessorPosition,proto3" json:"predecessor_position,omitempty"`
@@ -550,6 +558,20 @@ func (x *Health) GetDegraded() bool {
 		return x.Degraded
 	}
 	return false
+}
+
+func (x *Health) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Health) GetRemovedSlots() []uint32 {
+	if x != nil {
+		return x.RemovedSlots
+	}
+	return nil
 }
 
 func (x *Health) GetPredecessorLogId() []byte {
@@ -667,12 +689,15 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x12,\n" +
 	"\x06health\x18\x05 \x01(\v2\x14.ledgerlog.v1.HealthR\x06health\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\xe7\x01\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\xaa\x02\n" +
 	"\x06Health\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1a\n" +
-	"\bdegraded\x18\x04 \x01(\bR\bdegraded\x12,\n" +
+	"\bdegraded\x18\x04 \x01(\bR\bdegraded\x12\x1c\n" +
+	"\taddresses\x18\n" +
+	" \x03(\tR\taddresses\x12#\n" +
+	"\rremoved_slots\x18\v \x03(\rR\fremovedSlots\x12,\n" +
 	"\x12predecessor_log_id\x18\x0e \x01(\fR\x10predecessorLogId\x121\n" +
 	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\"\x9e\x01\n" +
 	"\aFailure\x12,\n" +
@@ -695,7 +720,7 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x15\n" +
 	"\x11READINESS_WAITING\x10\x02\x12\x19\n" +
-	"\x15READINESS_UNAVAILABLE\x10\x03*\xe5\x02\n" +
+	"\x15READINESS_UNAVAILABLE\x10\x03*\xf8\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -712,7 +737,8 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\fREASON_STALE\x10\v\x12\x13\n" +
 	"\x0fREASON_NO_SPACE\x10\f\x12\x1c\n" +
 	"\x18REASON_SETTINGS_CONFLICT\x10\r\x12\x16\n" +
-	"\x12REASON_UNCONFIRMED\x10\x0eB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x12REASON_UNCONFIRMED\x10\x0e\x12\x11\n" +
+	"\rREASON_UNSAFE\x10\x14B?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_stream_proto_rawDescOnce sync.Once

@@ -55,6 +55,15 @@ const (
 	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
 	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
 	AdminServiceUnrevokeProcedure = "/ledgerlog.v1.AdminService/Unrevoke"
+	// AdminServiceGetMembershipProcedure is the fully-qualified name of the AdminService's
+	// GetMembership RPC.
+	AdminServiceGetMembershipProcedure = "/ledgerlog.v1.AdminService/GetMembership"
+	// AdminServiceChangeMembershipProcedure is the fully-qualified name of the AdminService's
+	// ChangeMembership RPC.
+	AdminServiceChangeMembershipProcedure = "/ledgerlog.v1.AdminService/ChangeMembership"
+	// AdminServiceSetLocationProcedure is the fully-qualified name of the AdminService's SetLocation
+	// RPC.
+	AdminServiceSetLocationProcedure = "/ledgerlog.v1.AdminService/SetLocation"
 	// AdminServiceSetRebuildMaxRateProcedure is the fully-qualified name of the AdminService's
 	// SetRebuildMaxRate RPC.
 	AdminServiceSetRebuildMaxRateProcedure = "/ledgerlog.v1.AdminService/SetRebuildMaxRate"
@@ -85,6 +94,16 @@ type AdminServiceClient interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
+	// Returns the members and the standbys, with every change that was committed before the call. It
+	// needs only the read role.
+	GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error)
+	// Changes the members or the standbys, while writes go on. It is a compare-and-set on the epoch,
+	// and succeeds once the cluster is as the request asks, so it is safe to repeat. It fails with
+	// REASON_SETTINGS_CONFLICT if another change came first, and with REASON_UNSAFE if it would do harm.
+	ChangeMembership(context.Context, *connect.Request[v1.ChangeMembershipRequest]) (*connect.Response[v1.ChangeMembershipResponse], error)
+	// Changes a replica's addresses or site, and never whether it is a member. It is a compare-and-set
+	// on settings_version.
+	SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error)
 	// Changes the maximum rate of rebuild traffic at this replica only. The change lasts until the
 	// replica restarts.
 	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
@@ -149,6 +168,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 			connect.WithClientOptions(opts...),
 		),
+		getMembership: connect.NewClient[v1.GetMembershipRequest, v1.GetMembershipResponse](
+			httpClient,
+			baseURL+AdminServiceGetMembershipProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetMembership")),
+			connect.WithClientOptions(opts...),
+		),
+		changeMembership: connect.NewClient[v1.ChangeMembershipRequest, v1.ChangeMembershipResponse](
+			httpClient,
+			baseURL+AdminServiceChangeMembershipProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ChangeMembership")),
+			connect.WithClientOptions(opts...),
+		),
+		setLocation: connect.NewClient[v1.SetLocationRequest, v1.SetLocationResponse](
+			httpClient,
+			baseURL+AdminServiceSetLocationProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetLocation")),
+			connect.WithClientOptions(opts...),
+		),
 		setRebuildMaxRate: connect.NewClient[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse](
 			httpClient,
 			baseURL+AdminServiceSetRebuildMaxRateProcedure,
@@ -168,6 +205,9 @@ type adminServiceClient struct {
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
+	getMembership     *connect.Client[v1.GetMembershipRequest, v1.GetMembershipResponse]
+	changeMembership  *connect.Client[v1.ChangeMembershipRequest, v1.ChangeMembershipResponse]
+	setLocation       *connect.Client[v1.SetLocationRequest, v1.SetLocationResponse]
 	setRebuildMaxRate *connect.Client[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse]
 }
 
@@ -211,6 +251,21 @@ func (c *adminServiceClient) Unrevoke(ctx context.Context, req *connect.Request[
 	return c.unrevoke.CallUnary(ctx, req)
 }
 
+// GetMembership calls ledgerlog.v1.AdminService.GetMembership.
+func (c *adminServiceClient) GetMembership(ctx context.Context, req *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error) {
+	return c.getMembership.CallUnary(ctx, req)
+}
+
+// ChangeMembership calls ledgerlog.v1.AdminService.ChangeMembership.
+func (c *adminServiceClient) ChangeMembership(ctx context.Context, req *connect.Request[v1.ChangeMembershipRequest]) (*connect.Response[v1.ChangeMembershipResponse], error) {
+	return c.changeMembership.CallUnary(ctx, req)
+}
+
+// SetLocation calls ledgerlog.v1.AdminService.SetLocation.
+func (c *adminServiceClient) SetLocation(ctx context.Context, req *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error) {
+	return c.setLocation.CallUnary(ctx, req)
+}
+
 // SetRebuildMaxRate calls ledgerlog.v1.AdminService.SetRebuildMaxRate.
 func (c *adminServiceClient) SetRebuildMaxRate(ctx context.Context, req *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {
 	return c.setRebuildMaxRate.CallUnary(ctx, req)
@@ -241,6 +296,16 @@ type AdminServiceHandler interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
+	// Returns the members and the standbys, with every change that was committed before the call. It
+	// needs only the read role.
+	GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error)
+	// Changes the members or the standbys, while writes go on. It is a compare-and-set on the epoch,
+	// and succeeds once the cluster is as the request asks, so it is safe to repeat. It fails with
+	// REASON_SETTINGS_CONFLICT if another change came first, and with REASON_UNSAFE if it would do harm.
+	ChangeMembership(context.Context, *connect.Request[v1.ChangeMembershipRequest]) (*connect.Response[v1.ChangeMembershipResponse], error)
+	// Changes a replica's addresses or site, and never whether it is a member. It is a compare-and-set
+	// on settings_version.
+	SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error)
 	// Changes the maximum rate of rebuild traffic at this replica only. The change lasts until the
 	// replica restarts.
 	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
@@ -301,6 +366,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetMembershipHandler := connect.NewUnaryHandler(
+		AdminServiceGetMembershipProcedure,
+		svc.GetMembership,
+		connect.WithSchema(adminServiceMethods.ByName("GetMembership")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceChangeMembershipHandler := connect.NewUnaryHandler(
+		AdminServiceChangeMembershipProcedure,
+		svc.ChangeMembership,
+		connect.WithSchema(adminServiceMethods.ByName("ChangeMembership")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSetLocationHandler := connect.NewUnaryHandler(
+		AdminServiceSetLocationProcedure,
+		svc.SetLocation,
+		connect.WithSchema(adminServiceMethods.ByName("SetLocation")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetRebuildMaxRateHandler := connect.NewUnaryHandler(
 		AdminServiceSetRebuildMaxRateProcedure,
 		svc.SetRebuildMaxRate,
@@ -325,6 +408,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRevokeHandler.ServeHTTP(w, r)
 		case AdminServiceUnrevokeProcedure:
 			adminServiceUnrevokeHandler.ServeHTTP(w, r)
+		case AdminServiceGetMembershipProcedure:
+			adminServiceGetMembershipHandler.ServeHTTP(w, r)
+		case AdminServiceChangeMembershipProcedure:
+			adminServiceChangeMembershipHandler.ServeHTTP(w, r)
+		case AdminServiceSetLocationProcedure:
+			adminServiceSetLocationHandler.ServeHTTP(w, r)
 		case AdminServiceSetRebuildMaxRateProcedure:
 			adminServiceSetRebuildMaxRateHandler.ServeHTTP(w, r)
 		default:
@@ -366,6 +455,18 @@ func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request
 
 func (UnimplementedAdminServiceHandler) Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Unrevoke is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.GetMembership is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ChangeMembership(context.Context, *connect.Request[v1.ChangeMembershipRequest]) (*connect.Response[v1.ChangeMembershipResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.ChangeMembership is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetLocation is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {

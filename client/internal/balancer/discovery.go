@@ -1,0 +1,73 @@
+package balancer
+
+import (
+	"context"
+	"slices"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// Service discovery. Every report of a replica's health lists the addresses that operators have
+// added or changed since the cluster was founded, and the slots that they have removed. So a client
+// follows the cluster to new machines, as long as it can reach one replica that it knows.
+//
+// A replica that is gone is retired rather than forgotten: it ranks last, and is not measured. So a
+// report that is out of date can cost the client time, but never an address.
+
+// connect opens a connection to a replica, and takes in its first report. It takes the lock.
+func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.Health, error) {
+	conn, health, err := b.transport.connect(ctx, r.address)
+	if err == nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.discover(r, health)
+	}
+	return conn, health, err
+}
+
+// discover takes in what a replica has said about the cluster.
+func (b *Balancer) discover(from *replica, health *pb.Health) {
+	from.slot, from.slotKnown = health.GetSlot(), true
+	otherLog := len(b.logID) > 0 && !slices.Equal(health.GetLogId(), b.logID)
+	if b.mayDial == nil || !isReady(health) || otherLog {
+		return
+	}
+	announced := health.GetAddresses()
+	if len(announced)+len(health.GetRemovedSlots()) == 0 {
+		return
+	}
+	for _, address := range announced {
+		known := slices.ContainsFunc(b.replicas, func(r *replica) bool { return r.address == address })
+		if !known && b.mayDial(address) {
+			r := &replica{address: address, roundTrip: unmeasured, learned: true}
+			b.replicas = append(b.replicas, r)
+			if !b.inOrder {
+				go b.keepMeasuring(r, nil)
+			}
+		}
+	}
+	for _, r := range b.replicas {
+		removed := r.slotKnown && slices.Contains(health.GetRemovedSlots(), r.slot)
+		r.retired = (r.learned || removed) && !slices.Contains(announced, r.address)
+	}
+	if b.rerank() {
+		b.wakeDialer()
+	}
+}
+
+// Learned returns the addresses that the Balancer was not given, and that the cluster still announces.
+func (b *Balancer) Learned() (addresses []string) {
+	for _, r := range b.replicas {
+		if r.learned && !r.retired {
+			addresses = append(addresses, r.address)
+		}
+	}
+	return addresses
+}
+
+// isRetired reports whether a replica has left the cluster. It takes the lock.
+func (b *Balancer) isRetired(r *replica) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return r.retired
+}
