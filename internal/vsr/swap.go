@@ -4,19 +4,18 @@ package vsr
 // primary swaps a standby in for it, by an ordinary [Change]. The lost member becomes a standby,
 // and is rebuilt as one. These rules decide only when that change is tried, never whether it is safe.
 
-// proposeSwap appends a swap, if some member is lost and some standby can take its place.
-func (r *Replica) proposeSwap() {
+// dueSwap returns a swap, if some member is lost and some standby can take its place.
+func (r *Replica) dueSwap() (swap Change, due bool) {
 	roster := r.log.latestRoster()
 	if roster.Standbys == 0 {
-		return
+		return Change{}, false
 	}
 	for member := range roster.Members.Where(r.lost).All {
-		if swap, ok := r.bestSwap(member); ok {
-			r.probe("standby is swapped in")
-			r.appendChange(swap)
-			return
+		if swap, due = r.bestSwap(member); due {
+			break
 		}
 	}
+	return swap, due
 }
 
 // lost reports whether a member is not expected to vote again soon. Either a process without
