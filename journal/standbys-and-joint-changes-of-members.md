@@ -1,6 +1,6 @@
 # A standby is swapped in by an ordinary change of members, on joint quorums
 
-**Current.**
+**Status: current.**
 
 ## The problem
 
