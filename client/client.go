@@ -66,6 +66,10 @@ type Options struct {
 	// InOrder makes the client prefer replicas in the order of Addresses. By default the client
 	// measures the round trip to each replica, and picks at random among the nearest.
 	InOrder bool
+	// KeepSpare makes even a quiet client keep a second connection open, to another replica. It
+	// then fails over without a TLS handshake. That matters when thousands of clients lose one
+	// replica at once. It doubles the connections that the replicas must hold.
+	KeepSpare bool
 
 	// TLS holds the client's certificate and the cluster's certificate authority; see [LoadTLS].
 	// If TLS is nil, [New] accepts only loopback addresses.
@@ -120,6 +124,7 @@ func New(options Options) (*Client, error) {
 		Addresses:   options.Addresses,
 		InOrder:     options.InOrder,
 		MayDial:     options.mayDial,
+		KeepSpare:   options.KeepSpare,
 		LogID:       logID,
 		Transport:   options.transport(),
 		Sender:      c.batcher,

@@ -54,6 +54,24 @@ func TestABusyClientGetsAroundItsReplicaInAFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestAQuietClientThatKeepsASpareFailsOverWithoutDialling(t *testing.T) {
+	inWorld(t, []float64{0.2, 12}, func(w *world) {
+		c := w.connected(client.Options{InOrder: true, KeepSpare: true})
+		for range 3 {
+			time.Sleep(time.Minute)
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+		}
+		w.machines[0].kill()
+		began := time.Now()
+		_, err := c.Transfer(w.Context(), payment())
+		w.must(err)
+		if took := time.Since(began); took > 14*time.Millisecond || w.machines[1].dialled != 1 {
+			w.Errorf("the call took %v, and the other replica was dialled %d times", took, w.machines[1].dialled)
+		}
+	})
+}
+
 func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 	inWorld(t, threeSites, func(w *world) {
 		c := w.busyClient()

@@ -46,6 +46,8 @@ type Workload struct {
 
 	// StockGRPC makes each call a unary call through the stock gRPC library, in place of the Go client.
 	StockGRPC bool `toml:"stock_grpc"`
+	// KeepSpare sets the Go client's option of that name.
+	KeepSpare bool `toml:"keep_spare"`
 
 	// Resend, if it has a timeout, makes sessions resend each write until it is answered or Deadline has passed.
 	Resend Resend `toml:"resend"`

@@ -46,7 +46,7 @@ type Limits struct {
 
 // A Limiter applies [Limits] to the connections of one port, with fair queueing by source
 // address. It never refuses a new connection, because idle connections could then lock everybody
-// out. Instead it closes the oldest connection of the address that has the most.
+// out. Instead it closes a connection of the address that has the most.
 type Limiter struct {
 	limits Limits
 	logger *slog.Logger
@@ -89,7 +89,7 @@ func (l *Limiter) Admit(raw net.Conn) *Conn {
 	c := &Conn{Conn: raw, limiter: l, released: make(chan struct{})}
 	evicted, warn := l.add(c)
 	if warn {
-		l.logger.Warn("too many connections have not authenticated: closing the oldest of the address that has the most",
+		l.logger.Warn("too many connections have not authenticated: closing one of the address that has the most",
 			"port", raw.LocalAddr(), "from", evicted.RemoteAddr())
 	}
 	if evicted != nil {
@@ -120,7 +120,7 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	if c.pool.connections <= l.limits.Connections {
 		return nil, false
 	}
-	evicted = c.pool.victim()
+	evicted = c.pool.victim(c)
 	l.removeLocked(evicted)
 	warn = time.Since(l.warnedAt) >= warningInterval
 	if warn {
@@ -129,16 +129,32 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	return evicted, warn
 }
 
-// victim returns the oldest connection among the addresses that have the most connections.
-func (p *pool) victim() (victim *Conn) {
-	most := 0
+// victim chooses a connection to close, from the address that has the most. It prefers the oldest
+// on which no processor time has been spent. If it closed handshakes that are half done, a crowd
+// of honest clients could keep the processors busy without any of them getting through.
+func (p *pool) victim(newcomer *Conn) *Conn {
+	var largest *source
 	for _, s := range p.sources {
-		count, oldest := s.connections.Len(), s.connections.Front().Value.(*Conn)
-		if count > most || count == most && oldest.number < victim.number {
-			most, victim = count, oldest
+		if largest == nil || s.outranks(largest) {
+			largest = s
 		}
 	}
-	return victim
+	for e := largest.connections.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*Conn); c != newcomer && !c.served.Load() {
+			return c
+		}
+	}
+	return largest.oldest()
+}
+
+func (s *source) oldest() *Conn { return s.connections.Front().Value.(*Conn) }
+
+// outranks reports whether s has more connections than another source, or as many and an older one.
+func (s *source) outranks(other *source) bool {
+	if s.connections.Len() != other.connections.Len() {
+		return s.connections.Len() > other.connections.Len()
+	}
+	return s.oldest().number < other.oldest().number
 }
 
 func (l *Limiter) remove(c *Conn) {

@@ -68,6 +68,23 @@ func TestAFloodCannotEvictAnotherAddress(t *testing.T) {
 	}
 }
 
+func TestACrowdDoesNotCloseHandshakesThatAreHalfDone(t *testing.T) {
+	for _, limit := range []int{4, 16, 1024} {
+		l := newLimiter(limit)
+		begun := l.connect(clientIP)
+		_, _ = begun.Read(make([]byte, 1))
+		_, _ = begun.Write(make([]byte, 1))
+		for range 3 * limit {
+			if closed(l.connect(clientIP)) {
+				t.Fatal("a new connection was refused")
+			}
+		}
+		if closed(begun) || l.Open() != limit {
+			t.Errorf("with a limit of %d, %d connections are open, and the handshake was closed: %v", limit, l.Open(), closed(begun))
+		}
+	}
+}
+
 func TestBytesAndLifetimeAreBoundedUntilAuthentication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLimiter(4)
