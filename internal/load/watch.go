@@ -57,6 +57,7 @@ func (w *watcher) watch(ctx context.Context, c *client.Client) {
 			w.journal.Sample(recording.Sample{
 				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
 				Voter: s.Role.Seated(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
+				Spare: status.Assess(status.Report{Replica: s}).Spare,
 			})
 		}
 		voted = voted || s.Role.Seated()

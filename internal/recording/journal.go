@@ -76,6 +76,7 @@ type Sample struct {
 	Voter        bool   `json:"voter,omitempty"`
 	Primary      bool   `json:"primary,omitempty"`
 	Available    bool   `json:"available,omitempty"`     // what status says of the cluster, by this replica's report alone
+	Spare        int    `json:"spare,omitempty"`         // how many more replicas may fail, by the same report
 	FailedWrites int64  `json:"failed_writes,omitempty"` // refused or left unanswered, since the process started
 	View         uint64 `json:"view"`
 	Applied      uint64 `json:"applied"` // the last entry executed

@@ -166,6 +166,9 @@ type Meta struct {
 	// ResumeWithin is how long a cluster with enough healthy replicas may leave
 	// writes unanswered. The default is ten seconds.
 	ResumeWithin time.Duration `json:"resume_within_ns,omitempty"`
+	// FailoverWithin is how long writes may stop after a failure that status has allowed.
+	// The default is five seconds.
+	FailoverWithin time.Duration `json:"failover_within_ns,omitempty"`
 }
 
 // MaxPosition is the first position that is too high to record.

@@ -30,6 +30,13 @@ func stall(s *fixture) (from, to int64) {
 	return from, to
 }
 
+// stallAfterStatus is a stall that begins when two replicas fail, just after status has said how many may.
+func stallAfterStatus(s *fixture, spare int) {
+	from, to := stall(s)
+	s.samples = append(s.samples, recording.Sample{Sent: from - 2, Done: from - 1, Slot: 4, Incarnation: "first", Voter: true, Primary: true, View: 99, Spare: spare})
+	s.during(from, to, recording.Down, recording.Up, 0, 1)
+}
+
 // refuseForSpace is a stall in which every write is refused for want of space.
 func refuseForSpace(s *fixture) (from, to int64) {
 	before := len(s.calls)
@@ -149,8 +156,9 @@ func sample(s *fixture, slot int, incarnation string, voter bool, times ...int64
 
 func TestAcceptsSoundHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"plain":            func(*fixture) {},
-		"two replicas die": func(s *fixture) { s.during(at(100), at(300), recording.Down, recording.Up, 0, 1) },
+		"plain":                        func(*fixture) {},
+		"two replicas die":             func(s *fixture) { s.during(at(100), at(300), recording.Down, recording.Up, 0, 1) },
+		"more fail than status allows": func(s *fixture) { stallAfterStatus(s, 1) },
 		"a quorum talks through a third": func(s *fixture) {
 			s.during(at(100), at(300), recording.Down, recording.Up, 3, 4)
 			cut(s, at(100), at(300), []int{0, 1}, []int{0, 1})
@@ -418,8 +426,9 @@ var mutations = map[string]struct {
 		from, to := stall(s)
 		s.during(from, to, recording.Limited, recording.Enlarged, 0, 1, 2, 3, 4)
 	}},
-	"P5: two slow links stop the others": {[]rule{quorumCarriesLoad}, func(s *fixture) { stallWhileSlowed(s, 0, 1) }},
-	"P5: a stalled cluster is available": {[]rule{availableMeansCommits}, func(s *fixture) { stallWithStatus(s, 6*time.Second, true) }},
+	"P5: two slow links stop the others":              {[]rule{quorumCarriesLoad}, func(s *fixture) { stallWhileSlowed(s, 0, 1) }},
+	"P5: a stalled cluster is available":              {[]rule{availableMeansCommits}, func(s *fixture) { stallWithStatus(s, 6*time.Second, true) }},
+	"P5: status counts a replica that can't stand in": {[]rule{sparesAreReal}, func(s *fixture) { stallAfterStatus(s, 2) }},
 	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *fixture) {
 		s.during(at(100), at(110), recording.Wiped, recording.Up, 4)
 		s.finals[4] = nil

@@ -55,6 +55,7 @@ func (c *checker) checkReplicas() error {
 	c.checkProgress(w)
 	c.checkAvailability(w)
 	c.checkResumption(w)
+	c.checkSpares(w)
 	return nil
 }
 

@@ -47,7 +47,7 @@ type account struct{ Balance, Overdraft int64 }
 func newFixture(calls int) *fixture {
 	shape := recording.Shape{Seed: 7, Accounts: 40, Zipf: 1.1, RandomIDs: 0.4, CounterIDs: 0.2, Sessions: 9, MemoBytes: 12}
 	n := fakeCluster{
-		fixture:  &fixture{meta: recording.Meta{Shape: shape, Replicas: 5, ResumeWithin: time.Second}},
+		fixture:  &fixture{meta: recording.Meta{Shape: shape, Replicas: 5, ResumeWithin: time.Second, FailoverWithin: time.Second}},
 		script:   recording.NewScript(shape),
 		accounts: map[recording.ID]*account{},
 		first:    map[uint64]recording.Record{},

@@ -41,6 +41,7 @@ const (
 	quorumCarriesLoad
 	availableMeansCommits
 	writesResume
+	sparesAreReal
 	replicasReturn
 	spaceWasShort
 
@@ -73,6 +74,7 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	quorumCarriesLoad:     {"P5", "a sound quorum carries the load within 5 s", "seconds"},
 	availableMeansCommits: {"P5", "writes commit while status says available", "samples"},
 	writesResume:          {"P5", "writes resume once enough replicas are healthy", "healthy periods"},
+	sparesAreReal:         {"P5", "as many replicas may fail as status says", "failures"},
 	replicasReturn:        {"P5", "every running replica serves again by the end", "replicas"},
 	spaceWasShort:         {"P5", "a write is refused for space only if no quorum has room", "refusals"},
 	recordIsComplete:      {"--", "the record covers every position", "positions"},

@@ -107,6 +107,7 @@ func (c *cluster) watch(l *instance, address string) {
 				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Votes(),
 				Available: status.Assess(status.Report{Replica: s}).Available, FailedWrites: s.Counters.Refused + s.Counters.Unknown,
 				Primary: s.Role == status.Primary, View: s.View, Applied: c.comparableEntry(l, s), Hash: s.StateHash,
+				Spare: status.Assess(status.Report{Replica: s}).Spare,
 			})
 			c.observe(l, *s, asked)
 		}

@@ -186,7 +186,7 @@ func (l *lab) setUp(ctx context.Context) error {
 	l.journal, err = recording.Create(l.memory.path("history"), recording.Meta{
 		QuorumCarriesLoad: s.QuorumCarriesLoad,
 		Shape:             s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
-		Retention: s.tightestRetention(),
+		FailoverWithin: s.failoverWithin, Retention: s.tightestRetention(),
 	})
 	if err != nil {
 		return err

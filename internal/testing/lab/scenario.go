@@ -43,6 +43,8 @@ type Scenario struct {
 	QuorumCarriesLoad bool `toml:"quorum_carries_load"`
 	// ResumeWithin is how long a healthy cluster may take to commit again.
 	ResumeWithin config.Duration `toml:"resume_within"`
+	// failoverWithin is [recording.Meta.FailoverWithin]. It is a promise, so no scenario file can change it.
+	failoverWithin time.Duration
 
 	// Baseline lists overrides. If there are any, the scenario is first run with them, and the targets
 	// may refer to the report of that run as "baseline".

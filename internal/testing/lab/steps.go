@@ -58,6 +58,8 @@ type facts struct {
 	Replicas   int     `expr:"replicas"`   // the size of the cluster
 	Voters     int     `expr:"voters"`     // running replicas that vote
 	Ready      int     `expr:"ready"`      // running replicas that serve clients
+	Spare      int     `expr:"spare"`      // how many more replicas the primary says may fail
+	Lagging    int     `expr:"lagging"`    // running replicas that report themselves as lagging
 	Leader     bool    `expr:"leader"`     // some replica is primary, and serves clients
 	Settled    bool    `expr:"settled"`    // there is such a primary, and no other slot is nearer to a quorum
 	Down       int     `expr:"down"`       // replicas whose process has ended
@@ -97,6 +99,7 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			f.Divergences += s.Counters.Divergences
 			if s.Role == status.Primary && s.Ready {
 				f.Leader, f.NoSpace = true, s.NoSpace
+				f.Spare = status.Assess(status.Report{Replica: s}).Spare
 				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {
 					return c.scenario.quorumRoundTrip(other.slot) < c.scenario.quorumRoundTrip(m.slot)
 				})
@@ -106,6 +109,9 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			}
 			if s.Disk.State == status.DiskFull {
 				f.FullDisks++
+			}
+			if s.Lagging {
+				f.Lagging++
 			}
 			if s.Ready {
 				f.Ready++
