@@ -93,6 +93,20 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} is not serving clients, and is not being rebuilt either."
 
+      - alert: LedgerlogFollowerLagging
+        expr: avg_over_time(ledgerlog_lagging[2m]) > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} is too far behind to stand in quickly for another. `ledgerlog status` says why."
+
+      - alert: LedgerlogWritesSlowedByFollowers
+        expr: avg_over_time((ledgerlog_credit_limit_bytes_per_second{follower="spare"} > bool 0)[2m:15s]) > 0.5
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }} slows writes to the pace of its slow followers, so that another failure stays brief."
+
       - alert: LedgerlogRebuildFallingBehind
         expr: avg_over_time(ledgerlog_rebuild_falling_behind[5m]) > 0.5
         for: 5m

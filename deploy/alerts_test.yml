@@ -104,6 +104,18 @@ tests:
           - { labels: '{alertname="LedgerlogPrimaryFlapping"}', value: 1 }
           - { labels: '{alertname="LedgerlogRebuildFallingBehind"}', value: 1 }
 
+  - name: followers that lag
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_lagging{cluster="c",slot="3"}', values: 0x5 1x15 }
+      - { series: 'ledgerlog_credit_limit_bytes_per_second{cluster="c",slot="0",follower="spare"}', values: 0x5 600000x15 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogFollowerLagging"}', value: 1 }
+          - { labels: '{alertname="LedgerlogWritesSlowedByFollowers"}', value: 1 }
+
   - name: corrupt memory
     interval: 1m
     input_series:

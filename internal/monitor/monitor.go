@@ -28,11 +28,7 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 	}
 	alive := func() bool { return describe().Role != status.Stuck }
 	handle("GET /livez", api.Anyone, healthCheck(alive))
-	// A replica that lags or is slow still answers. But a load balancer should avoid it, and a rolling restart should wait for it.
-	ready := func() bool {
-		s := describe()
-		return apiServer.Ready() && !s.Lagging && s.Progress.Fault == status.NoFault
-	}
+	ready := readiness(apiServer.Ready, describe)
 	handle("GET /readyz", api.Anyone, healthCheck(ready))
 	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
@@ -42,6 +38,15 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
 	handle("GET /{$}", pki.RoleRead, page)
 	handle("GET /page/", pki.RoleRead, page)
+}
+
+// readiness says whether a replica should be given requests. A replica that lags or is slow still answers them.
+// But a load balancer should avoid that replica, and a rolling restart should wait for it.
+func readiness(serves func() bool, describe func() status.Replica) func() bool {
+	return func() bool {
+		s := describe()
+		return serves() && !s.Lagging && s.Progress.Fault == status.NoFault
+	}
 }
 
 func assess(self status.Replica) status.Overview { return status.Assess(status.Report{Replica: &self}) }

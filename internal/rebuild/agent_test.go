@@ -310,15 +310,6 @@ func TestNoCheckpointIsCalledForCloseToAnother(t *testing.T) {
 	}
 }
 
-// The effect on the copy's rate is tested in package rate, by TestACopyAtItsMinimumRateGainsWhatThePrimaryGivesUp.
-func TestAReceiverLearnsThatThePrimaryThrottlesWrites(t *testing.T) {
-	w := newWorld(t, 1, usual, 50)
-	w.nodes[0].catchUpThrottled = true
-	n := w.nodes[3]
-	n.wipe()
-	w.runUntil("it has heard", time.Second, func() bool { return n.agent.receiver.peers.find(0).inventory.CatchUpThrottled })
-}
-
 func TestChunksThatCompressTakeLessOfTheLink(t *testing.T) {
 	for _, lying := range []bool{false, true} {
 		s := usual

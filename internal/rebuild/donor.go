@@ -136,14 +136,13 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	d.host.Send(from, inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased, Membership: d.local.Membership,
 		Report: rate.Report{
-			Sent:             m.Sent,
-			LogRate:          d.logRate.bytesPerSecond,
-			MaxRate:          d.maxRateFor(from),
-			Leading:          d.local.Leading,
-			Copying:          copying || d.local.Diverged,
-			CommitsSlow:      d.commitsSlow(),
-			CatchUpThrottled: d.local.CatchUpThrottled,
-			OutsideQuorum:    d.local.OutsideQuorum,
+			Sent:          m.Sent,
+			LogRate:       d.logRate.bytesPerSecond,
+			MaxRate:       d.maxRateFor(from),
+			Leading:       d.local.Leading,
+			Copying:       copying || d.local.Diverged,
+			CommitsSlow:   d.commitsSlow(),
+			OutsideQuorum: d.local.OutsideQuorum,
 		},
 	}.encode())
 }

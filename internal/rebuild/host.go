@@ -91,8 +91,6 @@ type Local struct {
 	DiskFull bool
 	// DiskFreeBytes is the disk's free space. It matters only while DiskFull is set.
 	DiskFreeBytes int64
-	// CatchUpThrottled says that this primary takes fewer writes so that a replica can catch up.
-	CatchUpThrottled bool
 	// Diverged says that the replica's state is being repaired. What the replica serves is still
 	// sound, since it is all confirmed or committed, but peers should prefer other donors.
 	Diverged bool

@@ -125,7 +125,7 @@ func (m inventory) encode() []byte {
 	b = m.Leased.Append(b)
 	b = m.Membership.Append(b)
 	b = appendNumbers(b, m.LogRate, m.MaxRate)
-	for _, flag := range [...]bool{m.Leading, m.Copying, m.CommitsSlow, m.CatchUpThrottled, m.OutsideQuorum} {
+	for _, flag := range [...]bool{m.Leading, m.Copying, m.CommitsSlow, m.OutsideQuorum} {
 		b = wire.AppendBool(b, flag)
 	}
 	return b
@@ -143,7 +143,6 @@ func readInventory(r *wire.Reader) (m inventory) {
 	m.Leading = r.Bool()
 	m.Copying = r.Bool()
 	m.CommitsSlow = r.Bool()
-	m.CatchUpThrottled = r.Bool()
 	m.OutsideQuorum = r.Bool()
 	return m
 }

@@ -186,10 +186,10 @@ type node struct {
 	blobs *blob.Store
 	life  int
 
-	leading, catchUpThrottled, down, behind, blocked bool
-	lying                                            bool
-	sendRate                                         int64 // if set, the rate at which the node sends data, whatever the pace
-	unindexed                                        int
+	leading, down, behind, blocked bool
+	lying                          bool
+	sendRate                       int64 // if set, the rate at which the node sends data, whatever the pace
+	unindexed                      int
 
 	first, commit              vsr.Index
 	checkpoint, target, pinned storage.Checkpoint
@@ -217,7 +217,7 @@ func (n *node) restart() {
 func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: true,
-		Leading: n.leading, CatchUpThrottled: n.catchUpThrottled, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
+		Leading: n.leading, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 		Store: StoreState{Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())},
 	}
 }

@@ -54,6 +54,10 @@ func sampleMessages() []any {
 			Hashes:      health.HashSamples{Latest: health.HashSample{Index: 64, Hash: 6, Position: 70}, Confirmed: health.HashSample{Index: 32, Hash: 7}},
 			Checkpoints: health.HashSamples{Latest: health.HashSample{Index: 9, Hash: 8}, Confirmed: health.HashSample{Index: 5, Hash: 1}},
 		},
+		health.Beacon{Replication: health.ReplicationReport{
+			Done: 5, DoneBytes: 600, Bottleneck: status.LinkBottleneck,
+			Lags: [vsr.MaxSlots]status.Lag{1: {CatchUp: 7}, 3: {CatchUp: 8, Lagging: true, Bottleneck: status.DiskBottleneck}},
+		}},
 		health.Beacon{Revocations: health.RevocationDigest{SettingsVersion: 7, ListHash: 8}},
 		health.Beacon{Role: status.Recovering, Rebuild: &status.Rebuild{
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, FallingBehind: true,

@@ -102,7 +102,7 @@ func (h rebuildHost) frame(parts [][]byte) [][]byte {
 func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
-		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, ReadableThrough: s.ReadableThrough, Leading: s.Leading, CatchUpThrottled: r.flowControl.limit().BytesPerSecond > 0,
+		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, ReadableThrough: s.ReadableThrough, Leading: s.Leading,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,

@@ -63,6 +63,14 @@ func TestAssess(t *testing.T) {
 			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, FallingBehind: true}
 			return r[:1]
 		}, 4, 1, "Replica 2 copies more slowly"},
+		{"a voter that lags is no spare", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[3].Lag = Lag{CatchUp: time.Minute, Lagging: true, Bottleneck: DiskBottleneck}
+			return r
+		}, 5, 1, "if a quorum needed replica 3"},
+		{"the spare slows writes", "PFFFF", func(r []Report) []Report {
+			r[0].Credit = Credit{BytesPerSecond: 1 << 20, Slot: 2}
+			return r
+		}, 5, 2, "to the pace of replica 2"},
 		{"stalled", "EE---", func(r []Report) []Report {
 			r[0].Notice = "start them"
 			return r

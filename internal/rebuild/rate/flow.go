@@ -24,11 +24,10 @@ type Report struct {
 	LogRate int64         // how fast the donor's log grows, in bytes a second
 	MaxRate int64         // the most that the donor will send this receiver in a second; zero for no limit
 
-	Leading          bool // the donor is the primary
-	Copying          bool // the donor is itself being rebuilt, or its state is being repaired
-	CommitsSlow      bool // the donor's LatencyGuard has tripped
-	CatchUpThrottled bool // the donor is the primary, and takes fewer writes so that a replica can catch up
-	OutsideQuorum    bool // the donor is so far from the primary that commits don't wait for it
+	Leading       bool // the donor is the primary
+	Copying       bool // the donor is itself being rebuilt, or its state is being repaired
+	CommitsSlow   bool // the donor's LatencyGuard has tripped
+	OutsideQuorum bool // the donor is so far from the primary that commits don't wait for it
 }
 
 // A Flow is the stream of data from one donor, and what the [Scheduler] knows about that donor.
