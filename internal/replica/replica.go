@@ -411,7 +411,7 @@ func (r *Replica) fitToServe() bool {
 	if r.divergence.unresolved() {
 		return false
 	}
-	upToDate := !r.state.MustPull && !r.barrier.closed() && r.knowsRevocations()
+	upToDate := !r.state.MustPull && !r.state.Behind && !r.barrier.closed() && r.knowsRevocations()
 	return r.state.Voter && upToDate && !r.primaryLost()
 }
 

@@ -10,7 +10,7 @@ type Lag struct {
 	// CatchUp is how long the replica would need to store and execute the whole log, if writes
 	// stopped. An hour stands for any longer time.
 	CatchUp time.Duration `json:"catch_up_ns"`
-	// Lagging says that the replica votes, but would need more than three seconds. Writes would stop
+	// Lagging says that the replica votes, but would need more than 2.5 s. Writes would stop
 	// for that long if a quorum needed the replica, so it does not count toward [Overview.Spare].
 	Lagging    bool       `json:"lagging,omitempty"`
 	Bottleneck Bottleneck `json:"bottleneck,omitempty"` // set while it is lagging

@@ -28,6 +28,8 @@ type State struct {
 	// MustPull says that the host must fetch committed entries from peers and give them
 	// to [Replica.Learn], because the primary will not push them.
 	MustPull bool
+	// Behind says that the replica still lacks entries that were committed before it last lost its primary.
+	Behind bool
 	// Taken says that peers have reported another live process in this slot for longer
 	// than a dead predecessor could seem alive.
 	Taken bool
@@ -53,6 +55,7 @@ func (r *Replica) State() State {
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
 		MustPull:         r.recovery.pulling && r.recovery.knowsView && r.lead == nil && r.call == nil,
+		Behind:           r.log.committed.Index < r.recovery.lackedCommit,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),

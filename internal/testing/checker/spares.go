@@ -64,7 +64,7 @@ func (c *checker) excusedFrom(failure recording.Event, spare int) int64 {
 			if failed.size() > spare {
 				return e.Time
 			}
-		case e.Kind == recording.Cut, e.Kind == recording.Impaired, e.Kind == recording.Twinned:
+		case e.Kind == recording.Cut, e.Kind == recording.Impaired, e.Kind == recording.Twinned, e.Kind == recording.Slowed:
 			return e.Time
 		}
 	}

@@ -83,10 +83,14 @@ type slowSpares struct {
 	maxLag   time.Duration
 }
 
+func (s slowSpares) String() string {
+	return fmt.Sprintf("%d replicas, %s at %d%%, bound %v", s.replicas, s.by, s.percent, max(s.maxLag, 0))
+}
+
 func slowSparesSweep() (points []slowSpares) {
 	const bounded, unbounded = flow.DefaultMaxFollowerLag, flow.NoLagBound
 	if !*creditSweep {
-		return []slowSpares{{5, "link", 25, bounded}, {7, "disk", 35, bounded}, {5, "processor", 35, bounded}}
+		return []slowSpares{{5, "disk", 35, bounded}, {5, "processor", 66, bounded}, {7, "link", 25, bounded}}
 	}
 	for _, replicas := range []int{3, 5, 7} {
 		for _, by := range []string{"link", "disk", "processor", "execution"} {
@@ -118,7 +122,8 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 			commits := c.commitsBySecond(2*linkCapacity, seconds)
 			settled := commits[seconds-8:]
 			low, high := slices.Min(settled), slices.Max(settled)
-			failed, stoppedFor := c.failAsStatusAllows(t, 2*linkCapacity, i/2%2 == 0)
+			sparePrimary := i/2%2 == 0
+			failed, stoppedFor := c.failAsStatusAllows(t, 2*linkCapacity, sparePrimary)
 			t.Logf("%v: commits %d to %d%%; %d may fail, which stops writes for %v; %v", point, low, high, failed, stoppedFor, commits[:22])
 
 			want := 100
@@ -201,7 +206,6 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare == 0 {
 		t.Errorf("%d may fail; commits by second: %v", spare, commits)
 	}
-	t.Log(commits)
 }
 
 // A non-voter's window was once a quarter of a voter's, and it had to come within a fixed number of
@@ -275,7 +279,6 @@ func TestAReplicaRegainsItsVoteWhileExecutionIsSaturated(t *testing.T) {
 	for (!c.seated(away.slot) || c.askStatus().Spare == 0) && len(commits) < 30 {
 		commits = append(commits, c.commitsBySecond(2*linkCapacity, 1)...)
 	}
-	t.Log(commits)
 	if len(commits) == 30 || slices.Min(commits) < 50 {
 		t.Errorf("it votes: %t; commits by second: %v", c.seated(away.slot), commits)
 	}
