@@ -30,13 +30,13 @@ four packets in a round trip of 12 ms are 0.5 MB/s. With the usual links of 2 an
 
 Earlier runs on hosts with BBR had not shown this, presumably because their packets were of 60,000 bytes or more.
 
-So a rebuild's data uses BBR, and commits start on one socket under a loss-based control.
+So a rebuild's data uses BBR, and commits start on one socket under a loss-based control (aa79ffd).
 
 ## Stripes
 
 A host may lack BBR, and commits now avoid it. Both need another answer to loss, and commits must stay in order.
 
-A connection that loss limits is *striped*: its bytes are cut into numbered fragments of up to 8 KiB, which travel on several sockets and are put back in order.
+A connection that loss limits is *striped* (03b88c2): its bytes are cut into numbered fragments of up to 8 KiB, which travel on several sockets and are put back in order.
 A socket takes a fragment only when the kernel has sent its last, so a socket that is recovering from a loss, or that BBR has paused, leaves the work
 to the others. The added sockets use BBR if they can. Then 4 or 8 are enough at 1% loss, where Reno needs up to 32.
 
@@ -49,3 +49,13 @@ to the others. The added sockets use BBR if they can. Then 4 or 8 are enough at 
 
 We considered, and did not build, two simpler forms. Sending whole frames on the sockets in turn would reorder entries, and one chunk of 256 KiB would take
 300 ms on its socket. Always using 32 sockets would cost every commit a further wake-up.
+
+## Results
+
+[The figures](../docs/performance.md#links-that-lose-packets) are rough, because the machine was busy. With BBR and without, the whole load committed at 1% loss, and no voter stayed behind.
+
+The emulator at first dropped packets of its own when it ran late: a delayed packet was judged by the queue that later packets had built. That slowed the
+copies without loss, most of all under Reno. It was mended in ae0f8e9, after those runs.
+
+One run did not end. It had no BBR, 10 ms of jitter, that fault of the emulator, and five times more work than processors. At 0.1% loss its copy ran at about
+the speed of the log, and had not voted after 130 s.

@@ -6,7 +6,7 @@
 was busy. A donor outside the quorum got eight shares. And rates were levelled by their jitter. [An earlier entry](prefer-donors-outside-the-quorum.md) had found
 that on separate machines the choice made no difference that we could see. A fourth rule raised the minimum rate to correct the primary's catch-up throttle.
 
-**The decision.** Each donor has one delay-based controller, one input that tells it to back off, and a fixed weight: 8 if commits don't wait for
+**The decision** (84fdf5b). Each donor has one delay-based controller, one input that tells it to back off, and a fixed weight: 8 if commits don't wait for
 the donor, times 2 if it is in the receiver's site. Flows that share a bottleneck cut together, and a flow below its share grows faster. Yielding,
 levelling, waiting for the near donor, the two penalty timers, the least share and the corrected minimum are gone.
 
@@ -18,10 +18,13 @@ The figures are from the fluid model in `internal/rebuild/rate`. One of three eq
 |---|---|
 | Its due share over its actual share, between 1/2 and 2 | 68% |
 | The same, between 1/4 and 4 | 65% |
-| The cube of that, between 1/4 and 4. **Kept.** | 44% |
+| The cube of that, between 1/4 and 4. **Kept.** | 44 to 46% |
 
 Levelling had held that donor under 30%. **We gave that up,** and a near donor now supplies half of a copy where it had supplied nine tenths, so more traffic crosses between sites.
-The link is used as before: 97 to 98%, with a queue of 0.8 ms at p99.
+The link is used as before: 97 to 98%, with a queue of 0.8 ms at p99. A donor outside the quorum supplies 72%, where it had supplied 79%.
+
+On real processes we could compare the two only on a starved machine, by running both at once. With 2 GB to copy, the old rules and the new took 92 and 79 s in `rebuild`,
+and 73 and 66 s in `rebuild-far-site`. That shows no loss under stress, and says nothing about p99 on a quiet machine.
 
 ## What the old rules had hidden
 
@@ -40,7 +43,7 @@ Polls travel over TCP, so one lost packet delays all the polls of the next round
 | Three donors | Link used before | After | Queue at p99, after |
 |---|---|---|---|
 | 20 ms away, 1% lost | 96% | 98% | about 2 ms |
-| 80 ms away, 1% lost | 22% | 94% | 13 ms, and 28 ms with one donor |
+| 80 ms away, 1% lost | 22% | 90% | 27 ms |
 
 The last figure is a miss. With polls held up for much of the time, a real queue is noticed late. BBR's pauses of 200 ms cost 3 points of the link in the model, and needed no change.
 Its probing for bandwidth can send only what our pacer has released.

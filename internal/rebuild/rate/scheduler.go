@@ -222,7 +222,7 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 // gain returns the factor by which f's growth is multiplied, which is above 1 while f has less
 // than its weighted share. The factor is steep, because a flow with much jitter overlooks some
 // queues and so is cut less often. In the model, one of three equal donors that was busy took 65%
-// of the work with the plain ratio, and takes 44% with its cube.
+// of the work with the plain ratio, and takes 45% with its cube.
 func (s *Scheduler) gain(f *Flow) float64 {
 	ratio := s.share(f) * s.totalRate() / f.controller.rate
 	return min(max(ratio*ratio*ratio, 1.0/maxGain), maxGain)
