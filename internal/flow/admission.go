@@ -201,7 +201,7 @@ func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
 	if a.isQueueing(a.period.minWait) {
 		// A queue stood throughout, so the capacity is known. Allow at most two target delays'
 		// work, but keep enough for the bursts of a light load.
-		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.doneBytes), unqueuedBytes))
+		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.doneBytes), 2*unqueuedBytes))
 	}
 	switch full := min(max(burstDelays*a.doneBytes, minBurstBytes), maxBurstBytes); {
 	case a.period.minWait > a.targetDelay/2:

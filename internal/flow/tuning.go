@@ -50,7 +50,7 @@ type Tuning struct {
 	// BatchLifetime is how long a gateway waits for an answer before it fails a batch.
 	// It is also the deadline of a write whose caller gave none, or gave a later one.
 	BatchLifetime time.Duration
-	// QueueLifetime is the most time that one attempt is given at the primary. It is shorter than
+	// QueueLifetime is how long a batch may wait at the primary, whatever its deadline. It is shorter than
 	// BatchLifetime, so that a refusal reaches the gateway while the gateway still waits.
 	QueueLifetime time.Duration
 	// ReadLifetime is how long a read may wait to be started.

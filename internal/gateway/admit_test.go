@@ -30,7 +30,7 @@ func TestABatchCarriesItsLatestDeadline(t *testing.T) {
 		t.Errorf("the batch has %v left", m.TimeLeft)
 	}
 	f.submitWithin(0)
-	if m := f.forward(); m.TimeLeft != tuning.QueueLifetime {
+	if m := f.forward(); m.TimeLeft != tuning.BatchLifetime {
 		t.Errorf("a batch without a deadline has %v left", m.TimeLeft)
 	}
 }
@@ -81,5 +81,20 @@ func TestOnlyAGatewayThatRefusesAloneSaysToTryAnother(t *testing.T) {
 			f.OnUsage(f.now, 1, Usage{Busy: peersShed})
 			f.tick(tuning.Tick)
 		}
+	}
+}
+
+func TestAStalledPrecheckLetsTheSmallestTenantThroughFirst(t *testing.T) {
+	f := newFixture(t)
+	for range 1000 {
+		f.submit(prepare(1, 0))
+	}
+	w := prepare(1, 0)
+	w.Tenant = 1
+	modest := f.submit(w)
+	f.StartPrecheck(f.now)
+	f.tick(tuning.PrecheckStall + 1)
+	if modest.calls > 0 {
+		t.Errorf("the modest tenant's write ended with %v", modest.err)
 	}
 }

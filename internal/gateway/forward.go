@@ -87,7 +87,7 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		b.LogBytes = replicatedBytes(state)
 		g.host.Forward(Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
-			Horizon: b.horizon, TimeLeft: min(b.deadline-now, g.tuning.QueueLifetime), Kind: b.kind, Count: b.count,
+			Horizon: b.horizon, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count,
 		}, b.parts)
 	}
 }

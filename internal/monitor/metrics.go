@@ -11,10 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
-func metrics(describe func() status.Replica, certificateExpiry func() time.Time) http.Handler {
+func metrics(describe func() status.Replica, usage func() []api.Usage, certificateExpiry func() time.Time) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
@@ -28,6 +29,7 @@ func metrics(describe func() status.Replica, certificateExpiry func() time.Time)
 			s.clocks()
 			s.clients()
 			s.admission()
+			s.clientPort(usage())
 			s.storage()
 			s.disk()
 			s.background()

@@ -34,7 +34,7 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
 
-	handle("GET /metrics", pki.RoleRead, metrics(describe, certificateExpiry))
+	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, certificateExpiry))
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
 	handle("GET /{$}", pki.RoleRead, page)
 	handle("GET /page/", pki.RoleRead, page)
