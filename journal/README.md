@@ -142,9 +142,13 @@ Some conventions hold throughout:
   last section was replaced by [one that goes by busy time](bound-replay-by-busy-time.md).
   [Later work](load-shedding-and-follower-lag-bound.md) deals with several of the misses.
 - [Under overload, gateways shed old retries and the primary bounds follower lag](load-shedding-and-follower-lag-bound.md).
-  An overloaded gateway refuses only the calls that need a disk read, and the primary keeps one spare replica close. **Current.**
+  An overloaded gateway refuses only the calls that need a disk read, and the primary keeps one spare replica close. **Partly superseded.**
+  Partial refusal is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
 - [Clients back off together, and the primary throttles itself while a replica catches up](client-backpressure-and-catch-up-throttle.md).
-  With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Current.**
+  With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Partly superseded.**
+  The clients' shared backlog estimate is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
+- [Gateways divide one limit fairly among certificates, and refuse what would miss its deadline](fair-shares-and-deadlines.md).
+  Clients that resend at once no longer cause a collapse, and a bulk writer gets only its share. The Go client is simpler for it. **Current.**
 - [All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing](background-io-budget.md).
   One hierarchical token bucket replaces two duty cycles and holds the turns. Three other limiters stay, and the entry says why. **Current.**
 - [One replication credit bounds the spare's lag by default, and lag is a time to catch up](replication-credit.md).

@@ -102,12 +102,13 @@ func (s *Shares) Admits(t Tenant, bytes int, fraction float64) bool {
 //
 // The queue can be far longer than the limit allows, after a sudden flood or a fall in capacity. Every
 // tenant's holdings then grow with the queue's delay, though only the largest tenant is to blame.
-// Half of that tenant's holdings is a bound that falls as the queue drains.
+// A part of that tenant's holdings is a bound that falls as the queue drains. With half, a tenant at a
+// seventh of the capacity was refused in a pause of one second, in the scenario "noisy-neighbour".
 func (s *Shares) assured(t Tenant) int {
 	if t == s.largest {
 		return 0
 	}
-	return s.largestBytes / 2
+	return s.largestBytes * 3 / 4
 }
 
 // AppendFull appends the tenants that have no room for any write, in ascending order.
