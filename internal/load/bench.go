@@ -84,6 +84,7 @@ func (b *Bench) discover(ctx context.Context) (meta recording.Meta, err error) {
 		return meta, errors.Join(errors.New("no replica says that it is ready"), reports[0].Err)
 	}
 	ready := reports[i].Status
+	meta.Members = recording.SlotsOf(ready.Members)
 	meta.Replicas, meta.Retention = len(ready.Peers), recording.Retention{Bytes: ready.RetainBytes, Age: ready.RetainAge}
 	b.Plan.LogID, b.Plan.Routes = ready.LogID, map[string][]string{}
 	for slot, report := range reports {

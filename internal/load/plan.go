@@ -131,7 +131,8 @@ func dialerOf(plan Plan) (dialer, error) {
 func (d dialer) dial(addresses ...string) (*client.Client, error) {
 	return client.New(client.Options{
 		Addresses: addresses, InOrder: true, LogID: d.plan.LogID, TLS: d.tls, AllowPlaintext: d.tls == nil, Dial: d.handshakes.dial,
-		KeepSpare: d.plan.Workload.KeepSpare,
+		KeepSpare:      d.plan.Workload.KeepSpare,
+		FixedAddresses: len(addresses) == 1, // such a client is there to observe one replica
 	})
 }
 

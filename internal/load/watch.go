@@ -57,7 +57,8 @@ func (w *watcher) watch(ctx context.Context, c *client.Client) {
 			w.journal.Sample(recording.Sample{
 				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation,
 				Voter: s.Role.Seated(), Primary: s.Role == status.Primary, View: s.View, Applied: s.Applied, Hash: s.StateHash,
-				Spare: status.Assess(status.Report{Replica: s}).Spare,
+				Spare:   status.Assess(status.Report{Replica: s}).Spare,
+				Members: recording.SlotsOf(s.Members), Outgoing: recording.SlotsOf(s.Outgoing),
 			})
 		}
 		voted = voted || s.Role.Seated()

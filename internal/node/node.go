@@ -32,8 +32,9 @@ var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, w
 
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {
-	Replica      replica.Config         // Start sets its Rand
-	ClusterFile  statemachine.Directory // the replicas' locations, as the cluster file lists them
+	Replica      replica.Config                                              // Start sets its Rand
+	ClusterFile  statemachine.Directory                                      // the replicas' locations, as the cluster file lists them
+	DialPeer     func(ctx context.Context, address string) (net.Conn, error) // nil means TCP
 	PeerListener net.Listener
 	Credentials  *pki.Credentials
 	Wall         func() time.Time // the wall clock; nil means the system's
@@ -102,7 +103,7 @@ func Start(config Config) (*Node, error) {
 	n.revoker = revoker{credentials: config.Credentials, logger: config.Replica.Logger}
 	n.revoker.follow(n.replica.Store())
 	n.transport, err = transport.New(transport.Config{
-		Self: config.Replica.Slot, Listener: config.PeerListener,
+		Self: config.Replica.Slot, Listener: config.PeerListener, Dial: config.DialPeer,
 		Credentials: config.Credentials, Logger: config.Replica.Logger, CongestionControl: config.CongestionControl,
 		Deliver: n.deliver,
 		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },

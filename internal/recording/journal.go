@@ -73,7 +73,7 @@ type Sample struct {
 	Done         int64  `json:"done"`
 	Slot         int    `json:"slot"`
 	Incarnation  string `json:"incarnation"`
-	Voter        bool   `json:"voter,omitempty"`
+	Voter        bool   `json:"voter,omitempty"` // it has a seat, as a member or as a standby
 	Primary      bool   `json:"primary,omitempty"`
 	Available    bool   `json:"available,omitempty"`     // what status says of the cluster, by this replica's report alone
 	Spare        int    `json:"spare,omitempty"`         // how many more replicas may fail, by the same report
@@ -81,6 +81,20 @@ type Sample struct {
 	View         uint64 `json:"view"`
 	Applied      uint64 `json:"applied"` // the last entry executed
 	Hash         string `json:"hash"`    // of the state after that entry
+	// Members are the members in the replica's log. Outgoing are those before a change that is pending.
+	Members  Slots `json:"members,omitempty"`
+	Outgoing Slots `json:"outgoing,omitempty"`
+}
+
+// Slots is a set of slots, with one bit for each.
+type Slots uint16
+
+// SlotsOf returns the set of the given slots.
+func SlotsOf(slots []int) (set Slots) {
+	for _, slot := range slots {
+		set |= 1 << slot
+	}
+	return set
 }
 
 type journalLine struct {

@@ -150,6 +150,8 @@ type Retention struct {
 type Meta struct {
 	Shape    Shape `json:"shape"`
 	Replicas int   `json:"replicas"`
+	// Members are the replicas that were members at the start. Zero means all of them.
+	Members Slots `json:"members,omitempty"`
 	// Preloaded operations were in the log from the start, number n at position n+1.
 	Preloaded uint64 `json:"preloaded,omitempty"`
 	// Before is the last position that other clients had written when the recording began. Shared says

@@ -135,7 +135,7 @@ func (r *Replica) Peers() Peers { return r.peers.Peers }
 // describeMembership adds to a status what each slot is to the cluster, and where it is.
 func (r *Replica) describeMembership(out *status.Replica) {
 	membership, logged := r.state.Membership, r.peers.Directory.Locations()
-	out.Epoch = r.state.Roster.Epoch
+	out.Epoch, out.Members, out.Outgoing = r.state.Roster.Epoch, membership.Members.Ints(), membership.Outgoing.Ints()
 	for i := range out.Peers {
 		p, slot := &out.Peers[i], vsr.Slot(i)
 		p.Standby, p.Absent = membership.Standbys.Has(slot), !membership.Slots().Has(slot)

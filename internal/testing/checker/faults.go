@@ -72,7 +72,7 @@ func (c *checker) checkFinalLogs(w *worker) {
 	}
 	end := c.outages.epochs[len(c.outages.epochs)-1]
 	for slot := range c.meta.Replicas {
-		if end.down.has(slot) || end.impaired.has(slot) || c.connected(&end, slot).size() < c.quorum() {
+		if end.down.has(slot) || end.impaired.has(slot) || !c.mustBeQuorum(&end, c.connected(&end, slot)) {
 			continue
 		}
 		w.checked[replicasReturn]++
@@ -128,7 +128,7 @@ func (c *checker) checkWipes(w *worker) {
 		w.checked[recoveryNeedsQuorum]++
 		voted := c.journal.Samples[i].Done
 		heard := slices.ContainsFunc(c.outages.epochs, func(e epoch) bool {
-			return e.to > wipe.Time && e.from < voted && (c.connected(&e, wipe.Slot)&^only(wipe.Slot)).size() >= c.quorum()
+			return e.to > wipe.Time && e.from < voted && c.mayBeQuorum(&e, c.connected(&e, wipe.Slot)&^only(wipe.Slot))
 		})
 		if !heard {
 			c.fail(recoveryNeedsQuorum, "replica %d was wiped at %s and voted by %s, though it never had a quorum of others in reach", wipe.Slot, c.formatTime(wipe.Time), c.formatTime(voted))

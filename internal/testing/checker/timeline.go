@@ -33,6 +33,8 @@ type epoch struct {
 	// The roles that the replicas reported. An incarnation never goes from voter back to non-voter, so
 	// two samples with the same role prove the role for all the time between them.
 	recovering, voting slotSet
+	// memberships holds, by slot, the two memberships of which that replica had one.
+	memberships [recording.MaxReplicas][2]membership
 }
 
 // These kinds of event are derived from samples, and do not occur in a journal.
@@ -44,8 +46,11 @@ const (
 
 // epochs divides all time at every event and every change of role.
 func (c *checker) epochs() []epoch {
-	changes := slices.Concat(c.journal.Events, roleChanges(c.journal.Samples))
-	slices.SortStableFunc(changes, func(a, b recording.Event) int { return cmp.Compare(a.Time, b.Time) })
+	changes := membershipChanges(c.journal.Samples)
+	for _, e := range slices.Concat(c.journal.Events, roleChanges(c.journal.Samples)) {
+		changes = append(changes, change{Event: e})
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.Time, b.Time) })
 	var eras []epoch
 	var now epoch
 	for _, e := range changes {
@@ -66,6 +71,8 @@ func (c *checker) epochs() []epoch {
 			now.slowed.set(e.Slot, e.Kind == recording.Slowed)
 		case recording.Cut, recording.Joined:
 			now.cut[e.Slot].set(e.Peer, e.Kind == recording.Cut)
+		case membershipChanged:
+			now.memberships[e.Slot] = e.memberships
 		case recording.ClockSet: // see findClockErrors
 		default:
 			now.recovering.set(e.Slot, e.Kind == beganRecovering)
@@ -103,7 +110,6 @@ func roleChanges(samples []recording.Sample) (changes []recording.Event) {
 }
 
 func (c *checker) everyone() slotSet { return 1<<c.meta.Replicas - 1 }
-func (c *checker) quorum() int       { return c.meta.Replicas/2 + 1 }
 
 // connected returns the replicas that slot can both reach and hear, through any chain of running
 // replicas. No protocol could do more with the links.
@@ -127,7 +133,7 @@ func (c *checker) connected(e *epoch, slot int) slotSet {
 // mayCommit reports whether a quorum of the counted replicas could communicate.
 func (c *checker) mayCommit(e *epoch, counted slotSet) bool {
 	for slot := range c.meta.Replicas {
-		if (c.connected(e, slot) & counted).size() >= c.quorum() {
+		if c.mayBeQuorum(e, c.connected(e, slot)&counted) {
 			return true
 		}
 	}
@@ -143,7 +149,7 @@ func (c *checker) mustCommit(e *epoch) bool {
 	}
 	sound &= e.voting
 	for g := sound; g != 0; g = (g - 1) & sound {
-		linked := g.size() == c.quorum()
+		linked := c.mustBeQuorum(e, g)
 		for slot := range c.meta.Replicas {
 			linked = linked && (!g.has(slot) || e.cut[slot]&g == 0)
 		}

@@ -19,11 +19,12 @@ import (
 type need uint8
 
 const (
-	emulator     need = 1 << iota // every route goes through the link emulator
-	faultyDisk                    // replicas run as `ledgerlab replica`
-	volatileDisk                  // the replicas' disks can lose power
-	chosenDisks                   // only the replicas that a step instruments get a faulty disk
-	fullDump                      // the checker reads the preloaded history back from this replica too
+	emulator        need = 1 << iota // every route goes through the link emulator
+	faultyDisk                       // replicas run as `ledgerlab replica`
+	volatileDisk                     // the replicas' disks can lose power
+	chosenDisks                      // only the replicas that a step instruments get a faulty disk
+	fullDump                         // the checker reads the preloaded history back from this replica too
+	loggedAddresses                  // replicas dial the addresses in the log through the emulator
 )
 
 // An action is what a step does. The function first runs once for the step, and then each runs for
@@ -76,6 +77,13 @@ func init() { // chaos takes steps, so the table refers to itself
 		"hold":         {needs: emulator, each: (*stepRun).hold},
 		"release":      {needs: emulator, each: (*stepRun).release},
 		"drop-clients": {needs: emulator, first: (*stepRun).dropClients},
+
+		"member-add":     {needs: faultyDisk | fullDump | loggedAddresses, first: (*stepRun).addMembers},
+		"member-move":    {needs: faultyDisk | loggedAddresses, first: (*stepRun).moveMembers},
+		"member-remove":  {first: (*stepRun).removeMembers},
+		"member-swap":    {first: func(d *stepRun) error { return d.memberCommand("swap", slices.Concat(d.on, d.from)) }},
+		"member-promote": {first: func(d *stepRun) error { return d.memberCommand("promote", d.on) }},
+		"member-demote":  {first: func(d *stepRun) error { return d.memberCommand("demote", d.on) }},
 
 		"abuse": {first: (*stepRun).issueAbuser, each: (*stepRun).abuse},
 
@@ -342,7 +350,7 @@ func (d *stepRun) restore() (err error) {
 		if m.twin != nil {
 			d.end(m.twin)
 			var seated bool
-			d.locked(func() { seated = m.role().Votes() })
+			d.locked(func() { seated = m.role().Seated() })
 			if !seated { // the process may be about to exit in favour of the twin
 				d.halt(m)
 			}
@@ -357,7 +365,7 @@ func (d *stepRun) restore() (err error) {
 		if m.diskCapacity != 0 {
 			err = errors.Join(err, d.resizeDisk(m, 0))
 		}
-		if !m.instance.alive() {
+		if !m.instance.alive() && !m.outside {
 			err = errors.Join(err, d.start(m))
 		}
 		if m.instance.paused {

@@ -15,7 +15,7 @@ import (
 // faults overlap, and are then undone. The next episode usually begins before the cluster has
 // recovered.
 func (d *stepRun) chaos() error {
-	plan := chaosPlan{rand.New(rand.NewPCG(d.scenario.Seed, 1)), len(d.members)}
+	plan := chaosPlan{rand.New(rand.NewPCG(d.scenario.Seed, 1)), d.scenario.founding().Members.Len()}
 	clocks := rand.New(rand.NewPCG(d.scenario.Seed, 2)) // wrong clocks come on top of an episode's other faults
 	steps := []Step{{Do: "save-image", On: "all"}, {Do: "restore"}}
 	for end := time.Now().Add(d.For.Duration); time.Now().Before(end); steps = plan.episode() {
@@ -47,7 +47,7 @@ func (p chaosPlan) episode() []Step {
 	// replica votes again, so an episode that makes disks forget waits until all replicas vote.
 	mayForget := 0
 	if p.IntN(2) == 0 {
-		mayForget, opening.When = p.slots/2, fmt.Sprintf("leader && voters == %d", p.slots)
+		mayForget, opening.When = p.slots/2, fmt.Sprintf("leader && voters == %d && voters + standbys == replicas", p.slots)
 	}
 	steps := []Step{opening}
 	for i := range 1 + p.IntN(3) {

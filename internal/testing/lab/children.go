@@ -92,6 +92,7 @@ type FaultyReplica struct {
 	Dir                   string `required:""`
 	Watermark             string
 	WatermarkOnDataDevice bool
+	Routes                string `help:"A file that maps peers' addresses to emulated routes."`
 	ListenPeer            string
 	ListenClient          string
 	Capacity              int64      `help:"The size of its disk in bytes, or 0 for no limit."`
@@ -123,8 +124,9 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Options{
 		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
 		Watermark: r.Watermark, WatermarkOnDataDevice: r.WatermarkOnDataDevice,
-		Wall:   clock.now,
-		WrapFS: func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,
+		DialPeer: dialByRoutes(r.Routes),
+		Wall:     clock.now,
+		WrapFS:   func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,
 	})
 }
 

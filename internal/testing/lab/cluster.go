@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const clusterName = "lab"
@@ -61,7 +62,11 @@ type member struct {
 	routed config.Replica // the addresses that routes to the member were created with
 	listen config.Replica // where its process listens now
 	pprof  string
-	peers  []config.Replica // every slot, as this one reaches it
+	peers  []config.Replica  // every slot, as this one reaches it
+	routes map[string]string // by an address in the log, the route to it; see writeRoutes
+
+	outside   bool // the cluster has yet to add the slot, or has removed it
+	announced bool // its address has been put in the log
 
 	namespace string // the path of its network namespace, if it has one
 
@@ -116,6 +121,7 @@ func (c *cluster) layOut() error {
 	hosts := make([]pki.Host, len(s.Sites))
 	for slot, site := range s.Sites {
 		m := &member{slot: slot, site: site, dir: c.workspace.path("%s", slotWord(slot))}
+		m.routes, m.outside = map[string]string{}, !s.founding().Slots().Has(vsr.Slot(slot))
 		// Unless the scenario says which disks will fail, any may.
 		m.faultyDisk = s.needs(faultyDisk) && !s.needs(chosenDisks)
 		if err := c.chooseAddresses(m); err != nil {
@@ -208,6 +214,10 @@ func (c *cluster) writeConfig(m *member) error {
 				return err
 			}
 			m.peers = append(m.peers, config.Replica{Site: to.site, Peer: peer, Client: to.routed.Client})
+			// Only a spare's own file lists the spare. The others learn of it from the log.
+			listed, founding := &m.peers[to.slot], c.scenario.founding()
+			listed.Standby = !founding.Members.Has(vsr.Slot(to.slot))
+			listed.Unlisted = !founding.Slots().Has(vsr.Slot(to.slot)) && to != m
 		}
 	}
 	file.Replicas = m.peers
@@ -227,6 +237,9 @@ func (c *cluster) start(m *member) error {
 	if m.faultyDisk {
 		argv = []string{c.options.Self, "replica", "--volatile=" + strconv.FormatBool(c.scenario.needs(volatileDisk))}
 		argv = append(argv, m.clock.flags()...)
+		if c.scenario.needs(loggedAddresses) {
+			argv = append(argv, "--routes", c.routesPath(m))
+		}
 		argv = append(argv, "--capacity", strconv.FormatInt(m.diskCapacity, 10))
 	}
 	argv = append(argv, "--config", c.configPath(m), "--slot", strconv.Itoa(m.slot), "--dir", m.dir,

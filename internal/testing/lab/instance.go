@@ -91,7 +91,7 @@ func (c *cluster) operator(addresses ...string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Options{Addresses: addresses, TLS: credentials})
+	return client.New(client.Options{Addresses: addresses, FixedAddresses: true, TLS: credentials})
 }
 
 // watch asks a process for its status until it exits.
@@ -104,7 +104,8 @@ func (c *cluster) watch(l *instance, address string) {
 		asking, stop := context.WithTimeout(ctx, time.Second)
 		if s := operator.Status(asking)[0].Status; s != nil {
 			c.journal.Sample(recording.Sample{
-				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Votes(),
+				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Seated(),
+				Members: recording.SlotsOf(s.Members), Outgoing: recording.SlotsOf(s.Outgoing),
 				Available: status.Assess(status.Report{Replica: s}).Available, FailedWrites: s.Counters.Refused + s.Counters.Unknown,
 				Primary: s.Role == status.Primary, View: s.View, Applied: c.comparableEntry(l, s), Hash: s.StateHash,
 				Spare: status.Assess(status.Report{Replica: s}).Spare,
@@ -158,7 +159,7 @@ func (c *cluster) observe(l *instance, s status.Replica, asked time.Time) {
 	if l.rebuilding() {
 		c.countCopied(l)
 	}
-	if s.Role.Votes() && l.voted.IsZero() {
+	if s.Role.Seated() && l.voted.IsZero() {
 		l.voted = time.Now()
 		if l.rebuild != nil {
 			l.rebuild.finish(l.voted)

@@ -53,7 +53,8 @@ type Preloaded struct {
 // A preloadSpec is everything that a preload's files depend on.
 type preloadSpec struct {
 	Shape        recording.Shape
-	Slots        int
+	Slots        int // members
+	Standbys     vsr.SlotSet
 	Bytes        int64
 	SegmentBytes int64 // zero for that of Settings
 	Settings     statemachine.Settings
@@ -71,7 +72,7 @@ const (
 // the cache holds it.
 func (l *lab) preload(ctx context.Context, dirs []string) (p Preloaded, err error) {
 	s := l.scenario
-	r := preloadSpec{s.Load.Shape, len(s.Sites), int64(s.Preload.Size), int64(s.Preload.SegmentSize), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
+	r := preloadSpec{s.Load.Shape, s.founding().Members.Len(), s.founding().Standbys, int64(s.Preload.Size), int64(s.Preload.SegmentSize), s.settings(), int64(s.Replica.Storage.IndexMemory), ""}
 	if r.Format, err = formatFingerprint(ctx, l.workspace.path("fingerprint")); err != nil {
 		return p, err
 	}
@@ -177,8 +178,8 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 }
 
 func (r preloadSpec) fill(f *preloader) error {
-	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots)}
-	for slot := range r.Slots {
+	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots), Standbys: r.Standbys}
+	for slot := range roster.Slots().All {
 		roster.Seats[slot] = vsr.Incarnation(slot + 1)
 	}
 	// Checkpoints on the way would only cost time.

@@ -186,7 +186,7 @@ func (l *lab) setUp(ctx context.Context) error {
 	l.journal, err = recording.Create(l.memory.path("history"), recording.Meta{
 		QuorumCarriesLoad: s.QuorumCarriesLoad,
 		Shape:             s.Load.Shape, Replicas: len(s.Sites), Preloaded: l.plan.Preloaded, ResumeWithin: s.ResumeWithin.Duration,
-		FailoverWithin: s.failoverWithin, Retention: s.tightestRetention(),
+		FailoverWithin: s.failoverWithin, Retention: s.tightestRetention(), Members: s.foundingSlots(),
 	})
 	if err != nil {
 		return err
@@ -222,7 +222,7 @@ func (l *lab) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	var dirs []string
-	for _, m := range l.members {
+	for _, m := range l.members[:l.scenario.founding().Slots().Len()] {
 		dirs = append(dirs, m.dir)
 	}
 	l.report.Preload, err = l.preload(ctx, dirs)
@@ -231,7 +231,7 @@ func (l *lab) prepare(ctx context.Context) (err error) {
 
 func (l *lab) found(ctx context.Context) error {
 	var addresses []string
-	for _, m := range l.members {
+	for _, m := range l.members[:l.scenario.founding().Slots().Len()] {
 		addresses = append(addresses, m.listen.Client)
 	}
 	operator, err := l.operator(addresses...)
@@ -256,7 +256,7 @@ func (l *lab) awaitRecovery(ctx context.Context) error {
 		}
 	})
 	timeout := recoveryTimeout + time.Duration(bytes/slowestCopyRate)*time.Second
-	return l.await(ctx, fmt.Sprintf("leader && voters == %d && ready == voters", len(l.members)), timeout, nil)
+	return l.await(ctx, "leader && voters + standbys == replicas && ready == replicas", timeout, nil)
 }
 
 // experiment takes the steps under load, and then lets the cluster recover.
@@ -345,6 +345,10 @@ func (l *lab) collect(ctx context.Context) {
 	l.progress("reading the replicas' final logs")
 	var dumps sync.WaitGroup
 	for _, m := range l.members {
+		if m.outside {
+			l.halt(m)
+			continue
+		}
 		// Read the preloaded history only from replicas that may have got it from a peer.
 		var options load.DumpOptions
 		if !m.altered {

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/load"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Scenario is one experiment: a cluster, a load, what is done to them, and
@@ -35,6 +36,10 @@ type Scenario struct {
 	Load    load.Workload   `toml:"load"`
 	// Packets runs each replica in its own network namespace, so that links can lose packets.
 	Packets bool `toml:"packets"`
+	// Standbys has the site of each standby. Spares has that of each machine which is running,
+	// blank, but is outside the cluster until a step adds it. Their slots follow the members'.
+	Standbys []string `toml:"standbys"`
+	Spares   []string `toml:"spares"`
 	// ClientTLS makes clients use TLS too. Replicas always do among themselves.
 	ClientTLS bool `toml:"client_tls"`
 	// Watermarks gives each replica a watermark, outside its data directory but on the lab's one device.
@@ -217,6 +222,7 @@ func decodeScenario(tables map[string]any, overrides []string) (*Scenario, error
 		return nil, explain(err)
 	}
 	s.Load.Seed, s.Load.Duration = s.Seed, config.Duration{} // the load runs until the last step
+	s.placeExtraMachines()
 	return s, s.validate()
 }
 
@@ -234,8 +240,9 @@ func explain(err error) error {
 func (s *Scenario) validate() error {
 	problems := []error{s.Load.Validate(), s.checkPackets()}
 	problem := func(format string, args ...any) { problems = append(problems, fmt.Errorf(format, args...)) }
-	if !slices.Contains([]int{3, 5, 7}, len(s.Sites)) {
-		problem("sites: name the site of each of 3, 5 or 7 replicas, not %d", len(s.Sites))
+	members := len(s.Sites) - len(s.Standbys) - len(s.Spares)
+	if !slices.Contains([]int{3, 5, 7}, members) || len(s.Sites) > vsr.MaxSlots {
+		problem("sites: name the site of each of 3, 5 or 7 replicas, not %d, and have at most %d machines in all", members, vsr.MaxSlots)
 	}
 	for i, l := range s.Links {
 		for _, site := range l.Between {
@@ -295,8 +302,8 @@ func (s *Scenario) shape(a, b string) Shape {
 
 // quorumRoundTrip returns the round trip from a slot to its nearest quorum.
 func (s *Scenario) quorumRoundTrip(slot int) time.Duration {
-	trips := make([]time.Duration, len(s.Sites))
-	for other, site := range s.Sites {
+	trips := make([]time.Duration, s.founding().Members.Len())
+	for other, site := range s.Sites[:len(trips)] {
 		if other != slot {
 			trips[other] = s.shape(s.Sites[slot], site).RoundTrip.Duration
 		}

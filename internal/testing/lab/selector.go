@@ -24,7 +24,7 @@ var counts = map[string]int{"one": 1, "two": 2, "three": 3}
 // count returns how many replicas a word draws, or zero if it is not a count.
 func (s *Scenario) count(word string) int {
 	if word == "minority" { // as many as may fail
-		return len(s.Sites) / 2
+		return s.founding().Faults()
 	}
 	return counts[word]
 }
@@ -38,6 +38,8 @@ var roles = map[string]func(c *cluster, m *member) bool{
 	"untouched": func(_ *cluster, m *member) bool { return m.running() && !m.touched },
 	"primary":   func(c *cluster, m *member) bool { return m == c.primary() },
 	"follower":  func(_ *cluster, m *member) bool { return m.role() == status.Follower },
+	"standby":   func(_ *cluster, m *member) bool { return m.role() == status.Standby },
+	"outside":   func(_ *cluster, m *member) bool { return m.outside },
 	"rebuilder": func(_ *cluster, m *member) bool { return m.running() && m.instance.rebuilding() },
 	"donor": func(c *cluster, m *member) bool {
 		return m.running() && slices.ContainsFunc(c.members, func(to *member) bool {

@@ -49,13 +49,17 @@ type Step struct {
 	Behind        config.Duration `toml:"behind"`         // set-clock
 	Drift         float64         `toml:"drift"`          // set-clock: seconds gained each second; -1 stops it
 	For           config.Duration `toml:"for"`            // chaos, abuse
+	Site          string          `toml:"site"`           // member-move
+	Flags         string          `toml:"flags"`          // member-*: more flags for the command
+	Refused       string          `toml:"refused"`        // member-*: the command must fail, and say this
 }
 
 const defaultTimeout = time.Minute
 
 // facts are what a condition can ask about.
 type facts struct {
-	Replicas   int     `expr:"replicas"`   // the size of the cluster
+	Replicas   int     `expr:"replicas"`   // the size of the cluster, standbys included
+	Standbys   int     `expr:"standbys"`   // running standbys that have a seat
 	Voters     int     `expr:"voters"`     // running replicas that vote
 	Ready      int     `expr:"ready"`      // running replicas that serve clients
 	Spare      int     `expr:"spare"`      // how many more replicas the primary says may fail
@@ -77,8 +81,11 @@ type facts struct {
 
 // facts gathers the current facts. It ignores any status that was requested before the given time.
 func (c *cluster) facts(since time.Time) (f facts) {
-	f.Replicas = len(c.members)
 	for _, m := range c.members {
+		if m.outside {
+			continue
+		}
+		f.Replicas++
 		if !m.instance.alive() {
 			f.Down++
 		}
@@ -101,11 +108,14 @@ func (c *cluster) facts(since time.Time) (f facts) {
 				f.Leader, f.NoSpace = true, s.NoSpace
 				f.Spare = status.Assess(status.Report{Replica: s}).Spare
 				f.Settled = !slices.ContainsFunc(c.members, func(other *member) bool {
-					return c.scenario.quorumRoundTrip(other.slot) < c.scenario.quorumRoundTrip(m.slot)
+					return slices.Contains(s.Members, other.slot) && c.scenario.quorumRoundTrip(other.slot) < c.scenario.quorumRoundTrip(m.slot)
 				})
 			}
 			if s.Role.Votes() {
 				f.Voters++
+			}
+			if s.Role == status.Standby {
+				f.Standbys++
 			}
 			if s.Disk.State == status.DiskFull {
 				f.FullDisks++

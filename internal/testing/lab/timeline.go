@@ -82,7 +82,7 @@ func (l *lab) takeSample() sample {
 			g.copy = m.instance.status.Rebuild
 		}
 		for _, r := range l.rebuilds {
-			if r.underWay() && g.role.Votes() {
+			if r.underWay() && g.role.Seated() {
 				r.DonorDiskBytes = max(r.DonorDiskBytes, g.disk)
 			}
 		}
