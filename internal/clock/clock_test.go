@@ -105,6 +105,25 @@ func TestWrongClocksOnAnyMinorityMoveNeitherTime(t *testing.T) {
 	}
 }
 
+func TestStandbysHaveNoSayInTheTime(t *testing.T) {
+	for name, spoil := range wrongClocks {
+		c := newCluster(6)
+		for _, m := range c.machines {
+			m.SetMembership(vsr.Membership{Members: vsr.SetOf(0, 1, 2), Standbys: vsr.SetOf(3, 4, 5)})
+		}
+		c.run(time.Second)
+		for _, m := range c.machines[2:] {
+			spoil(m)
+		}
+		c.run(time.Minute)
+		for slot := range c.machines {
+			if lead := c.lead(slot); lead.Abs() > 2*MaxLead+2*delay {
+				t.Errorf("with the clocks of one member and three standbys %s, replica %d's cluster time is off by %v", name, slot, lead)
+			}
+		}
+	}
+}
+
 // Clocks that run slow can hold time back in a bare quorum, but nothing moves it forward.
 func TestNoMinorityOfClocksMovesTimeForward(t *testing.T) {
 	for seed := range uint64(200) {

@@ -154,11 +154,26 @@ func sample(s *fixture, slot int, incarnation string, voter bool, times ...int64
 	}
 }
 
+// announceMembers has every replica report a membership, from just before one call to just after another.
+func announceMembers(s *fixture, from, to int64, members, outgoing recording.Slots) {
+	for slot := range s.meta.Replicas {
+		for _, time := range []int64{from - callGap, to + callGap} {
+			s.samples = append(s.samples, recording.Sample{
+				Sent: time, Done: time + 1, Slot: slot, Incarnation: "first", Voter: true, Members: members, Outgoing: outgoing,
+			})
+		}
+	}
+}
+
 func TestAcceptsSoundHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"plain":                        func(*fixture) {},
 		"two replicas die":             func(s *fixture) { s.during(at(100), at(300), recording.Down, recording.Up, 0, 1) },
 		"more fail than status allows": func(s *fixture) { stallAfterStatus(s, 1) },
+		"two of the three members that are left commit": func(s *fixture) {
+			announceMembers(s, at(90), at(300), 0b00111, 0)
+			s.during(at(100), at(300), recording.Down, recording.Up, 2, 3, 4)
+		},
 		"a quorum talks through a third": func(s *fixture) {
 			s.during(at(100), at(300), recording.Down, recording.Up, 3, 4)
 			cut(s, at(100), at(300), []int{0, 1}, []int{0, 1})
@@ -399,6 +414,14 @@ var mutations = map[string]struct {
 	}},
 
 	"P4: two replicas commit": {[]rule{noQuorumNoAnswer}, func(s *fixture) { s.during(at(100), at(110), recording.Down, recording.Up, 0, 1, 2) }},
+	"P4: a member commits with two standbys": {[]rule{noQuorumNoAnswer}, func(s *fixture) {
+		s.meta.Members = 0b00111
+		s.during(at(100), at(110), recording.Down, recording.Up, 0, 1)
+	}},
+	"P4: a majority of the former members commits": {[]rule{noQuorumNoAnswer}, func(s *fixture) {
+		announceMembers(s, at(90), at(110), 0b00111, 0)
+		s.during(at(100), at(110), recording.Down, recording.Up, 0, 1)
+	}},
 	"P4: replicas commit that cannot hear back": {[]rule{noQuorumNoAnswer}, func(s *fixture) {
 		s.during(at(100), at(200), recording.Down, recording.Up, 4)
 		cut(s, at(100), at(200), []int{0, 1}, []int{2, 3})

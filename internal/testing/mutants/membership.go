@@ -23,7 +23,9 @@ func init() {
 		{name: "standbys-confirm-a-read", patches: []patch{
 			{"vsr/read.go", confirmed, confirmed + confirmers + "if m := r.Membership(); m.Outgoing == 0 && confirmers.Len() >= m.Quorum() { return true }\n"},
 		}},
-		{name: "standbys-set-the-time", patches: []patch{{"clock/clock.go", `= m.Members, m.Faults(), true`, `= m.Slots(), m.Faults(), true`}}},
+		{name: "standbys-set-the-time", tests: []string{"./internal/clock", "-run=StandbysHaveNoSay"}, patches: []patch{
+			{"clock/clock.go", `= m.Members, m.Faults(), true`, `= m.Slots(), m.Faults(), true`},
+		}},
 		{name: "standbys-confirm-the-state", patches: []patch{{"replica/beacons.go", `Membership.Counted().Has(from)`, `Membership.Slots().Has(from)`}}},
 		{name: "standbys-release-segments", tests: releases, patches: []patch{
 			{"rebuild/peers.go", `return membership.HasQuorum(holders)`, `return holders.Len() >= membership.Quorum()`},
