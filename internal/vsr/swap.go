@@ -11,7 +11,8 @@ func (r *Replica) dueSwap() (swap Change, due bool) {
 		return Change{}, false
 	}
 	for member := range roster.Members.Where(r.lost).All {
-		if swap, due = r.bestSwap(member); due {
+		swap, due = r.bestSwap(member)
+		if due {
 			break
 		}
 	}
