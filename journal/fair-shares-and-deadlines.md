@@ -36,6 +36,8 @@ That alone would let callers fill the queue until all of them were just too late
 The primary refuses too, just before it proposes. Its first rule predicted that a batch would take as long as the last entry had. In the lab, that refused about a thousand patient
 writes on each replica just after a pause, when the pipeline was about to empty. The prediction is now at most `queue_delay_target`.
 
+The smaller limit at first had no minimum. One seed of the simulator showed a light load being refused, because lost frames had made it look saturated at a tiny throughput.
+
 We did not merge a resend with its first copy at the gateway. That needs a table of the ids in flight, on the commit path, and deadlines make such resends rare.
 
 ## Refusals are paced
@@ -71,6 +73,19 @@ refused for a second while most others have had no queue. The Go client treats t
 
 Partial refusal, on both sides. The client's backlog estimate and deadline mode. All the state that the clients in one process shared: the limits on dials, on spares and on starting writers.
 One rule of the backlog estimate stayed. Without it, 100 clients on a starved replica lost 350 to 450 of 7,500 calls: a small batch must wait while the last request is late.
+
+## On real processes
+
+These runs shared a machine of 32 cores whose load was 100 to 170, so they show only the direction.
+
+| Beside a certificate that sends 200 transfers a second | In the review | Now |
+|---|---|---|
+| A bulk writer of 1 MiB batches: transfers that failed, with a deadline of one second | 88% | 13 and 19%, in two runs |
+| 100 readers of the log: p50 | 3 ms became 46 ms | 3 ms became 8 ms |
+
+In `noisy-neighbour`, the certificate at 200 a second lost nothing after the onset in three runs. The one at 5,000 a second, a seventh of the capacity, lost 500 to 2,000 transfers in each run.
+Each loss led to a fix, and the last fix has not been measured. `retry-storm` gave every write its receipt, but drained at 56% of capacity, with its generator short of processors.
+Both need a run on a quiet machine.
 
 ## What is still wrong
 

@@ -101,7 +101,9 @@ func (a *Admission) FractionFor(now, timeLeft time.Duration) float64 {
 	}
 	// The queue gets a part of what the baseline leaves, so that a short limit keeps the cluster busy.
 	latency := a.baseline() + time.Duration(deadlineUse*float64(timeLeft-a.baseline()))
-	return min(max(a.doneBytes, a.latestBytes)*a.inTargetDelays(latency)/float64(a.Limit()), 1)
+	// A light load can seem saturated, if frames are lost. Its throughput says nothing, hence the minimum.
+	bytes := max(max(a.doneBytes, a.latestBytes)*a.inTargetDelays(latency), admissionMinBytes)
+	return min(bytes/float64(a.Limit()), 1)
 }
 
 // Saturated reports whether a queue has lately stood, so that the throughput is the cluster's capacity.

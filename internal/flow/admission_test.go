@@ -68,3 +68,12 @@ func TestAdmissionResetsToItsMinimum(t *testing.T) {
 		t.Errorf("the limit is %d bytes", a.Limit())
 	}
 }
+
+// Lost frames delay a light load, which then looks saturated at a tiny throughput.
+func TestADeadlineNeverCutsTheLimitBelowItsMinimum(t *testing.T) {
+	a := NewAdmission(tuning)
+	a.StillSaturated(time.Minute)
+	if bytes := a.FractionFor(time.Minute, time.Second) * float64(a.Limit()); bytes < admissionMinBytes-1 {
+		t.Errorf("the limit is %.0f bytes", bytes)
+	}
+}
