@@ -58,7 +58,7 @@ func TestSharesAreDividedAmongTenantsAndThenAmongGateways(t *testing.T) {
 	const bulk, other, now = 1, 2, time.Minute
 	s := NewShares(tuning)
 	s.Add(other, 500_000)
-	s.Observe(now, 1, Usage{Holdings: []Holding{{bulk, 900_000}}})
+	s.Observe(now, 1, Usage{Holdings: []Holding{{bulk, 600_000}}})
 	s.Observe(now, 2, Usage{Holdings: []Holding{{bulk, 20_000}}})
 	s.Tick(now, 1_000_000)
 	if got := fill(&s, other); got != 0 {
