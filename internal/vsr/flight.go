@@ -1,5 +1,7 @@
 package vsr
 
+import "time"
+
 // A roundTrip measures how much the log grows while one entry travels to a follower's disk and its
 // acknowledgement travels back. That is the bandwidth-delay product of the follower's stream.
 type roundTrip struct {
@@ -25,4 +27,22 @@ func (r *Replica) flightLimit(f *follower) int64 {
 		t.awaited, t.logBytes = f.sent+1, logBytes
 	}
 	return min(f.trip.growthBytes+max(r.tuning.FlightBytes/4, 1), r.tuning.FlightBytes)
+}
+
+// A pin keeps the primary's entries in memory for a moment, beyond Tuning.WindowBytes.
+//
+// A follower that has finished pulling is a few round trips behind. If the log grows by more than the
+// window in that time, the follower finds its next entry gone, and would do so after every pull. So
+// when that happens, the primary stops evicting until the follower has had time to pull once more.
+type pin struct {
+	index Index // the entries after this index stay
+	until time.Duration
+}
+
+// pinnedIndex returns the last entry that may leave memory.
+func (r *Replica) pinnedIndex() Index {
+	if r.lead != nil && r.now < r.lead.pin.until {
+		return r.lead.pin.index
+	}
+	return r.log.head().Index
 }

@@ -98,7 +98,7 @@ func TestMergeAgreesWithAModel(t *testing.T) {
 				if random.IntN(2) == 0 {
 					w.durable, w.writing = w.head().Index, w.head().Index
 				}
-				w.shrink(random.Int64N(3000))
+				w.shrink(random.Int64N(3000), w.head().Index)
 				checkWindow(t, seed, &w, model)
 			}
 		}

@@ -23,13 +23,16 @@ const (
 )
 
 // newCreditCluster returns an overloadCluster of any size.
-func newCreditCluster(replicas int, maxFollowerLag time.Duration, flightBytes int64) *overloadCluster {
+func newCreditCluster(replicas int, maxFollowerLag time.Duration, changes ...func(*vsr.Tuning)) *overloadCluster {
 	return newOverloadCluster(func(p *plan) {
 		sized := steadyPlan(replicas)
 		sized.auditing, sized.settings = 0, p.settings
 		sized.replica = replica.Config{Cluster: "sim", Sites: sized.replica.Sites}
 		sized.replica.Flow.MaxFollowerLag = maxFollowerLag
-		sized.replica.Protocol = vsr.Tuning{FlightBytes: flightBytes, MessageBytes: 16 << 10}
+		sized.replica.Protocol = vsr.Tuning{FlightBytes: smallFlight, MessageBytes: 16 << 10}
+		for _, change := range changes {
+			change(&sized.replica.Protocol)
+		}
 		*p = sized
 	})
 }
@@ -109,7 +112,7 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 	for i, point := range slowSparesSweep() {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
 			t.Parallel()
-			c := newCreditCluster(point.replicas, point.maxLag, smallFlight)
+			c := newCreditCluster(point.replicas, point.maxLag)
 			for k := point.replicas/2 + 1; k < point.replicas; k++ {
 				c.slowDown(c.follower(k), point.by, point.percent)
 			}
@@ -147,7 +150,7 @@ func TestOneSlowFollowerSetsNoPaceAndIsShownAsDegraded(t *testing.T) {
 		want     status.Bottleneck
 	}{{3, "link", status.LinkBottleneck}, {5, "disk", status.DiskBottleneck}, {5, "execution", status.ExecutionBottleneck}} {
 		t.Run(test.by, func(t *testing.T) {
-			c := newCreditCluster(test.replicas, flow.DefaultMaxFollowerLag, smallFlight)
+			c := newCreditCluster(test.replicas, flow.DefaultMaxFollowerLag)
 			slow := c.machines[0] // the lowest slot is the first to stand for election
 			if slow.process == c.primary() {
 				slow = c.machines[1]
@@ -177,7 +180,7 @@ func TestStalledSparesSlowNothing(t *testing.T) {
 		"paused":    func(p *process) { p.pause() },
 		"execution": func(p *process) { p.hang(work.Apply) },
 	} {
-		c := newCreditCluster(5, flow.DefaultMaxFollowerLag, smallFlight)
+		c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
 		c.offer(linkCapacity/4, time.Second)
 		stall(c.follower(3).process)
 		stall(c.follower(4).process)
@@ -194,7 +197,7 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates a long overload")
 	}
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag, smallFlight)
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
 	pair := only(c.follower(3).slot) | only(c.follower(4).slot)
 	reconnect := c.isolate(pair)
 	for slot := range pair.each {
@@ -227,10 +230,10 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	for _, point := range points {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
 			t.Parallel()
-			// A voter's window is half as large again as this round trip and load need.
+			// Both windows are half as large again as a voter needs at this round trip and load.
 			logRate := int64(linkBytes * min(point.load, 100) / 100)
 			flight := max(int64(1.5*float64(logRate)*point.roundTrip.Seconds()), smallFlight)
-			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, flight)
+			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
 			far := c.follower(2)
 			for slot := range c.machines {
 				c.net.links[slot][far.slot] = link{delay: point.roundTrip / 2}
@@ -265,7 +268,7 @@ func TestAReplicaRegainsItsVoteWhileExecutionIsSaturated(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates a long overload")
 	}
-	c := newCreditCluster(3, flow.NoLagBound, smallFlight)
+	c := newCreditCluster(3, flow.NoLagBound)
 	for _, m := range c.machines {
 		clear(c.net.links[m.slot][:])
 		c.slowDown(m, "execution", 100)

@@ -32,8 +32,8 @@ func (w *world) requireSparesBesideLaggards() {
 	w.faultsEnded = true
 	w.plan.memoBytes = pick(w.rand, w.plan.memoBytes, 800)
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots/2), w.everyone()&^only(primary.slot)).each {
-		if w.chance(0.5) {
-			// Heartbeats, and the polls of a replica that pulls, need about 40 KB a second at these timeouts.
+		// At these timeouts, the polls of a replica that pulls would fill a thin link by themselves.
+		if w.chance(0.5) && w.plan.replica.Protocol.WindowBytes >= 1<<20 {
 			w.thinLink(route{w.everyone(), only(slot), protocolClass | bulkClass}, 64<<10)
 		} else {
 			w.note("execution is slow on %d", slot)
