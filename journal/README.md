@@ -91,7 +91,8 @@ Some conventions hold throughout:
   A small hint file lets a restart take its state from the segments, and execute only the end of the log. **Partly superseded.**
   Bookmarks are now written after a set amount of [busy time](bound-replay-by-busy-time.md), and not of bytes.
 - [Execution's busy time bounds both replay and the work in flight](bound-replay-by-busy-time.md).
-  Bookmarks, checkpoints and the window of proposals all go by time spent executing, and not by bytes. **Current.**
+  Bookmarks, checkpoints and the window of proposals all go by time spent executing, and not by bytes. **Partly superseded.**
+  The window is now part of [replication credit](replication-credit.md).
 - [The function that asks for a checkpoint refuses while another is under way](one-checkpoint-at-a-time.md).
   Requests for a checkpoint are dropped while one is under way, because two unwritten checkpoints stop execution. **Current.**
 - [Account ordinals in the log, and lazy compaction, cut write amplification](less-write-amplification.md).
@@ -143,10 +144,10 @@ Some conventions hold throughout:
   [Later work](load-shedding-and-follower-lag-bound.md) deals with several of the misses.
 - [Under overload, gateways shed old retries and the primary bounds follower lag](load-shedding-and-follower-lag-bound.md).
   An overloaded gateway refuses only the calls that need a disk read, and the primary keeps one spare replica close. **Partly superseded.**
-  Partial refusal is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
+  Partial refusal is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md). [Replication credit](replication-credit.md) replaced the bound.
 - [Clients back off together, and the primary throttles itself while a replica catches up](client-backpressure-and-catch-up-throttle.md).
   With 40,000 clients on too few processors, goodput collapsed and a restarted replica never caught up. **Partly superseded.**
-  The clients' shared backlog estimate is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
+  The clients' shared backlog estimate is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md). [Replication credit](replication-credit.md) replaced the throttle.
 - [Gateways divide one limit fairly among certificates, and refuse what would miss its deadline](fair-shares-and-deadlines.md).
   Clients that resend at once no longer cause a collapse, and a bulk writer gets only its share. The Go client is simpler for it. **Current.**
 - [All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing](background-io-budget.md).
@@ -263,8 +264,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Writes were late to resume with an index that was short of memory, and after a burst on one processor. **Superseded.**
   [The fifth check](checks/fifth-promise-check.md) followed it.
 - [The fifth check of the promises](checks/fifth-promise-check.md).
-  No write was lost. One failure is open: under a lasting overload of slow links, losing a replica stopped writes for 12 s.
-  **Current.**
+  No write was lost. One failure was left open: under a lasting overload of slow links, losing a replica stopped writes for 12 s.
+  [Replication credit](replication-credit.md) closed it.  **Current.**
 - [Faults and speed on five separate machines](checks/separate-machines.md).
   Faults, rebuilds and peak load, on machines that share no disk or clock. **Current.**
 - [Six code reviews, and what they found that random schedules had not](checks/code-reviews.md).

@@ -1,6 +1,7 @@
 # Clients back off together, and the primary throttles itself while a replica catches up
 
 **Status: partly superseded.** The clients' shared backlog estimate is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
+[Replication credit](replication-credit.md) has replaced the catch-up throttle.
 
 With 40,000 clients (the *crowd*) on too few processors, goodput collapsed, and a restarted replica never caught up. The clients
 in one process now share a measure of each backlog, limit their dials, and fail fast on calls that would miss their deadlines. The

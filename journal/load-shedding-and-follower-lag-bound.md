@@ -1,6 +1,7 @@
 # Under overload, gateways shed old retries and the primary bounds follower lag
 
 **Status: partly superseded.** Partial refusal is gone: see [fair shares and deadlines](fair-shares-and-deadlines.md).
+[Replication credit](replication-credit.md) has replaced the follower lag bound, and closed the open failure.
 
 Under overload, old retries used up the disk, and followers outside the quorum fell so far behind that one failure stopped writes.
 A gateway now refuses just the calls that may hold an old retry. The primary also slows down to keep one spare replica within a

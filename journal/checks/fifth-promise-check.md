@@ -1,6 +1,6 @@
 # The fifth check of the promises
 
-**Status: current.**
+**Status: current.** [Replication credit](../replication-credit.md) has since closed the open failure.
 
 This was the last check that was made by hand. [A program](../repeatable-promise-check.md) now repeats most of it.
 
