@@ -71,6 +71,16 @@ groups:
         annotations:
           summary: "Within a week, history will outgrow the {{ $labels.resource }} of replica {{ $labels.slot }} of {{ $labels.cluster }}, or it already has. `ledgerlog status` says how much is needed."
 
+      - alert: LedgerlogIndexReadsHigh
+        # A slow log may cost many reads for each id and do no harm, so the rate of reads must be high too.
+        expr: >
+          rate(ledgerlog_index_false_reads_total[5m]) > 0.5 * deriv(ledgerlog_position[5m])
+          and rate(ledgerlog_index_false_reads_total[5m]) > 10000
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Each new id costs replica {{ $labels.slot }} of {{ $labels.cluster }} more than half a disk read. Raise index_memory to ledgerlog_index_memory_needed_bytes."
+
       - alert: LedgerlogReplicaDown
         expr: up{job="ledgerlog"} == 0
         for: 2m

@@ -215,6 +215,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogRetentionTooLarge",resource="memory"}', value: 1 }
 
+  - name: new ids cost a read each, on a busy replica and on a quiet one, and a quarter of a read on a third
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_position{cluster="c",slot="0"}', values: 0+3000000x20 }
+      - { series: 'ledgerlog_index_false_reads_total{cluster="c",slot="0"}', values: 0+3000000x20 }
+      - { series: 'ledgerlog_position{cluster="c",slot="1"}', values: 0+6000x20 }
+      - { series: 'ledgerlog_index_false_reads_total{cluster="c",slot="1"}', values: 0+6000x20 }
+      - { series: 'ledgerlog_position{cluster="c",slot="2"}', values: 0+7200000x20 }
+      - { series: 'ledgerlog_index_false_reads_total{cluster="c",slot="2"}', values: 0+1800000x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname, slot) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogIndexReadsHigh",slot="0"}', value: 1 }
+
   - name: the disks are full
     interval: 1m
     input_series:

@@ -32,6 +32,7 @@ func metrics(describe func() status.Replica, usage func() []api.Usage, certifica
 			s.clientPort(usage())
 			s.storage()
 			s.disk()
+			s.index()
 			s.background()
 			s.rebuild()
 			s.links()

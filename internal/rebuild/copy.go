@@ -65,7 +65,7 @@ func (r *Receiver) updateHeldBlobs() {
 	r.startIndexing()
 	r.releaseExpiredSegments()
 	manifestVanished := c.awaitsPlan() && r.vanished(c.target.Manifest)
-	queuedMore := c.plan.queueMore(len(r.downloads.list))
+	queuedMore := !r.local.Store.IndexCrowded && c.plan.queueMore(len(r.downloads.list))
 	if queuedMore || manifestVanished || !c.hasSegments() && r.vanished(c.plan.missing[0]) {
 		r.refreshDownloads()
 	}
@@ -328,7 +328,6 @@ func (r *Receiver) startIndexing() {
 	x.inMemory = nil
 	x.running = true
 	x.due = false
-	x.arrived = 0
 	r.host.Go(work.Index, func() func() {
 		waiting, err := r.store.IndexCopied(inMemory)
 		return func() {
@@ -342,13 +341,6 @@ func (r *Receiver) startIndexing() {
 			r.startIndexing()
 		}
 	})
-}
-
-// indexingBehind reports whether the copy should slow down for the id index. While the index is
-// crowded, the last window of segments may still come, so that the copy keeps up with the log.
-func (r *Receiver) indexingBehind() bool {
-	c := &r.copy
-	return c.indexer.backlogged() || r.local.Store.IndexCrowded && c.indexer.arrived > maxUnindexed && !c.plan.allQueued()
 }
 
 // indexReady reports whether the segments that have arrived are indexed, and compacted as well.

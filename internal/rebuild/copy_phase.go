@@ -155,7 +155,6 @@ func (c *checkpointCopy) wantedBlobs() (refs []blob.Ref) {
 func (c *checkpointCopy) onDownloaded(d *download) {
 	x := &c.indexer
 	x.due = true
-	x.arrived++
 	contents := d.contents()
 	if contents != nil && len(x.inMemory) < storage.MaxIndexers && c.plan.hasSegment(d.ref) {
 		if x.inMemory == nil {
@@ -175,7 +174,6 @@ const maxUnindexed = 12
 type indexer struct {
 	running  bool                     // a job is under way
 	due      bool                     // there may be a segment that no job has covered
-	arrived  int                      // the blobs that have arrived since the last job began
 	backlog  int                      // the segments that were waiting when the last finished job began
 	inMemory storage.InMemorySegments // the contents of new segments, for the next job
 }

@@ -115,8 +115,9 @@ type StoreState struct {
 	SinceCheckpoint int64              // bytes of log executed since the last checkpoint
 	CheckpointBytes int64              // bytes of log between regular checkpoints
 
-	// IndexCrowded is backpressure from the id index, whose compaction is behind the copy. It also
-	// holds back the install, until a look-up costs about what it will in the long run.
+	// IndexCrowded is backpressure from the id index, whose compaction is behind the copy. The copy's
+	// window of segments then stands still. The install waits too, until a look-up costs about what
+	// it will in the long run.
 	IndexCrowded      bool
 	IndexBacklogBytes int64 // what that compaction must still write
 }

@@ -74,7 +74,7 @@ func (r *Receiver) tick(commitsSlow bool) {
 	r.refreshRepairs()
 	r.advance()
 	if r.peers.polling {
-		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/2 || r.indexingBehind()
+		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/2 || r.copy.indexer.backlogged()
 		r.peers.tick(r.now)
 		r.scheduler.Tick(r.now, commitsSlow || backlogged)
 		r.sendPolls()

@@ -189,6 +189,8 @@ type node struct {
 	leading, down, behind, blocked bool
 	lying                          bool
 	sendRate                       int64 // if set, the rate at which the node sends data, whatever the pace
+	indexCrowded                   bool
+	indexBacklogBytes              int64
 	unindexed                      int
 
 	first, commit              vsr.Index
@@ -218,7 +220,10 @@ func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: true,
 		Leading: n.leading, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
-		Store: StoreState{Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged())},
+		Store: StoreState{
+			Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged()),
+			IndexCrowded: n.indexCrowded, IndexBacklogBytes: n.indexBacklogBytes,
+		},
 	}
 }
 

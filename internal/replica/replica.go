@@ -139,6 +139,7 @@ type Replica struct {
 	replayBound replayBound
 	space       diskSpace
 	outlook     outlook
+	indexReport indexReport
 	divergence  divergence
 	watermark   watermarkWriter
 
@@ -331,6 +332,7 @@ func (r *Replica) Tick() {
 	// Disk space comes first, since the rebuild, execution and maintenance all ask whether the disk is full.
 	r.space.tick()
 	r.outlook.tick(r.space.report.RoomBytes())
+	r.indexReport.tick(&r.shared)
 	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
 	sample := r.sampleProgress()

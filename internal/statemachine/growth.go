@@ -1,6 +1,10 @@
 package statemachine
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+)
 
 const (
 	// paceWindow is the span of the log's age over which the pace of writes is taken. A whole day evens out its peaks.
@@ -32,8 +36,14 @@ func (m *Machine) Growth() Growth {
 	if span := snap.applied.Age - since; span >= leastPaceSpan {
 		g.BytesPerSecond = float64(bytes) / span.Seconds()
 	}
-	if index := m.store.Index(); index != nil {
-		g.RandomShare = index.Stats().RandomShare
-	}
+	g.RandomShare = m.IndexStats().RandomShare
 	return g
+}
+
+// IndexStats returns the figures of the id index, which are zero until the index is open.
+func (m *Machine) IndexStats() idindex.Stats {
+	if index := m.store.Index(); index != nil {
+		return index.Stats()
+	}
+	return idindex.Stats{}
 }

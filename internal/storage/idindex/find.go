@@ -278,6 +278,9 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 		if r.err != nil && (err == nil || !damaged) {
 			err = r.err
 		}
+		if len(r.positions) == 0 {
+			x.counters.falseReads.Add(1)
+		}
 		for _, position := range r.positions {
 			if within.contains(position) && position < r.end {
 				visit(r.index, position)

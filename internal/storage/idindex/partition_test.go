@@ -58,9 +58,9 @@ func TestFourBitsForEachIDCostLessThanOneRead(t *testing.T) {
 		next += 20 * scaledSegmentIDs
 		oldest := max(next, scaledHistory+1) - scaledHistory
 		x.Expire(oldest)
-		before := x.Stats().Reads
+		before := x.Stats().FalseReads
 		check(t, x.Find(oldest, next-1, randomIDs(rng, 1000), func(int, uint64) {}))
-		worstReads, peakDisk = max(worstReads, float64(x.Stats().Reads-before)/1000), max(peakDisk, fs.Bytes())
+		worstReads, peakDisk = max(worstReads, float64(x.Stats().FalseReads-before)/1000), max(peakDisk, fs.Bytes())
 	}
 	written, predicted := x.Stats().WrittenBytes/int64(next), PredictReads(scaledHistory, scaledOptions.MemoryBytes)
 	if worstReads > min(1, 3*predicted) || worstReads < predicted/2 || written > 250 || peakDisk > 15*scaledHistory {

@@ -4,8 +4,8 @@ import "sync/atomic"
 
 // counters are the running totals behind [Stats].
 type counters struct {
-	finds, checks, reads, written, damaged atomic.Int64
-	sharedFilterBytes                      atomic.Int64 // a gauge
+	finds, checks, reads, falseReads, written, damaged atomic.Int64
+	sharedFilterBytes                                  atomic.Int64 // a gauge
 }
 
 // Stats describes an index, and counts what it has done since it was opened.
@@ -13,6 +13,7 @@ type Stats struct {
 	Runs        int
 	Evicted     int   // filters that are left on disk for lack of memory, or have yet to be loaded
 	IDs         int64 // ids held, including expired ids that no compaction has dropped yet
+	RandomIDs   int64 // those in runs that are not ordered by time
 	MemoryBytes int64 // memory of memtables, shared filters, and the filters of finished runs
 	DiskBytes   int64 // size of the finished runs
 	// RandomShare is the fraction of the ids in runs that are not ordered by time.
@@ -21,6 +22,7 @@ type Stats struct {
 	Finds        int64 // ids looked up
 	FilterChecks int64 // checks of one id against one run
 	Reads        int64 // checks that no filter ruled out, and so went to the disk
+	FalseReads   int64 // reads that found nothing
 	WrittenBytes int64 // bytes written by flushes, compactions and AddSegment
 	Damaged      int64 // runs dropped because they were corrupt
 }
@@ -31,8 +33,8 @@ func (x *Index) Stats() Stats {
 	defer x.mu.RUnlock()
 	c := &x.counters
 	stats := Stats{
-		Runs: x.runs.count, IDs: x.runs.ids[random] + x.runs.ids[timeOrdered], DiskBytes: x.runs.bytes,
-		Finds: c.finds.Load(), FilterChecks: c.checks.Load(), Reads: c.reads.Load(),
+		Runs: x.runs.count, IDs: x.runs.ids[random] + x.runs.ids[timeOrdered], RandomIDs: x.runs.ids[random], DiskBytes: x.runs.bytes,
+		Finds: c.finds.Load(), FilterChecks: c.checks.Load(), Reads: c.reads.Load(), FalseReads: c.falseReads.Load(),
 		WrittenBytes: c.written.Load(), Damaged: c.damaged.Load(), MemoryBytes: c.sharedFilterBytes.Load(),
 	}
 	stats.RandomShare = float64(x.runs.ids[random]) / float64(max(stats.IDs, 1))

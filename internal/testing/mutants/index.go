@@ -1,0 +1,23 @@
+package main
+
+func init() {
+	index := func(name, test string, patches ...patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/storage/idindex", "-run=" + test}, patches: patches}
+	}
+	mutants = append(mutants,
+		index("one-partition-covers-for-all", "LostPartition",
+			patch{"storage/idindex/runs.go", `everyPartition.intersection(coverageOf(list))`, `everyPartition.union(coverageOf(list))`}),
+		index("shortened-run-keeps-its-name", "TakingBack",
+			patch{"storage/idindex/index.go", `x.runs.shortened = append(x.runs.shortened, r)`, ``}),
+		index("compaction-outlives-its-input", "Outlive",
+			patch{"storage/idindex/build.go", `if slices.ContainsFunc(b.inputs, input.withdrawn) {`, `if false {`}),
+		index("compaction-drops-retained-ids", "AgainstModel",
+			patch{"storage/idindex/policy.go", `input{r, r.span.from(next)}`, `input{r, r.span.from(next + 1)}`}),
+		index("shared-filter-lacks-ids", "WrittenOnce",
+			patch{"storage/idindex/build.go", `b.run.shared.addConcurrently(fitting[:taken])`, `b.run.shared.addConcurrently(fitting[1:taken])`}),
+		index("hash-has-no-secret", "CannotCrowd",
+			patch{"storage/idindex/open.go", `options.Secret,`, `0,`}),
+		mutant{name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
+			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}}},
+	)
+}
