@@ -23,7 +23,6 @@ type Index struct {
 	budget  budget
 	scratch keyPool
 
-	levels          int    // see Options
 	splitIDs        int64  // see Options
 	parallelReadIDs uint64 // see Options
 	scheduler       work.Scheduler

@@ -31,9 +31,6 @@ type Options struct {
 	// SplitIDs is the number of often checked ids from which runs are split into partitions. By
 	// default it follows from the memory. A test lowers it to reach partitions with few ids.
 	SplitIDs int64
-	// Levels, if it is two or more, keeps each partition in so many levels of one run each while memory
-	// is short. It is an alternative to the default, for comparison in the scale model.
-	Levels int
 	// Secret should be random. It seeds the hash of ids, so that a client cannot slow the index
 	// down with ids that are chosen to collide. An index that already has runs keeps the seed of
 	// those runs.
@@ -71,7 +68,6 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{
-		levels:          options.Levels,
 		splitIDs:        options.SplitIDs,
 		parallelReadIDs: options.ParallelReadIDs,
 		scheduler:       options.Scheduler,

@@ -190,7 +190,7 @@ func (p *planner) choose() *compactionPlan {
 	if len(running) == maxCompactions {
 		return nil
 	}
-	for _, choose := range []func() *compactionPlan{p.split, p.leveled, p.tiered, p.full} {
+	for _, choose := range []func() *compactionPlan{p.split, p.tiered, p.full} {
 		if plan := choose(); plan != nil {
 			return plan
 		}

@@ -48,7 +48,6 @@ var (
 
 	useModel = flag.Bool("model", false, "run the scale model")
 	cases    = flag.String("cases", defaultCases, "the model's cases, each as mix/billions of ids/GiB of memory")
-	levels   = flag.Int("levels", 0, "in the model, keep each partition in so many sorted levels (0: tiers over one level)")
 	scale    = flag.Uint64("scale", 2000, "the number by which the model divides history, memory and segments")
 )
 

@@ -85,7 +85,7 @@ func newModel(name string, scale uint64) (*model, error) {
 	m.history = uint64(billions*1e9) / modelSegmentIDs * m.segmentIDs
 	m.options = idindex.Options{
 		MemoryBytes: int64(gibibytes*(1<<30)) / int64(scale), OpenFilterBytes: 2 << 30 / int64(scale),
-		BlockBytes: modelBlockBytes, StepBytes: 16 * modelBlockBytes, Secret: 1, Levels: *levels,
+		BlockBytes: modelBlockBytes, StepBytes: 16 * modelBlockBytes, Secret: 1,
 	}
 	return m, nil
 }
