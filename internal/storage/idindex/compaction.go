@@ -52,11 +52,12 @@ type Backlog struct {
 }
 
 // Backlog returns the backlog as of the last call of Work. It never blocks.
-func (x *Index) Backlog() Backlog {
+func (x *Index) Backlog() (backlog Backlog) {
 	if b := x.backlog.Load(); b != nil {
-		return *b
+		backlog = *b
 	}
-	return Backlog{}
+	backlog.Crowded = backlog.Crowded || x.lost.Load() != nil
+	return backlog
 }
 
 // compact starts a compaction, or advances the unfinished ones. Normally only the smallest advances,

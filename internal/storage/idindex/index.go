@@ -46,6 +46,7 @@ type Index struct {
 	full     atomic.Bool // the write stall that Full reports
 	counters counters
 
+	lost    atomic.Pointer[span]    // the positions of lost runs, until scrubSuspects has finished
 	backlog atomic.Pointer[Backlog] // what Work last found, or nil
 
 	compactionLimit atomic.Pointer[int64] // bytes last given to LimitCompactions, or nil

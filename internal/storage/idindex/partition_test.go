@@ -177,6 +177,29 @@ func TestALostPartitionIsMadeAgainAlone(t *testing.T) {
 	}
 }
 
+// Each loss that is found later would cost another reading of all segments.
+func TestOneLostPartitionLeadsToAllTheOthersAtOnce(t *testing.T) {
+	const history = 40_000
+	ids, options := randomIDs(newRand(), history), scaledOptions
+	options.MemoryBytes, options.SplitIDs = history/2, 2000
+	x := open(t, rebuilt(t, ids, options), options)
+	finishWork(t, x)
+	for _, p := range []partition{3, 9, 20} {
+		_, err := x.runs.lists[p][0].file.WriteAt(make([]byte, 20*options.BlockBytes), int64(options.BlockBytes))
+		check(t, err)
+	}
+	for x.Stats().Damaged == 0 {
+		_, err := x.Scrub(1 << 20)
+		check(t, err)
+	}
+	for x.Backlog().Crowded {
+		check(t, x.Work())
+	}
+	if lost := x.Stats().Damaged; lost != 3 {
+		t.Errorf("segments may be added when %d of 3 losses are known", lost)
+	}
+}
+
 func TestAClientCannotCrowdOnePartition(t *testing.T) {
 	rng := newRand()
 	var ids [][16]byte

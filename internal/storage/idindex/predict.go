@@ -8,10 +8,6 @@ const (
 	settledYoungShare = 0.05 // ids in the young runs, as a share of the retained ids
 	settledYoungRuns  = 6    // runs of equal size that would cost as many reads as the young runs do
 	settledFilterUse  = 0.85 // share of the memory that holds filters of finished runs
-
-	predictedFilterBits = 3
-	predictedFilterGain = 4.1
-	predictedFilters    = 7
 )
 
 // PredictReads returns the disk reads that one new random id costs, once an index with memoryBytes
@@ -28,13 +24,13 @@ func PredictReads(randomIDs, memoryBytes int64) float64 {
 	}
 	old := &level{ids: float64(randomIDs), reads: 1}
 	young := &level{ids: settledYoungShare * float64(randomIDs), reads: settledYoungRuns}
-	for bits := 8 * settledFilterUse * float64(memoryBytes); bits > 0 && old.filters < predictedFilters; {
+	for bits := 8 * settledFilterUse * float64(memoryBytes); bits > 0 && old.filters < maxFilters; {
 		next := old
-		if young.filters < predictedFilters && young.reads/young.ids > old.reads/old.ids {
+		if young.filters < maxFilters && young.reads/young.ids > old.reads/old.ids {
 			next = young
 		}
-		wanted := predictedFilterBits * next.ids
-		next.reads -= min(bits/wanted, 1) * next.reads * (1 - 1/predictedFilterGain)
+		wanted := filterBitsPerID * next.ids
+		next.reads -= min(bits/wanted, 1) * next.reads * (1 - 1/filterGain)
 		next.filters++
 		bits -= wanted
 	}

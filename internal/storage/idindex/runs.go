@@ -137,6 +137,7 @@ func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 	defer x.mu.Unlock()
 	if !r.retired {
 		x.retire(func(each *run) bool { return each == r })
+		x.noteLoss(r)
 		x.counters.damaged.Add(1)
 		x.disk.repairs.Record(r.path(), dropRemedy)
 	}
