@@ -16,7 +16,8 @@ import (
 const checkpointTime = 2 * time.Second
 
 // compactionBytesPerSecond is about how fast the id index compacts when a copy waits for it. It is only
-// for estimates. Four cores wrote 500 MB/s in internal/testing/indextrial.
+// for estimates. One core compacts about 200 MB/s, and four share the work, but the disk must also
+// read as much as it writes.
 const compactionBytesPerSecond = 400e6
 
 // advanceCopy starts, continues or abandons the copy of a checkpoint.

@@ -36,7 +36,7 @@
 //	column family       class: random ids and time-ordered ids are stored apart
 //	Bloom filter        up to seven small filters for each class of a run (filter.go)
 //	block cache         none for data; filters are ranked within a budget (filtercache.go)
-//	compaction style    tiered, over one leveled run (policy.go)
+//	compaction style    tiered, over one leveled run (policy.go, split.go)
 //	rate limiter        pacer, which is refilled by new ids and not by time (pacer.go)
 //	background threads  none: the caller calls Index.Work (background.go)
 //	delete, TTL         Index.Expire: whole runs are dropped, and compactions leave old entries out

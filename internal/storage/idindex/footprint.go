@@ -2,8 +2,8 @@ package idindex
 
 import "math"
 
-// These give an upper bound on the size of a run, with its filters and parity. Measured runs take 11
-// blocks for 100 ids, 17 bytes an id for 5,000, and 13.3 bytes an id for a million.
+// These give an upper bound on the size of a run, with its filters and parity. A run takes 11 blocks
+// for 100 ids, and 13.7 bytes an id for a million.
 const (
 	diskBytesPerID = 20
 	blocksPerRun   = 20

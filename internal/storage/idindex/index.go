@@ -123,6 +123,7 @@ func (x *Index) forget(s span) {
 			x.runs.shortened = append(x.runs.shortened, r)
 		}
 	}
+	x.runs.sample = nil // its positions may not come again for a long time
 	x.retire(func(r *run) bool { return r.span.overlaps(s) })
 }
 

@@ -55,64 +55,6 @@ const (
 	runCapDivisor = 3
 )
 
-// A lookupShare estimates the fraction of new ids that must check each section of a run, among the
-// ids of the run's partition. The ids of the newest run serve as a sample of new ids.
-type lookupShare struct {
-	byClass [classes]float64
-	sample  uint64 // the file number of the run that was the sample
-}
-
-// updateLookupShares brings each run's lookupShare up to date. Only Work may call it.
-func (set *runSet) updateLookupShares() {
-	var newest *run
-	for _, list := range set.lists {
-		if n := len(list); n > 0 && (newest == nil || list[n-1].span.end >= newest.span.end) {
-			newest = list[n-1]
-		}
-	}
-	if newest == nil {
-		return
-	}
-	randomShare := float64(newest.sections[random].ids) / float64(max(newest.ids(), 1))
-	timedIDs := float64(max(newest.times.idsDuring(newest.times), 1))
-	for r := range set.all() {
-		if r.lookupShare.sample == newest.sequence {
-			continue
-		}
-		r.lookupShare = lookupShare{sample: newest.sequence}
-		if r.sections[random].ids > 0 {
-			r.lookupShare.byClass[random] = randomShare * r.sharedPassRate()
-		}
-		if r.sections[timeOrdered].ids > 0 {
-			r.lookupShare.byClass[timeOrdered] = (1 - randomShare) * float64(newest.times.idsDuring(r.times)) / timedIDs
-		}
-	}
-}
-
-// checks returns how often a new id of the run's partition checks the run.
-func (r *run) checks() float64 {
-	return r.lookupShare.byClass[random] + r.lookupShare.byClass[timeOrdered]
-}
-
-// weight is what a tiered compaction gains by removing the run, in checks for each new id.
-// A partitioned run counts in full, because each of the 32 partitions has such a file.
-func (r *run) weight() float64 {
-	if r.partition != unpartitioned {
-		return 1
-	}
-	if r.sections[random].ids > 0 {
-		return max(r.checks(), minRandomChecks)
-	}
-	return max(r.checks(), oftenChecked)
-}
-
-func weightOf(runs []*run) (weight float64) {
-	for _, r := range runs {
-		weight += r.weight()
-	}
-	return weight
-}
-
 // A need says why the index needs compaction, and how badly.
 type need struct {
 	mode         mode
@@ -128,13 +70,6 @@ type compactionPlan struct {
 	ids    [classes]int64
 	output *run
 	split  *split // if the compaction is part of a split, what is then left of that split
-}
-
-// A split is a series of compactions, one for each partition, from the same unpartitioned runs.
-// Those runs are retired once every partition covers their positions.
-type split struct {
-	runs []*run
-	next partition // the first partition whose compaction has not begun
 }
 
 // A planner chooses the next compaction. It lives for one decision, during which Index.mu is held.
@@ -174,15 +109,14 @@ func (x *Index) planCompaction() (plan *compactionPlan, _ need) {
 
 // choose sets p.need, and returns the compaction to begin, or nil.
 func (p *planner) choose() *compactionPlan {
-	x := p.Index
-	x.runs.updateLookupShares()
-	for _, s := range x.runs.covered {
-		p.retained += s.from(x.firstWanted()).size()
+	p.runs.updateLookupShares()
+	for _, s := range p.runs.covered {
+		p.retained += s.from(p.firstWanted()).size()
 	}
 	p.assess()
 
 	// A compaction that would not advance would only hold memory.
-	running := x.background.compactions
+	running := p.background.compactions
 	p.maxIDs = p.diskIDs
 	if len(running) >= maxParallelism || len(running) > 0 && !p.need.urgent {
 		p.maxIDs = min(p.maxIDs, running[0].expectedIDs/2)
@@ -217,7 +151,7 @@ func (p *planner) assess() {
 	checks := weightOf(young) + partitionWeight
 	tooManyChecks := checks > urgentChecks || checks > urgentChecksSettling && p.mode == settling
 	n.urgent = p.mode == ingesting || tooManyChecks || tooManyFiles || overdue
-	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > maxPartitionChecksIngesting+4
+	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > 1.2*maxPartitionChecksIngesting
 	p.need = n
 }
 
@@ -275,92 +209,13 @@ func (p *planner) plan(runs []*run, into partition) *compactionPlan {
 // spanOf returns the span of a series of runs from one list.
 func spanOf(runs []*run) span { return span{runs[0].span.first, runs[len(runs)-1].span.end} }
 
-// split plans the next compaction of the split that is under way, or of a new split.
-func (p *planner) split() *compactionPlan {
-	s := p.background.split
-	if slices.ContainsFunc(s.runs, func(r *run) bool { return r.retired }) || s.next == partitions && p.allAvailableAfter(s) {
-		p.background.split = split{}
-		s = split{}
-	}
-	if s.runs == nil {
-		s.runs = slices.Clone(p.pickSplit())
-	}
-	for ; s.runs != nil && s.next < partitions; s.next++ {
-		if coverageOf(p.runs.lists[s.next]).includes(spanOf(s.runs).from(p.firstWanted())) {
-			continue // as after a crash, or when one partition has lost a run
-		}
-		plan := p.plan(s.runs, s.next)
-		if plan != nil {
-			plan.split = &split{s.runs, s.next + 1}
-		}
-		return plan
-	}
-	if p.background.split.runs != nil {
-		p.background.split.next = partitions
-	}
-	return nil
-}
-
-// allAvailableAfter reports whether none of a split's compactions is unfinished.
-func (p *planner) allAvailableAfter(s split) bool {
-	return !slices.ContainsFunc(p.background.compactions, func(b *builder) bool { return b.reads(s.runs[0]) })
-}
-
-// pickSplit returns adjacent unpartitioned runs that should be split, or none.
-func (p *planner) pickSplit() []*run {
-	for _, stretch := range p.stretches(p.runs.lists[unpartitioned]) {
-		for len(stretch) > 0 {
-			runs, checked, large := p.nextGroup(stretch)
-			size := spanOf(runs).size()
-			due := large && size <= p.retained/runCapDivisor || p.stranded(runs, checked)
-			if due && int64(size) <= p.diskIDs {
-				return runs
-			}
-			stretch = stretch[len(runs):]
-		}
-	}
-	return nil
-}
-
-// nextGroup returns the fewest leading runs of a stretch that are large enough to split, or else as
-// many as one compaction can take. It also reports whether new ids often check any of them.
-func (p *planner) nextGroup(stretch []*run) (runs []*run, checked, large bool) {
-	// One or two runs are often checked even if all ids are time-ordered, and need no split.
-	const minRuns = 4
-	runs = stretch[:min(len(stretch), maxCompactionInputs)]
-	var checkedRuns, checkedIDs int64
-	for i, r := range runs {
-		if ids := r.oftenCheckedIDs(); ids > 0 {
-			checkedRuns, checkedIDs = checkedRuns+1, checkedIDs+ids
-		}
-		if checkedRuns >= minRuns && checkedIDs >= p.splitIDs {
-			return runs[:i+1], true, true
-		}
-	}
-	return runs, checkedRuns > 0, false
-}
-
-// stranded reports whether unpartitioned runs lie among the partitioned ones, or are checked and lie
-// before them. No new runs will join such runs, and they keep full compactions from covering all
-// positions.
-func (p *planner) stranded(runs []*run, checked bool) bool {
-	s, old := spanOf(runs), p.runs.partitioned
-	return p.need.fewerReads && p.mode != ingesting && s.first < old.end && (checked || s.end > old.first)
-}
-
-func (r *run) oftenCheckedIDs() (ids int64) {
-	for c := range classes {
-		if r.lookupShare.byClass[c] >= oftenChecked*r.sharedPassRate() {
-			ids += r.sections[c].ids
-		}
-	}
-	return ids
-}
-
 // tiered plans a tiered compaction in the first list that has too many runs.
 func (p *planner) tiered() *compactionPlan {
 	for number, list := range slices.Backward(p.runs.lists[:]) {
 		into := partition(number)
+		if into != unpartitioned && p.mode == settling && p.need.overdueBytes > 0 {
+			break // full compactions are about to write these runs again
+		}
 		if weightOf(list) <= p.maxChecks(into) && len(list) <= maxUnpartitionedRuns {
 			continue
 		}

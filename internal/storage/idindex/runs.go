@@ -16,6 +16,9 @@ type runSet struct {
 	lists     [partitions + 1][]*run
 	retired   []*run // runs that are out of use, for Work to delete
 	shortened []*run // runs whose span is shorter than their file's name says, for Work to rename
+	// sample is the run that brought the newest ids, or nil. It stays the sample when it is retired,
+	// because the output of a compaction has older ids too.
+	sample *run
 
 	// The other fields are derived from the lists.
 	generation  uint64   // counts the changes
@@ -39,7 +42,12 @@ func (set *runSet) all() iter.Seq[*run] {
 }
 
 // add adds a run. The caller must then call [Index.prune].
-func (set *runSet) add(r *run) { set.lists[r.partition] = append(set.lists[r.partition], r) }
+func (set *runSet) add(r *run) {
+	set.lists[r.partition] = append(set.lists[r.partition], r)
+	if set.sample == nil || r.span.end > set.sample.span.end {
+		set.sample = r
+	}
+}
 
 // holdsAnyOf reports whether any run overlaps s.
 func (set *runSet) holdsAnyOf(s span) bool {

@@ -16,8 +16,8 @@ const (
 
 // A sharedFilter is one Bloom filter over the random ids of the runs that were flushed since the
 // last split. A lookup checks those runs only if it passes the shared filter. So the runs cost about
-// one check in all, and need no compaction before they are split. That halves the processor time for
-// each random id (journal/partitioned-id-index.md).
+// one check in all, and need no compaction before they are split. Without it, each random id took
+// nearly twice the processor time (journal/partitioned-id-index.md).
 //
 // Invariant: the filter holds every random id of each run that points to it. It is never saved.
 // After a restart those runs are checked one by one, until tiered compactions have merged them.

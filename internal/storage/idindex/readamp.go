@@ -1,0 +1,54 @@
+package idindex
+
+// A lookupShare estimates the fraction of new ids that must check each section of a run, among the
+// ids of the run's partition. The ids of [runSet.sample] stand for new ids.
+type lookupShare struct {
+	byClass [classes]float64
+	sample  uint64 // the file number of the run that was the sample
+}
+
+// updateLookupShares brings each run's lookupShare up to date. Only Work may call it.
+func (set *runSet) updateLookupShares() {
+	newest := set.sample
+	if newest == nil {
+		return
+	}
+	randomShare := float64(newest.sections[random].ids) / float64(max(newest.ids(), 1))
+	timedIDs := float64(max(newest.times.idsDuring(newest.times), 1))
+	for r := range set.all() {
+		if r.lookupShare.sample == newest.sequence {
+			continue
+		}
+		r.lookupShare = lookupShare{sample: newest.sequence}
+		if r.sections[random].ids > 0 {
+			r.lookupShare.byClass[random] = randomShare * r.sharedPassRate()
+		}
+		if r.sections[timeOrdered].ids > 0 {
+			r.lookupShare.byClass[timeOrdered] = (1 - randomShare) * float64(newest.times.idsDuring(r.times)) / timedIDs
+		}
+	}
+}
+
+// checks returns how often a new id of the run's partition checks the run.
+func (r *run) checks() float64 {
+	return r.lookupShare.byClass[random] + r.lookupShare.byClass[timeOrdered]
+}
+
+// weight is what a tiered compaction gains by removing the run, in checks for each new id.
+// A partitioned run counts in full, because each of the 32 partitions has such a file.
+func (r *run) weight() float64 {
+	if r.partition != unpartitioned {
+		return 1
+	}
+	if r.sections[random].ids > 0 {
+		return max(r.checks(), minRandomChecks)
+	}
+	return max(r.checks(), oftenChecked)
+}
+
+func weightOf(runs []*run) (weight float64) {
+	for _, r := range runs {
+		weight += r.weight()
+	}
+	return weight
+}
