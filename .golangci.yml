@@ -152,6 +152,7 @@ linters:
           list-mode: strict
           allow:
             - $gostd
+            - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs

@@ -25,7 +25,7 @@ So the cure is one run that holds nearly everything. But to rewrite one run of 4
   Indexing lost files again alternates with the index's own work, and so keeps to the memory limit.
 - **Open loads at most 2 GiB of filters,** the most useful first, on four threads.
 - **Parity is in short stripes.** A repair took up to 13,000 reads inside a lookup. The review proposed to repair in the background, but the lookup needs the block.
-  A repair now takes at most 32 reads.
+  A repair now takes at most 132 reads. The code is Reed-Solomon, with the same 3% of space as before.
 - **A run can be shortened** by renaming its file. Taking back the newest positions would otherwise lose a run that spans all of history.
 
 ## The options
@@ -50,14 +50,14 @@ Two ideas were not built.
 
 ## Processor time
 
-`indextrial` flat out, old and new side by side on a very busy machine, with the disk in memory. The figures are nanoseconds for each id, and are noisy.
+`indextrial` flat out, old and new side by side on a very busy machine, with the disk in memory. The figures are nanoseconds for each id, from one or two runs, and are noisy.
 
 | | Before | After |
 |---|---|---|
-| 17 million random ids, as in `peak-random` | 500 | 510 |
-| 17 million time-ordered ids, as in `peak` | 270 | 250 |
+| 17 million random ids, as in `peak-random` | 500, 440 | 510, 500 |
+| 17 million time-ordered ids, as in `peak` | 270, 290 | 250, 280 |
 | 230 million random ids | 900 | 960 |
-| A rebuild of 17 million random ids | 230 | 100 |
+| A rebuild of 17 million random ids | 230, 280 | 100, 90 |
 | A rebuild of 230 million random ids | 220 | 240 |
 
 ## What we got wrong
@@ -68,7 +68,9 @@ Two ideas were not built.
 - **The newest run was the sample of new ids.** After a rebuild that run held all of history, so half of the memory went to the filters of old time-ordered ids.
 - **Each lost partition cost another reading of all segments.** `hostile/starved-restarts` flips 200 bits in every index, and the losses were found one by one over 15 seconds.
   The index now verifies the other partitions first.
+- **One parity block for each group was no longer enough.** That scenario still stopped writes for 14 seconds, against 6 with the old index, on a very busy machine. Every replica lost
+  some of its 32 largest files. A group of 128 blocks now has four parity blocks, where a group of 32 had one.
 
 ## The price
 
-One lost file can now mean reading all of history again, where it was at most a third. To lose a large file takes two bad blocks in one group of 33, or the loss of both its headers.
+One lost file can now mean reading all of history again, where it was at most a third. To lose a large file takes five bad blocks in one group of 132, or the loss of both its headers.

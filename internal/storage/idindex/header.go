@@ -62,7 +62,7 @@ func (r *run) encodeHeader(block []byte) {
 	clear(block)
 	b := binary.LittleEndian.AppendUint64(block[:0], r.seed)
 	b = binary.LittleEndian.AppendUint64(b, r.writtenEnd)
-	b = binary.LittleEndian.AppendUint64(b, uint64(r.groups))
+	b = binary.LittleEndian.AppendUint64(b, uint64(r.parity))
 	for c := range r.sections {
 		for _, field := range r.sections[c].fields() {
 			b = binary.LittleEndian.AppendUint64(b, uint64(*field))
@@ -81,8 +81,8 @@ func (r *run) decodeHeader(block []byte) error {
 	r.seed = in.Uint64()
 	r.writtenEnd = in.Uint64()
 	in.Require(r.span.end <= r.writtenEnd && r.writtenEnd-r.span.first <= r.partition.maxSpan())
-	r.groups = int64(in.Uint64())
-	in.Require(1 <= r.groups && r.groups <= maxGroups)
+	r.parity = parityLayout(in.Uint64())
+	in.Require(r.parity.valid())
 	for c := range r.sections {
 		s := &r.sections[c]
 		for _, field := range s.fields() {

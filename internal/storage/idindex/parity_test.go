@@ -11,12 +11,12 @@ import (
 )
 
 // The file has one stripe. TestAnyDamagedBlockIsCaught covers its two headers.
-func TestCorruptionCostsARunOnlyIfItHitsOneParityGroupTwice(t *testing.T) {
+func TestCorruptionCostsARunOnlyIfItExceedsAGroupsParity(t *testing.T) {
 	const blockBytes = 256
 	options, ids, sound := Options{BlockBytes: blockBytes}, mixedIDs(newRand(), 3000), memfs.New()
 	x := open(t, sound, options)
 	check(t, x.AddSegment(1, ids))
-	path, groups := x.runs.lists[unpartitioned][0].path(), int(x.runs.lists[unpartitioned][0].groups)
+	path, groups := x.runs.lists[unpartitioned][0].path(), int(x.runs.lists[unpartitioned][0].parity)
 	image, err := vfs.ReadFile(sound, path)
 	check(t, err)
 
@@ -34,6 +34,28 @@ func TestCorruptionCostsARunOnlyIfItHitsOneParityGroupTwice(t *testing.T) {
 			if now, _ := vfs.ReadFile(fs, path); x.Covers(1, 1) != survives || survives && !bytes.Equal(now, image) {
 				t.Fatalf("after %d bad blocks at byte %d, the run should be as it was: %v", stretch, at, survives)
 			}
+		}
+	}
+}
+
+func TestALargeRunSurvivesAnyFourCorruptBlocks(t *testing.T) {
+	const blockBytes = 256
+	rng, fs := newRand(), memfs.New()
+	x := open(t, fs, Options{BlockBytes: blockBytes})
+	check(t, x.AddSegment(1, randomIDs(rng, 3000)))
+	r := x.runs.lists[unpartitioned][0]
+	image, err := vfs.ReadFile(fs, r.path())
+	check(t, err)
+	for range 50 {
+		for range maxGroupParity {
+			_, err := r.file.WriteAt([]byte("rot"), rng.Int64N(r.blocks())*blockBytes+7)
+			check(t, err)
+		}
+		x.scrub = scrubCursor{}
+		_, err := x.Scrub(1 << 20)
+		check(t, err)
+		if now, _ := vfs.ReadFile(fs, r.path()); !x.Covers(1, 3000) || !bytes.Equal(now, image) {
+			t.Fatal("the run was not repaired")
 		}
 	}
 }

@@ -224,15 +224,16 @@ func TestARepairTakesFewReadsHoweverLargeTheRun(t *testing.T) {
 	x := open(t, fs, Options{BlockBytes: blockBytes})
 	check(t, x.AddSegment(1, randomIDs(newRand(), 150_000)))
 	r := x.runs.lists[unpartitioned][0]
-	stripe := r.stripeDataBlocks() + r.groups
-	for _, number := range []int64{0, 1, stripe - r.groups, stripe, stripe + 1, 2*stripe + 5, r.blocks() - r.groups - 2, r.blocks() - 2, r.blocks() - 1} {
+	parity := r.parity.stripeParity()
+	stripe := r.parity.stripeData() + parity
+	for _, number := range []int64{0, 1, stripe - parity, stripe, stripe + 1, 2*stripe + 5, r.blocks() - parity - 2, r.blocks() - 2, r.blocks() - 1} {
 		want, got := buffer(blockBytes), buffer(blockBytes)
 		check(t, r.read(want, number))
 		_, err := r.file.WriteAt(got, number*blockBytes)
 		check(t, err)
 		fs.reads.Store(0)
 		check(t, r.read(got, number))
-		if !slices.Equal(got, want) || fs.reads.Load() > groupBlocks+1 {
+		if !slices.Equal(got, want) || fs.reads.Load() > 1+maxGroupParity*(dataPerParity+1) {
 			t.Errorf("block %d of %d took %d reads, and is as it was: %v", number, r.blocks(), fs.reads.Load(), slices.Equal(got, want))
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	directory         = "index"
 	nameFormat        = "%016x-%016x-%02x-%x" + runSuffix // first, end, partition, sequence
 	runSuffix         = ".run"
-	formatVersion     = 4
+	formatVersion     = 5
 	checksumBytes     = 4
 	offsetBitsInEntry = 32 // see page
 )
@@ -72,7 +72,7 @@ type run struct {
 	writtenEnd uint64        // the end of the span when the file was written
 	seed       uint64        // the seed with which the ids were hashed
 	blockBytes int
-	groups     int64  // parity groups in each stripe
+	parity     parityLayout
 	salt       uint32 // seeds the blocks' checksums
 	file       vfs.File
 	repairs    *repair.Recorder
