@@ -84,7 +84,8 @@ These runs shared a machine of 32 cores whose load was 100 to 170, so they show 
 | 100 readers of the log: p50 | 3 ms became 46 ms | 3 ms became 8 ms |
 
 In `noisy-neighbour`, the certificate at 200 a second lost nothing after the onset in three runs. The one at 5,000 a second, a seventh of the capacity, lost 500 to 2,000 transfers in each run.
-Each loss led to a fix, and the last fix has not been measured. `retry-storm` gave every write its receipt, but drained at 56% of capacity, with its generator short of processors.
+Each loss led to a fix, and the last fix has not been measured. `retry-storm` gave every write its receipt, but drained at 56% of capacity with the Go client, and 62% with stock gRPC.
+The gateways' queue was about 300 ms, but the generator was short of processors and ran 2 s late, so attempts timed out inside it.
 Both need a run on a quiet machine.
 
 ## What is still wrong
