@@ -246,3 +246,16 @@ func TestAnErrorIsPermanentOnlyIfEveryReplicaRejectsTheClient(t *testing.T) {
 		}
 	})
 }
+
+func TestTheReturnAfterTheShortestEjectionBeginsANewRunOfSwitches(t *testing.T) {
+	var s switchBackoff
+	now := timing.Instant(time.Hour)
+	for range 3 {
+		s.record(now)
+	}
+	now = now.Add(firstEjection / 2)
+	s.record(now)
+	if s.notBefore > now {
+		t.Errorf("the next switch must wait for %v", s.notBefore.Since(now))
+	}
+}
