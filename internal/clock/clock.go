@@ -14,7 +14,6 @@
 package clock
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,17 +40,11 @@ type Reading struct {
 	Holdover  int64         // the replica's holdover clock, in Unix nanoseconds; see [Clock]
 }
 
-// Append encodes r.
-func (r Reading) Append(b []byte) []byte {
-	for _, field := range [...]int64{int64(r.Monotonic), r.Wall, r.Holdover} {
-		b = binary.LittleEndian.AppendUint64(b, uint64(field))
-	}
-	return b
-}
-
-// Decode decodes what [Reading.Append] wrote.
-func Decode(r *wire.Reader) Reading {
-	return Reading{Monotonic: time.Duration(r.Uint64()), Wall: int64(r.Uint64()), Holdover: int64(r.Uint64())}
+// Walk walks the fields of r.
+func (r *Reading) Walk(c *wire.Codec) {
+	wire.Number(c, 1, &r.Monotonic)
+	wire.Number(c, 2, &r.Wall)
+	wire.Number(c, 3, &r.Holdover)
 }
 
 // A Clock is one replica's estimate of the cluster time and of the running time. It is not safe for

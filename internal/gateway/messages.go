@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
@@ -52,25 +51,28 @@ type Result struct {
 	Receipts []ledger.Receipt // one for each operation, if they committed
 }
 
-func (a Attempt) append(b []byte) []byte {
-	return wire.AppendUvarints(b, a.GatewayID, a.Batch, a.Serial)
+func (a *Attempt) walk(c *wire.Codec, field int) {
+	c.Record(field, func() {
+		wire.Number(c, 1, &a.GatewayID)
+		wire.Number(c, 2, &a.Batch)
+		wire.Number(c, 3, &a.Serial)
+	})
 }
 
-func readAttempt(r *wire.Reader) Attempt { return Attempt{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
-
-// AppendHeader encodes all but the body, which must follow as the rest of the frame.
-func (m Forward) AppendHeader(b []byte) []byte {
-	return wire.AppendUvarints(m.Attempt.append(b), uint64(m.To), uint64(m.View), uint64(m.Horizon), uint64(m.TimeLeft), uint64(m.Kind))
-}
-
-// ReadForward decodes a Forward, and leaves any error in the reader. It checks the body too,
-// because whatever enters the log must be executable.
-func ReadForward(r *wire.Reader) Forward {
-	m := Forward{Attempt: readAttempt(r), To: vsr.Incarnation(r.Uvarint()), View: vsr.View(r.Uvarint())}
-	m.Horizon = ledger.Position(r.Uvarint())
-	m.TimeLeft = time.Duration(r.Uvarint())
-	m.Kind = vsr.Kind(r.Byte())
-	m.Body = r.Take(r.Len())
+// Walk encodes or decodes the message. The sender adds the body, as the rest of the frame.
+// A decoder checks the body too, because whatever enters the log must be executable.
+func (m *Forward) Walk(c *wire.Codec) {
+	m.walk(c, 1)
+	wire.Number(c, 2, &m.To)
+	wire.Number(c, 3, &m.View)
+	wire.Number(c, 4, &m.Horizon)
+	wire.Number(c, 5, &m.TimeLeft)
+	wire.Number(c, 6, &m.Kind)
+	c.End()
+	if !c.Decoding() {
+		return
+	}
+	m.Body = c.Rest()
 	var err error
 	switch m.Kind {
 	case vsr.KindOperations:
@@ -78,67 +80,54 @@ func ReadForward(r *wire.Reader) Forward {
 	case vsr.KindSettings:
 		_, err = statemachine.DecodeSettings(m.Body)
 	default:
-		r.Require(m.Kind == vsr.KindCheckpoint && len(m.Body) == 0)
+		c.Require(m.Kind == vsr.KindCheckpoint && len(m.Body) == 0)
 	}
-	r.Require(err == nil && len(m.Body) <= MaxRequestBytes)
-	return m
+	c.Require(err == nil && len(m.Body) <= MaxRequestBytes)
 }
 
-// duplicateFlag is the bit of an encoded outcome that marks a duplicate.
-const duplicateFlag = 0x80
+// minReceiptBytes is the size of most receipts in a [Result], since they are delta-coded.
+const minReceiptBytes = 3
 
-// Append encodes the result. Receipts are delta-coded, so most take three bytes.
-func (m Result) Append(b []byte) []byte {
-	b = wire.AppendUvarints(m.Attempt.append(b), uint64(m.Verdict), uint64(m.Horizon), uint64(len(m.Receipts)))
+// Walk encodes or decodes the message.
+func (m *Result) Walk(c *wire.Codec) {
+	count := len(m.Receipts)
+	m.walk(c, 1)
+	wire.Bounded(c, 2, &m.Verdict, Late)
+	wire.Number(c, 3, &m.Horizon)
+	wire.Bounded(c, 4, &count, c.Len()/minReceiptBytes)
+	c.End()
+	if c.Decoding() && c.Len() > 0 {
+		m.Receipts = make([]ledger.Receipt, count)
+	}
+	c.Require(len(m.Receipts) == count)
 	var last ledger.Receipt
-	for _, receipt := range m.Receipts {
-		outcome := byte(receipt.Outcome)
+	for i, receipt := range m.Receipts {
+		flagged := uint8(receipt.Outcome) << 1 // the lowest bit marks a duplicate
 		if receipt.Duplicate {
-			outcome |= duplicateFlag
+			flagged++
 		}
-		b = binary.AppendVarint(append(b, outcome), int64(receipt.Position-last.Position))
-		b = binary.AppendVarint(b, receipt.Time-last.Time)
+		wire.Delta(c, &flagged, 0)
+		wire.Delta(c, &receipt.Position, last.Position)
+		wire.Delta(c, &receipt.Time, last.Time)
+		if c.Decoding() {
+			receipt.Outcome, receipt.Duplicate = ledger.Outcome(flagged>>1), flagged&1 != 0
+			m.Receipts[i] = receipt
+		}
 		last = receipt
 	}
-	return b
-}
-
-// ReadResult decodes a Result, and leaves any error in the reader.
-func ReadResult(r *wire.Reader) Result {
-	m := Result{Attempt: readAttempt(r), Verdict: Verdict(r.Byte()), Horizon: ledger.Position(r.Uvarint())}
-	r.Require(m.Verdict <= Late)
-	m.Receipts = make([]ledger.Receipt, r.Count(3))
-	var last ledger.Receipt
-	for i := range m.Receipts {
-		outcome := r.Byte()
-		last.Outcome, last.Duplicate = ledger.Outcome(outcome&^duplicateFlag), outcome&duplicateFlag != 0
-		last.Position += ledger.Position(r.Varint())
-		last.Time += r.Varint()
-		m.Receipts[i] = last
-	}
-	return m
 }
 
 // Usage tells the other gateways what this gateway's tenants hold. See [flow.Shares].
 type Usage flow.Usage
 
-// Append encodes the report.
-func (m Usage) Append(b []byte) []byte {
-	b = wire.AppendUvarints(wire.AppendBool(b, m.Busy), uint64(len(m.Holdings)))
-	for _, h := range m.Holdings {
-		b = wire.AppendUvarints(b, uint64(h.Tenant), uint64(h.Bytes))
-	}
-	return b
-}
-
-// ReadUsage decodes a Usage, and leaves any error in the reader.
-func ReadUsage(r *wire.Reader) Usage {
-	m := Usage{Busy: r.Bool()}
-	m.Holdings = make([]flow.Holding, r.Count(2))
-	for i := range m.Holdings {
-		tenant, bytes := r.Uvarint(), r.Uvarint()
-		r.Require(bytes < 1<<40)
-		m.Holdings[i] = flow.Holding{Tenant: flow.Tenant(tenant), Bytes: int(bytes)}
-	}
-	return m
+// Walk encodes or decodes the message.
+func (m *Usage) Walk(c *wire.Codec) {
+	c.Bool(1, &m.Busy)
+	wire.List(c, 2, &m.Holdings, flow.MaxHoldings, func(field int, h *flow.Holding) {
+		c.Record(field, func() {
+			wire.Number(c, 1, &h.Tenant)
+			wire.Bounded(c, 2, &h.Bytes, 1<<40-1)
+		})
+	})
+	c.End()
 }

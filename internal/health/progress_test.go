@@ -213,8 +213,12 @@ func TestAProgressReportSurvivesItsEncoding(t *testing.T) {
 		Fault: status.SlowLinks, DiskWait: ms, BusyShare: 0.25, ExecutionLate: true, GatewayWait: 3 * ms, Answering: true, GatewayLate: true,
 		Request: TrialRequest{7, 1 << 20, true}, Result: TrialResult{Number: 6},
 	}
-	r := wire.NewReader(want.append(nil))
-	if got := readProgressReport(r); got != want || r.Finish() != nil {
-		t.Errorf("got %+v and %v", got, r.Finish())
+	encoder := wire.Encoder(nil)
+	want.walk(&encoder)
+	var got ProgressReport
+	decoder := wire.Decoder(encoder.Encoded())
+	got.walk(&decoder)
+	if got != want || decoder.Finish() != nil {
+		t.Errorf("got %+v and %v", got, decoder.Finish())
 	}
 }

@@ -1,8 +1,6 @@
 package health
 
 import (
-	"time"
-
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
@@ -17,32 +15,18 @@ type ReplicationReport struct {
 	Lags [vsr.MaxSlots]status.Lag // by slot; only a primary fills them in
 }
 
-func (m *ReplicationReport) append(b []byte) []byte {
-	b = wire.AppendBytes(wire.AppendUvarints(b, uint64(m.Done), uint64(m.DoneBytes)), []byte(m.Bottleneck))
-	lags := m.Lags[:]
-	for len(lags) > 0 && lags[len(lags)-1] == (status.Lag{}) {
-		lags = lags[:len(lags)-1]
-	}
-	b = wire.AppendUvarints(b, uint64(len(lags)))
-	for _, lag := range lags {
-		b = wire.AppendBool(wire.AppendUvarints(b, uint64(lag.CatchUp)), lag.Lagging)
-		b = wire.AppendBytes(b, []byte(lag.Bottleneck))
-	}
-	return b
-}
-
-func readReplicationReport(r *wire.Reader) ReplicationReport {
-	m := ReplicationReport{Done: vsr.Index(r.Uvarint()), DoneBytes: int64(r.Uvarint()), Bottleneck: readBottleneck(r)}
-	count := r.Count(1)
-	r.Require(count <= vsr.MaxSlots)
-	for slot := range min(count, vsr.MaxSlots) {
-		m.Lags[slot] = status.Lag{CatchUp: time.Duration(r.Uvarint()), Lagging: r.Bool(), Bottleneck: readBottleneck(r)}
-	}
-	return m
-}
-
-func readBottleneck(r *wire.Reader) status.Bottleneck {
-	name := r.Bytes()
-	r.Require(len(name) <= maxNameBytes)
-	return status.Bottleneck(name)
+func (m *ReplicationReport) walk(c *wire.Codec) {
+	wire.Number(c, 1, &m.Done)
+	wire.Number(c, 2, &m.DoneBytes)
+	wire.String(c, 3, &m.Bottleneck, maxNameBytes)
+	c.Record(4, func() {
+		for slot := range m.Lags {
+			lag := &m.Lags[slot]
+			c.Record(1+slot, func() {
+				wire.Number(c, 1, &lag.CatchUp)
+				c.Bool(2, &lag.Lagging)
+				wire.String(c, 3, &lag.Bottleneck, maxNameBytes)
+			})
+		}
+	})
 }

@@ -42,27 +42,23 @@ type TrialResult struct {
 // shareUnits is how finely a beacon gives a share.
 const shareUnits = 10_000
 
-func (m ProgressReport) append(b []byte) []byte {
-	b = wire.AppendBytes(b, []byte(m.Fault))
-	b = wire.AppendUvarints(b, uint64(m.BusyShare*shareUnits+0.5), uint64(m.GatewayWait), uint64(m.DiskWait), uint64(m.RTTRise),
-		m.Request.Number, uint64(m.Request.BytesPerSecond), m.Result.Number)
-	for _, flag := range [...]bool{m.ExecutionLate, m.Unanswered, m.Answering, m.GatewayLate, m.Request.WithoutPrimary, m.Result.Passed} {
-		b = wire.AppendBool(b, flag)
+func (m *ProgressReport) walk(c *wire.Codec) {
+	share := uint64(m.BusyShare*shareUnits + 0.5)
+	wire.String(c, 1, &m.Fault, maxNameBytes)
+	wire.Number(c, 2, &m.DiskWait)
+	wire.Bounded(c, 3, &share, shareUnits)
+	c.Bool(4, &m.ExecutionLate)
+	wire.Number(c, 5, &m.GatewayWait)
+	wire.Number(c, 6, &m.RTTRise)
+	c.Bool(7, &m.Unanswered)
+	c.Bool(8, &m.Answering)
+	c.Bool(9, &m.GatewayLate)
+	wire.Number(c, 10, &m.Request.Number)
+	wire.Number(c, 11, &m.Request.BytesPerSecond)
+	c.Bool(12, &m.Request.WithoutPrimary)
+	wire.Number(c, 13, &m.Result.Number)
+	c.Bool(14, &m.Result.Passed)
+	if c.Decoding() {
+		m.BusyShare = float64(share) / shareUnits
 	}
-	return b
-}
-
-func readProgressReport(r *wire.Reader) (m ProgressReport) {
-	m.Fault = status.Fault(r.Bytes())
-	share := r.Uvarint()
-	r.Require(len(m.Fault) <= maxNameBytes && share <= shareUnits)
-	m.BusyShare = float64(share) / shareUnits
-	for _, field := range [...]*time.Duration{&m.GatewayWait, &m.DiskWait, &m.RTTRise} {
-		*field = time.Duration(r.Uvarint())
-	}
-	m.Request.Number, m.Request.BytesPerSecond, m.Result.Number = r.Uvarint(), int64(r.Uvarint()), r.Uvarint()
-	for _, flag := range [...]*bool{&m.ExecutionLate, &m.Unanswered, &m.Answering, &m.GatewayLate, &m.Request.WithoutPrimary, &m.Result.Passed} {
-		*flag = r.Bool()
-	}
-	return m
 }

@@ -38,18 +38,19 @@ const (
 	ProbeLoad                     // drop it: the probe only takes its share of the sender's link
 )
 
-// Parts encodes the probe after a frame's header.
-func (p Probe) Parts(header []byte) [][]byte {
-	return [][]byte{wire.AppendUvarints(append(header, byte(p.Kind)), p.Trial), padding[:p.Bytes]}
+// Walk encodes or decodes the message. The sender adds [Probe.Padding], as the rest of the frame.
+func (p *Probe) Walk(c *wire.Codec) {
+	wire.Bounded(c, 1, &p.Kind, ProbeLoad)
+	wire.Number(c, 2, &p.Trial)
+	c.End()
+	if c.Decoding() {
+		p.Bytes = len(c.Rest())
+		c.Require(p.Bytes <= maxProbeBytes)
+	}
 }
 
-// ReadProbe decodes a probe. Any error is left in the reader.
-func ReadProbe(r *wire.Reader) Probe {
-	p := Probe{Kind: ProbeKind(r.Byte()), Trial: r.Uvarint()}
-	p.Bytes = len(r.Take(r.Len()))
-	r.Require(p.Kind <= ProbeLoad && p.Bytes <= maxProbeBytes)
-	return p
-}
+// Padding returns the probe's content, which must not be changed.
+func (p *Probe) Padding() []byte { return padding[:p.Bytes] }
 
 // A ProbeSend is an outgoing probe.
 type ProbeSend struct {

@@ -243,7 +243,7 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 	local := donor.local()
 	local.ReadableThrough -= 3
 	request := logRequest{First: local.ReadableThrough, Last: local.Commit, Bytes: maxRangeBytes}
-	w.must(donor.agent.Receive(w.now, local, 2, request.encode(kindLogRequest)))
+	w.must(donor.agent.Receive(w.now, local, 2, encode(request)))
 	w.runFor(tick)
 	if want := len(w.entries[local.ReadableThrough-1].Encoded()); donor.servedTo[2] != want {
 		t.Errorf("it served %d bytes, want one entry of %d", donor.servedTo[2], want)
@@ -252,13 +252,13 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 
 // FuzzReceive gives any message to a donor and to a replica in mid-copy.
 func FuzzReceive(f *testing.F) {
-	f.Add(inventoryRequest{Sent: 1, Rate: 2}.encode())
-	f.Add(inventory{First: 1, Last: 1 << 61, Report: rate.Report{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, LogRate: 1 << 61}}.encode())
-	f.Add(pieceRequest{Piece: tablePiece}.encode(kindPieceRequest))
-	f.Add(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}.header())
-	f.Add(append(pieceReply{pieceRequest: pieceRequest{Blob: blob.Sum([]byte("x"), 1)}, Held: true, Compressed: true}.header(), 0xff, 0xff, 0xff, 0xff, 0x07))
-	f.Add(logRequest{First: 1, Last: 1 << 61}.encode(kindLogRequest))
-	f.Add(append(logRequest{First: 1, Last: 1}.encode(kindLogReply), vsr.Entry{Point: vsr.Point{Index: 1}, Kind: vsr.KindNoop}.Seal().Encoded()...))
+	f.Add(encode(inventoryRequest{Sent: 1, Rate: 2}))
+	f.Add(encode(inventory{First: 1, Last: 1 << 61, Report: rate.Report{Sent: time.Minute + 2*time.Second + 20*time.Millisecond, LogRate: 1 << 61}}))
+	f.Add(encode(pieceRequest{Piece: tablePiece}))
+	f.Add(encode(pieceReply{pieceRequest: pieceRequest{Piece: tablePiece}, Held: true}))
+	f.Add(append(encode(pieceReply{pieceRequest: pieceRequest{Blob: blob.Sum([]byte("x"), 1)}, Held: true, Compressed: true}), 0xff, 0xff, 0xff, 0xff, 0x07))
+	f.Add(encode(logRequest{First: 1, Last: 1 << 61}))
+	f.Add(append(encode(logReply{logRequest: logRequest{First: 1, Last: 1}}), vsr.Entry{Point: vsr.Point{Index: 1}, Kind: vsr.KindNoop}.Seal().Encoded()...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		w := newWorld(t, 1, shape{entryBytes: 100, segmentEntries: 50, retained: 3, stateParts: 2, linkRate: 200_000}, 3)
 		w.nodes[1].wipe()
@@ -285,9 +285,9 @@ func TestAPollChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	donor := w.nodes[1]
 	request := logRequest{requestHeader: requestHeader{Rate: rate.MinFlowRate}, First: donor.commit, Last: donor.commit}
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, request.encode(kindLogRequest)))
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, encode(request)))
 	w.runFor(2 * time.Second)
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, inventoryRequest{Rate: 1e6}.encode()))
+	w.must(donor.agent.Receive(w.now, donor.local(), 2, encode(inventoryRequest{Rate: 1e6})))
 	if donor.pace[2] != 1e6 {
 		t.Errorf("the pace is %d", donor.pace[2])
 	}

@@ -133,7 +133,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	d.onCheckpointRequest(m.NewCheckpoint)
 
 	first, last := d.servableEntries()
-	d.host.Send(from, inventory{
+	d.host.Send(from, encode(inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased, Membership: d.local.Membership,
 		Report: rate.Report{
 			Sent:          m.Sent,
@@ -144,7 +144,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 			CommitsSlow:   d.commitsSlow(),
 			OutsideQuorum: d.local.OutsideQuorum,
 		},
-	}.encode())
+	}))
 }
 
 // onCheckpointRequest asks the cluster for a checkpoint, if this replica is the primary and a
@@ -297,7 +297,7 @@ func (d *Donor) onPieceRequest(from vsr.Slot, m pieceRequest) {
 				data, compressed = d.compressor.compress(data, m.Rate)
 			}
 		}
-		return pieceReply{pieceRequest: m, Held: err == nil, Compressed: compressed}.header(), data, err
+		return encode(pieceReply{pieceRequest: m, Held: err == nil, Compressed: compressed}), data, err
 	})
 }
 
@@ -306,7 +306,7 @@ func (d *Donor) onLogRequest(from vsr.Slot, m logRequest) {
 	last = min(last, m.Last)
 	d.serve(from, m.requestHeader, func() (header, data []byte, err error) {
 		data, err = d.readEntries(m.First, last, int(m.Bytes))
-		return m.encode(kindLogReply), data, err
+		return encode(logReply{logRequest: m}), data, err
 	})
 }
 

@@ -68,7 +68,7 @@ func (r *Receiver) requestPiece(p *peer) bool {
 	}
 	request := pieceRequest{Blob: d.ref, Piece: piece.number}
 	request.requestHeader, piece.assignment = r.newRequest(p, p.flow.WireBytes(d.pieceSize(piece.number)))
-	r.host.Send(p.slot, request.encode(kindPieceRequest))
+	r.host.Send(p.slot, encode(request))
 	return true
 }
 

@@ -1,8 +1,9 @@
 package rebuild
 
 import (
-	"encoding/binary"
 	"fmt"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
@@ -12,19 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A receiver sends three kinds of request, and each has its own kind of reply. Only replies
-// with data travel on the bulk connection. So a poll waits in the link's queue, which it is
-// meant to measure, but not in the donor's queue of data.
-const (
-	kindPoll byte = iota + 1
-	kindInventory
-	kindPieceRequest
-	kindPieceReply
-	kindLogRequest
-	kindLogReply
-)
-
-// A inventoryRequest asks a peer for its inventory, and measures the round-trip time.
+// An inventoryRequest asks a peer for its inventory, and measures the round-trip time.
 type inventoryRequest struct {
 	Sent          time.Duration      // by the receiver's clock
 	Rate          int64              // bytes a second for the data already requested; zero changes nothing
@@ -86,128 +75,117 @@ type logReply struct {
 	Entries []byte // encoded, starting with First; empty if the donor lacks that entry
 }
 
-func appendNumbers[N ~int64 | ~uint64](b []byte, numbers ...N) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, uint64(n))
+// number rejects numbers of 2^62 or more, so that adding two numbers can't overflow.
+func number[N ~int64 | ~uint64](c *wire.Codec, field int, n *N) { wire.Bounded(c, field, n, 1<<62-1) }
+
+func walkCheckpoint(c *wire.Codec, field int, checkpoint *storage.Checkpoint) {
+	wire.Stored(c, field, checkpoint, storage.Checkpoint.Append, storage.ReadCheckpoint)
+}
+
+// A message walks its fields with a codec, and returns itself as it then is. Data is not a
+// field: the sender adds it as a separate part, and the receiver finds it after the fields.
+type message interface{ walk(c *wire.Codec) message }
+
+// messages lists every type of message. A type's index is its first byte on the wire, so add
+// new types only at the end.
+//
+// A receiver sends three kinds of request, and each has its own kind of reply. Only replies
+// with data travel on the bulk connection. So a poll waits in the link's queue, which it is
+// meant to measure, but not in the donor's queue of data.
+var messages = []message{inventoryRequest{}, inventory{}, pieceRequest{}, pieceReply{}, logRequest{}, logReply{}}
+
+func encode(m message) []byte {
+	kind := slices.IndexFunc(messages, func(o message) bool { return reflect.TypeOf(o) == reflect.TypeOf(m) })
+	c := wire.Encoder(append(make([]byte, 0, 128), byte(kind)))
+	m.walk(&c)
+	return c.Encoded()
+}
+
+func decode(payload []byte) (message, error) {
+	if len(payload) == 0 || int(payload[0]) >= len(messages) {
+		return nil, wire.ErrMalformed
 	}
-	return b
+	c := wire.Decoder(payload[1:])
+	m := messages[payload[0]].walk(&c)
+	return m, c.Finish()
 }
 
-// readNumber rejects numbers of 2^62 or more, so that adding two numbers can't overflow.
-func readNumber[N ~int64 | ~uint64](r *wire.Reader) N {
-	n := r.Uvarint()
-	r.Require(n < 1<<62)
-	return N(n)
-}
-
-func (m inventoryRequest) encode() []byte {
-	b := appendNumbers([]byte{kindPoll}, int64(m.Sent), m.Rate)
-	b = wire.AppendBool(b, m.AtSpeed)
-	b = append(b, byte(m.NewCheckpoint))
-	return m.Lease.Append(b)
-}
-
-func readPoll(r *wire.Reader) inventoryRequest {
-	return inventoryRequest{
-		Sent:          readNumber[time.Duration](r),
-		Rate:          readNumber[int64](r),
-		AtSpeed:       r.Bool(),
-		NewCheckpoint: checkpointRequest(r.Byte()),
-		Lease:         storage.ReadCheckpoint(r),
-	}
-}
-
-func (m inventory) encode() []byte {
-	b := append(make([]byte, 0, 256), kindInventory)
-	b = appendNumbers(b, m.Sent)
-	b = appendNumbers(b, m.First, m.Last)
-	b = m.Checkpoint.Append(b)
-	b = m.Leased.Append(b)
-	b = m.Membership.Append(b)
-	b = appendNumbers(b, m.LogRate, m.MaxRate)
-	for _, flag := range [...]bool{m.Leading, m.Copying, m.CommitsSlow, m.OutsideQuorum} {
-		b = wire.AppendBool(b, flag)
-	}
-	return b
-}
-
-func readInventory(r *wire.Reader) (m inventory) {
-	m.Sent = readNumber[time.Duration](r)
-	m.First = readNumber[vsr.Index](r)
-	m.Last = readNumber[vsr.Index](r)
-	m.Checkpoint = storage.ReadCheckpoint(r)
-	m.Leased = storage.ReadCheckpoint(r)
-	m.Membership = vsr.ReadMembership(r)
-	m.LogRate = readNumber[int64](r)
-	m.MaxRate = readNumber[int64](r)
-	m.Leading = r.Bool()
-	m.Copying = r.Bool()
-	m.CommitsSlow = r.Bool()
-	m.OutsideQuorum = r.Bool()
+func (m inventoryRequest) walk(c *wire.Codec) message {
+	number(c, 1, &m.Sent)
+	number(c, 2, &m.Rate)
+	c.Bool(3, &m.AtSpeed)
+	wire.Number(c, 4, &m.NewCheckpoint)
+	walkCheckpoint(c, 5, &m.Lease)
+	c.End()
 	return m
 }
 
-func (h requestHeader) encode(kind byte) []byte {
-	return appendNumbers(append(make([]byte, 0, 80), kind), int64(h.Number), int64(h.Sent), h.Rate)
-}
-
-func readRequestHeader(r *wire.Reader) requestHeader {
-	id := rate.RequestID{Number: readNumber[uint64](r), Sent: readNumber[time.Duration](r)}
-	return requestHeader{RequestID: id, Rate: readNumber[int64](r)}
-}
-
-// encode encodes the request under the given kind. A reply starts with a copy of its request,
-// so the kind may also be the reply's.
-func (m pieceRequest) encode(kind byte) []byte {
-	return binary.AppendVarint(m.Blob.Append(m.requestHeader.encode(kind)), int64(m.Piece))
-}
-
-func readPieceRequest(r *wire.Reader) pieceRequest {
-	m := pieceRequest{requestHeader: readRequestHeader(r), Blob: blob.ReadRef(r), Piece: int(r.Varint())}
-	r.Require(m.Piece >= tablePiece && m.Piece < m.Blob.Chunks())
+func (m inventory) walk(c *wire.Codec) message {
+	number(c, 1, &m.Sent)
+	number(c, 2, &m.First)
+	number(c, 3, &m.Last)
+	walkCheckpoint(c, 4, &m.Checkpoint)
+	walkCheckpoint(c, 5, &m.Leased)
+	m.Membership.Walk(c, 6)
+	number(c, 7, &m.LogRate)
+	number(c, 8, &m.MaxRate)
+	c.Bool(9, &m.Leading)
+	c.Bool(10, &m.Copying)
+	c.Bool(11, &m.CommitsSlow)
+	c.Bool(12, &m.OutsideQuorum)
+	c.End()
 	return m
 }
 
-// header encodes all of the reply but its data, which is sent as a separate part.
-func (m pieceReply) header() []byte {
-	return wire.AppendBool(wire.AppendBool(m.encode(kindPieceReply), m.Held), m.Compressed)
+func (h *requestHeader) fields(c *wire.Codec) {
+	number(c, 1, &h.Number)
+	number(c, 2, &h.Sent)
+	number(c, 3, &h.Rate)
 }
 
-func readPieceReply(r *wire.Reader) pieceReply {
-	m := pieceReply{readPieceRequest(r), r.Bool(), r.Bool(), r.Take(r.Len())}
-	r.Require(!m.Compressed || m.Piece != tablePiece)
+func (m *pieceRequest) fields(c *wire.Codec) {
+	c.Record(1, func() { m.requestHeader.fields(c) })
+	wire.Stored(c, 2, &m.Blob, blob.Ref.Append, blob.ReadRef)
+	wire.Number(c, 3, &m.Piece)
+}
+
+func (m pieceRequest) valid() bool { return m.Piece >= tablePiece && m.Piece < m.Blob.Chunks() }
+
+func (m pieceRequest) walk(c *wire.Codec) message {
+	m.fields(c)
+	c.End()
+	c.Require(m.valid())
 	return m
 }
 
-func (m logRequest) encode(kind byte) []byte {
-	return appendNumbers(appendNumbers(m.requestHeader.encode(kind), m.First, m.Last), m.Bytes)
-}
-
-func readLogRequest(r *wire.Reader) logRequest {
-	m := logRequest{requestHeader: readRequestHeader(r), First: readNumber[vsr.Index](r), Last: readNumber[vsr.Index](r), Bytes: readNumber[int64](r)}
-	r.Require(0 < m.First && m.First <= m.Last && m.Bytes <= 2*maxRangeBytes)
+func (m pieceReply) walk(c *wire.Codec) message {
+	c.Record(1, func() { m.fields(c) })
+	c.Bool(2, &m.Held)
+	c.Bool(3, &m.Compressed)
+	c.End()
+	m.Data = c.Rest()
+	c.Require(m.valid() && (!m.Compressed || m.Piece != tablePiece))
 	return m
 }
 
-func decode(payload []byte) (m any, err error) {
-	r := wire.NewReader(payload)
-	switch r.Byte() {
-	case kindPoll:
-		m = readPoll(r)
-	case kindInventory:
-		m = readInventory(r)
-	case kindPieceRequest:
-		m = readPieceRequest(r)
-	case kindPieceReply:
-		m = readPieceReply(r)
-	case kindLogRequest:
-		m = readLogRequest(r)
-	case kindLogReply:
-		m = logReply{readLogRequest(r), r.Take(r.Len())}
-	default:
-		r.Fail()
-	}
-	return m, r.Finish()
+func (m *logRequest) fields(c *wire.Codec) {
+	c.Record(1, func() { m.requestHeader.fields(c) })
+	number(c, 2, &m.First)
+	number(c, 3, &m.Last)
+	wire.Bounded(c, 4, &m.Bytes, 2*maxRangeBytes)
+	c.End()
+	c.Require(0 < m.First && m.First <= m.Last)
+}
+
+func (m logRequest) walk(c *wire.Codec) message {
+	m.fields(c)
+	return m
+}
+
+func (m logReply) walk(c *wire.Codec) message {
+	m.fields(c)
+	m.Entries = c.Rest()
+	return m
 }
 
 // Describe renders a message for a trace.

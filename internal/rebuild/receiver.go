@@ -146,7 +146,7 @@ func (r *Receiver) sendPolls() {
 		if p.flow.Busy() {
 			m.Rate = r.scheduler.Pace(p.flow)
 		}
-		r.host.Send(p.slot, m.encode())
+		r.host.Send(p.slot, encode(m))
 	}
 }
 
@@ -195,7 +195,7 @@ func (r *Receiver) requestEntries(p *peer) bool {
 	request := logRequest{First: next.first, Last: next.last, Bytes: int64(min(next.bytes*3/2, 2*maxRangeBytes))}
 	r.credit.spend(int(request.Bytes))
 	request.requestHeader, next.assignment = r.newRequest(p, next.bytes)
-	r.host.Send(p.slot, request.encode(kindLogRequest))
+	r.host.Send(p.slot, encode(request))
 	return true
 }
 

@@ -14,9 +14,9 @@ import (
 
 // A channel is the first byte of a frame between replicas, and says what kind of message the frame holds.
 //
-// The sender's identity follows the channel. On the protocol's and the beacons' channels, a reading
-// of the sender's clocks comes next, so a primary has always read the clocks of the quorum that
-// elected it. The rest is the message. The transport's handshake carries the version of this format.
+// Two records of a [wire.Codec] follow: a header and the message. The header has the sender's identity.
+// On the protocol's and the beacons' channels it also has a reading of the sender's clocks, so a primary
+// has always read the clocks of the quorum that elected it.
 type channel byte
 
 const (
@@ -32,14 +32,26 @@ const (
 // Rebuild is a message between rebuild agents.
 type Rebuild []byte
 
-func header(c channel, from vsr.Sender) []byte {
-	return from.Append(append(make([]byte, 0, 128), byte(c)))
+func walkHeader(c *wire.Codec, from *vsr.Sender, reading *clock.Reading) {
+	c.Record(1, func() { from.Walk(c) })
+	c.Record(2, func() { reading.Walk(c) })
+	c.End()
 }
 
-// timedHeader begins a frame on a channel that carries a reading of the clocks.
-func (r *Replica) timedHeader(c channel, from vsr.Sender) []byte {
-	return r.clock.Reading().Append(header(c, from))
+// timedFrame returns an encoder that has written a frame's channel and header.
+func timedFrame(ch channel, from vsr.Sender, reading clock.Reading) *wire.Codec {
+	// The encoder and room for any frame of the commit path, but for its bulk data, take one allocation.
+	f := new(struct {
+		codec wire.Codec
+		room  [192]byte
+	})
+	f.codec = wire.Encoder(append(f.room[:0], byte(ch)))
+	walkHeader(&f.codec, &from, &reading)
+	return &f.codec
 }
+
+// newFrame begins a frame on a channel that carries no reading of the clocks.
+func newFrame(ch channel, from vsr.Sender) *wire.Codec { return timedFrame(ch, from, clock.Reading{}) }
 
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
 // [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon], [health.Probe] or [Rebuild].
@@ -50,33 +62,44 @@ func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err
 }
 
 func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Reading, message any, err error) {
-	r := wire.NewReader(frame)
-	c, from := channel(r.Byte()), vsr.ReadSender(r, slot)
-	if c == protocolChannel || c == beaconChannel {
-		reading = clock.Decode(r)
+	if len(frame) == 0 {
+		return from, reading, nil, wire.ErrMalformed
 	}
-	switch c {
+	c := wire.Decoder(frame[1:])
+	from.Slot = slot
+	walkHeader(&c, &from, &reading)
+	switch channel(frame[0]) {
 	case protocolChannel:
-		if message, err = vsr.Decode(r.Take(r.Len())); err != nil {
+		if message, err = vsr.Decode(c.Rest()); err != nil {
 			return from, reading, nil, err
 		}
 	case forwardChannel:
-		message = gateway.ReadForward(r)
+		var m gateway.Forward
+		m.Walk(&c)
+		message = m
 	case resultChannel:
-		message = gateway.ReadResult(r)
+		var m gateway.Result
+		m.Walk(&c)
+		message = m
 	case usageChannel:
-		message = gateway.ReadUsage(r)
+		var m gateway.Usage
+		m.Walk(&c)
+		message = m
 	case beaconChannel:
-		message = health.ReadBeacon(r)
+		var m health.Beacon
+		m.Walk(&c)
+		message = m
 	case probeChannel:
-		message = health.ReadProbe(r)
+		var m health.Probe
+		m.Walk(&c)
+		message = m
 	case rebuildChannel:
-		message = Rebuild(r.Take(r.Len()))
+		message = Rebuild(c.Rest())
 	default:
-		r.Fail()
+		c.Require(false)
 	}
-	if err := r.Finish(); err != nil {
-		return from, reading, nil, fmt.Errorf("frame on channel %d: %w", c, err)
+	if err := c.Finish(); err != nil {
+		return from, reading, nil, fmt.Errorf("frame on channel %d: %w", frame[0], err)
 	}
 	return from, reading, message, nil
 }
@@ -148,7 +171,7 @@ func (r *Replica) belongsElsewhere(from vsr.Sender) bool {
 
 // dispatch sends one of the protocol's messages.
 func (r *Replica) dispatch(send vsr.Send) {
-	parts := vsr.Encode(r.timedHeader(protocolChannel, send.From), send.Message)
+	parts := vsr.Encode(timedFrame(protocolChannel, send.From, r.clock.Reading()).Encoded(), send.Message)
 	if report, ok := send.Message.(vsr.Report); ok {
 		for _, reply := range r.pollReplies {
 			if reply.to == send.To && reply.nonce == report.Nonce {

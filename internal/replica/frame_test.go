@@ -2,8 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
+	"strings"
 	"testing"
+
+	"github.com/cockroachdb/datadriven"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
@@ -12,25 +16,38 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 var sender = vsr.Sender{Slot: 2, Incarnation: 77, Voter: true, Log: vsr.LogID{9}}
 
+var sampleReading = clock.Reading{Monotonic: 1 << 40, Wall: 1 << 60, Holdover: 1<<60 + 1}
+
 func encodeFrame(from vsr.Sender, message any) []byte {
+	var c *wire.Codec
+	var rest []byte
 	switch m := message.(type) {
 	case gateway.Forward:
-		return append(m.AppendHeader(header(forwardChannel, from)), m.Body...)
+		c, rest = newFrame(forwardChannel, from), m.Body
+		m.Walk(c)
 	case gateway.Result:
-		return m.Append(header(resultChannel, from))
+		c = newFrame(resultChannel, from)
+		m.Walk(c)
 	case gateway.Usage:
-		return m.Append(header(usageChannel, from))
+		c = newFrame(usageChannel, from)
+		m.Walk(c)
 	case health.Beacon:
-		return m.Append(clock.Reading{}.Append(header(beaconChannel, from)))
+		c = timedFrame(beaconChannel, from, sampleReading)
+		m.Walk(c)
+	case health.Probe:
+		c, rest = newFrame(probeChannel, from), m.Padding()
+		m.Walk(c)
 	case Rebuild:
-		return append(header(rebuildChannel, from), m...)
+		c, rest = newFrame(rebuildChannel, from), m
 	default:
-		return bytes.Join(vsr.Encode(clock.Reading{}.Append(header(protocolChannel, from)), m.(vsr.Message)), nil)
+		return bytes.Join(vsr.Encode(timedFrame(protocolChannel, from, sampleReading).Encoded(), m.(vsr.Message)), nil)
 	}
+	return append(c.Encoded(), rest...)
 }
 
 func sampleMessages() []any {
@@ -63,6 +80,7 @@ func sampleMessages() []any {
 			Phase: status.Segments, BytesDone: 7, BytesLeft: 8, BytesPerSecond: 9, BytesByDonor: []int64{3, 0, 4}, TimeLeft: 1, FallingBehind: true,
 		}},
 		gateway.Usage{Busy: true, Holdings: []flow.Holding{{Tenant: 1 << 63, Bytes: 900}, {Tenant: 2, Bytes: 1}}},
+		health.Probe{Trial: 3, Kind: health.ProbeLoad, Bytes: 2},
 		Rebuild("opaque"),
 		vsr.Prepare{View: 3, Previous: point, Entries: []*vsr.Entry{entry}, Commit: 6, Oldest: 1, Stream: 2, Round: 4, Sent: 5, Beat: true},
 		progress,
@@ -89,6 +107,63 @@ func TestFramesRoundTrip(t *testing.T) {
 			t.Errorf("sent %#v, received %#v from %+v: %v", want, got, from, err)
 		}
 	}
+}
+
+// fill gives every field of a value a number of its own, and sets every flag.
+func fill(v reflect.Value, next *int64) {
+	*next++
+	switch {
+	case v.CanInt():
+		v.SetInt(*next)
+	case v.CanUint():
+		v.SetUint(uint64(*next))
+	case v.CanFloat():
+		v.SetFloat(0.25)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.Kind() == reflect.String:
+		v.SetString(fmt.Sprint(*next))
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), next)
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i), next)
+		}
+	default:
+		if v.Kind() == reflect.Slice {
+			v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		}
+		for i := range v.Len() {
+			fill(v.Index(i), next)
+		}
+	}
+}
+
+// A field that is added to one of these messages must also be added to its walk.
+func TestEveryFieldTravels(t *testing.T) {
+	for _, m := range []any{health.Beacon{}, gateway.Usage{}, vsr.PrepareOK{}, vsr.RollAnswer{}, vsr.Poll{}, vsr.SeatRequest{}, vsr.ChangeRequest{}} {
+		want := reflect.New(reflect.TypeOf(m)).Elem()
+		fill(want, new(int64))
+		if beacon, ok := want.Interface().(health.Beacon); ok { // these are only for the replica's own status
+			p := beacon.Rebuild
+			p.MaxRate, p.AllowedRate, p.BackingOff, p.BytesServed, p.Repaired = 0, 0, false, 0, 0
+		}
+		if _, got, err := DecodeFrame(sender.Slot, encodeFrame(sender, want.Interface())); err != nil || !reflect.DeepEqual(got, want.Interface()) {
+			t.Errorf("sent %+v, received %+v: %v", want, got, err)
+		}
+	}
+}
+
+// Replicas of other releases read these bytes. A release may add lines here, but must change none.
+func TestGoldenFrames(t *testing.T) {
+	datadriven.RunTest(t, "testdata/frames", func(*testing.T, *datadriven.TestData) string {
+		var out strings.Builder
+		for _, m := range sampleMessages() {
+			fmt.Fprintf(&out, "%T %x\n", m, encodeFrame(sender, m))
+		}
+		return out.String()
+	})
 }
 
 func FuzzDecodeFrame(f *testing.F) {

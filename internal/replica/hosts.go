@@ -31,15 +31,18 @@ func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 	for _, part := range body {
 		r.progress.forwardedBytes += int64(len(part))
 	}
-	r.env.Send(r.state.Primary, append([][]byte{m.AppendHeader(header(forwardChannel, r.state.Sender))}, body...)...)
+	frame := newFrame(forwardChannel, r.state.Sender)
+	m.Walk(frame)
+	r.env.Send(r.state.Primary, append([][]byte{frame.Encoded()}, body...)...)
 }
 
 // Report uses the urgent connection, since usage matters most when the other connection is congested.
 func (h gatewayHost) Report(m gateway.Usage) {
 	r := h.r
-	frame := m.Append(header(usageChannel, r.state.Sender))
+	frame := newFrame(usageChannel, r.state.Sender)
+	m.Walk(frame)
 	for slot := range r.peers.Slots.All {
-		r.env.SendUrgent(slot, frame)
+		r.env.SendUrgent(slot, frame.Encoded())
 	}
 }
 
@@ -95,7 +98,7 @@ func (h rebuildHost) Send(to vsr.Slot, parts ...[]byte)     { h.r.env.Send(to, h
 func (h rebuildHost) SendBulk(to vsr.Slot, parts ...[]byte) { h.r.env.SendBulk(to, h.frame(parts)...) }
 
 func (h rebuildHost) frame(parts [][]byte) [][]byte {
-	return append([][]byte{header(rebuildChannel, h.r.protocol.Self())}, parts...)
+	return append([][]byte{newFrame(rebuildChannel, h.r.protocol.Self()).Encoded()}, parts...)
 }
 
 // local describes this replica to its rebuild agent.

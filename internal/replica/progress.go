@@ -70,7 +70,9 @@ func (p *progress) onProbe(from vsr.Slot, m health.Probe) {
 }
 
 func (p *progress) send(to vsr.Slot, m health.Probe) {
-	parts := m.Parts(header(probeChannel, p.state.Sender))
+	frame := newFrame(probeChannel, p.state.Sender)
+	m.Walk(frame)
+	parts := [][]byte{frame.Encoded(), m.Padding()}
 	if m.Kind == health.ProbeLoad {
 		p.env.SendBulk(to, parts...) // so that no forwarded write waits behind it
 	} else {

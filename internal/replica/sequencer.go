@@ -81,15 +81,18 @@ func (s *sequencer) recordIfNew(a gateway.Attempt) bool {
 
 func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts []ledger.Receipt) {
 	m := gateway.Result{Attempt: p.Attempt, Verdict: verdict, Horizon: s.gateway.LocalHorizon(), Receipts: receipts}
-	switch {
-	case p.origin == s.config.Slot:
+	if p.origin == s.config.Slot {
 		s.gateway.OnResult(s.now, &s.state, m)
-	case s.protocol.Congested(p.origin):
+		return
+	}
+	frame := newFrame(resultChannel, s.state.Sender)
+	m.Walk(frame)
+	if s.protocol.Congested(p.origin) {
 		// The quorum is faster than this follower's link or disk. Its clients need not wait behind its entries.
 		s.probe("result overtakes a congested stream")
-		s.env.SendUrgent(p.origin, m.Append(header(resultChannel, s.state.Sender)))
-	default:
-		s.env.Send(p.origin, m.Append(header(resultChannel, s.state.Sender)))
+		s.env.SendUrgent(p.origin, frame.Encoded())
+	} else {
+		s.env.Send(p.origin, frame.Encoded())
 	}
 }
 

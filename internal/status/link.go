@@ -4,6 +4,7 @@ package status
 type Link struct {
 	Peer              int    `json:"peer"`
 	Traffic           string `json:"traffic"`            // "protocol", or "bulk" for a rebuild's data
+	Framing           int    `json:"framing"`            // the version that the handshake agreed on
 	CongestionControl string `json:"congestion_control"` // that of its newest socket, by the kernel's name
 	Sockets           int    `json:"sockets"`            // the TCP connections that it is striped over
 

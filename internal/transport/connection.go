@@ -50,6 +50,7 @@ type connection struct {
 	peer    vsr.Slot
 	address string // where it was dialled; empty if it was accepted
 	class   trafficClass
+	version uint8 // of the framing, as the handshake agreed it
 	log     *throttledLog
 	wake    chan struct{} // signals the writer
 
@@ -80,11 +81,11 @@ type part struct {
 
 func (p part) cost() int { return len(p.data) + partCostBytes }
 
-func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, class trafficClass) *connection {
+func (t *Transport) newConnection(socket *socket, secure *tls.Conn, peer vsr.Slot, class trafficClass, version uint8) *connection {
 	t.chooseCongestionControl(socket, class)
 	socket.limitUnsent(maxUnsentBytes)
 	return &connection{
-		socket: socket, secure: secure, peer: peer, class: class, log: &t.log,
+		socket: socket, secure: secure, peer: peer, class: class, version: version, log: &t.log,
 		wake: make(chan struct{}, 1), records: bufio.NewWriterSize(secure, recordBytes),
 		splitter: &splitter{fragments: make(chan []byte), closed: socket.closed}, joiner: newJoiner(),
 	}

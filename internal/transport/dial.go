@@ -99,7 +99,7 @@ func (t *Transport) dial(p *peer, address string, class trafficClass, timeout ti
 		return nil, err
 	}
 	socket := newSocket(raw)
-	secure, err := t.dialHandshake(socket, p.slot, class)
+	c, err := t.dialHandshake(socket, p.slot, class)
 	if err != nil {
 		socket.close(err)
 		return nil, err
@@ -108,7 +108,6 @@ func (t *Transport) dial(p *peer, address string, class trafficClass, timeout ti
 	if class == bulkClass {
 		socket.pacer = pacer{rate: &p.bulkRate, sleep: t.config.sleep}
 	}
-	c := t.newConnection(socket, secure, p.slot, class)
 	c.address = address
 	return c, nil
 }

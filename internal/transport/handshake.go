@@ -23,11 +23,11 @@ import (
 //	hello   "LLog", oldest version, newest version, traffic class, slot dialled
 //	answer  the version to speak, or 0; the length of a reason; the reason
 const (
-	// A release that changes what frames mean raises the newest version, and keeps
-	// speaking the one before, so that it can be rolled in one replica at a time.
-	// Versions 1 to 4 were never released.
-	oldestVersion = 5
-	newestVersion = 5
+	// These are versions of the framing. A new field or message needs none: see wire.Codec. A release
+	// that changes the framing raises the newest version, and keeps speaking the one before on each
+	// connection that agreed on it. Versions 1 to 5 were never released.
+	oldestVersion = 6
+	newestVersion = 6
 
 	helloMagic       = "LLog"
 	helloBytes       = len(helloMagic) + 4
@@ -88,7 +88,7 @@ func (t *Transport) limitHandshake(socket *socket) (done func()) {
 }
 
 // dialHandshake is the dialler's side of the handshake.
-func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClass) (*tls.Conn, error) {
+func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClass) (*connection, error) {
 	defer t.limitHandshake(socket)()
 	secure := tls.Client(socket, t.client)
 	h := hello{oldest: oldestVersion, newest: newestVersion, class: class, to: to}
@@ -110,7 +110,7 @@ func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClas
 	case version < oldestVersion || version > newestVersion:
 		err = errors.New("it gave an answer that no replica would; check that this is its peer port, not its client port")
 	default:
-		return secure, nil
+		return t.newConnection(socket, secure, to, class, version), nil
 	}
 	return nil, configError{err, int(to)}
 }
@@ -145,10 +145,11 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, error) {
 		}
 		return nil, configError{err, id.Slot}
 	}
-	if _, err := secure.Write([]byte{min(h.newest, newestVersion), 0}); err != nil {
+	version := min(h.newest, newestVersion)
+	if _, err := secure.Write([]byte{version, 0}); err != nil {
 		return nil, err
 	}
-	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.class), nil
+	return t.newConnection(socket, secure, vsr.Slot(id.Slot), h.class, version), nil
 }
 
 // checkHello decides whether the holder of a certificate of this cluster may send frames. Its

@@ -127,7 +127,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 		b.Send(0, []byte("hello"))
 		expect(t, "the peer", a.heard(), "1:hello")
 
-		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: 5, newest: 5}.encode(), MaxFrameBytes+1))
+		n.intrude("replica-1", binary.LittleEndian.AppendUint32(hello{oldest: oldestVersion, newest: newestVersion}.encode(), MaxFrameBytes+1))
 		pass(handshakeTimeout)
 		expect(t, "unauthenticated connections left", waiting(), 0)
 		expect(t, "lines about noise", a.complaints("does not speak TLS"), 1)
@@ -136,7 +136,7 @@ func TestUnauthenticatedConnectionsCannotKeepAPeerOut(t *testing.T) {
 }
 
 func FuzzHandshake(f *testing.F) {
-	f.Add(hello{oldest: 5, newest: 5}.encode(), uint8(1), true)
+	f.Add(hello{oldest: oldestVersion, newest: newestVersion}.encode(), uint8(1), true)
 	f.Add([]byte{0, 2, 'n', 'o'}, uint8(0), false)
 	f.Fuzz(func(t *testing.T, data []byte, slot uint8, replica bool) {
 		_, _, _ = readAnswer(bytes.NewReader(data))

@@ -171,6 +171,7 @@ func (t *Transport) watchLink(p *peer, c *connection) {
 			continue
 		}
 		link := meter.report()
+		link.Framing = int(c.version)
 		link.Peer, link.Traffic, link.CongestionControl = int(p.slot), c.class.String(), congestionControl(all[len(all)-1].raw)
 		c.link.Store(&link)
 

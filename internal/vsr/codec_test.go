@@ -99,8 +99,11 @@ func TestGoldenEncodings(t *testing.T) {
 			record("base", base.Append(nil), base, ReadBase(r), r.Finish())
 		case "sender":
 			sender := Sender{Slot: 2, Incarnation: 0x0102030405060708, Voter: true, Log: sampleLog}
-			r := wire.NewReader(sender.Append(nil))
-			record("sender", sender.Append(nil), sender, ReadSender(r, 2), r.Finish())
+			encoder := wire.Encoder(nil)
+			sender.Walk(&encoder)
+			decoded, decoder := Sender{Slot: 2}, wire.Decoder(encoder.Encoded())
+			decoded.Walk(&decoder)
+			record("sender", encoder.Encoded(), sender, decoded, decoder.Finish())
 		case "messages":
 			for _, m := range sampleMessages() {
 				decoded, err := Decode(encoded(m))
@@ -126,7 +129,7 @@ func TestDecodeRejectsBadMessages(t *testing.T) {
 	bad := map[string][]byte{
 		"an unknown tag":                      {byte(len(messages))},
 		"a view that could overflow":          encoded(Poll{View: math.MaxInt64}),
-		"a slot that does not fit":            append(encoded(Resign{})[:len(encoded(Resign{}))-1], 0x80, 0x02),
+		"a slot that does not fit":            append(encoded(Resign{Successor: 1})[:2], 0x80, 0x02, 0),
 		"entries that do not follow Previous": encoded(Prepare{View: 5, Entries: log[1:]}),
 		"entries that are not consecutive":    encoded(Prepare{View: 5, Entries: []*Entry{log[0], log[2]}}),
 		"an entry from a later view":          encoded(Prepare{View: 4, Entries: log}),

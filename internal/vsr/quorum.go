@@ -1,7 +1,5 @@
 package vsr
 
-import "github.com/ledgerlog/ledgerlog/internal/wire"
-
 // A Sender is the identity on a message, as of when the message was sent.
 type Sender struct {
 	Slot        Slot
@@ -63,16 +61,6 @@ func (m Membership) HasQuorum(slots SlotSet) bool {
 
 // majority reports whether some slots include more than half of the members.
 func majority(slots, members SlotSet) bool { return 2*(slots&members).Len() > members.Len() }
-
-// Append encodes m.
-func (m Membership) Append(out []byte) []byte {
-	return wire.AppendUvarints(out, uint64(m.Members), uint64(m.Standbys), uint64(m.Outgoing))
-}
-
-// ReadMembership decodes what [Membership.Append] wrote.
-func ReadMembership(r *wire.Reader) Membership {
-	return Membership{Members: readSlotSet(r), Standbys: readSlotSet(r), Outgoing: readSlotSet(r)}
-}
 
 // Membership returns the membership that this replica's log shows. Until the log holds a
 // roster, it returns [Config.Founding].

@@ -2,7 +2,8 @@
 // and on disk: little-endian integers, varints and length-prefixed bytes.
 //
 // Encoders use encoding/binary's Append functions, and the two here. Decoders use a [Reader], whose
-// error is sticky, so that a decoder reads all its fields and then checks one error.
+// error is sticky, so that a decoder reads all its fields and then checks one error. Messages between
+// replicas of different releases need more than that, and use a [Codec].
 package wire
 
 import (

@@ -21,7 +21,7 @@ import (
 )
 
 // Format is the version of every file in a data directory.
-const Format = 2
+const Format = 3
 
 // A Label says which replica a directory belongs to.
 type Label struct {
