@@ -31,6 +31,11 @@ func (s *stopwatch) read(now time.Duration, entered, left uint64) time.Duration 
 	return now - s.began
 }
 
+// movingAverage returns an exponential moving average over about a span, after a value has held for some time.
+func movingAverage(average, value float64, elapsed, span time.Duration) float64 {
+	return average + (value-average)*min(elapsed.Seconds()/span.Seconds(), 1)
+}
+
 // recoveryFactor is how many times longer a verdict takes to end than to begin. Moving the
 // clients or the primary is expensive, so neither may move back and forth.
 const recoveryFactor = 8
