@@ -2,7 +2,8 @@
 
 **Status: partly superseded.** For random ids, lazy compaction was a loss, and [shared Bloom filters](shared-bloom-filters.md)
 replaced it. A replica now [uses only ordinals that a peer has confirmed](confirmed-checkpoints.md#the-checksums), and one that
-diverges [rolls back](confirmed-checkpoints.md) and does not stop.
+diverges [rolls back](confirmed-checkpoints.md) and does not stop. [The progress monitor](progress-monitor.md) replaced the handover
+of a primary that cannot execute.
 
 With a long history, compactions of the id index used nearly all the disk's spare bandwidth. The log now names accounts by
 ordinal, the index compacts only when searches need it, and the log writes no zeros ahead of large writes.

@@ -2,6 +2,7 @@
 
 **Status: partly superseded.** History [no longer ages during an outage or a stall](../date-entries-by-a-quorum-of-clocks.md), so
 "A position that expired unseen" describes the old retention, which went by the clock of the primary.
+[The progress monitor](../progress-monitor.md) replaced the detector of slow disks.
 
 Each section takes a run of the fault lab that had failed or missed a target, finds the cause, and says what changed. A replica
 *thaws* when it resumes after being frozen.

@@ -1,0 +1,65 @@
+# A primary is replaced only when another replica has been seen to do better
+
+**Status: current.**
+
+A primary whose link was thin, or dropped large packets, went on answering heartbeats and was never replaced. One progress monitor
+now compares each replica's disk and execution with its peers', and tests a follower's links with a short train of full packets
+before the primary hands over (72f48e5). [Flow control](../docs/flow-control.md#4-progress-monitor) describes the rules.
+
+## The problem
+
+An independent review made a switch drop the primary's large packets. Nothing committed for 100 to 120 s, and `status` said "available"
+throughout. When the primary did resign, it named itself as successor. With its link at 5 Mbit/s, the primary committed 2 to 7% of the load for 80 s.
+
+The hard part is that an overloaded cluster looks the same. Its links have queues, and its writes are late, but a new primary would do no better.
+
+## The options
+
+Only the last was built. The others were rejected by reasoning about scenarios that we already had.
+
+| Option | Why not |
+|---|---|
+| Expect some share of the recent best throughput, with decay, as Aardvark does. | When every disk slows down (`slow-disks`), throughput falls and the primary is blameless. A primary that turns grey while idle has no record to fall from. |
+| Compare the primary's turnaround time with the followers', as Prime does. | A queue stands only at the bottleneck. So under overload, a sound primary's delay is also far above the followers'. |
+| Run a second instance of the protocol and compare throughputs, as RBFT does. | It doubles the traffic all the time. We kept the idea, and run the comparison only when needed. |
+| Probe all links continuously. | A probe that can tell 100 Mbit/s from 1 Gbit/s costs a thin link much of its capacity. |
+| Compare the same work where all replicas do it, and hold a trial where only the primary does. | Chosen. |
+
+## What we got wrong on the way
+
+- **A trial against the rate of commits.** While a needed follower catches up, nothing commits although the links are full, and any follower passed.
+  The trial must now beat the fastest rate at which the primary delivers or receives anything.
+- **Sending the primary its share of a trial on the data connection.** Forwarded writes waited behind it, and the slowest answer under overload
+  rose to 730 ms. That share now goes on the bulk connection.
+- **Comparing with the peers' latest figures.** In `slow-disks` on a busy machine, disks stalled in turn, and six faults were found on five equal
+  disks, with two changes of view. With the worse of the latest figure and a longer average there were none. The old rule for a stalled disk made nine
+  changes of view there. These are single runs, at 150,000 transfers a second.
+- **Relying on beacons.** The monitor talks through beacons, and six seeds broke those together with the data connection. A primary that
+  cannot arrange a trial with a quorum now resigns without one, and a follower that cannot hear a verdict judges its own gateway.
+- **Excusing slow execution while processors are scarce.** That is just when a slow processor shows. Only disks and links have that excuse now.
+
+## Measurements
+
+The simulator's sweep (`-grey-sweep`) puts each fault on the primary and then on a follower: links, processors and disks at 1 to 100% of what the load needs,
+three limits on frames, and black holes. It uses 3, 5 and 7 replicas, and election timeouts of 0.15, 0.4 and 1.5 s.
+
+SWEEP
+
+In the lab's `grey-primary`, at 20,000 transfers a second on a busy machine:
+
+| Fault | Longest gap, through proxies | With real TCP | Load carried from 5 s on |
+|---|---|---|---|
+| Large packets are dropped | 1.3 s | 1.4 s | All |
+| The link falls to 5 Mbit/s | 0.3 s | 0.8 s | All |
+
+With real TCP and the thin link, the far site's replica took over first, and handed over to a nearer replica 8 s later.
+
+## What remains
+
+- A primary stays if no replica's links are 1.5 times better, or if its execution is less than three times slower than its peers'.
+- When all candidates have failed their trials, one is tried every 3 s. So if several are still grey when one recovers, finding that one can take over 5 s.
+- A standby's gateway is not judged.
+- Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases by
+  under a second. A voter with a full disk gives up its vote after `stall`; STALL
+- The election timeout still grows with the jitter of round trips, now by at most 0.8 s. It adapts to a measurement, as TCP's timeout does, and infers nothing.
+  `Monitor.CPUStarved` is the only inference that a replica's loop makes about its processors.
