@@ -34,7 +34,8 @@ Only the last was built. The others were rejected by reasoning about scenarios t
 - **Comparing with the peers' latest figures.** In `slow-disks` on a busy machine, disks stalled in turn, and six faults were found on five equal
   disks, with two changes of view. With the worse of the latest figure and a longer average there were none. The old rule for a stalled disk made nine
   changes of view there. These are single runs, at 150,000 transfers a second.
-- **Relying on beacons.** The monitor talks through beacons, and six seeds broke those together with the data connection. A primary that
+- **Taking three times the peers' wait for a stalled disk.** One flush on equally overloaded disks caused a handover. A stall now needs ten times.
+- **Relying on beacons.** The monitor talks through beacons, and several seeds broke those together with the data connection. A primary that
   cannot arrange a trial with a quorum now resigns without one, and a follower that cannot hear a verdict judges its own gateway.
 - **Excusing slow execution while processors are scarce.** That is just when a slow processor shows. Only disks and links have that excuse now.
 
@@ -43,7 +44,17 @@ Only the last was built. The others were rejected by reasoning about scenarios t
 The simulator's sweep (`-grey-sweep`) puts each fault on the primary and then on a follower: links, processors and disks at 1 to 100% of what the load needs,
 three limits on frames, and black holes. It uses 3, 5 and 7 replicas, and election timeouts of 0.15, 0.4 and 1.5 s.
 
-SWEEP
+| Fault on | Points | Last failed write: median | 90th percentile | Points over 5 s |
+|---|---|---|---|---|
+| The primary | 450 | 1.4 s | 3.3 s | 11 |
+| A follower | 450 | none failed | 1.6 s | 5 |
+
+**Those 16 points are open failures of the sweep.** In twelve, the link has 1 or 3% of what the load needs, so even heartbeats queue. The slow replica
+then keeps its clients, or its old heartbeats delay the election. Two of the twelve had not recovered when the test ended, after 7 s.
+In the other four, the link has just 100%, so its queue grows slowly, and writes fail at a handover that comes after 5 s.
+
+No grey follower caused a change of view. Nor did ten times the capacity, for 30 s, with six kinds of bottleneck and three sizes of cluster.
+In one of those 18 runs, a replica wrongly took its disk to be slow, which fails that test too.
 
 In the lab's `grey-primary`, at 20,000 transfers a second on a busy machine:
 
@@ -59,7 +70,8 @@ With real TCP and the thin link, the far site's replica took over first, and han
 - A primary stays if no replica's links are 1.5 times better, or if its execution is less than three times slower than its peers'.
 - When all candidates have failed their trials, one is tried every 3 s. So if several are still grey when one recovers, finding that one can take over 5 s.
 - A standby's gateway is not judged.
-- Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases by
-  under a second. A voter with a full disk gives up its vote after `stall`; STALL
+- Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases of slow
+  processors by under a second. A voter with a full disk gives up its vote after `stall`; 120 seeds each kept every promise with
+  `stall` at 1 and at 20 election timeouts, where the seeds normally use 4.
 - The election timeout still grows with the jitter of round trips, now by at most 0.8 s. It adapts to a measurement, as TCP's timeout does, and infers nothing.
   `Monitor.CPUStarved` is the only inference that a replica's loop makes about its processors.

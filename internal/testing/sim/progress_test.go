@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
+// A few extreme points of the wide sweep still fail; journal/progress-monitor.md lists them.
 var wideGreySweep = flag.Bool("grey-sweep", false, "sweep every grey fault over every size of cluster and election timeout")
 
 const (
