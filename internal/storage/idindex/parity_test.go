@@ -20,8 +20,12 @@ func TestCorruptionCostsARunOnlyIfItExceedsAGroupsParity(t *testing.T) {
 	image, err := vfs.ReadFile(sound, path)
 	check(t, err)
 
+	stride := blockBytes
+	if testing.Short() {
+		stride *= 13
+	}
 	for stretch, survives := range map[int]bool{1: true, groups: true, groups + 1: false, 4 * groups: false} {
-		for at := blockBytes; at+stretch*blockBytes < len(image); at += blockBytes {
+		for at := blockBytes; at+stretch*blockBytes < len(image); at += stride {
 			fs, damaged := sound.Clone(), slices.Clone(image)
 			clear(damaged[at:][:stretch*blockBytes])
 			check(t, vfs.WriteFileAtomic(fs, path, damaged))

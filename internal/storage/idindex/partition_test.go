@@ -19,6 +19,12 @@ const (
 
 var scaledOptions = Options{MemoryBytes: scaledHistory / 2, BlockBytes: 256, StepBytes: 4096, Secret: 1}
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes millions of entries")
+	}
+}
+
 // ingest adds ids newest first, as a rebuild on a very fast link does, and waits until the index has
 // settled. It calls afterEach once for each segment.
 func ingest(t *testing.T, x *Index, ids [][16]byte, afterEach func()) {
@@ -50,6 +56,7 @@ func rebuilt(t *testing.T, ids [][16]byte, options Options) *memfs.FS {
 }
 
 func TestFourBitsForEachIDCostLessThanOneRead(t *testing.T) {
+	skipIfShort(t)
 	rng, fs := newRand(), memfs.New()
 	x := open(t, fs, scaledOptions)
 	next, worstReads, peakDisk := uint64(1), 0.0, int64(0)
@@ -69,6 +76,7 @@ func TestFourBitsForEachIDCostLessThanOneRead(t *testing.T) {
 }
 
 func TestARebuildKeepsToItsLimitsAndEndsSettled(t *testing.T) {
+	skipIfShort(t)
 	ids := randomIDs(newRand(), scaledHistory+2000)
 	x := open(t, memfs.New(), scaledOptions)
 	var announced int64
@@ -96,6 +104,7 @@ func TestACopyDoesNotWaitForCompactionsThatHaveNoSpace(t *testing.T) {
 }
 
 func TestOpenLeavesMostFiltersForLater(t *testing.T) {
+	skipIfShort(t)
 	const history = scaledHistory / 4
 	ids, options := randomIDs(newRand(), history+2000), scaledOptions
 	options.StepBytes, options.OpenFilterBytes = 256, 1
@@ -109,6 +118,7 @@ func TestOpenLeavesMostFiltersForLater(t *testing.T) {
 }
 
 func TestMoreMemoryHelpsWithoutNewIDs(t *testing.T) {
+	skipIfShort(t)
 	const history = scaledHistory / 2
 	ids, starved := randomIDs(newRand(), history+2000), scaledOptions
 	starved.MemoryBytes, starved.SplitIDs = history/16, 4000

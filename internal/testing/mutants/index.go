@@ -17,7 +17,9 @@ func init() {
 			patch{"storage/idindex/build.go", `b.run.shared.addConcurrently(fitting[:taken])`, `b.run.shared.addConcurrently(fitting[1:taken])`}),
 		index("hash-has-no-secret", "CannotCrowd",
 			patch{"storage/idindex/open.go", `options.Secret,`, `0,`}),
-		mutant{name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
-			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}}},
+		mutant{
+			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
+			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},
+		},
 	)
 }
