@@ -10,7 +10,7 @@ func init() {
 		{name: "lagging-voter-counts-as-spare", tests: sim("OneSlowFollower"), patches: []patch{{"status/overview.go", ` && !m.Lagging {`, ` {`}}},
 		{name: "lag-is-a-delay", tests: []string{"./internal/flow"}, patches: []patch{{"flow/lag.go", `if delay > judgeAfter {`, `if false {`}}},
 		{name: "slowest-voter-sets-the-pace", tests: sim("OneSlowFollower"), patches: []patch{{"flow/credit.go", `spare >= len(limits)-1`, `spare >= len(limits)`}}},
-		{name: "non-voter-has-a-fixed-window", tests: sim("DistantReplica"), patches: []patch{{"vsr/flight.go", `f.trip.growthBytes+`, ``}}},
+		{name: "non-voter-has-a-fixed-window", tests: sim("DistantNonVoter"), patches: []patch{{"vsr/flight.go", `f.trip.growthBytes+`, ``}}},
 		{name: "primary-evicts-what-a-pull-leaves", tests: sim("DistantReplica"), patches: []patch{{"vsr/flight.go", `return r.lead.pin.index`, ``}}},
 		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}}},
 	}...)

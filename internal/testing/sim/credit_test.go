@@ -262,6 +262,27 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	}
 }
 
+// A replica may wait long for its seat, for example while it executes a backlog.
+func TestADistantNonVoterKeepsUpWithTheStream(t *testing.T) {
+	const rate = linkCapacity * 4 / 10 // over a quarter of a voter's window in each round trip
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	far := c.follower(2)
+	for slot := range c.machines {
+		c.net.links[slot][far.slot] = link{delay: 50 * time.Millisecond}
+		c.net.links[far.slot][slot] = link{delay: 50 * time.Millisecond}
+	}
+	c.kill(far, killed)
+	c.offer(rate, 2*time.Second)
+	c.start(far, 0)
+	far.process.hang(work.Apply)
+	c.offer(rate, 5*time.Second)
+	committed := c.oracle.committed.Index
+	c.offer(rate, 500*time.Millisecond)
+	if state := far.process.state; state.Voter || state.Durable < committed {
+		t.Errorf("it votes: %t; it holds entry %d, and %d was committed half a second ago", state.Voter, state.Durable, committed)
+	}
+}
+
 // All machines are alike, and execution is saturated. So a replica that has been away gains nothing
 // unless the primary leaves it time.
 func TestAReplicaRegainsItsVoteWhileExecutionIsSaturated(t *testing.T) {
