@@ -37,6 +37,18 @@ The model allowed a removal only at a moment when every remaining replica was a 
 restart after giving its own. So the model now remembers an acknowledgement. Every run that held still holds, up to 128 million states. One mutant that used to survive, `members-retire-on-copy`, now loses a write in 14 steps.
 So the acknowledgement must come from a voter, and the weaker model had hidden that.
 
+## What the lab showed
+
+These runs were at 8,000 transfers a second and at most 300 MB, on a machine with several times more work than cores. None lost a write or broke a promise.
+
+| Scenario | Five vote again after | Longest gap (target: 100 ms) |
+|---|---|---|
+| `standby` | 0.5 s | 26 ms |
+| `standby-site-fire` | 3.2 s, of which 3 s is `vacate` | 125 ms, which includes an election |
+| `membership` | | 68 ms, across the changes with no faults |
+
+One run of `standby` at 120,000 a second and 1.5 GB swapped in 1.2 s, and three voters then carried the load. It was stopped before its recording had been checked.
+
 ## What is left
 
 - A removal must wait until every standby that stays has finished copying, which can take hours.
