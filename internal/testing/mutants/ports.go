@@ -20,6 +20,9 @@ func init() {
 		{name: "headers-are-not-charged", tests: []string{"./internal/api", "-run=StillArrivingAreCharged"}, patches: []patch{
 			{"api/port.go", `conn.meter = &http1Meter{meter: memory}`, ``},
 		}},
+		{name: "shared-certificate-is-erased", tests: []string{"./internal/api", "-run=ResumedSessions"}, patches: []patch{
+			{"api/clientconn.go", `if state.DidResume {`, `if false {`},
+		}},
 		{name: "shortcut-ignores-the-role", tests: []string{"./internal/api", "-run=ShortcutAnswers"}, patches: []patch{
 			{"api/shortcut.go", `return holder.Role.Allows(needed)`, `return true`},
 		}},
