@@ -120,7 +120,7 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	if c.pool.connections <= l.limits.Connections {
 		return nil, false
 	}
-	evicted = c.pool.victim(c)
+	evicted = c.pool.victim()
 	l.removeLocked(evicted)
 	warn = time.Since(l.warnedAt) >= warningInterval
 	if warn {
@@ -132,17 +132,22 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 // victim chooses a connection to close, from the address that has the most. It prefers the oldest
 // on which no processor time has been spent. If it closed handshakes that are half done, a crowd
 // of honest clients could keep the processors busy without any of them getting through.
-func (p *pool) victim(newcomer *Conn) *Conn {
+//
+// It spares the newest quarter. Otherwise abandoned handshakes could fill the pool, and each new
+// connection would be closed by the next one.
+func (p *pool) victim() *Conn {
 	var largest *source
 	for _, s := range p.sources {
 		if largest == nil || s.outranks(largest) {
 			largest = s
 		}
 	}
-	for e := largest.connections.Front(); e != nil; e = e.Next() {
-		if c := e.Value.(*Conn); c != newcomer && !c.served.Load() {
+	e := largest.connections.Front()
+	for range largest.connections.Len() * 3 / 4 {
+		if c := e.Value.(*Conn); !c.served.Load() {
 			return c
 		}
+		e = e.Next()
 	}
 	return largest.oldest()
 }

@@ -85,6 +85,25 @@ func TestACrowdDoesNotCloseHandshakesThatAreHalfDone(t *testing.T) {
 	}
 }
 
+func TestAbandonedHandshakesLeaveANewConnectionTimeToBegin(t *testing.T) {
+	for _, limit := range []int{16, 256, 1024} {
+		l := newLimiter(limit)
+		abandon := func(count int) {
+			for range count {
+				c := l.connect(clientIP)
+				_, _ = c.Read(make([]byte, 1))
+				_, _ = c.Write(make([]byte, 1))
+			}
+		}
+		abandon(limit)
+		waiting := l.connect(clientIP)
+		abandon(limit / 8)
+		if closed(waiting) {
+			t.Errorf("with a limit of %d, a connection was closed within %d arrivals", limit, limit/8)
+		}
+	}
+}
+
 func TestBytesAndLifetimeAreBoundedUntilAuthentication(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLimiter(4)
