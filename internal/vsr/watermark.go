@@ -115,7 +115,9 @@ func (r *Replica) Watermark() (Watermark, bool) {
 	// watermark that vouches for it, but must not begin one: it could be an old image.
 	entitled := r.watermark.kept && (r.voter || r.hardState.Vouched)
 	through := r.readableThrough()
-	if !entitled || through == 0 {
+	// A disk may be vouched for and yet know of no commit, if the power failed just after the founding.
+	// Its watermark's view must still rise, or a repeated founding would wait for ever.
+	if !entitled || through == 0 && r.log.committed.Index > 0 {
 		return Watermark{}, false
 	}
 	mark := Watermark{Log: r.log.roster().Log, View: r.syncedHardState.View, Stored: r.log.pointAt(through)}

@@ -12,6 +12,7 @@ func init() {
 		{name: "watermark-may-go-stale", patches: []patch{{"vsr/watermark.go", `r.hardState.Vouched = false`, ``}}},
 		{name: "first-vote-needs-no-watermark", patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return false && `}}},
 		{name: "hung-watermark-blocks-the-vote", stalls: true, patches: []patch{{"vsr/watermark.go", `return r.syncedHardState.Vouched && `, `return r.watermark.stored.View > 0 && `}}},
+		{name: "watermark-needs-a-known-commit", stalls: true, patches: []patch{{"vsr/watermark.go", ` && r.log.committed.Index > 0 {`, ` {`}}},
 
 		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", "\ttrusted := reports.where(", "trusts = Unvouched; trusted := reports.where("}}},
 		{name: "replaced-disk-counts", patches: []patch{{"vsr/coldstart.go", `trusts < Vouched || `, `true || `}}},
