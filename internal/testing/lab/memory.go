@@ -48,5 +48,5 @@ func (s *memoryService) CorruptMemory(request MemoryRequest, _ *bool) error {
 	if store == nil {
 		return errors.New("it has not opened its directory yet")
 	}
-	return memfault.Corrupt(store, request.Target, rand.New(rand.NewPCG(request.Seed, 0)))
+	return new(memfault.Injector).Corrupt(store, request.Target, rand.New(rand.NewPCG(request.Seed, 0)))
 }

@@ -1,5 +1,5 @@
 // Package memfault corrupts the memory of a running state machine, as failing hardware would. Start
-// reading at [Corrupt].
+// reading at [Injector.Corrupt].
 //
 // It reaches private fields by reflection, so the server needs no hook for it. Only the simulator,
 // the lab and tests may import it. It panics if one of those fields has been renamed.
@@ -8,6 +8,8 @@ package memfault
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"sync"
@@ -37,8 +39,32 @@ const (
 // Targets lists them all.
 var Targets = []Target{Balance, Terms, Table, Record, Hash, Schedule, Money}
 
+// An Injector corrupts the replicas of one cluster. The zero value is ready for use.
+//
+// The guarantees assume that no two replicas go wrong in exactly the same way, since those two would
+// confirm each other. A word has only 64 bits, so an Injector does not flip the same bit twice.
+type Injector struct {
+	flipped map[Target]uint64 // the bits that have been chosen so far
+}
+
+// chooseBit returns a mask with one bit set. It repeats a bit only once all have been used.
+func (in *Injector) chooseBit(target Target, random *rand.Rand) uint64 {
+	if in.flipped == nil {
+		in.flipped = map[Target]uint64{}
+	}
+	if in.flipped[target] == math.MaxUint64 {
+		in.flipped[target] = 0
+	}
+	bit := uint64(1) << random.IntN(64)
+	for in.flipped[target]&bit != 0 {
+		bit = bits.RotateLeft64(bit, 1)
+	}
+	in.flipped[target] |= bit
+	return bit
+}
+
 // Corrupt changes a target, and returns an error if the store has no such thing at the moment.
-func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) error {
+func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) error {
 	root := reflect.ValueOf(store)
 	executing := pointer[sync.RWMutex](field(root, "executing"))
 	executing.Lock()
@@ -46,11 +72,11 @@ func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) erro
 	machine := field(root, "state")
 	switch target {
 	case Hash:
-		*pointer[uint64](field(machine, "hash")) ^= 1 << random.IntN(64)
+		*pointer[uint64](field(machine, "hash")) ^= in.chooseBit(target, random)
 		return nil
 	case Schedule:
 		words := []reflect.Value{field(machine, "entryBytes"), field(machine, "checkpointAge"), field(machine, "settings", "CheckpointBytes")}
-		*pointer[uint64](words[random.IntN(len(words))]) ^= 1 << random.IntN(64)
+		*pointer[uint64](words[random.IntN(len(words))]) ^= in.chooseBit(target, random)
 		return nil
 	case Record:
 		return flipOne(field(machine, "history", "open", "image", "tail", "bytes").Bytes(), random)
@@ -66,7 +92,7 @@ func Corrupt(store *statemachine.Machine, target Target, random *rand.Rand) erro
 	one, other := ledger.Ordinal(first+1), ledger.Ordinal((first+1)%count+1)
 	switch target {
 	case Balance:
-		*pointer[int64](row(field(accounts, "balances"), one)) ^= 1 << random.IntN(64)
+		*pointer[uint64](row(field(accounts, "balances"), one)) ^= in.chooseBit(target, random)
 	case Money:
 		amount := 1 + random.Int64N(1<<40)
 		*pointer[int64](row(field(accounts, "balances"), one)) -= amount

@@ -54,7 +54,7 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	if c.wrong {
 		return false
 	}
-	if memfault.Corrupt(store, target, w.rand) != nil {
+	if w.memoryFaults.Corrupt(store, target, w.rand) != nil {
 		return false
 	}
 	w.note("%v's memory is corrupted: %s", p, target)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -37,6 +38,7 @@ type world struct {
 
 	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f
 
+	memoryFaults        memfault.Injector
 	memoryEverCorrupted bool          // in any replica
 	corruptPrimaryAt    time.Duration // see noteCorruptPrimary
 
