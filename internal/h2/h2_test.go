@@ -213,6 +213,34 @@ func TestAResetStreamCountsUntilItsHandlerReturns(t *testing.T) {
 	})
 }
 
+func TestHeadersBodiesAndUnreadOutputAreCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeer(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+		p.start() // nothing reads the server's frames
+		p.post(1, "/")
+		p.post(3, "/") // the free bytes are now used up
+		costs := func(what string, least int, send func()) {
+			synctest.Wait()
+			before := p.meter.bytes.Load()
+			send()
+			synctest.Wait()
+			if charged := p.meter.bytes.Load() - before; charged < int64(least) {
+				t.Errorf("%s cost %d bytes, want at least %d", what, charged, least)
+			}
+		}
+		costs("a request for a handler", streamCost+handlerCost, func() { p.post(5, "/") })
+		costs("an unread body", frameBytes, func() { p.send(5, false, strings.Repeat("x", frameBytes)) })
+		costs("a request for the shortcut", streamCost+500, func() { p.post(7, "/echo", "padding", strings.Repeat("x", 500)) })
+		costs("its partial body", MaxShortcutBytes, func() { p.send(7, false, strings.Repeat("x", MaxShortcutBytes)) })
+		costs("answers to pings", 1000*8, func() {
+			for range 1000 {
+				_ = p.WritePing(false, [8]byte{})
+			}
+		})
+		p.close()
+	})
+}
+
 func TestAClientMayNotSendBeyondItsWindow(t *testing.T) {
 	withPeer(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, func(p *peer) {
 		p.post(1, "/")

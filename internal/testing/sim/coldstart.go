@@ -93,7 +93,7 @@ func (w *world) mayGoWithout(caller *process, roster *vsr.Roster) bool {
 	call := w.oracle.calls[caller.state.Incarnation]
 	trusted := call.vouched
 	switch {
-	case caller.resumed:
+	case caller.resumedAs == caller.state.Incarnation:
 		trusted = call.answered&^call.blank | only(caller.slot)
 	case !w.plan.shortWait():
 		return false
@@ -166,7 +166,9 @@ func (w *world) resume(p *process, without slotSet, token string) (plan vsr.Resu
 	if p.paused == 0 {
 		p.input(func() {
 			plan, err = p.replica.Resume(vsr.SlotSet(without), token)
-			p.resumed = p.resumed || err == nil && token != ""
+			if err == nil && token != "" {
+				p.resumedAs = p.replica.Protocol().Self().Incarnation
+			}
 		})
 	}
 	return plan, err

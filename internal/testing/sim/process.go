@@ -57,8 +57,8 @@ type process struct {
 	backlog     []func() // the inputs that arrived during the pause
 	dirty       bool     // the process has had input since its last Step
 
-	resumed       bool // an operator has told the process to resume
-	calledVouched bool // its disk was vouched for when it last called the roll
+	resumedAs     vsr.Incarnation // the caller of the one roll call that an operator has allowed, or zero
+	calledVouched bool            // its disk was vouched for when it last called the roll
 
 	// The process's monotonic clock reads offset plus the simulated time, or offset plus stoppedAt
 	// if that is set.
