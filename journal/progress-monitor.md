@@ -35,6 +35,7 @@ Only the last was built. The others were rejected by reasoning about scenarios t
   disks, with two changes of view. With the worse of the latest figure and a longer average there were none. The old rule for a stalled disk made nine
   changes of view there. These are single runs, at 150,000 transfers a second.
 - **Taking three times the peers' wait for a stalled disk.** One flush on equally overloaded disks caused a handover. A stall now needs ten times.
+- **Trusting one trial.** A link that lost three frames in ten passed by luck, and its gateway came back every second. A relapse now waits four times as long.
 - **Relying on beacons.** The monitor talks through beacons, and several seeds broke those together with the data connection. A primary that
   cannot arrange a trial with a quorum now resigns without one, and a follower that cannot hear a verdict judges its own gateway.
 - **Excusing slow execution while processors are scarce.** That is just when a slow processor shows. Only disks and links have that excuse now.

@@ -222,3 +222,22 @@ func TestAProgressReportSurvivesItsEncoding(t *testing.T) {
 		t.Errorf("got %+v and %v", got, decoder.Finish())
 	}
 }
+
+func TestAGatewayThatRelapsesWaitsLongerForItsNextTrial(t *testing.T) {
+	b := newBench(false)
+	b.run(tick, func() {})
+	for _, pauses := range []time.Duration{1, relapseFactor} {
+		b.peers[1].Progress.GatewayLate = true
+		b.run(tick, func() {})
+		b.peers[1].Progress.GatewayLate = false
+		blamedAt := b.now
+		for b.probes = nil; len(b.probes) == 0; {
+			b.run(tick, func() {})
+		}
+		if waited := b.now - blamedAt; waited != pauses*b.tuning.TrialPause {
+			t.Errorf("it waited for %v, and not for %d pauses", waited, pauses)
+		}
+		b.OnProbe(b.now, 1, Probe{Trial: b.probes[0].Trial, Kind: ProbeReply})
+		b.run(time.Second, func() {})
+	}
+}
