@@ -51,7 +51,7 @@ func (p *progress) tick(sample health.Sample) {
 	}
 
 	fault := p.monitor.Fault()
-	p.protocol.SetReluctant(fault != status.NoFault)
+	p.protocol.SetReluctant(p.monitor.Reluctant())
 	switch {
 	case fault == was:
 	case fault == status.NoFault:

@@ -14,7 +14,7 @@ func init() {
 			{"health/succession.go", ` || !result.Passed {`, ` {`},
 		}},
 		{name: "one-late-link-deposes-the-primary", tests: []string{"./internal/health", "-run=QuorumOfLateLinks"}, patches: []patch{
-			{"health/checks.go", `lateLinks > peers.followersNeeded()`, `lateLinks > 0`},
+			{"health/checks.go", `= lateLinks > peers.followersNeeded()`, `= lateLinks > 0`},
 		}},
 		{name: "link-fault-ends-without-proof", tests: sim("NearestReplicaLeadsAgain"), patches: []patch{
 			{"health/progress.go", `provingRate: clearlyMore(bytesPerSecond)`, `provingRate: 0`},
