@@ -25,7 +25,7 @@ So the cure is one run that holds nearly everything. But to rewrite one run of 4
   Indexing lost files again alternates with the index's own work, and so keeps to the memory limit.
 - **Open loads at most 2 GiB of filters,** the most useful first, on four threads.
 - **Parity is in short stripes.** A repair took up to 13,000 reads inside a lookup. The review proposed to repair in the background, but the lookup needs the block.
-  A repair now takes at most 132 reads. The code is Reed-Solomon, with the same 3% of space as before.
+  A repair is now one read of at most 8 MiB. The code is Reed-Solomon, with the same 3% of space as before.
 - **A run can be shortened** by renaming its file. Taking back the newest positions would otherwise lose a run that spans all of history.
 
 ## The options
@@ -70,6 +70,8 @@ Two ideas were not built.
   The index now verifies the other partitions first.
 - **One parity block for each group was no longer enough.** That scenario still stopped writes for 14 seconds, against 6 with the old index, on a very busy machine. Every replica lost
   some of its 32 largest files. A group of 128 blocks now has four parity blocks, where a group of 32 had one.
+- **That alone made the gap 40 seconds,** on a machine that was busier still. We suspect two causes, and removed both: a repair read its 132 blocks one by one, and a new gap waited until
+  the index had settled after the last one.
 
 ## The price
 

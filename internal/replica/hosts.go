@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -118,12 +119,12 @@ func (r *Replica) local() rebuild.Local {
 func (r *Replica) rebuildStoreState() rebuild.StoreState {
 	s := r.machine.State()
 	if !r.maintenance.mayCompact() {
-		s.IndexBacklog.Crowded, s.IndexBacklog.Bytes = false, 0 // a copy would wait for it in vain
+		s.IndexBacklog = idindex.Backlog{} // a copy would wait for it in vain
 	}
 	return rebuild.StoreState{
 		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
 		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
 		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
-		IndexCrowded: s.IndexBacklog.Crowded, IndexBacklogBytes: s.IndexBacklog.Bytes,
+		IndexCrowded: s.IndexBacklog.Waits(), IndexBacklogBytes: s.IndexBacklog.Bytes,
 	}
 }

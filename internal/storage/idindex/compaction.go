@@ -37,19 +37,22 @@ func (x *Index) Settle() {
 	defer x.mu.Unlock()
 	if x.mode == ingesting {
 		x.mode = settling
-		x.backlog.Store(&Backlog{Crowded: true, Bytes: x.Backlog().Bytes})
+		x.backlog.Store(&Backlog{Settling: true, Bytes: x.Backlog().Bytes})
 		x.changed.Store(true)
 	}
 }
 
 // A Backlog is the compaction that segments from AddSegment have made necessary.
 type Backlog struct {
-	// Crowded asks the caller to wait for Work, before it adds more segments or relies on lookups
-	// being cheap. It is set only while Work can make progress.
-	Crowded bool
+	// Crowded asks the caller to wait for Work before it adds more segments. Settling says that
+	// lookups are not yet cheap. Each is set only while Work can make progress.
+	Crowded, Settling bool
 	// Bytes estimates what compaction must write before the index has settled.
 	Bytes int64
 }
+
+// Waits reports whether a copy should wait for Work.
+func (b Backlog) Waits() bool { return b.Crowded || b.Settling }
 
 // Backlog returns the backlog as of the last call of Work. It never blocks.
 func (x *Index) Backlog() (backlog Backlog) {
@@ -110,8 +113,9 @@ func (x *Index) publishBacklog(need need, idle bool) {
 		return
 	}
 	x.backlog.Store(&Backlog{
-		Crowded: !idle && (need.crowded || x.mode == settling),
-		Bytes:   max(need.overdueBytes-x.compactedBytes.Load(), 0),
+		Crowded:  !idle && need.crowded && x.mode == ingesting,
+		Settling: x.mode == settling,
+		Bytes:    max(need.overdueBytes-x.compactedBytes.Load(), 0),
 	})
 }
 

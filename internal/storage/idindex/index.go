@@ -130,8 +130,8 @@ func (x *Index) forget(s span) {
 // MarkCheckpointed promises that no restart will add a position before end again, because a
 // checkpoint covers those positions.
 //
-// Runs that reach past end are then compacted only when compaction is urgent. A restart retires
-// those runs (see [Index.Add]), and would lose older ids too if compaction had mixed them in.
+// Runs that reach past end are then compacted only when that is pressing, and never together with
+// earlier unpartitioned runs. A restart retires them (see [Index.Add]), and would lose the earlier ids too.
 func (x *Index) MarkCheckpointed(end uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()

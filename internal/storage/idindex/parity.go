@@ -16,8 +16,8 @@ import (
 // blocks of a stripe are dealt in turn into groups, and each group is a Reed-Solomon code word. So a
 // group can lose as many blocks as it has parity blocks, which is four in all but the smallest runs.
 //
-// A repair reads one group, however large the run is. Adjacent blocks are in different groups, so a
-// stretch of bad sectors can be repaired too.
+// A repair is one read of a stripe, which has at most 8 MiB of data however large the run is.
+// Adjacent blocks are in different groups, so a stretch of bad sectors can be repaired too.
 const (
 	dataPerParity = 32
 	// maxGroupParity is the most parity blocks in a group. With one, 200 flipped bits in an index of
@@ -164,11 +164,12 @@ func (r *run) recompute(block []byte, number int64) error {
 	for i := range shards {
 		shards[i] = zeros
 	}
+	stripe := buffer(int(end-start) * r.blockBytes)
+	if err := r.readUnchecked(stripe, start); err != nil {
+		return err
+	}
 	for each := start + (number-start)%l.groups(); each < end; each += l.groups() {
-		other := buffer(r.blockBytes)
-		if err := r.readUnchecked(other, each); err != nil {
-			return err
-		}
+		other := stripe[int(each-start)*r.blockBytes:][:r.blockBytes]
 		shards[shardOf(each)] = nil
 		if r.checksumOK(other, each) {
 			clear(other[r.blockBytes-checksumBytes:])

@@ -30,7 +30,7 @@ func skipIfShort(t *testing.T) {
 func ingest(t *testing.T, x *Index, ids [][16]byte, afterEach func()) {
 	t.Helper()
 	workWhileCrowded := func() {
-		for check(t, x.Work()); x.Backlog().Crowded; check(t, x.Work()) {
+		for check(t, x.Work()); x.Backlog().Waits(); check(t, x.Work()) {
 			if !x.Due() {
 				t.Fatal("the index is crowded, but has no work due")
 			}
@@ -243,7 +243,7 @@ func TestARepairTakesFewReadsHoweverLargeTheRun(t *testing.T) {
 		check(t, err)
 		fs.reads.Store(0)
 		check(t, r.read(got, number))
-		if !slices.Equal(got, want) || fs.reads.Load() > 1+maxGroupParity*(dataPerParity+1) {
+		if !slices.Equal(got, want) || fs.reads.Load() > 2 {
 			t.Errorf("block %d of %d took %d reads, and is as it was: %v", number, r.blocks(), fs.reads.Load(), slices.Equal(got, want))
 		}
 	}

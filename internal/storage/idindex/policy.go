@@ -158,7 +158,8 @@ func (p *planner) assess() {
 // available reports whether a run may be the input of a new compaction.
 func (p *planner) available(r *run) bool {
 	pastCheckpoint := p.checkpointed > 0 && r.span.end > p.checkpointed
-	if pastCheckpoint && !p.need.urgent || slices.Contains(p.background.split.runs, r) {
+	canWait := !p.need.urgent && !p.need.fewerReads
+	if pastCheckpoint && canWait || slices.Contains(p.background.split.runs, r) {
 		return false
 	}
 	return !slices.ContainsFunc(p.background.compactions, func(b *builder) bool { return b.reads(r) })

@@ -162,7 +162,7 @@ func (t *trial) rebuild(segments uint64) error {
 }
 
 func (t *trial) awaitCompaction() {
-	for t.nudge(); t.index.Backlog().Crowded; t.nudge() {
+	for t.nudge(); t.index.Backlog().Waits(); t.nudge() {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -199,7 +199,7 @@ func (m *model) measureRebuild() string {
 	var peakMemory int64
 	workWhileCrowded := func() {
 		must(m.index.Work())
-		for m.index.Backlog().Crowded && m.index.Due() {
+		for m.index.Backlog().Waits() && m.index.Due() {
 			must(m.index.Work())
 		}
 	}
