@@ -71,7 +71,8 @@ Two ideas were not built.
 - **One parity block for each group was no longer enough.** That scenario still stopped writes for 14 seconds, against 6 with the old index, on a very busy machine. Every replica lost
   some of its 32 largest files. A group of 128 blocks now has four parity blocks, where a group of 32 had one.
 - **That alone made the gap 40 seconds,** on a machine that was busier still. We suspect two causes, and removed both: a repair read its 132 blocks one by one, and a new gap waited until
-  the index had settled after the last one.
+  the index had settled after the last one. The next run, on a machine as busy, had a longest gap of 4.8 seconds. But it took only some 50 writes a second
+  for its first 20 seconds, and we did not find out why.
 
 ## The price
 
