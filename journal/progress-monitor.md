@@ -70,7 +70,6 @@ With real TCP and the thin link, the far site's replica took over first, and han
 
 - A primary stays if no replica's links are 1.5 times better, or if its execution is less than three times slower than its peers'.
 - When all candidates have failed their trials, one is tried every 3 s. So if several are still grey when one recovers, finding that one can take over 5 s.
-- A standby's gateway is not judged.
 - Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases of slow
   processors by under a second. A voter with a full disk gives up its vote after `stall`; 120 seeds each kept every promise with
   `stall` at 1 and at 20 election timeouts, where the seeds normally use 4.

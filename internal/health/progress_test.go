@@ -241,3 +241,26 @@ func TestAGatewayThatRelapsesWaitsLongerForItsNextTrial(t *testing.T) {
 		b.run(time.Second, func() {})
 	}
 }
+
+func TestAPrimaryWhoseDiskHoldsUpCommitsHandsOverOnceThatHasLasted(t *testing.T) {
+	b := newBench(true)
+	b.state.Head.Index = 1
+	b.run(b.tuning.Patience-tick, func() {})
+	early := b.reason
+	b.run(b.tuning.Patience, func() {})
+	if early != "" || b.reason != DiskHasStalled {
+		t.Errorf("the reason was %q, and then %q", early, b.reason)
+	}
+}
+
+func TestAStandbysGatewayIsJudgedToo(t *testing.T) {
+	const standby = 3
+	b := newBench(true)
+	b.Progress.peers.membership.Standbys = vsr.SetOf(standby)
+	b.run(2*b.tuning.Patience, func() {
+		b.Progress.peers.Receive(b.now, standby, Beacon{Echo: b.now - ms, Progress: ProgressReport{GatewayWait: time.Second, Unanswered: true}})
+	})
+	if !b.Report(standby).GatewayLate || !b.Stalled(b.now) || b.reason != "" {
+		t.Errorf("the report is %+v, and the reason %q", b.Report(standby), b.reason)
+	}
+}

@@ -128,8 +128,10 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 	if !p.execution.verdict.holds {
 		s.slowSince = 0
 	}
+	// If commits wait for this disk, a new view may have to as well. So that is tried only once the fault has lasted.
+	othersCommit := p.sample.State.Commit.Index > p.sample.State.Durable
 	switch {
-	case p.disk.stalled && p.sample.State.Commit.Index > p.sample.State.Durable: // the others commit without it
+	case p.disk.stalled && (othersCommit || p.disk.verdict.holds):
 		return DiskHasStalled
 	case p.execution.verdict.holds && p.execution.slowNow:
 		return ExecutionIsSlow
