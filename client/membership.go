@@ -12,8 +12,8 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// ErrUnsafe means that a change of membership would stall the cluster, or put it at risk, as things
-// are now. The error's text says why, and what to do.
+// ErrUnsafe means that a change of membership or an upgrade would stall the cluster, or put it at risk,
+// as things are now. The error's text says why, and what to do.
 var ErrUnsafe = errors.New("the change is not safe now")
 
 // A Location says where one slot's replica runs.
@@ -34,6 +34,7 @@ type Membership struct {
 	SettingsVersion uint64     // each change of a location adds 1, as do other settings
 	Members         []Location // the 3, 5 or 7 replicas that count toward a quorum
 	Standbys        []Location // the replicas that hold everything, and count toward no quorum
+	ClusterVersion  uint32     // see [Client.FinalizeUpgrade]
 }
 
 // Find returns the location of a member or a standby, and reports whether there is one in that slot.
@@ -58,7 +59,7 @@ func (c *Client) Membership(ctx context.Context) (membership Membership, err err
 		response, err := admin.GetMembership(ctx, connect.NewRequest(&pb.GetMembershipRequest{}))
 		if err == nil {
 			m := response.Msg
-			membership = Membership{m.GetEpoch(), m.GetSettingsVersion(), locations(m.GetMembers()), locations(m.GetStandbys())}
+			membership = Membership{m.GetEpoch(), m.GetSettingsVersion(), locations(m.GetMembers()), locations(m.GetStandbys()), m.GetClusterVersion()}
 		}
 		return err
 	})

@@ -21,8 +21,9 @@ import (
 )
 
 type statusVerb struct {
-	Watch bool   `short:"w" xor:"how" help:"Show it again every second, until interrupted."`
-	Serve string `xor:"how" placeholder:"HOST:PORT" help:"Serve the status page at a loopback address, so that the browser needs no certificate."`
+	Watch      bool   `short:"w" xor:"how" help:"Show it again every second, until interrupted."`
+	Serve      string `xor:"how" placeholder:"HOST:PORT" help:"Serve the status page at a loopback address, so that the browser needs no certificate."`
+	SafeToStop *int   `xor:"how" placeholder:"N" help:"Succeed only if replica N may be stopped for maintenance now."`
 	format
 	target
 }
@@ -44,6 +45,9 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return v.serve(ctx, c)
 	}
 	o := fetchOverview(ctx, c, v.Timeout)
+	if v.SafeToStop != nil {
+		return checkSafeToStop(&o, *v.SafeToStop)
+	}
 	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
 	}
@@ -143,6 +147,7 @@ func (o overview) String() string {
 	}
 	if o.LogID != "" {
 		fmt.Fprintf(&text, "Log %s, in view %d, at position %d.\n", o.LogID, o.View, o.Position)
+		text.WriteString(describeBuilds((*status.Overview)(&o)))
 	}
 	if old := o.Predecessor; old != nil {
 		fmt.Fprintf(&text, "It was salvaged from log %s, and is the same as that log only through position %d.\n", old.LogID, old.Position)
@@ -164,13 +169,17 @@ func (o overview) String() string {
 func (o overview) table() string {
 	var padded, text strings.Builder
 	table := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\tFREE\tFULL IN\tDISK\t")
+	fmt.Fprintln(table, "SLOT\tSITE\tADDRESS\tROLE\tPOSITION\tLAG\tFREE\tFULL IN\tDISK\tSAFE TO STOP\t")
 	for _, m := range o.Members {
 		progress := fmt.Sprintf("%d\t%d\t%s\t%s\t%s", m.Position, m.Lag, showBytes(m.Disk.FreeBytes), showTimeUntilFull(m.Disk), cmp.Or(m.Trust, "-"))
 		if m.Role == status.Unreachable {
 			progress = "-\t-\t-\t-\t-"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, cmp.Or(m.Address, m.ClientAddress), showRole(m), progress, m.Remark)
+		safeToStop := "no"
+		if m.SafeToStop {
+			safeToStop = "yes"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Slot, m.Site, cmp.Or(m.Address, m.ClientAddress), showRole(m), progress, safeToStop, m.Remark)
 	}
 	table.Flush()
 	for line := range strings.Lines(padded.String()) {

@@ -62,7 +62,7 @@ func (s adminService) GetMembership(ctx context.Context, _ *connect.Request[pb.G
 		return list
 	}
 	return respond(&pb.GetMembershipResponse{
-		Epoch: layout.Roster.Epoch, SettingsVersion: layout.Settings.Version,
+		Epoch: layout.Roster.Epoch, SettingsVersion: layout.Settings.Version, ClusterVersion: uint32(layout.Roster.Version),
 		Members: locations(layout.Roster.Members), Standbys: locations(layout.Roster.Standbys),
 	}, nil)
 }
@@ -129,6 +129,9 @@ func (s adminService) commitChange(ctx context.Context, change vsr.Change) error
 		refusal, refused = errors.AsType[vsr.Refusal](err)
 	}
 	switch {
+	case err == nil && !change.DryRun && change.Version != 0:
+		s.options.Logger.Info("finalised an upgrade", "cluster_version", change.Version)
+		return nil
 	case err == nil && !change.DryRun:
 		s.options.Logger.Info("changed the membership",
 			"add", change.Add, "remove", change.Remove, "promote", change.Promote, "demote", change.Demote, "epoch", change.Epoch+1)

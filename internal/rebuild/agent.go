@@ -29,12 +29,24 @@ func (a *Agent) Tick(now time.Duration, local Local) {
 	a.receiver.tick(a.donor.commitsSlow())
 }
 
+// A LaterVersionError says that a donor has offered a checkpoint of a version above [Local.Version].
+type LaterVersionError struct{ Version vsr.Version }
+
+func (e LaterVersionError) Error() string {
+	return fmt.Sprintf("a donor offers a checkpoint of cluster version %d", e.Version)
+}
+
 // Receive handles a message from a peer's Agent, and may keep the payload. An error means only
-// that the message was invalid, and has been ignored.
+// that the message has been ignored: it was invalid, or the error is a [LaterVersionError].
 func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload []byte) error {
 	m, err := decode(payload)
 	if err != nil {
 		return fmt.Errorf("rebuild message from slot %d: %w", from, err)
+	}
+	if offer, ok := m.(inventory); ok {
+		if version := max(offer.Checkpoint.Base.Roster.Version, offer.Leased.Base.Roster.Version); version > local.Version {
+			return LaterVersionError{version}
+		}
 	}
 	p := a.receiver.peers.find(from)
 	if p == nil {

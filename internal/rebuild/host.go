@@ -82,6 +82,8 @@ type Local struct {
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index
 	Store           StoreState
+	// Version is the highest cluster version of which the replica may store a checkpoint.
+	Version vsr.Version
 
 	MustPull bool // the replica must pull the log
 	Blocked  bool // execution can't go on without a repair or a newer checkpoint

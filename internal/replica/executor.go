@@ -40,6 +40,7 @@ type executor struct {
 	sequencer   *sequencer
 	divergence  *divergence
 	space       *diskSpace
+	label       *versionLabel
 	flowControl *flowControl
 	admission   *flow.Admission
 	afterJob    func() // starts the maintenance that a job has made due
@@ -113,7 +114,7 @@ func (x *executor) step() {
 }
 
 func (x *executor) mayStartJob() bool {
-	return x.jobs < 2 && !x.readingLog && !x.installing && !x.waiting
+	return x.jobs < 2 && !x.readingLog && !x.installing && !x.waiting && x.label.coversLog()
 }
 
 // readLog reads and prefetches the next entries, which are no longer in memory, while earlier

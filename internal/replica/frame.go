@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -155,6 +156,10 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	case Rebuild:
 		if sameLog {
 			err = r.agent.Receive(r.now, r.local(), slot, m)
+		}
+		if offer, ok := errors.AsType[rebuild.LaterVersionError](err); ok {
+			r.label.onOffer(offer.Version)
+			return
 		}
 	}
 	if err != nil && r.now >= r.nextFrameWarnAt[slot] {

@@ -111,7 +111,7 @@ func (r *Replica) local() rebuild.Local {
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
 		AppendedBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum() || r.standby(),
-		Store: r.rebuildStoreState(),
+		Store: r.rebuildStoreState(), Version: r.label.version,
 	}
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -11,7 +10,7 @@ import (
 
 // openDisk locks the data directory, opens the store and the log, and returns what the protocol finds on disk.
 func (r *Replica) openDisk() (disk vsr.Disk, err error) {
-	if r.dirLock, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.repairs); err != nil {
+	if r.dirLock, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.config.Release.Versions(), r.repairs); err != nil {
 		return disk, err
 	}
 	r.watermark.shared = &r.shared
@@ -25,6 +24,10 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	}
 	if r.log, disk, err = scan.Open(r.config.Log); err != nil {
 		return disk, fmt.Errorf("open the log: %w", err)
+	}
+	r.label.shared = &r.shared
+	if err := r.label.open(&disk); err != nil {
+		return disk, err
 	}
 	disk.Watermark = mark
 	if lost := r.log.Stranded(); lost > 0 {
@@ -48,7 +51,7 @@ func (r *Replica) openStore() (scan *wal.ScanResult, err error) {
 		scanned, scan = base, wal.Scan(r.config.FS, base)
 		return scan.Err()
 	}
-	r.machine, err = statemachine.Open(r.config.FS, options)
+	r.machine, err = r.config.Release.Open(r.config.FS, options)
 	if scan != nil && (err != nil || r.machine.State().Applied != scanned) {
 		scan.Discard()
 		scan = nil

@@ -25,6 +25,7 @@
 //	background.go   the budget that all background I/O draws on
 //	scrub.go        the search for corruption on disk
 //	divergence.go   detection and repair of a wrong state
+//	version.go      the cluster version in the data directory's label
 //	status.go       what an operator sees
 //
 // Each part is a type with its own state. Each embeds [shared], and [Replica.wire] shows
@@ -80,6 +81,9 @@ type Config struct {
 	Sites    []string // by slot
 	Standbys vsr.SlotSet
 	Unlisted vsr.SlotSet // the slots below len(Sites) that the file skips
+
+	Release   *statemachine.Release // the cluster versions that this build can run; by default, those of this program
+	BuildName string                // for status
 
 	FS     vfs.FS
 	Rand   *rand.Rand        // must be seeded differently in every process
@@ -142,6 +146,7 @@ type Replica struct {
 	indexReport indexReport
 	divergence  divergence
 	watermark   watermarkWriter
+	label       versionLabel
 
 	logAge        logAge
 	revocationLag revocationLag
@@ -162,6 +167,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	if err := config.checkSlots(); err != nil {
 		return nil, err
 	}
+	config.Release = cmp.Or(config.Release, statemachine.ThisRelease())
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, 8<<20)
 	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, 24*time.Hour)
 	config.ScrubPause = cmp.Or(config.ScrubPause, 10*time.Second)
@@ -199,7 +205,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
 		Slot: config.Slot, Founding: config.founding(), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
-		KeepsWatermark: config.WatermarkFS != nil,
+		KeepsWatermark: config.WatermarkFS != nil, Versions: config.Release.Versions(),
 	}, disk, began)
 	r.state = r.protocol.State()
 	r.machineState = r.machine.State()
@@ -236,7 +242,7 @@ func (r *Replica) wire() {
 	r.flowControl = newFlowControl(s, r.health, limits)
 	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
 	r.executor = executor{
-		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space,
+		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, label: &r.label,
 		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
 	}
 	r.reader = reader{
@@ -381,7 +387,12 @@ func (r *Replica) tickBusyTime() {
 func (r *Replica) writeLog(write *vsr.Write) {
 	queuedAt := r.now
 	r.env.Go(work.Log, func() func() {
+		version := latestVersion(write.Entries)
+		if err := r.label.write(version); err != nil {
+			return r.then("raise the label's version", err, nil)
+		}
 		return r.then("write the log", r.log.Write(*write), func() {
+			r.label.onWritten(version)
 			r.gateway.Admission().ObserveSync(queuedAt, r.now)
 			r.protocol.Written()
 		})

@@ -190,6 +190,10 @@ func (s *sequencer) proposeEntry() bool {
 	if len(batches) == 0 {
 		return len(stale) > 0
 	}
+	if kind == vsr.KindCheckpoint {
+		// The entry goes at the end of the log, so it has the latest version there, committed or not.
+		kind = s.config.Release.At(s.protocol.State().Roster.Version).CheckpointKind
+	}
 	entry := s.protocol.Propose(kind, parts...)
 	s.pipeline.push(proposedEntry{point: entry.Point, bytes: size, batches: batches, proposedAt: s.now})
 	s.flowControl.credit.Spend(s.now, size)

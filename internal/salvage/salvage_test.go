@@ -102,7 +102,7 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 		disk = disk.Crash(random)
 		plan, err := Inspect(disk)
 		must(t, err)
-		lock, err := datadir.Claim(disk, "test", 0, nil)
+		lock, err := datadir.Claim(disk, "test", 0, statemachine.ThisRelease().Versions(), nil)
 		if err == nil {
 			must(t, lock.Close())
 			untouched := plan.End == before.End && plan.Checkpoint == before.Checkpoint

@@ -62,7 +62,7 @@ func (m *Machine) prepare(entries []*vsr.Entry) error {
 		m.options.Probe("store: execution used a prefetch")
 		entries = entries[:len(g.prefetched)]
 	}
-	if err := g.decode(entries, m.state.applied.Point); err != nil || len(g.ops) == 0 {
+	if err := g.decode(entries, &m.state.applied, m.release); err != nil || len(g.ops) == 0 {
 		return err
 	}
 	index, err := m.store.OpenIndex(m.state.applied.Roster.Log)

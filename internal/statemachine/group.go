@@ -44,9 +44,9 @@ type groupEntry struct {
 	settings *Settings // the settings that it proposes, or nil
 }
 
-// decode starts a group with the first few entries. The first of them must directly follow after.
-func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
-	size := 0
+// decode starts a group with the first few entries. The first of them must directly follow applied.
+func (g *group) decode(entries []*vsr.Entry, applied *vsr.Base, release *Release) (err error) {
+	size, after, version := 0, applied.Point, applied.Roster.Version
 	for _, e := range entries {
 		size += len(e.Encoded())
 		if size > groupBytes && len(g.entries) > 0 {
@@ -54,6 +54,9 @@ func (g *group) decode(entries []*vsr.Entry, after vsr.Point) error {
 		}
 		if !e.Follows(after) {
 			return fmt.Errorf("entry %v does not follow entry %v, which was executed last", e.Point, after)
+		}
+		if version, err = release.checkEntry(e, version); err != nil {
+			return unreadable(e, err)
 		}
 		if err := g.add(e); err != nil {
 			return unreadable(e, err)

@@ -45,6 +45,7 @@ type Options = storage.Options
 // A Machine is one replica's state machine. It executes each operation exactly once, for as long
 // as the operation's record is retained.
 type Machine struct {
+	release *Release
 	options Options
 	store   *storage.Store
 
@@ -67,12 +68,15 @@ type Machine struct {
 // Open resumes from the newest checkpoint that is intact. If none is, it takes the newest whose
 // manifest is intact, and executes nothing until the accounts have been repaired. If no manifest
 // is intact, it starts from the empty log. It reads no history.
-func Open(fs vfs.FS, options Options) (*Machine, error) {
+func Open(fs vfs.FS, options Options) (*Machine, error) { return ThisRelease().Open(fs, options) }
+
+// Open is the function [Open], for any release.
+func (r *Release) Open(fs vfs.FS, options Options) (*Machine, error) {
 	store, err := storage.Open(fs, format, options)
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{options: options.WithDefaults(), store: store}
+	m := &Machine{release: r, options: options.WithDefaults(), store: store}
 	if err := m.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), store.Close())
 	}

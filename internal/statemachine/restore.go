@@ -15,13 +15,17 @@ import (
 // nil, it returns the state of the empty log.
 func (m *Machine) stateAt(c *storage.OpenCheckpoint) (replicatedState, error) {
 	if c == nil {
-		return replicatedState{settings: DefaultSettings(), accounts: ledger.NewAccounts(), history: m.store.NewAppender(nil)}, nil
+		return replicatedState{release: m.release, settings: DefaultSettings(), accounts: ledger.NewAccounts(), history: m.store.NewAppender(nil)}, nil
+	}
+	if err := m.release.Versions().Check(c.Base.Roster.Version); err != nil {
+		return replicatedState{}, err
 	}
 	settings, err := DecodeSettings(c.Contents.Settings)
 	if err != nil {
 		return replicatedState{}, err
 	}
 	return replicatedState{
+		release:        m.release,
 		applied:        c.Base,
 		hash:           runningHash(c.Contents.Hash),
 		settings:       settings,

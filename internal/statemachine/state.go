@@ -15,6 +15,7 @@ import (
 // A replicatedState is the state that the log determines. Nothing in it depends on the disk's
 // progress, so it is the same on every replica that has executed the same entries.
 type replicatedState struct {
+	release  *Release // has the rules of applied.Roster.Version
 	applied  vsr.Base // the last entry executed
 	hash     runningHash
 	settings Settings
@@ -61,7 +62,13 @@ func (m *Machine) publish() {
 func (s *replicatedState) execute(op *ledger.Op, resolved ledger.Resolved, e *vsr.Entry) ledger.Receipt {
 	open := s.history.Open()
 	position := open.Span().End()
-	outcome := s.accounts.Execute(op, &resolved, accountLimit(s.settings.MaxAccounts))
+	outcome, effects := s.accounts.Decide(op, &resolved, accountLimit(s.settings.MaxAccounts))
+	if decline := s.rules().Decline; decline != nil && outcome == ledger.Applied {
+		outcome = decline(op)
+	}
+	if outcome == ledger.Applied {
+		s.accounts.Apply(effects)
+	}
 	s.records.append(open, op, resolved.Parties, outcome, e.Time, e.Age)
 	if resolved.Known() {
 		s.hash.add(s.accounts.BalanceDigest(resolved.Parties))
@@ -99,7 +106,8 @@ func (s *replicatedState) hashSchedule() {
 
 // checkpointDue reports whether a checkpoint falls on the entry just executed.
 func (s *replicatedState) checkpointDue(kind vsr.Kind) bool {
-	requested := kind == vsr.KindCheckpoint || kind == vsr.KindSettings
+	// A checkpoint at each upgrade means that no segment holds records of two versions.
+	requested := kind == s.rules().CheckpointKind || kind == vsr.KindSettings || kind == vsr.KindUpgrade
 	// History expires only at checkpoints, so a log with little traffic needs them too.
 	aged := s.settings.RetainAge > 0 && s.applied.Age-s.checkpointAge >= s.settings.RetainAge
 	return requested || aged || s.entryBytes >= s.settings.CheckpointBytes
@@ -116,7 +124,11 @@ func (s *replicatedState) beginCheckpoint() {
 
 // manifest returns the fields of a manifest that the store can't fill in.
 func (s *replicatedState) manifest() checkpoint.Manifest {
-	return checkpoint.Manifest{Base: s.applied, Hash: uint64(s.hash), Settings: s.settings.Encode()}
+	manifest := checkpoint.Manifest{Base: s.applied, Hash: uint64(s.hash), Settings: s.settings.Encode()}
+	if appendix := s.rules().Appendix; appendix != nil {
+		manifest.Appendix = appendix(s.applied)
+	}
+	return manifest
 }
 
 func (s *replicatedState) chunkBytes() int { return int(s.settings.ChunkBytes) }

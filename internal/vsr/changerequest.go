@@ -18,7 +18,7 @@ type changeRequest struct {
 const changeTimeouts = 4
 
 // ErrChangeUnknown reports that a change has timed out. It is safe to ask again with the same epoch.
-var ErrChangeUnknown = errors.New("the change of membership was not confirmed in time, and may still take effect: ask again")
+var ErrChangeUnknown = errors.New("the change was not confirmed in time, and may still take effect: ask again")
 
 // ChangeMembership asks the primary for a change, and calls done once. The result is nil once a
 // committed roster is as the change would leave it, whichever request made it so. Otherwise the
@@ -46,7 +46,7 @@ func (r *Replica) decideChange(m ChangeRequest) Refusal {
 	if r.lead == nil || m.View != r.hardState.View {
 		return Refusal{Reason: Busy}
 	}
-	if roster := r.log.roster(); m.Epoch < roster.Epoch && m.DoneIn(roster) {
+	if m.madeIn(r.log.roster()) {
 		r.probe("repeated change of membership is recognised")
 		return Refusal{}
 	}
@@ -54,6 +54,9 @@ func (r *Replica) decideChange(m ChangeRequest) Refusal {
 	switch {
 	case refusal.Reason != 0 || m.DryRun:
 		return refusal
+	case m.Version != 0:
+		r.appendUpgrade(m.Version)
+		return Refusal{}
 	case m.Demote.Has(r.slot):
 		r.probe("primary hands over before it is demoted")
 		r.HandOver(r.longestLog(r.log.roster().Members&^m.Demote), "it is to be demoted")
@@ -75,12 +78,12 @@ func (r *Replica) onChangeReply(m ChangeReply) {
 	}
 }
 
-// tickChange ends a request once a later epoch has committed, or the request has timed out.
+// tickChange ends a request once its change has committed, or the request has timed out.
 func (r *Replica) tickChange() {
 	c, committed := r.change, &r.log.committed.Roster
 	switch {
 	case c == nil:
-	case committed.Epoch > c.Epoch && c.DoneIn(*committed):
+	case c.madeIn(*committed):
 		r.endChange(nil)
 	case r.now >= c.deadline:
 		r.endChange(ErrChangeUnknown)

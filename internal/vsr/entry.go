@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,11 +26,12 @@ const (
 	KindRollCall                   // begins a roll call's view, and seats the answerers that have history
 	KindFounding                   // seats every replica; its body is the first settings
 	KindMembership                 // changes the members or the standbys
+	KindUpgrade                    // raises the cluster version by one
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
 func (k Kind) SetsRoster() bool {
-	return k == KindSeat || k == KindRollCall || k == KindFounding || k == KindMembership
+	return k == KindSeat || k == KindRollCall || k == KindFounding || k == KindMembership || k == KindUpgrade
 }
 
 // replacesRoster reports whether an entry of this kind replaces the whole roster.
@@ -37,7 +39,7 @@ func (k Kind) SetsRoster() bool {
 func (k Kind) replacesRoster() bool { return k == KindRollCall || k == KindFounding }
 
 // kindNames lists every kind that this build knows. A new kind must be added here.
-var kindNames = [...]string{
+var kindNames = [math.MaxUint8 + 1]string{
 	KindOperations: "operations",
 	KindSettings:   "settings",
 	KindCheckpoint: "checkpoint",
@@ -46,10 +48,22 @@ var kindNames = [...]string{
 	KindRollCall:   "roll-call",
 	KindFounding:   "founding",
 	KindMembership: "membership",
+	KindUpgrade:    "upgrade",
 }
 
+// DefineKind adds a kind of entry for the state machine. It is for a version that exists only in
+// tests, and must be called while the program's packages are initialised.
+func DefineKind(k Kind, name string) Kind {
+	assert(!k.known(), "a kind is defined once")
+	kindNames[k] = name
+	return k
+}
+
+// BelongsToProtocol reports whether the protocol appends entries of this kind itself.
+func (k Kind) BelongsToProtocol() bool { return k == KindNoop || k.SetsRoster() }
+
 // known reports whether this build knows what an entry of this kind means.
-func (k Kind) known() bool { return int(k) < len(kindNames) && kindNames[k] != "" }
+func (k Kind) known() bool { return kindNames[k] != "" }
 
 func (k Kind) String() string {
 	if !k.known() {

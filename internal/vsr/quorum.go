@@ -4,8 +4,9 @@ package vsr
 type Sender struct {
 	Slot        Slot
 	Incarnation Incarnation
-	Voter       bool  // the sender knew its seat to be committed; it may be a standby, whose word counts for nothing
-	Log         LogID // the log that the sender belongs to; zero if it does not know
+	Voter       bool     // the sender knew its seat to be committed; it may be a standby, whose word counts for nothing
+	Log         LogID    // the log that the sender belongs to; zero if it does not know
+	Versions    Versions // what the sender's build supports
 }
 
 // A voterID identifies a sender that was a voter when it sent a message. Only

@@ -30,6 +30,10 @@ const (
 	SiteMajority
 	NoWatermark
 	Uninformed
+	NotNextVersion
+	OldBuild
+	UnknownBuild
+	NotVoting
 )
 
 // explanations has the text of each reason. SLOTS stands for the refusal's slots.
@@ -50,6 +54,11 @@ var explanations = map[Reason]string{
 		"start each with --watermark, or give --allow-unvouched",
 	Uninformed: "every replica that stays must first confirm the present members, or it could later restart the cluster with the old ones: " +
 		"wait for SLOTS, or remove any that is gone for good in the same command",
+	NotNextVersion: "the cluster version goes up by one at a time",
+	OldBuild:       "every replica must first run a build that supports the new version: upgrade SLOTS",
+	UnknownBuild: "every replica that has a seat must first say that it supports the new version: start SLOTS on the new build, " +
+		"or wait until a seat that nobody uses has been vacated",
+	NotVoting: "a replica that is down or rebuilding can afterwards run only the new build: wait for SLOTS, or give --allow-absent",
 }
 
 func (r Refusal) Error() string {
@@ -72,5 +81,5 @@ func (r Refusal) MayPass() bool { return r.Temporary() || r.Unsafe() && r.Reason
 
 // Unsafe reports whether the change is a valid one, which would harm the cluster as it is now.
 func (r Refusal) Unsafe() bool {
-	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed}, r.Reason)
+	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting}, r.Reason)
 }

@@ -11,6 +11,8 @@ type State struct {
 	Commit          Point  // the last entry known to be committed
 	ReadableThrough Index  // entries through this index are committed, and can be read from disk
 	Roster          Roster // the latest roster in the log, committed or not
+	// Version is the cluster version at Commit. Roster.Version is higher while an upgrade is being committed.
+	Version Version
 	// Membership is the cluster as this log shows it; see [Replica.Membership].
 	Membership Membership
 
@@ -49,7 +51,7 @@ func (r *Replica) State() State {
 		primary = r.incarnation
 	}
 	return State{
-		ReadableThrough: r.readableThrough(), PrimaryIncarnation: primary,
+		ReadableThrough: r.readableThrough(), PrimaryIncarnation: primary, Version: r.log.committed.Roster.Version,
 		Sender: r.Self(), HardState: r.hardState,
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(), Membership: r.Membership(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,

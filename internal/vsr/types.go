@@ -74,7 +74,7 @@ type Roster struct {
 	Members  SlotSet               // the 3, 5 or 7 slots that count toward a quorum
 	Standbys SlotSet               // the other slots of the cluster, which hold everything and never count
 	Epoch    uint64                // how often Members or Standbys have changed since the founding
-	Version  uint32                // the cluster version, which the protocol only carries
+	Version  Version               // the cluster version
 	Seats    [MaxSlots]Incarnation // by slot; zero where the seat is vacant
 	Disks    [MaxSlots]DiskID      // the disk under each seat; zero where the seat is vacant or has no watermark
 }
@@ -153,7 +153,8 @@ func readPoint(r *wire.Reader) Point {
 // maxRosterBytes bounds an encoded roster.
 const maxRosterBytes = len(LogID{}) + 5*binary.MaxVarintLen64 + (8+binary.MaxVarintLen64)*MaxSlots
 
-// append encodes the roster. A vacant seat takes no space.
+// append encodes the roster. A vacant seat takes no space. This encoding must never change: it is
+// how a build finds out that the cluster version is one that it does not support.
 func (r Roster) append(out []byte) []byte {
 	seated := r.Seated()
 	out = append(out, r.Log[:]...)
@@ -169,7 +170,7 @@ func readRoster(r *wire.Reader) (roster Roster) {
 	r.Fill(roster.Log[:])
 	version := r.Uvarint()
 	r.Require(version <= math.MaxUint32)
-	roster.Version, roster.Epoch = uint32(version), r.Uvarint()
+	roster.Version, roster.Epoch = Version(version), r.Uvarint()
 	roster.Members, roster.Standbys = readSlotSet(r), readSlotSet(r)
 	for slot := range readSlotSet(r).All {
 		roster.seat(slot, Incarnation(r.Uint64()), DiskID(r.Uvarint()))

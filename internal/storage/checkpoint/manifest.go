@@ -34,6 +34,7 @@ type Manifest struct {
 	Oldest   order.Position // the first position that is retained
 	Segments []Segment      // consecutive, from Oldest to the last position assigned
 	Parts    []Part         // the state, in the order of its rows
+	Appendix []byte         // what cluster versions after the first add, which this package does not interpret
 }
 
 // A Segment is a sealed segment and the name of its blob.
@@ -111,7 +112,7 @@ func (m *Manifest) Encode() []byte {
 	for _, part := range m.Parts {
 		b = binary.AppendUvarint(part.Mutable.Append(part.Immutable.Append(b)), uint64(part.Rows))
 	}
-	return b
+	return append(b, m.Appendix...)
 }
 
 // Decode decodes what [Manifest.Encode] wrote.
@@ -132,6 +133,9 @@ func Decode(b []byte) (*Manifest, error) {
 		part := Part{Immutable: blob.ReadRef(r), Mutable: blob.ReadRef(r), Rows: int(r.Uvarint())}
 		r.Require(part.Rows > 0 && int64(part.Rows) <= part.Mutable.Size)
 		m.Parts = append(m.Parts, part)
+	}
+	if m.Base.Roster.Version > vsr.FirstVersion && r.Len() > 0 {
+		m.Appendix = r.Take(r.Len())
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("checkpoint manifest: %w", err)

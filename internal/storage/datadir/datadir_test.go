@@ -18,7 +18,7 @@ const cluster = `harbor "line"`
 // claim expects an error that contains want, or none if want is empty.
 func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string) {
 	t.Helper()
-	lock, err := Claim(disk, cluster, slot, nil)
+	lock, err := Claim(disk, cluster, slot, firstBuild, nil)
 	if err == nil {
 		_ = lock.Close()
 	}
@@ -29,7 +29,7 @@ func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string
 
 func TestRefusals(t *testing.T) {
 	disk := memfs.New()
-	lock, err := Claim(disk, cluster, 2, nil)
+	lock, err := Claim(disk, cluster, 2, firstBuild, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func TestCrashWhileLabelling(t *testing.T) {
 	for calls := range 20 {
 		disk := memfs.New()
 		disk.FailAfter(calls, syscall.EIO)
-		_, _ = Claim(disk, cluster, 2, nil)
+		_, _ = Claim(disk, cluster, 2, firstBuild, nil)
 		for range 20 {
 			claim(t, disk.Crash(rng), cluster, 2, "")
 		}
@@ -86,3 +86,5 @@ func FuzzLabel(f *testing.F) {
 		}
 	})
 }
+
+var firstBuild = vsr.Versions{Oldest: 1, Newest: 1}

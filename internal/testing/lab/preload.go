@@ -178,7 +178,7 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 }
 
 func (r preloadSpec) fill(f *preloader) error {
-	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots), Standbys: r.Standbys}
+	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots), Standbys: r.Standbys, Version: vsr.FirstVersion}
 	for slot := range roster.Slots().All {
 		roster.Seats[slot] = vsr.Incarnation(slot + 1)
 	}

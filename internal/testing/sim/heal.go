@@ -90,6 +90,7 @@ func (w *world) endMachineFaults(m *machine) {
 	}
 	m.diskFull, m.corruptsBulk = false, false
 	m.endSlowness()
+	w.upgradeIfNeeded(m)
 	if p := m.process; p != nil && (p.crashAtCall > 0 || p.stopping) {
 		w.kill(m, p.crashKind)
 	} else if p != nil {

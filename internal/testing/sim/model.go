@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
 )
 
 // A model is a reference implementation of the ledger, written from the documentation for clarity.
@@ -16,6 +17,8 @@ type model struct {
 	accounts map[ledger.ID][]version
 	opened   []ledger.ID // in order
 	limit    int64       // the most accounts that may be opened; zero is no limit
+
+	nextVersion bool // the cluster has been upgraded to the version that exists only in tests
 }
 
 // A version is an account from a position on.
@@ -76,6 +79,8 @@ func (m *model) decide(op ledger.Op, at ledger.Position) (ledger.Outcome, []*led
 		if m.account(op.ID, at) != nil {
 			return ledger.AccountExists, nil
 		} else if m.limit > 0 && int64(len(m.opened)) >= m.limit {
+			return ledger.TooManyAccounts, nil
+		} else if m.nextVersion && nextversion.Declines(op.ID) {
 			return ledger.TooManyAccounts, nil
 		}
 		return ledger.Applied, []*ledger.Account{{ID: op.ID, Currency: op.Currency, Overdraft: op.Overdraft}}

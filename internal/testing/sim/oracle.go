@@ -77,6 +77,7 @@ func (w *world) checkFrame(packet *packet) {
 			o.entries[e.Hash] = e
 			if e.Kind.SetsRoster() {
 				w.membership.everMembers |= slotSet(e.Roster.Members)
+				w.checkSeatedBuilds(e)
 			}
 			if !from.Voter && e.View == m.View && !seatsNonVoters(e) {
 				violate(noEarlyVote, "%v has no vote, and appended the %v entry %v", p, e.Kind, e.Point)
@@ -168,6 +169,7 @@ func (w *world) observe(p *process) {
 	w.countService(p)
 	if before, now := p.state, p.replica.Protocol().State(); now != before {
 		p.state = now
+		w.observeVersion(p)
 		w.noteAppends(p, before)
 		w.traceChange(p, before, now)
 		if now.Incarnation != before.Incarnation {
@@ -274,6 +276,7 @@ func (w *world) checkCommit(p *process, before vsr.State) {
 	}
 	for i := range fresh {
 		e := fresh[len(fresh)-1-i]
+		w.checkVersion(e)
 		if e.Kind.SetsRoster() {
 			w.checkMembership(e, &o.committed.Roster)
 		}

@@ -27,6 +27,8 @@ type plan struct {
 
 	watermarks bool // each machine keeps a watermark
 
+	upgradedAtFirst slotSet // the machines that begin with the next release
+
 	network      networkConditions
 	jobTime      [work.Lanes]time.Duration // the mean time of a job, by lane
 	steady       bool                      // every job takes exactly its mean time

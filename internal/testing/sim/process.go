@@ -26,6 +26,7 @@ type machine struct {
 
 	watermark *memfs.FS // the other device; nil if it is blank
 
+	upgraded     bool // the next release is installed
 	corruptsBulk bool // the machine flips bits in the bulk data that it sends
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration
@@ -46,7 +47,8 @@ type process struct {
 	fs      *memfs.FS
 	replica *replica.Replica
 
-	settingsAtStart uint64 // the version that was committed when it started
+	newestVersion   vsr.Version // that its build supports
+	settingsAtStart uint64      // the version that was committed when it started
 
 	hadTwin     bool // the slot has had a second live process
 	dead        bool
@@ -133,7 +135,11 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	if device := w.watermarkDevice(m); device != nil {
 		config.WatermarkFS, config.WatermarkName = watchedFS{device, p}, watermarkName
 	}
+	config.Release = m.release()
+	p.newestVersion = config.Release.Versions().Newest
+	checkRefusal := w.checkRefusal(m)
 	opened, err := replica.Open(config, p)
+	checkRefusal(err == nil)
 	switch {
 	case p.crashed():
 		w.probes["sim: crash while starting"]++
@@ -333,6 +339,7 @@ func (w *world) kill(m *machine, how crashKind) {
 		}
 	}
 	m.disk.fs, m.watermark = w.afterCrash(m.disk.fs, how), w.afterCrash(m.watermark, how)
+	w.holdsNextVersion(m.disk)
 }
 
 // afterCrash returns what a device holds after a crash. The device may be nil.
@@ -378,6 +385,8 @@ func (w *world) stopped(p *process, err error) {
 	case errors.Is(err, wal.ErrDamaged) && p.disk.everDamaged:
 		w.probes["sim: corrupt log stops a process"]++
 	case errors.Is(err, vsr.ErrRemoved) && w.membership.everRemoved.has(p.slot):
+	case errors.Is(err, vsr.ErrUnsupportedVersion):
+		w.stoppedAsTooOld(p, err)
 	case errors.Is(err, vsr.ErrSlotTaken) && (p.hadTwin || w.someClockStopped()):
 	default:
 		violate(soundness, "%v stopped: %v", p, err)

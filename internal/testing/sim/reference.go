@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -24,7 +25,7 @@ type reference struct {
 func newReference(partRows int) *reference {
 	options := statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}}
 	options.Thresholds.PartRows = partRows
-	machine, err := statemachine.Open(memfs.New(), options)
+	machine, err := nextversion.Release().Open(memfs.New(), options)
 	must(err)
 	return &reference{model: newModel(), machine: machine, after: []statemachine.State{machine.State()}}
 }
@@ -65,6 +66,7 @@ func (t *reference) isRetryReceipt(op *ledger.Op, receipt ledger.Receipt, oldest
 func (w *world) execute(e *vsr.Entry) {
 	t := w.oracle.reference
 	opened := t.opened
+	t.nextVersion = w.oracle.committed.Roster.Version == nextversion.Version
 	for body := e.Body; e.Kind == vsr.KindOperations && len(body) > 0; {
 		var op ledger.Op
 		named, rest, err := ledger.DecodeLogged(body, &op)

@@ -19,6 +19,7 @@
 //	memory.go                  corrupt memory
 //	coldstart.go               watermarks, and starting without every machine
 //	membership.go              standbys, and changes of members
+//	upgrade.go                 mixed builds, rollbacks, and the cluster version
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
 //	oracle*.go, reference.go   checks that need global knowledge
@@ -58,6 +59,7 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	plan := drawPlan(random)
 	plan.drawThresholds(seed)
 	plan.drawMembership(seed)
+	plan.drawUpgrade(seed)
 	plan.drawColdStart(seed)
 	w := newWorld(plan, random, trace)
 	w.trace.detail = detail

@@ -47,6 +47,7 @@ type world struct {
 
 	settingsChanges settingsChanges
 	membership      membership
+	upgrades        upgrades
 
 	probes     map[string]int
 	everFinite bool // some disk has had a limit on its size
@@ -60,9 +61,10 @@ func newWorld(p plan, random *rand.Rand, trace io.Writer) *world {
 	w.net.networkConditions = p.network
 	w.oracle = newOracle(p)
 	w.clients = newClients()
+	w.upgrades.builds = map[vsr.Incarnation]vsr.Version{}
 	w.membership = newMembership(&p)
 	for slot := range vsr.Slot(p.slots) {
-		w.machines = append(w.machines, &machine{slot: slot, disk: &disk{fs: memfs.New()}})
+		w.machines = append(w.machines, &machine{slot: slot, upgraded: p.upgradedAtFirst.has(slot), disk: &disk{fs: memfs.New()}})
 	}
 	return w
 }

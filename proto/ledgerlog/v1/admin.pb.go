@@ -939,6 +939,105 @@ func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
+type FinalizeUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version to go up to: one more than GetMembership returns.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Goes ahead even if some replicas are down or rebuilding. They can then run only the new build.
+	AllowAbsent bool `protobuf:"varint,2,opt,name=allow_absent,json=allowAbsent,proto3" json:"allow_absent,omitempty"`
+	// Changes nothing, and succeeds if the request would be accepted now.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *FinalizeUpgradeRequest) GetAllowAbsent() bool {
+	if x != nil {
+		return x.AllowAbsent
+	}
+	return false
+}
+
+func (x *FinalizeUpgradeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type FinalizeUpgradeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
 type SetRebuildMaxRateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new maximum rate. Zero means no limit.
@@ -949,7 +1048,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1060,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1073,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -992,7 +1091,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1103,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1116,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1077,10 +1176,15 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x0fUnrevokeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x12\n" +
-	"\x10UnrevokeResponse\"D\n" +
+	"\x10UnrevokeResponse\"}\n" +
+	"\x16FinalizeUpgradeRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
+	"\fallow_absent\x18\x02 \x01(\bR\vallowAbsent\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x19\n" +
+	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xef\a\n" +
+	"\x19SetRebuildMaxRateResponse2\xcf\b\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -1092,7 +1196,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
 	"\rGetMembership\x12\".ledgerlog.v1.GetMembershipRequest\x1a#.ledgerlog.v1.GetMembershipResponse\x12a\n" +
 	"\x10ChangeMembership\x12%.ledgerlog.v1.ChangeMembershipRequest\x1a&.ledgerlog.v1.ChangeMembershipResponse\x12R\n" +
-	"\vSetLocation\x12 .ledgerlog.v1.SetLocationRequest\x1a!.ledgerlog.v1.SetLocationResponse\x12d\n" +
+	"\vSetLocation\x12 .ledgerlog.v1.SetLocationRequest\x1a!.ledgerlog.v1.SetLocationResponse\x12^\n" +
+	"\x0fFinalizeUpgrade\x12$.ledgerlog.v1.FinalizeUpgradeRequest\x1a%.ledgerlog.v1.FinalizeUpgradeResponse\x12d\n" +
 	"\x11SetRebuildMaxRate\x12&.ledgerlog.v1.SetRebuildMaxRateRequest\x1a'.ledgerlog.v1.SetRebuildMaxRateResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
@@ -1107,7 +1212,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -1127,26 +1232,28 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*RevokeResponse)(nil),            // 15: ledgerlog.v1.RevokeResponse
 	(*UnrevokeRequest)(nil),           // 16: ledgerlog.v1.UnrevokeRequest
 	(*UnrevokeResponse)(nil),          // 17: ledgerlog.v1.UnrevokeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 18: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 19: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 20: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 23: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 24: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 25: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 26: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 27: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 28: ledgerlog.v1.SetLocationResponse
+	(*FinalizeUpgradeRequest)(nil),    // 18: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 19: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 20: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 21: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 22: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 25: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 26: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 27: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 28: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 29: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 30: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	20, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	22, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	21, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	22, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	23, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	24, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
 	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	21, // 5: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	22, // 6: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	23, // 5: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	24, // 6: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
 	9,  // 7: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
 	0,  // 8: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
 	2,  // 9: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
@@ -1156,24 +1263,26 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	12, // 13: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
 	14, // 14: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
 	16, // 15: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	23, // 16: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	24, // 17: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	25, // 18: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	18, // 19: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 20: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 21: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 22: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 23: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 24: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 25: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	15, // 26: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	17, // 27: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	26, // 28: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	27, // 29: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	28, // 30: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	19, // 31: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	20, // [20:32] is the sub-list for method output_type
-	8,  // [8:20] is the sub-list for method input_type
+	25, // 16: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	26, // 17: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	27, // 18: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	18, // 19: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	20, // 20: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 21: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 22: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 23: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 24: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 25: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 26: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	15, // 27: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	17, // 28: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	28, // 29: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	29, // 30: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	30, // 31: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	19, // 32: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	21, // 33: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	21, // [21:34] is the sub-list for method output_type
+	8,  // [8:21] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1191,7 +1300,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -143,8 +143,10 @@ type GetMembershipResponse struct {
 	Standbys []*Location `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	// The version of the settings, in which locations are kept.
 	SettingsVersion uint64 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version that the cluster runs as, whatever the builds of its replicas.
+	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetMembershipResponse) Reset() {
@@ -201,6 +203,13 @@ func (x *GetMembershipResponse) GetStandbys() []*Location {
 func (x *GetMembershipResponse) GetSettingsVersion() uint64 {
 	if x != nil {
 		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *GetMembershipResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -470,12 +479,13 @@ const file_ledgerlog_v1_membership_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\tR\x04peer\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06client\"\x16\n" +
-	"\x14GetMembershipRequest\"\xbe\x01\n" +
+	"\x14GetMembershipRequest\"\xe7\x01\n" +
 	"\x15GetMembershipResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.ledgerlog.v1.LocationR\amembers\x122\n" +
 	"\bstandbys\x18\x03 \x03(\v2\x16.ledgerlog.v1.LocationR\bstandbys\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"\x95\x02\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\x95\x02\n" +
 	"\x17ChangeMembershipRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x03add\x18\x02 \x01(\v2\x16.ledgerlog.v1.LocationR\x03add\x12\x16\n" +

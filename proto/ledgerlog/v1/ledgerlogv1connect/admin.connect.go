@@ -64,6 +64,9 @@ const (
 	// AdminServiceSetLocationProcedure is the fully-qualified name of the AdminService's SetLocation
 	// RPC.
 	AdminServiceSetLocationProcedure = "/ledgerlog.v1.AdminService/SetLocation"
+	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
+	// FinalizeUpgrade RPC.
+	AdminServiceFinalizeUpgradeProcedure = "/ledgerlog.v1.AdminService/FinalizeUpgrade"
 	// AdminServiceSetRebuildMaxRateProcedure is the fully-qualified name of the AdminService's
 	// SetRebuildMaxRate RPC.
 	AdminServiceSetRebuildMaxRateProcedure = "/ledgerlog.v1.AdminService/SetRebuildMaxRate"
@@ -104,6 +107,10 @@ type AdminServiceClient interface {
 	// Changes a replica's addresses or site, and never whether it is a member. It is a compare-and-set
 	// on settings_version.
 	SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error)
+	// Raises the cluster version by one, after which no replica can go back to a build that lacks that
+	// version. It succeeds once the cluster has the version, so it is safe to repeat. It fails with
+	// REASON_UNSAFE if some replica is not known to support the version.
+	FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error)
 	// Changes the maximum rate of rebuild traffic at this replica only. The change lasts until the
 	// replica restarts.
 	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
@@ -186,6 +193,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetLocation")),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+AdminServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		setRebuildMaxRate: connect.NewClient[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse](
 			httpClient,
 			baseURL+AdminServiceSetRebuildMaxRateProcedure,
@@ -208,6 +221,7 @@ type adminServiceClient struct {
 	getMembership     *connect.Client[v1.GetMembershipRequest, v1.GetMembershipResponse]
 	changeMembership  *connect.Client[v1.ChangeMembershipRequest, v1.ChangeMembershipResponse]
 	setLocation       *connect.Client[v1.SetLocationRequest, v1.SetLocationResponse]
+	finalizeUpgrade   *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	setRebuildMaxRate *connect.Client[v1.SetRebuildMaxRateRequest, v1.SetRebuildMaxRateResponse]
 }
 
@@ -266,6 +280,11 @@ func (c *adminServiceClient) SetLocation(ctx context.Context, req *connect.Reque
 	return c.setLocation.CallUnary(ctx, req)
 }
 
+// FinalizeUpgrade calls ledgerlog.v1.AdminService.FinalizeUpgrade.
+func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error) {
+	return c.finalizeUpgrade.CallUnary(ctx, req)
+}
+
 // SetRebuildMaxRate calls ledgerlog.v1.AdminService.SetRebuildMaxRate.
 func (c *adminServiceClient) SetRebuildMaxRate(ctx context.Context, req *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {
 	return c.setRebuildMaxRate.CallUnary(ctx, req)
@@ -306,6 +325,10 @@ type AdminServiceHandler interface {
 	// Changes a replica's addresses or site, and never whether it is a member. It is a compare-and-set
 	// on settings_version.
 	SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error)
+	// Raises the cluster version by one, after which no replica can go back to a build that lacks that
+	// version. It succeeds once the cluster has the version, so it is safe to repeat. It fails with
+	// REASON_UNSAFE if some replica is not known to support the version.
+	FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error)
 	// Changes the maximum rate of rebuild traffic at this replica only. The change lasts until the
 	// replica restarts.
 	SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error)
@@ -384,6 +407,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetLocation")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandler(
+		AdminServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetRebuildMaxRateHandler := connect.NewUnaryHandler(
 		AdminServiceSetRebuildMaxRateProcedure,
 		svc.SetRebuildMaxRate,
@@ -414,6 +443,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceChangeMembershipHandler.ServeHTTP(w, r)
 		case AdminServiceSetLocationProcedure:
 			adminServiceSetLocationHandler.ServeHTTP(w, r)
+		case AdminServiceFinalizeUpgradeProcedure:
+			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case AdminServiceSetRebuildMaxRateProcedure:
 			adminServiceSetRebuildMaxRateHandler.ServeHTTP(w, r)
 		default:
@@ -467,6 +498,10 @@ func (UnimplementedAdminServiceHandler) ChangeMembership(context.Context, *conne
 
 func (UnimplementedAdminServiceHandler) SetLocation(context.Context, *connect.Request[v1.SetLocationRequest]) (*connect.Response[v1.SetLocationResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetLocation is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *connect.Request[v1.FinalizeUpgradeRequest]) (*connect.Response[v1.FinalizeUpgradeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.FinalizeUpgrade is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetRebuildMaxRate(context.Context, *connect.Request[v1.SetRebuildMaxRateRequest]) (*connect.Response[v1.SetRebuildMaxRateResponse], error) {

@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// An Upgrade raises the cluster version by one.
+type Upgrade struct {
+	ClusterVersion uint32 // the version to go up to: one more than [Membership.ClusterVersion]
+	AllowAbsent    bool   // go ahead even if some replicas are down or rebuilding
+	DryRun         bool   // change nothing, and return nil if the upgrade would be accepted now
+}
+
+// FinalizeUpgrade makes the cluster run as a new version, which every replica's build must support.
+// After that no replica can go back to an older build. Writes go on meanwhile.
+//
+// It returns nil once the cluster has the version, even if it had it already. It fails with
+// [ErrUnsafe] if the cluster refuses. After [ErrUnknown], roll nothing back, and make the same call again.
+func (c *Client) FinalizeUpgrade(ctx context.Context, upgrade Upgrade) error {
+	request := &pb.FinalizeUpgradeRequest{ClusterVersion: upgrade.ClusterVersion, AllowAbsent: upgrade.AllowAbsent, DryRun: upgrade.DryRun}
+	inDoubt, err := sendChange(ctx, c, rpc.AdminServiceClient.FinalizeUpgrade, request)
+	if err != nil {
+		return callError(inDoubt && !upgrade.DryRun, err)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Rules are what differs between cluster versions. Every entry is executed by the rules of the
+// version at its place in the log, whichever build executes it. So all replicas hold the same
+// bytes, also while they run different builds. docs/upgrades.md says how to add a version.
+type Rules struct {
+	// Decline, if set, may decline an operation that the ledger would apply. It returns the outcome.
+	Decline func(*ledger.Op) ledger.Outcome
+	// Appendix, if set, gives the bytes that end a checkpoint's manifest.
+	Appendix func(vsr.Base) []byte
+	// CheckpointKind is the kind of entry that asks for a checkpoint.
+	CheckpointKind vsr.Kind
+}
+
+// A Release has the rules of every cluster version that one build supports.
+type Release struct {
+	Oldest vsr.Version
+	Rules  []Rules // of Oldest, and of each later version
+}
+
+// ThisRelease returns the release that this program is.
+func ThisRelease() *Release {
+	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{{CheckpointKind: vsr.KindCheckpoint}}}
+}
+
+// Versions returns the cluster versions that the release supports.
+func (r *Release) Versions() vsr.Versions {
+	return vsr.Versions{Oldest: r.Oldest, Newest: r.Oldest + vsr.Version(len(r.Rules)) - 1}
+}
+
+// At returns the rules of a supported version. The empty log goes by the oldest rules.
+func (r *Release) At(version vsr.Version) *Rules { return &r.Rules[max(version, r.Oldest)-r.Oldest] }
+
+// checkEntry returns the version after an entry, given the version before it. It returns an error
+// if the release does not support that version, or the version has no entries of that kind.
+func (r *Release) checkEntry(e *vsr.Entry, version vsr.Version) (vsr.Version, error) {
+	if e.Kind.SetsRoster() {
+		version = e.Roster.Version
+	}
+	if err := r.Versions().Check(version); err != nil {
+		return version, err
+	}
+	common := e.Kind == vsr.KindOperations || e.Kind == vsr.KindSettings || e.Kind.BelongsToProtocol()
+	if !common && e.Kind != r.At(version).CheckpointKind {
+		return version, fmt.Errorf("cluster version %d has no %v entries", version, e.Kind)
+	}
+	return version, nil
+}
+
+// rules returns the rules that are in force after the last entry executed.
+func (s *replicatedState) rules() *Rules { return s.release.At(s.applied.Roster.Version) }
