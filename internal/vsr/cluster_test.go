@@ -35,6 +35,7 @@ type node struct {
 	disk      disk
 	image     disk       // the copy that "save-image" took
 	watermark *Watermark // what the other device holds; it is written in no time
+	newest    Version    // the newest version that its build supports; zero means the first
 	notReady  bool       // the host tells its replica that it is not ready to vote
 }
 
@@ -87,6 +88,7 @@ func (c *cluster) start(n *node) {
 		Rand:           rand.New(rand.NewPCG(c.starts, 0)),
 		Probe:          func(name string) { c.printer.probe(c.now, n.slot, name) },
 		KeepsWatermark: c.marked,
+		Versions:       Versions{FirstVersion, max(n.newest, FirstVersion)},
 	}, found, c.now)
 	c.input(n, func(*Replica) {})
 }

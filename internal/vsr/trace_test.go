@@ -106,6 +106,14 @@ func (c *cluster) step(verb string, args []string) {
 		for _, n := range c.named(args) {
 			c.stop(n)
 		}
+	case "upgrade", "roll-back":
+		for _, n := range c.named(args) {
+			n.newest = FirstVersion
+			if verb == "upgrade" {
+				n.newest++
+			}
+			c.start(n)
+		}
 	case "restart":
 		for _, n := range c.named(args) {
 			c.start(n)
@@ -141,6 +149,12 @@ func (c *cluster) nodeStep(verb string, n *node, args []string) {
 		c.input(n, func(r *Replica) {
 			r.ChangeMembership(c.parseChange(r.log.committed.Roster.Epoch, args), func(err error) {
 				c.printer.note(c.now, n.slot, "change %s", when(err == nil, "succeeds")+when(err != nil, "fails: %v", err))
+			})
+		})
+	case "finalize":
+		c.input(n, func(r *Replica) {
+			r.ChangeMembership(Change{Version: FirstVersion + 1, AllowAbsent: slices.Contains(args, "allow-absent")}, func(err error) {
+				c.printer.note(c.now, n.slot, "finalize %s", when(err == nil, "succeeds")+when(err != nil, "fails: %v", err))
 			})
 		})
 	case "hand-over":

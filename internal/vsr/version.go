@@ -53,8 +53,9 @@ func (r *Replica) stopIfAnyUnsupported(entries []*Entry) bool {
 	return slices.ContainsFunc(entries, func(e *Entry) bool { return e.Roster != nil && r.stopIfUnsupported(e.Roster.Version) })
 }
 
-// seatable reports whether a build may be given a seat. It goes by the latest version in the log,
-// committed or not, since the seat's entry will come after that version's entry.
+// seatable reports whether a roll call may give a build a seat. It goes by the latest version in the
+// log, committed or not, since the call's entry will come after that version's entry. A primary needs
+// no such test: see [Replica.knowsRoster].
 func (r *Replica) seatable(build Versions) bool { return build.Supports(r.log.latestRoster().Version) }
 
 // unseatable returns the slots that have reported from a build which may not be given a seat.

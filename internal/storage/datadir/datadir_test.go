@@ -15,6 +15,8 @@ import (
 
 const cluster = `harbor "line"`
 
+var firstBuild, nextBuild = vsr.Versions{Oldest: 1, Newest: 1}, vsr.Versions{Oldest: 1, Newest: 2}
+
 // claim expects an error that contains want, or none if want is empty.
 func claim(t *testing.T, disk vfs.FS, cluster string, slot vsr.Slot, want string) {
 	t.Helper()
@@ -75,6 +77,32 @@ func TestCrashWhileLabelling(t *testing.T) {
 	}
 }
 
+// Once a newer build has claimed a directory whose version was raised, either copy of the label keeps an older build out.
+func TestARaisedVersionNeverFalls(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for calls := range 20 {
+		disk := memfs.New()
+		claim(t, disk, cluster, 2, "")
+		disk.FailAfter(calls, syscall.EIO)
+		raised := RaiseVersion(disk, cluster, 2, 2) == nil
+		disk = disk.Crash(rng)
+		lock, err := Claim(disk, cluster, 2, nextBuild, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = lock.Close()
+		want := ""
+		if label, _ := Read(disk); raised || label.Version == 2 {
+			want = vsr.ErrUnsupportedVersion.Error()
+		}
+		for _, name := range labelNames {
+			damaged := disk.Clone()
+			damaged.Corrupt(rng, func(n string) bool { return n == name })
+			claim(t, damaged, cluster, 2, want)
+		}
+	}
+}
+
 func FuzzLabel(f *testing.F) {
 	f.Add([]byte("ledgerlog data directory\nformat 1\ncluster \"c\"\nslot 2\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
@@ -86,5 +114,3 @@ func FuzzLabel(f *testing.F) {
 		}
 	})
 }
-
-var firstBuild = vsr.Versions{Oldest: 1, Newest: 1}

@@ -78,6 +78,11 @@ func init() { // chaos takes steps, so the table refers to itself
 		"release":      {needs: emulator, each: (*stepRun).release},
 		"drop-clients": {needs: emulator, first: (*stepRun).dropClients},
 
+		"upgrade":       {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.install(m, true) }},
+		"roll-back":     {needs: faultyDisk, each: func(d *stepRun, m *member) error { return d.install(m, false) }},
+		"start-too-old": {needs: faultyDisk, each: (*stepRun).startTooOld},
+		"finalize":      {first: (*stepRun).finalize},
+
 		"member-add":     {needs: faultyDisk | fullDump | loggedAddresses, first: (*stepRun).addMembers},
 		"member-move":    {needs: faultyDisk | loggedAddresses, first: (*stepRun).moveMembers},
 		"member-remove":  {first: (*stepRun).removeMembers},

@@ -8,9 +8,11 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
+	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -95,6 +97,7 @@ type FaultyReplica struct {
 	Routes                string `help:"A file that maps peers' addresses to emulated routes."`
 	ListenPeer            string
 	ListenClient          string
+	NextRelease           bool       `help:"Also support the cluster version that exists only in tests."`
 	Capacity              int64      `help:"The size of its disk in bytes, or 0 for no limit."`
 	Volatile              bool       `help:"Remember unsynced changes, so that the disk can lose power."`
 	Clock                 ClockError `embed:"" prefix:"clock-"`
@@ -121,8 +124,13 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	memory := new(memoryService)
 	clock := newFaultyClock(r.Clock)
 	go func() { stop(serveControl(map[string]any{"Disk": diskService{disk, finite, memory}, "Clock": clock})) }()
+	release := statemachine.ThisRelease()
+	if r.NextRelease {
+		release = nextversion.Release()
+	}
 	return server.Run(ctx, server.Options{
-		Config: cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
+		Release: release,
+		Config:  cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
 		Watermark: r.Watermark, WatermarkOnDataDevice: r.WatermarkOnDataDevice,
 		DialPeer: dialByRoutes(r.Routes),
 		Wall:     clock.now,

@@ -76,6 +76,8 @@ type member struct {
 	blank        bool // its disk has not voted since it was wiped
 	wipedAgain   bool // its disk was wiped after its latest process started
 	faultyDisk   bool // it runs as `ledgerlab replica`
+	nextRelease  bool // it also supports the cluster version that exists only in tests
+	mustStop     bool // the process that is being started is expected to stop by itself
 	disk         faultfs.Condition
 	diskCapacity int64 // bytes; zero means no limit
 	clock        ClockError
@@ -237,6 +239,7 @@ func (c *cluster) start(m *member) error {
 	if m.faultyDisk {
 		argv = []string{c.options.Self, "replica", "--volatile=" + strconv.FormatBool(c.scenario.needs(volatileDisk))}
 		argv = append(argv, m.clock.flags()...)
+		argv = append(argv, "--next-release="+strconv.FormatBool(m.nextRelease))
 		if c.scenario.needs(loggedAddresses) {
 			argv = append(argv, "--routes", c.routesPath(m))
 		}

@@ -47,7 +47,7 @@ type instance struct {
 func (l *instance) rebuilding() bool { return l.rebuild != nil && l.voted.IsZero() }
 
 func (c *cluster) newInstance(m *member, p *process) *instance {
-	l := &instance{process: p, member: m, twinned: m.twin != nil, started: time.Now(), copied: make([]int64, len(c.members))}
+	l := &instance{process: p, member: m, twinned: m.twin != nil, exitExpected: m.mustStop, started: time.Now(), copied: make([]int64, len(c.members))}
 	if m.blank {
 		l.rebuild = m.instance.rebuild
 		if !m.instance.rebuilding() || m.wipedAgain {

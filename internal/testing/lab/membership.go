@@ -77,8 +77,7 @@ func (d *stepRun) announce(verb string, m *member) (err error) {
 	return d.memberCommand(verb, []*member{m}, "--peer", m.listen.Peer, "--client", m.listen.Client, "--site", m.site)
 }
 
-// memberCommand runs `ledgerlog member`. Like an operator, it repeats a command that fails, until
-// the step's timeout. If the step expects a refusal, the command must instead fail with that reason.
+// memberCommand runs `ledgerlog member`.
 func (d *stepRun) memberCommand(verb string, slots []*member, flags ...string) error {
 	argv := []string{"member", verb}
 	for _, m := range slots {
@@ -86,15 +85,21 @@ func (d *stepRun) memberCommand(verb string, slots []*member, flags ...string) e
 	}
 	argv = slices.Concat(argv, flags, strings.Fields(d.Flags))
 	d.detail("%s", strings.Join(argv[1:2+len(slots)], " "))
+	return d.command(d.Refused, argv...)
+}
+
+// command runs `ledgerlog`. Like an operator, it repeats a command that fails, until the step's
+// timeout. If a refusal is given, the command must instead fail with that reason.
+func (d *stepRun) command(refusal string, argv ...string) error {
 	for began, attempt := time.Now(), 1; ; attempt++ {
 		var addresses []string
 		d.locked(func() { addresses = d.runningAddresses() })
 		target := []string{"--certs", d.workspace.path("certs"), "--address", strings.Join(addresses, ",")}
 		out, err := exec.CommandContext(d.ctx, d.options.Binary, slices.Concat(argv, target)...).CombinedOutput()
 		switch {
-		case d.Refused != "" && err == nil:
+		case refusal != "" && err == nil:
 			return fmt.Errorf("it was not refused:\n%s", out)
-		case err == nil || d.Refused != "" && strings.Contains(string(out), d.Refused):
+		case err == nil || refusal != "" && strings.Contains(string(out), refusal):
 			d.detail("attempt %d, %.2f s", attempt, time.Since(began).Seconds())
 			return nil
 		case d.ctx.Err() != nil || time.Since(began) > cmp.Or(d.Timeout.Duration, defaultTimeout):

@@ -76,6 +76,8 @@ type facts struct {
 	Unreadable int64   `expr:"unreadable"` // blocks that the running replicas' disks have failed to read
 	Damaged    int     `expr:"damaged"`    // files on the running replicas that await repair
 
+	Upgraded int `expr:"upgraded"` // running replicas that know a cluster version after the first to be committed
+
 	Divergences int64 `expr:"divergences"` // times that the running replicas have begun to repair their state
 }
 
@@ -119,6 +121,9 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			}
 			if s.Disk.State == status.DiskFull {
 				f.FullDisks++
+			}
+			if s.ClusterVersion > 1 {
+				f.Upgraded++
 			}
 			if s.Lagging {
 				f.Lagging++

@@ -1,0 +1,60 @@
+package status
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestSafeToStop(t *testing.T) {
+	same := func(*Replica) {}
+	for _, c := range []struct {
+		letters string
+		change  func(*Replica)
+		safe    string // a y for each slot that may be stopped
+	}{
+		{"PFF", same, "yyy"},
+		{"PFR", same, "--y"},
+		{"PFFFF", same, "yyyyy"},
+		{"PFFFR", same, "----y"},
+		{"PFF--", same, "-----"},
+		{"EEEEE", same, "-----"},
+		{"PFFFF", func(r *Replica) { r.Peers[2].Lag.Lagging = true }, "--y--"},
+		{"PFFFF", func(r *Replica) { r.ChangePending = true }, "-----"},
+		{"PFFFRF", func(r *Replica) { r.Peers[5].Standby, r.Quorum = true, 3 }, "----yy"},
+	} {
+		reports := cluster(c.letters)
+		c.change(reports[0].Replica)
+		o := Assess(reports...)
+		for slot, m := range o.Members {
+			if m.SafeToStop != (c.safe[slot] == 'y') || m.SafeToStop == (m.WhyNotStop != "") {
+				t.Errorf("%s: slot %d is safe to stop: %t (%s), want %s", c.letters, slot, m.SafeToStop, m.WhyNotStop, c.safe)
+			}
+			if m.SafeToStop && m.dependable && o.Spare < min(2, o.Slots/2) {
+				t.Errorf("%s: slot %d is safe to stop, but only %d more may fail", c.letters, slot, o.Spare)
+			}
+		}
+	}
+}
+
+func TestAdviceOnBuilds(t *testing.T) {
+	for _, c := range []struct {
+		version uint32
+		newest  [3]uint32
+		advice  string
+	}{
+		{1, [3]uint32{1, 1, 1}, ""},
+		{1, [3]uint32{2, 1, 2}, ""},
+		{1, [3]uint32{2, 2, 2}, "Every replica supports cluster version 2"},
+		{2, [3]uint32{2, 2, 2}, ""},
+		{2, [3]uint32{2, 1, 2}, "supports cluster version 2 on replica 1"},
+	} {
+		reports := cluster("PFF")
+		for slot, r := range reports {
+			r.LogVersion, r.Build = c.version, Build{Oldest: 1, Newest: c.newest[slot]}
+		}
+		advice := strings.Join(Assess(reports...).Advice, " ")
+		if strings.Contains(advice, "cluster version") != (c.advice != "") || !strings.Contains(advice, c.advice) {
+			t.Errorf("version %d, builds %v: the advice is %q, want %q", c.version, c.newest, advice, c.advice)
+		}
+	}
+}
