@@ -88,7 +88,7 @@ func TestAssess(t *testing.T) {
 
 func TestASilentAddressKeepsItsSlotAndSite(t *testing.T) {
 	members := Assess(cluster("PF-FF")...).Members
-	if want := (Member{Slot: 2, Site: "west", Address: "host2", Role: Unreachable, Remark: "refused"}); members[2] != want || members[4].Lag != 4 {
+	if want := (Member{Slot: 2, Site: "west", Address: "host2", Role: Unreachable, Remark: "refused", SafeToStop: true}); members[2] != want || members[4].Lag != 4 {
 		t.Errorf("got %+v", members)
 	}
 }
