@@ -33,6 +33,8 @@ Some conventions hold throughout:
   A model checker found a lost write, so the primary now seats only a process that knows it has no seat. **Current.**
 - [A standby is swapped in by an ordinary change of members, on joint quorums](standbys-and-joint-changes-of-members.md).
   Members live in the log, one entry changes them, and the primary makes that change itself when a member is lost. **Current.**
+- [A cluster version in the log decides how entries run, and peers share one codec of numbered fields](a-cluster-version-in-the-log.md).
+  A new build behaves as the old version, and can be rolled back, until an operator finalises the upgrade. **Current.**
 - [A replica's identity comes from its certificate, and not from its disk](identity-from-certificates.md).
   The certificate proves the slot, the incarnation names the process, and the log grants the vote. **Partly superseded.** A second
   process with the same certificate no longer gives up after a fixed five seconds:
