@@ -187,7 +187,12 @@ func (d *stepRun) powerOff() error {
 	for _, m := range d.on {
 		m.poweredOff = true
 	}
-	return d.applyCuts()
+	err := d.applyCuts()
+	// The machines are down from now, although a busy disk may take many seconds to undo their writes.
+	for _, m := range d.on {
+		d.note(recording.Down, m)
+	}
+	return err
 }
 
 func (d *stepRun) losePower(m *member) error {
@@ -197,7 +202,7 @@ func (d *stepRun) losePower(m *member) error {
 	d.expectExit(m.instance)
 	var loss faultfs.Loss
 	err := m.instance.control.Call("Disk.LosePower", PowerRequest{d.Tear, d.randomFor(m).Uint64()}, &loss)
-	d.halt(m)
+	d.end(m.instance)
 	d.detail("%s: %d writes and %d names unsynced", slotWord(m.slot), loss.Writes, loss.Names)
 	return err
 }
