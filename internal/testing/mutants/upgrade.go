@@ -41,8 +41,10 @@ func init() {
 		{name: "old-build-takes-pushed-entries", patches: []patch{{"vsr/follower.go", ` || r.stopIfAnyUnsupported(m.Entries)`, ``}}},
 		{name: "old-build-takes-pulled-entries", tests: protocol, patches: []patch{{"vsr/statetransfer.go", `r.stopIfAnyUnsupported(entries)`, `false`}}},
 		{name: "old-build-ignores-the-label", patches: []patch{{"storage/datadir/datadir.go", `build.Check(want.Version); err != nil`, `build.Check(want.Version); false`}}},
-		{name: "label-is-raised-after-the-log", patches: []patch{{"replica/replica.go", labelFirst + "\n\t\t\treturn r.then(\"raise the label's version\", err, nil)\n\t\t}\n\t\treturn r.then(\"write the log\", r.log.Write(*write),",
-			`return r.then("write the log", errors.Join(r.log.Write(*write), r.label.write(version)),`}}},
+		{name: "label-is-raised-after-the-log", patches: []patch{{
+			"replica/replica.go", labelFirst + "\n\t\t\treturn r.then(\"raise the label's version\", err, nil)\n\t\t}\n\t\treturn r.then(\"write the log\", r.log.Write(*write),",
+			`return r.then("write the log", errors.Join(r.log.Write(*write), r.label.write(version)),`,
+		}}},
 		{name: "execution-runs-ahead-of-the-label", patches: []patch{{"replica/executor.go", ` && x.label.coversLog()`, ``}}},
 		{name: "copy-runs-ahead-of-the-label", patches: []patch{{"rebuild/agent.go", `version > local.Version`, `version > 9`}}},
 	}...)

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // drawUpgrade gives a quarter of the seeds an operator who moves machines between this release and
@@ -40,6 +41,7 @@ var upgradeFaults = []*fault{
 	{"rolling upgrade", (*world).rollingUpgrade},
 	{"fault in an upgrade", (*world).faultInUpgrade},
 	{"upgrade during a rebuild", (*world).upgradeDuringRebuild},
+	{"upgrade with a hung log", (*world).upgradeWithHungLog},
 	{"upgrade races a rollback", (*world).upgradeRacesRollback},
 	{"upgrade before a roll call", (*world).upgradeBeforeRollCall},
 }
@@ -155,6 +157,18 @@ func (w *world) upgradeDuringRebuild(t *task, m *machine) {
 		w.compact(t, 3)
 	}
 	w.removeRule(held)
+}
+
+// upgradeWithHungLog lets a replica learn that the upgrade has committed, while it cannot store the entry.
+func (w *world) upgradeWithHungLog(t *task, m *machine) {
+	w.upgradeAll(t, w.everyone())
+	t.sleep(election)
+	if p := m.process; p != nil {
+		p.hang(work.Log)
+		w.finalize(t, true)
+		t.sleep(2 * election)
+		w.crash(t, m)
+	}
 }
 
 // upgradeRacesRollback rolls a machine back, and finalises at the moment when its new process asks
