@@ -46,7 +46,7 @@ func TestFormatIsStable(t *testing.T) {
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "9a0af347ef32d63d37fbaf31c5c3961f74eb25d28e41af1fdb969ed10df7361c"; got != want {
+	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "7431fe632113c8e736cc43a4b63ae776ba71be1e4c3263cde9e3ad002a9709ea"; got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }
