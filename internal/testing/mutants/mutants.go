@@ -210,7 +210,7 @@ var mutants = []mutant{
 	{name: "stored-view-is-ignored", stalls: true, patches: []patch{{"vsr/poll.go", `if r.lead != nil && m.View > r.hardState.View &&`, `if false &&`}}},
 	{name: "scrubber-skips-segments", stalls: true, patches: []patch{{"storage/scrub.go", `c.index = !s.nextToScrub()`, `c.index = true`}}},
 	{name: "roll-call-needs-a-blank-disk", stalls: true, patches: []patch{{"vsr/rollcall.go", `blank.Has(slot) || holds`, `false && blank.Has(slot) || holds`}}},
-	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `aboutToVote && !holds(r.slot)`, `!holds(r.slot)`}}},
+	{name: "roll-call-awaits-its-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `aboutToVote := r.recovery.readyToVote && `, `aboutToVote := `}}},
 	{name: "roll-call-ignores-a-restart", stalls: true, patches: []patch{{"vsr/rollcall.go", `r.now < r.lead.followers[slot].claim.expires`, `false`}}},
 	{name: "one-death-ends-a-roll-call", stalls: true, patches: []patch{{"vsr/rollcall.go", ` && r.now < r.lead.followers[slot].claim.expires`, ``}}},
 	{name: "roll-call-awaits-the-stalest", stalls: true, patches: []patch{{"vsr/rollcall.go", `if opening.Kind == KindFounding {`, `if true {`}}},
