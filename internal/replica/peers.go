@@ -59,10 +59,11 @@ func (t *peerTable) onBeacon(m *health.Beacon) {
 	}
 }
 
-// directoryFor returns the [health.Beacon.Directory] to send to a peer.
+// directoryFor returns the [health.Beacon.Directory] to send to a peer. A silent peer always gets the
+// directory, whatever its last beacon said: it may have been wiped since, and have no address to answer to.
 func (r *Replica) directoryFor(slot vsr.Slot) string {
 	peer, settings := r.health.Peer(slot), &r.machineState.Settings
-	if peer.Revocations.SettingsVersion == settings.Version {
+	if r.health.Reachable(r.now, slot) && peer.Revocations.SettingsVersion == settings.Version {
 		return ""
 	}
 	return settings.Directory.Encoded()
