@@ -63,6 +63,8 @@ func init() {
 		// Stalls.
 		{name: "leaver-may-not-stand", stalls: true, patches: []patch{{"vsr/viewchange.go", `turn += r.tuning.Election`, `return false`}}},
 		{name: "roll-call-awaits-standbys", stalls: true, patches: []patch{{"vsr/types.go", `return r.Members.Has(slot) && r.Seats[slot] != 0`, `return r.Seats[slot] != 0`}}},
+		{name: "roll-call-awaits-a-removed-caller", stalls: true, patches: []patch{{"vsr/rollcall.go", `readyToVote && opening.Roster.Has(r.slot, r.incarnation)`, `readyToVote`}}},
+		{name: "wiped-peer-is-not-told-addresses", stalls: true, patches: []patch{{"replica/peers.go", `r.health.Reachable(r.now, slot) && peer.`, `peer.`}}},
 		{name: "straggler-is-not-told-addresses", stalls: true, patches: []patch{{"replica/peers.go", `if r.peers.heardAt > r.applied() {`, `if false {`}}},
 	}...)
 }
