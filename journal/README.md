@@ -282,6 +282,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   describes the old retention, which went by the clock of the primary.
 - [What reviews and the first runs of the promise check found in the fixes for clocks, memory and disks](checks/review-of-the-safety-fixes.md).
   The bugs that lay where those fixes met, the tests that they had weakened, and their cost in latency. **Current.**
+- [A review of standbys and membership, of deadlines, and of stripes](checks/review-of-membership.md).
+  Two ways to stall for ever were fixed, one promise was narrowed, and one limit was written down. **Current.**
 - [A review of the cold start, and of the client port's own HTTP/2 server](checks/cold-start-and-client-port-review.md).
   Resumed TLS sessions erased each other's certificates, and a watermark could stall a repeated `init`. **Current.**
 
