@@ -67,8 +67,15 @@ func runSmall(t *testing.T, options Options, name string, overrides ...string) *
 	return report
 }
 
+// smallOverrides mend what shrinking a scenario would spoil.
+var smallOverrides = map[string][]string{
+	// History must be expiring before the wipe. At a small size that begins after about 16 s,
+	// and shrinking would cut the wait before the wipe to 3 s.
+	"moving-target": {"step.2.after=320s"},
+}
+
 func testPasses(t *testing.T, name string, options Options) {
-	if report := runSmall(t, options, name); !report.Passed || report.Acknowledged == 0 {
+	if report := runSmall(t, options, name, smallOverrides[name]...); !report.Passed || report.Acknowledged == 0 {
 		logs, _ := filepath.Glob(filepath.Join(options.OutDir, "*.log"))
 		for _, path := range logs {
 			text, _ := os.ReadFile(path)

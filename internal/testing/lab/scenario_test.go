@@ -42,6 +42,9 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{}, {}, {}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}
+			for _, neighbour := range s.Load.Neighbours {
+				r.Phases[step.Phase].Sites[neighbour.Certificate] = load.Summary{}
+			}
 		}
 		if len(s.Baseline) > 0 {
 			r.Baseline = new(*r)
