@@ -56,7 +56,7 @@ type Admission struct {
 // A period is one measurement of throughput. It runs from one sign of progress to another.
 type period struct {
 	began         time.Duration
-	logBytes      int64 // the log's length when the period began
+	finishedBytes int64 // [Log.finishedBytes] when the period began
 	answeredBytes int
 	minWait       time.Duration // the shortest queueing delay of any batch
 }
@@ -67,6 +67,17 @@ type Batch struct {
 	SentAt   time.Duration
 	LogBytes int64 // the log's length at SentAt
 }
+
+// A Log describes this replica's log at one moment.
+type Log struct {
+	Bytes           int64 // the length that has been replicated
+	UnexecutedBytes int64 // the part of that length which is committed, and waits for execution
+}
+
+// finishedBytes returns the length that has passed every stage. Throughput must be measured there.
+// While execution is the bottleneck, the log grows by whatever is admitted. A limit that followed
+// that growth would feed on itself, and swing between admitting everything and nothing.
+func (l Log) finishedBytes() int64 { return l.Bytes - l.UnexecutedBytes }
 
 // NewAdmission returns the admission control for one of a cluster's gateways.
 func NewAdmission(t Tuning) Admission {
@@ -113,10 +124,10 @@ func (a *Admission) Saturated(now time.Duration) bool { return now < a.saturated
 // the queue too short to show, although the cluster is as busy as before.
 func (a *Admission) StillSaturated(now time.Duration) { a.saturatedUntil = now + a.targetDelay }
 
-// Answered notes that a batch has committed, when the log has a given length.
-func (a *Admission) Answered(now time.Duration, b Batch, logBytes int64) {
+// Answered notes that a batch has committed.
+func (a *Admission) Answered(now time.Duration, b Batch, log Log) {
 	latency := now - b.SentAt
-	metNoQueue := a.following && logBytes-b.LogBytes < int64(b.Bytes+unqueuedBytes)
+	metNoQueue := a.following && log.Bytes-b.LogBytes < int64(b.Bytes+unqueuedBytes)
 	switch {
 	case latency < a.observedLatency:
 		a.observedLatency -= (a.observedLatency - latency) / 16
@@ -124,15 +135,15 @@ func (a *Admission) Answered(now time.Duration, b Batch, logBytes int64) {
 		a.observedLatency = latency // admitting less has not helped, so the cluster is just this slow
 	}
 	a.period.answeredBytes += b.Bytes
-	a.advance(now, logBytes, latency-a.baseline())
+	a.advance(now, log, latency-a.baseline())
 }
 
 // Unanswered is told at each tick about the oldest batch in flight, before [Admission.Tick].
 // A batch that is late while the log grows is in a queue. Waiting for its answer to show
 // that would let a sudden flood spend the whole burst allowance.
-func (a *Admission) Unanswered(now time.Duration, oldest Batch, logBytes int64) {
-	if wait := now - oldest.SentAt - a.baseline(); logBytes > a.logBytes && a.isQueueing(wait) {
-		a.advance(now, logBytes, wait)
+func (a *Admission) Unanswered(now time.Duration, oldest Batch, log Log) {
+	if wait := now - oldest.SentAt - a.baseline(); log.Bytes > a.logBytes && a.isQueueing(wait) {
+		a.advance(now, log, wait)
 	}
 }
 
@@ -177,7 +188,7 @@ func (a *Admission) isQueueing(wait time.Duration) bool {
 }
 
 // advance notes a batch's queueing delay, and starts a new period if one is due.
-func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duration) {
+func (a *Admission) advance(now time.Duration, log Log, wait time.Duration) {
 	// The first delayed batch may mark the end of a pause. Only what follows that batch
 	// shows the throughput, so it starts a new period too.
 	firstDelayed := a.isQueueing(wait) && !a.isQueueing(a.period.minWait)
@@ -186,16 +197,16 @@ func (a *Admission) advance(now time.Duration, logBytes int64, wait time.Duratio
 		if a.isQueueing(a.period.minWait) {
 			a.StillSaturated(now)
 		}
-		a.endPeriod(length, max(logBytes-a.period.logBytes, 0))
-		a.period = period{began: now, logBytes: logBytes, minWait: wait}
+		a.endPeriod(length, max(log.finishedBytes()-a.period.finishedBytes, 0))
+		a.period = period{began: now, finishedBytes: log.finishedBytes(), minWait: wait}
 	}
 }
 
 // endPeriod updates the throughput and the burst allowance.
-func (a *Admission) endPeriod(length time.Duration, logGrowthBytes int64) {
-	// A follower that lags sees the log grow more slowly than it does. It may even see more of its
+func (a *Admission) endPeriod(length time.Duration, finishedBytes int64) {
+	// A follower that lags sees less work finished than the cluster does. It may even see more of its
 	// own writes answered.
-	done := max(float64(a.period.answeredBytes), float64(logGrowthBytes))
+	done := max(float64(a.period.answeredBytes), float64(finishedBytes))
 	delays := a.inTargetDelays(length)
 	a.doneBytes = a.doneBytes*max(1-delays, 0) + done/max(delays, 1)
 	a.latestBytes = done / max(delays, 1.0/periodsPerTargetDelay)

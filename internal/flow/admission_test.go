@@ -25,14 +25,14 @@ func runQueue(offered, capacity int) (served, refused int, worstLatency time.Dur
 		}
 		for range min(capacity, len(queue)) {
 			logBytes += batchBytes
-			a.Answered(now, queue[0], logBytes)
+			a.Answered(now, queue[0], Log{Bytes: logBytes})
 			served++
 			worstLatency = max(worstLatency, now-queue[0].SentAt)
 			queue = queue[1:]
 		}
 		a.ObserveRoundTrip(tick, tick, false)
 		if len(queue) > 0 {
-			a.Unanswered(now, queue[0], logBytes)
+			a.Unanswered(now, queue[0], Log{Bytes: logBytes})
 		}
 		a.Tick(logBytes, true)
 		for range offered {

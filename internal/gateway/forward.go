@@ -155,7 +155,7 @@ func (g *Gateway) remove(i int) {
 // complete hands out the receipts of a batch that has committed.
 func (g *Gateway) complete(now time.Duration, state *vsr.State, b *batch, receipts []ledger.Receipt) {
 	latency := now - b.arrivedAt
-	g.admission.Answered(now, b.Batch, replicatedBytes(state))
+	g.admission.Answered(now, b.Batch, g.log(state))
 	g.worstLatency = max(g.worstLatency, latency)
 	g.counters.Committed += int64(b.count)
 	g.counters.CommitLatency.Observe(latency, b.count)

@@ -44,6 +44,8 @@ type Host interface {
 	LookUp(ops []*ledger.Op, done func([]ledger.Receipt))
 	// LocalHorizon returns the horizon that this replica's own history recommends now.
 	LocalHorizon() ledger.Position
+	// UnexecutedBytes returns the size of the entries in memory that this replica has not executed.
+	UnexecutedBytes() int64
 	// Probe notes that a rare branch was reached.
 	Probe(name string)
 }
@@ -203,11 +205,11 @@ func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route
 	if route.Measured {
 		g.admission.ObserveRoundTrip(route.LeastRTT, route.LatestRTT, g.RecentlyShed(now))
 	}
-	logBytes := replicatedBytes(state)
+	log := g.log(state)
 	if len(g.batches) > 0 && g.batches[0].view == state.View {
-		g.admission.Unanswered(now, g.batches[0].Batch, logBytes)
+		g.admission.Unanswered(now, g.batches[0].Batch, log)
 	}
-	g.admission.Tick(logBytes, !state.MustPull)
+	g.admission.Tick(log.Bytes, !state.MustPull)
 }
 
 // discountOverdue deals with batches that have gone unanswered for much longer than the cluster's
@@ -228,6 +230,12 @@ func (g *Gateway) discountOverdue(now time.Duration, state *vsr.State) {
 		g.admission.Reset()
 		g.charge(b, false)
 	}
+}
+
+// log describes this replica's log to admission control.
+func (g *Gateway) log(state *vsr.State) flow.Log {
+	notReady := max(state.UncommittedBytes, state.UnwrittenBytes) // these wait for an earlier stage
+	return flow.Log{Bytes: replicatedBytes(state), UnexecutedBytes: max(g.host.UnexecutedBytes()-notReady, 0)}
 }
 
 // replicatedBytes returns the length of the log that is known to have reached followers' disks.

@@ -30,6 +30,7 @@ type fakeHost struct{ f *fixture }
 
 func (h fakeHost) Now() time.Duration            { return h.f.now }
 func (h fakeHost) LocalHorizon() ledger.Position { return h.f.horizon }
+func (h fakeHost) UnexecutedBytes() int64        { return 0 }
 func (h fakeHost) Report(Usage)                  {}
 func (h fakeHost) Probe(string)                  {}
 

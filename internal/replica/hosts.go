@@ -22,6 +22,11 @@ type gatewayHost struct{ r *Replica }
 func (h gatewayHost) Now() time.Duration { return h.r.env.Now() }
 func (h gatewayHost) Probe(name string)  { h.r.probe(name) }
 
+func (h gatewayHost) UnexecutedBytes() int64 {
+	_, bytes := h.r.protocol.After(h.r.applied())
+	return bytes
+}
+
 func (h gatewayHost) Forward(m gateway.Forward, body [][]byte) {
 	r := h.r
 	if r.state.Leading {
