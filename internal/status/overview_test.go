@@ -33,6 +33,14 @@ func cluster(letters string) []Report {
 	return reports
 }
 
+func TestAReplicaThatIsReadyWithoutAPrimaryDoesNotMakeTheClusterAvailable(t *testing.T) {
+	reports := cluster("EEEEE")
+	reports[2].Ready = true
+	if o := Assess(reports...); o.Available {
+		t.Errorf("got %+v", o)
+	}
+}
+
 func TestAssess(t *testing.T) {
 	same := func(r []Report) []Report { return r }
 	for _, c := range []struct {
