@@ -154,6 +154,8 @@ Some conventions hold throughout:
   Clients that resend at once no longer cause a collapse, and a bulk writer gets only its share. The Go client is simpler for it. **Current.**
 - [All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing](background-io-budget.md).
   One hierarchical token bucket replaces two duty cycles and holds the turns. Three other limiters stay, and the entry says why. **Current.**
+- [Six mechanisms of flow control replace the controllers that were added one failure at a time](flow-control-inventory.md).
+  What became of each of 58 controllers, heuristics and limits. **Current.**
 - [A primary is replaced only when another replica has been seen to do better](progress-monitor.md).
   One progress monitor tells a grey primary from an overloaded cluster, by comparing replicas and by trials of their links. **Current.**
 - [One replication credit bounds the spare's lag by default, and lag is a time to catch up](replication-credit.md).
