@@ -70,6 +70,25 @@ func TestManyClientsSettleAtWhatAReplicaCanTake(t *testing.T) {
 	})
 }
 
+func TestACallThatWouldSpendItsTimeInABacklogIsRefused(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		clients := w.manyClients(100)
+		w.machines[0].slowTo(5 * time.Millisecond)
+		// Callers that have fallen behind make calls that are nearly out of time.
+		ends := trickle(clients, 30*time.Second, func(random *rand.Rand) time.Duration {
+			return []time.Duration{200 * time.Millisecond, 10 * time.Second}[random.IntN(2)]
+		})
+		if answered, unknown := ends.answered.Load(), ends.unknown.Load(); answered < 4300 || unknown > answered/10 {
+			w.Errorf("%d calls were answered, and the work for %d was wasted", answered, unknown)
+		}
+		w.machines[0].slowTo(0)
+		time.Sleep(time.Second)
+		if ends := trickle(clients, time.Second, always(200*time.Millisecond)); ends.refused.Load() > 0 {
+			w.Errorf("%d calls were refused after the backlog had gone", ends.refused.Load())
+		}
+	})
+}
+
 func TestCallersThatHaveFallenBehindStillGetWorkDone(t *testing.T) {
 	inWorld(t, []float64{10}, func(w *world) {
 		c := w.connected(client.Options{})

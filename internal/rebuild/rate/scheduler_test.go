@@ -360,8 +360,8 @@ func (p *path) losePackets(fraction float64) {
 	}
 }
 
-// While polls wait for retransmissions, a real queue is noticed late. The queue must still cost a
-// commit much less than the round trip that each retransmission costs.
+// A loss of 0.1% must cost nothing. At 1%, polls wait so often for retransmissions that a real queue is
+// noticed late. That queue must still cost a commit much less than the round trip of a retransmission.
 func TestRetransmissionsAreNotTakenForAQueue(t *testing.T) {
 	for _, distance := range []time.Duration{0, 20 * time.Millisecond, 80 * time.Millisecond} {
 		for _, loss := range []float64{0.001, 0.01} {
@@ -371,7 +371,11 @@ func TestRetransmissionsAreNotTakenForAQueue(t *testing.T) {
 				p.losePackets(loss)
 				p.run(8 * time.Second)
 				t.Logf("%v away, with %v lost", distance, loss)
-				p.run(30*time.Second).expect(t, 0.85, 2*time.Millisecond+distance/2)
+				queue := 2 * time.Millisecond
+				if loss > 0.001 {
+					queue += distance / 2
+				}
+				p.run(30*time.Second).expect(t, 0.88, queue)
 			}
 		}
 	}

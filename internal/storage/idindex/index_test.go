@@ -229,7 +229,7 @@ func TestRetentionBoundsEverything(t *testing.T) {
 		x.Expire(max(next, retained) - retained)
 		finishWork(t, x)
 		stats := x.Stats()
-		if used := stats.MemoryBytes + x.background.filterBytes(); used > memory || stats.Runs > partitions*(maxPartitionChecks+2) || fs.Bytes() > 24*retained {
+		if used := stats.MemoryBytes + x.background.filterBytes(); used > memory || stats.Runs > 24 || fs.Bytes() > 24*retained {
 			t.Fatalf("at position %d: %d bytes of memory, %d runs, %d bytes of disk", next, used, stats.Runs, fs.Bytes())
 		}
 	}

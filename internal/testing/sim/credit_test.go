@@ -93,7 +93,12 @@ func (s slowSpares) String() string {
 func slowSparesSweep() (points []slowSpares) {
 	const bounded, unbounded = flow.DefaultMaxFollowerLag, flow.NoLagBound
 	if !*creditSweep {
-		return []slowSpares{{5, "disk", 35, bounded}, {5, "processor", 66, bounded}, {7, "link", 25, bounded}}
+		return []slowSpares{
+			{5, "disk", 35, bounded},
+			{5, "link", 25, bounded},
+			{5, "processor", 35, bounded},
+			{7, "link", 25, bounded},
+		}
 	}
 	for _, replicas := range []int{3, 5, 7} {
 		for _, by := range []string{"link", "disk", "processor", "execution"} {
@@ -206,7 +211,7 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	c.offer(2*linkCapacity, 5*time.Second)
 	reconnect()
 	commits := c.commitsBySecond(2*linkCapacity, 20)
-	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare == 0 {
+	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare != 2 {
 		t.Errorf("%d may fail; commits by second: %v", spare, commits)
 	}
 }

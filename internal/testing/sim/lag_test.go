@@ -10,13 +10,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// degradedByItsDisk reports whether a replica is degraded, other than by a link that makes it lag.
-// A replica that took its disk to be slow would name the disk as its bottleneck.
-func degradedByItsDisk(m *machine) bool {
-	s := m.process.replica.Status()
-	return s.Degraded && s.Peers[m.slot].Lag.Bottleneck != status.LinkBottleneck
-}
-
 func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 	const slow = 300 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -33,16 +26,22 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newOverloadCluster(func(*plan) {})
 			follower := c.machines[(c.primary().slot+1)%3]
+			// A late stream makes the follower lag. Status must then blame its link, and not its disk.
+			degraded := func(m *machine) bool {
+				s := m.process.replica.Status()
+				excused := name == "late stream" && m == follower && s.Peers[m.slot].Lag.Bottleneck == status.LinkBottleneck
+				return s.Degraded && !excused
+			}
 			test.strike(c, follower)
 			c.offer(linkCapacity/10, 3*time.Second)
 			for _, m := range c.machines {
-				if got := degradedByItsDisk(m); got != (test.degraded && m == follower) {
+				if got := degraded(m); got != (test.degraded && m == follower) {
 					t.Errorf("replica %d: degraded is %v", m.slot, got)
 				}
 			}
 			follower.slowness[work.Log] = 0
 			c.offer(linkCapacity/10, 9*time.Second)
-			if degradedByItsDisk(follower) {
+			if degraded(follower) {
 				t.Error("it stays degraded")
 			}
 		})
