@@ -288,6 +288,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Two ways to stall for ever were fixed, one promise was narrowed, and one limit was written down. **Current.**
 - [A review of the cold start, and of the client port's own HTTP/2 server](checks/cold-start-and-client-port-review.md).
   Resumed TLS sessions erased each other's certificates, and a watermark could stall a repeated `init`. **Current.**
+- [A review of the tests that changed with flow control, the 2 TB work and membership](checks/review-of-changed-tests.md).
+  Six tests were made strict again, and the limits that others had stepped around are now in the documents. **Current.**
 
 ## Adding an entry
 
