@@ -40,6 +40,15 @@ The smaller limit at first had no minimum. One seed of the simulator showed a li
 
 We did not merge a resend with its first copy at the gateway. That needs a table of the ids in flight, on the commit path, and deadlines make such resends rare.
 
+## Throughput is measured after execution
+
+A gateway used to take the log's growth for the cluster's throughput. But while execution is the bottleneck, the log grows by whatever is admitted, until the primary's window is full.
+So admitting more raised the limit, and refusing lowered it. The limit covers the target delay plus the baseline, but is smoothed over the target delay alone, so that feedback was unstable.
+
+With execution saturated in the simulator, successive seconds committed 94, 130 and 40% of capacity. Gateways refused everything for 0.7 s at a time, until the queue was empty.
+The measure now leaves out the committed entries that wait for execution (8ae12ee), and the same seconds commit 91, 104 and 98%. While execution keeps up, nothing changes.
+The price is that a follower whose own execution is slow sees a lower throughput, as one with a slow link always did.
+
 ## Refusals are paced
 
 A refusal can't be made much cheaper than the call that carries it, so it is made slower. Each certificate gets 2,000 prompt refusals a second from each replica, and further

@@ -14,5 +14,8 @@ func init() {
 		{name: "deadlines-are-ignored", tests: []string{"./internal/testing/sim", "-short", "-run=CauseNoCollapse"}, patches: []patch{
 			{"replica/write.go", `possible := r.machine`, `w.Timeout = 0; possible := r.machine`},
 		}},
+		{name: "admission-follows-its-own-intake", tests: []string{"./internal/testing/sim", "-run=ExecutionIsSaturated"}, patches: []patch{
+			{"flow/admission.go", `return l.Bytes - l.UnexecutedBytes`, `return l.Bytes`},
+		}},
 	}...)
 }
