@@ -68,7 +68,7 @@ func run(ctx context.Context, names []string) error {
 		return err
 	}
 	// What fails without a mutant would seem to catch them all.
-	if out, err := exec.CommandContext(ctx, "go", "test", "./internal/testing/sim").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, "go", "test", "./internal/testing/sim", "-seeds=600").CombinedOutput(); err != nil {
 		return fmt.Errorf("the simulator's tests must pass first, from the repository's root:\n%s", out)
 	}
 

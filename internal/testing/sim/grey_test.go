@@ -21,6 +21,7 @@ func TestGreyFaultsLimitThroughputUntilTheyEnd(t *testing.T) {
 		}, 0, 800},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newOverloadCluster(func(*plan) {})
 			var ends []func()
 			for _, m := range c.machines {

@@ -24,6 +24,7 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 		"late stream": {func(c *overloadCluster, m *machine) { c.net.links[c.primary().slot][m.slot].rate /= 20 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newOverloadCluster(func(*plan) {})
 			follower := c.machines[(c.primary().slot+1)%3]
 			// A late stream makes the follower lag. Status must then blame its link, and not its disk.

@@ -26,6 +26,7 @@ import (
 // Every check of a random run is in force throughout.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		t.Parallel()
 		// The whole script runs before any output is compared, so that a difference in the output
 		// doesn't hide the broken promise that it leads to.
 		s := &script{t: t}

@@ -9,13 +9,17 @@ import (
 	"testing"
 )
 
+// coveringSeeds is how many seeds reach all the paths that TestSeeds lists. They would take minutes on
+// two cores, so .ci/run asks for them in a step of its own.
+const coveringSeeds = 600
+
 var (
-	seedCount = flag.Uint64("seeds", 600, "how many seeds TestSeeds runs")
+	seedCount = flag.Uint64("seeds", coveringSeeds/4, "how many seeds TestSeeds runs")
 	hunted    = flag.String("hunt", "", "TestSeeds goes on after a violation, unless its promise matches this")
 )
 
-// TestSeeds runs a fixed set of seeds, and makes sure that they still reach the
-// paths that they are meant to test.
+// TestSeeds runs a fixed set of seeds. Given coveringSeeds or more, it also makes sure that they
+// still reach the paths that they are meant to test.
 func TestSeeds(t *testing.T) {
 	seeds := *seedCount
 	if testing.Short() {
@@ -32,7 +36,7 @@ func TestSeeds(t *testing.T) {
 		}
 		return r.Violation == nil || !quarry.MatchString(string(r.Violation.Promise))
 	})
-	if testing.Short() || t.Failed() {
+	if seeds < coveringSeeds || t.Failed() {
 		return
 	}
 	for _, name := range []string{
@@ -75,6 +79,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(24)
 	if testing.Short() {
 		seeds = 4

@@ -64,6 +64,7 @@ func blocksOf(disk vfs.FS) (blocks []diskBlock) {
 // Each block of one disk is made unreadable in turn. The replica meets the block while it
 // runs, when it starts, or while it serves a peer's rebuild.
 func TestAnUnreadableSectorAnywhereCostsNoRebuild(t *testing.T) {
+	t.Parallel()
 	const victim = 1
 	ways := map[string]func(w *world){
 		"running": func(w *world) { w.runFor(8 * election) },
