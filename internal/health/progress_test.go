@@ -264,3 +264,24 @@ func TestAStandbysGatewayIsJudgedToo(t *testing.T) {
 		t.Errorf("the report is %+v, and the reason %q", b.Report(standby), b.reason)
 	}
 }
+
+// A follower in the primary's site shares its links, so the primary commits less during each trial.
+func TestTrialsThatSlowThePrimaryDoNotDeposeIt(t *testing.T) {
+	const capacity = 1e6
+	b := newBench(true)
+	b.passes = func(_ vsr.Slot, r TrialRequest) bool { return r.BytesPerSecond <= capacity }
+	trials, slowUntil := 0, time.Duration(0)
+	b.run(time.Minute, func() {
+		if len(b.requests) > trials {
+			trials, slowUntil = len(b.requests), b.now+b.tuning.Patience
+		}
+		rate := int64(capacity)
+		if b.now < slowUntil {
+			rate /= 2
+		}
+		b.committing(rate, 1, 2)()
+	})
+	if b.reason != "" {
+		t.Errorf("the reason is %q, after %+v", b.reason, b.requests)
+	}
+}

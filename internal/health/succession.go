@@ -28,6 +28,9 @@ const (
 	// after a nearer replica has failed its trial.
 	misplacedFactor      = 3
 	placementPauseFactor = 20
+	// A trial shows in the primary's throughput for settleFactor times Tuning.Patience: its probes
+	// must leave the links, and then the window of the measurement.
+	settleFactor = 2
 )
 
 // clearlyMore returns a rate that exceeds the given rate by enough to be worth a change of primary.
@@ -46,8 +49,8 @@ type succession struct {
 	candidate vsr.Slot
 	askedAt   time.Duration
 
-	failures     [vsr.MaxSlots]failure
-	lastFailedAt time.Duration
+	failures    [vsr.MaxSlots]failure
+	lastFailure failure // of any candidate
 }
 
 // A failure is a follower's last failed trial. The zero value means that there has been none.
@@ -85,7 +88,7 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 	s.request = TrialRequest{}
 	if result.Number != request.Number || !result.Passed {
 		s.failures[s.candidate] = failure{at: now, bytesPerSecond: request.BytesPerSecond, unanswered: result.Number != request.Number}
-		s.lastFailedAt = now
+		s.lastFailure = s.failures[s.candidate]
 		return "", 0
 	}
 	// The primary may have recovered during the trial, or have some other reason by now.
@@ -152,11 +155,19 @@ func (p *Progress) throughput() int64 {
 
 // trialFor returns the trial that a successor must pass. If the primary's links are at fault, the
 // successor's must be clearly better. Otherwise they must only be no worse.
-func (p *Progress) trialFor(reason Reason) TrialRequest {
-	if reason == LinksAreSlow {
-		return TrialRequest{BytesPerSecond: clearlyMore(p.throughput()), WithoutPrimary: true}
+//
+// A trial slows the primary wherever the two share a link, as replicas in one site do. So a trial
+// that closely follows a failed one is no easier. Otherwise each would lower the rate for the next,
+// until a follower that is no better passed.
+func (p *Progress) trialFor(now time.Duration, reason Reason) TrialRequest {
+	if reason != LinksAreSlow {
+		return TrialRequest{BytesPerSecond: p.committed.perSecond(0)}
 	}
-	return TrialRequest{BytesPerSecond: p.committed.perSecond(0)}
+	rate := clearlyMore(p.throughput())
+	if last := p.succession.lastFailure; now-last.at < settleFactor*p.tuning.Patience {
+		rate = max(rate, last.bytesPerSecond)
+	}
+	return TrialRequest{BytesPerSecond: rate, WithoutPrimary: true}
 }
 
 // askForTrial chooses a candidate and asks it for a trial, if any candidate is due for one.
@@ -164,7 +175,7 @@ func (p *Progress) trialFor(reason Reason) TrialRequest {
 // Every candidate is tried at once. If all fail, the cluster is overloaded, and one candidate is
 // tried after each pause. A candidate is due at once if the primary has become clearly slower.
 func (p *Progress) askForTrial(now time.Duration, reason Reason) {
-	s, request := &p.succession, p.trialFor(reason)
+	s, request := &p.succession, p.trialFor(now, reason)
 	pause := p.tuning.TrialPause
 	if reason == FartherFromQuorum {
 		pause *= placementPauseFactor
@@ -172,7 +183,7 @@ func (p *Progress) askForTrial(now time.Duration, reason Reason) {
 	best := p.peers.config.Slot
 	for slot := range p.peers.slots() {
 		failed := s.failures[slot]
-		due := failed.at == 0 || now-s.lastFailedAt >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
+		due := failed.at == 0 || now-s.lastFailure.at >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
 		if due && p.maySucceed(now, slot, reason) && (best == p.peers.config.Slot || p.triedBefore(slot, best)) {
 			best = slot
 		}
