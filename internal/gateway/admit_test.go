@@ -98,3 +98,21 @@ func TestAStalledPrecheckLetsTheSmallestTenantThroughFirst(t *testing.T) {
 		t.Errorf("the modest tenant's write ended with %v", modest.err)
 	}
 }
+
+func TestABatchAtTheEndOfADrainingQueueIsNotOverdue(t *testing.T) {
+	const bytesPerTick, ticks = 20_000, 120
+	f := newFixture(t)
+	f.state.Membership = vsr.Membership{Members: vsr.FirstSlots(3)}
+	for left := ticks; left > 0; left-- {
+		f.OnUsage(f.now, 1, Usage{Holdings: []flow.Holding{{Tenant: 1, Bytes: left * bytesPerTick}}})
+		f.state.AppendedBytes += bytesPerTick
+		f.tick(tuning.Tick)
+		if left == ticks {
+			f.submit(prepare(1))
+			f.forward()
+		}
+		if limits := f.Limits(f.now); limits.UnansweredBytes == 0 {
+			t.Fatalf("with %d ticks' work ahead of the batch, the limits are %+v", left, limits)
+		}
+	}
+}

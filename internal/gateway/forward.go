@@ -27,6 +27,8 @@ type batch struct {
 	view     vsr.View // of the latest attempt; zero if the batch must be sent in any view
 	inFlight bool     // the latest attempt has had no answer
 	inDoubt  bool     // an earlier attempt had no answer, and may yet commit
+
+	queueBytes int // unanswered in the whole cluster when the latest attempt was sent
 }
 
 // accepts reports whether a request may join the batch.
@@ -84,6 +86,7 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		b.view = state.View
 		g.charge(b, true)
 		b.SentAt = now
+		b.queueBytes = g.shares.ClusterBytes()
 		b.LogBytes = replicatedBytes(state)
 		g.host.Forward(Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,

@@ -219,17 +219,22 @@ func (g *Gateway) tickAdmission(now time.Duration, state *vsr.State, route Route
 // limit drops to its minimum. But the batch may have been lost, and only the answer to a later batch can
 // show that. So its bytes stop counting against the limit, which lets a few more writes through.
 func (g *Gateway) discountOverdue(now time.Duration, state *vsr.State) {
-	overdue := g.tuning.BatchOverdue
-	if now-g.admission.ProgressedAt() < overdue {
-		overdue = max(overdue, 2*g.admission.TimeToCommit(g.shares.ClusterBytes()))
-	}
 	for _, b := range g.batches {
-		if !state.InTouch || b.view != state.View || b.charged && now-b.SentAt <= overdue {
+		if !state.InTouch || b.view != state.View || b.charged && now-b.SentAt <= g.overdueAfter(now, b) {
 			break
 		}
 		g.admission.Reset()
 		g.charge(b, false)
 	}
+}
+
+// overdueAfter returns the longest wait of a batch that the cluster's queue explains. While a long
+// queue drains, what counts is the queue that the batch joined, and not what is left of it.
+func (g *Gateway) overdueAfter(now time.Duration, b *batch) time.Duration {
+	if now-g.admission.ProgressedAt() >= g.tuning.BatchOverdue {
+		return g.tuning.BatchOverdue
+	}
+	return max(g.tuning.BatchOverdue, 2*g.admission.TimeToCommit(max(b.queueBytes, g.shares.ClusterBytes())))
 }
 
 // log describes this replica's log to admission control.
