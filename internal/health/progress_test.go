@@ -285,3 +285,14 @@ func TestTrialsThatSlowThePrimaryDoNotDeposeIt(t *testing.T) {
 		t.Errorf("the reason is %q, after %+v", b.reason, b.requests)
 	}
 }
+
+func TestTrialsOnFullLinksAreSpaced(t *testing.T) {
+	b := newBench(true)
+	b.passes = func(vsr.Slot, TrialRequest) bool { return false }
+	for want := 1; want <= 2; want++ {
+		b.run(b.tuning.Patience+5*tick, b.committing(1e6, 1, 2))
+		if len(b.requests) != want {
+			t.Fatalf("it asked for %+v, want %d trials", b.requests, want)
+		}
+	}
+}

@@ -172,7 +172,7 @@ func (p *Progress) trialFor(now time.Duration, reason Reason) TrialRequest {
 
 // askForTrial chooses a candidate and asks it for a trial, if any candidate is due for one.
 //
-// Every candidate is tried at once. If all fail, the cluster is overloaded, and one candidate is
+// Every candidate is tried in turn. If all fail, the cluster is overloaded, and one candidate is
 // tried after each pause. A candidate is due at once if the primary has become clearly slower.
 func (p *Progress) askForTrial(now time.Duration, reason Reason) {
 	s, request := &p.succession, p.trialFor(now, reason)
@@ -180,10 +180,13 @@ func (p *Progress) askForTrial(now time.Duration, reason Reason) {
 	if reason == FartherFromQuorum {
 		pause *= placementPauseFactor
 	}
+	// On full links, a trial that began before the last one's probes had left would add to their queue.
+	sinceFailure := now - s.lastFailure.at
+	drained := reason != LinksAreSlow || s.lastFailure.at == 0 || s.lastFailure.unanswered || sinceFailure >= p.tuning.Patience
 	best := p.peers.config.Slot
 	for slot := range p.peers.slots() {
 		failed := s.failures[slot]
-		due := failed.at == 0 || now-s.lastFailure.at >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
+		due := failed.at == 0 && drained || sinceFailure >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
 		if due && p.maySucceed(now, slot, reason) && (best == p.peers.config.Slot || p.triedBefore(slot, best)) {
 			best = slot
 		}
