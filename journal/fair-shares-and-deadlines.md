@@ -95,7 +95,7 @@ These runs shared a machine of 32 cores whose load was 100 to 170, so they show 
 In `noisy-neighbour`, the certificate at 200 a second lost nothing after the onset in three runs. The one at 5,000 a second, a seventh of the capacity, lost 500 to 2,000 transfers in each run.
 Each loss led to a fix, and the last fix has not been measured. `retry-storm` gave every write its receipt, but drained at 56% of capacity with the Go client, and 62% with stock gRPC.
 The gateways' queue was about 300 ms, but the generator was short of processors and ran 2 s late, so attempts timed out inside it.
-Both need a run on a quiet machine.
+On a nearly quiet machine [both failed too](overload-on-shared-links.md).
 
 ## What is still wrong
 

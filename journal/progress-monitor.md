@@ -68,6 +68,7 @@ With real TCP and the thin link, the far site's replica took over first, and han
 
 ## What remains
 
+- Trials take bandwidth from an overloaded primary whose site shares one link. [A later entry](overload-on-shared-links.md) measures that, and spaces the trials. The figures above are from before it.
 - A primary stays if no replica's links are 1.5 times better, or if its execution is less than three times slower than its peers'.
 - When all candidates have failed their trials, one is tried every 3 s. So if several are still grey when one recovers, finding that one can take over 5 s.
 - Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases of slow
