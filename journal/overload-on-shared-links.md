@@ -33,7 +33,7 @@ A simulator test with shared links passed even before them, so we did not keep i
 
 ## The backlog drains too slowly
 
-`retry-storm` drained at 69% of capacity, and at 24 to 74% in later runs on the busier machine. The target is 80%. Traces of the gateways and the clients showed four things.
+`retry-storm` drained at 69% of capacity, and at 24 to 60% in later runs on the busier machine. The target is 80%. Traces of the gateways and the clients showed four things.
 
 1. **Trials,** as above. With no trials, the backlog drained at 74%, and was gone in time.
 2. **Go clients change replicas.** A queue, or a refusal that is held back for 750 ms, looks like a faulty replica. 400 clients switched 50 to 100 times a second, and most of those switches
@@ -45,6 +45,13 @@ A simulator test with shared links passed even before them, so we did not keep i
    while its last request is late, and a held refusal is such a request.
 
 We tried two small changes to the client: no fast failover for a second after a refusal for general overload, and a pause before the refusal in point 3.
-With the first, the drain went from 24 to 47% of capacity in one pair of runs. With both, one run drained at 38% and its backlog outlasted it, and the next met every target, at 82%.
-That shows too little, so neither has landed.
-Measure them on a quiet machine first.
+
+| The client, with the three changes above in the replicas | Drain, as a share of capacity | p99 when the backlog should have gone |
+|---|---|---|
+| Unchanged, in three runs | 24, 46 and 31% | 3.9, 4.3 and 7.2 s |
+| With the first change, in one run | 47% | 49 ms |
+| With both, in two runs that met every target | 82 and 84% | 60 and 40 ms |
+| With both, in the other two runs | 38 and 43% | 25 and 24 s |
+
+So with both changes the scenario either passes or ends far worse than before, and neither has landed. We don't know what decides between the two.
+Our guess is a connection whose base latency stays too high, so that it sends one call at a time. Trace a bad run on a quiet machine first.
