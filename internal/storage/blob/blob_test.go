@@ -161,3 +161,16 @@ func FuzzRef(f *testing.F) {
 		}
 	})
 }
+
+func TestASmallBlobWithAnyWrongByteIsRejected(t *testing.T) {
+	data := noise(100)
+	ref := Sum(data, 4096)
+	must(Verify(ref, data))
+	for i := range data {
+		wrong := slices.Clone(data)
+		wrong[i] ^= 1
+		if _, err := Verify(ref, wrong); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("with byte %d changed, got %v", i, err)
+		}
+	}
+}

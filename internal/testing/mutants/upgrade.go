@@ -38,7 +38,7 @@ func init() {
 		})},
 
 		// What an old build meets.
-		{name: "old-build-takes-pushed-entries", patches: []patch{{"vsr/follower.go", ` || r.stopIfAnyUnsupported(m.Entries)`, ``}}},
+		{name: "old-build-takes-pushed-entries", tests: protocol, patches: []patch{{"vsr/follower.go", ` || r.stopIfAnyUnsupported(m.Entries)`, ``}}},
 		{name: "old-build-takes-pulled-entries", tests: protocol, patches: []patch{{"vsr/statetransfer.go", `r.stopIfAnyUnsupported(entries)`, `false`}}},
 		{name: "old-build-ignores-the-label", patches: []patch{{"storage/datadir/datadir.go", `build.Check(want.Version); err != nil`, `build.Check(want.Version); false`}}},
 		{name: "label-is-raised-after-the-log", patches: []patch{{
