@@ -77,3 +77,23 @@ func TestADeadlineNeverCutsTheLimitBelowItsMinimum(t *testing.T) {
 		t.Errorf("the limit is %.0f bytes", bytes)
 	}
 }
+
+func TestEntriesThatWaitForExecutionAreNotThroughput(t *testing.T) {
+	const tick, batchBytes = 10 * time.Millisecond, 10_000
+	throughput := func(waitingPerTick int64) float64 {
+		a := NewAdmission(Tuning{QueueDelayTarget: 300 * time.Millisecond})
+		var log Log
+		for now := tick; now < 2*time.Second; now += tick {
+			log.Bytes += batchBytes + waitingPerTick
+			log.UnexecutedBytes += waitingPerTick
+			a.Answered(now, Batch{Bytes: batchBytes, SentAt: now - tick}, log)
+		}
+		return a.doneBytes
+	}
+	want := throughput(0)
+	for _, waiting := range []int64{batchBytes / 10, batchBytes, 10 * batchBytes} {
+		if got := throughput(waiting); got != want || got == 0 {
+			t.Errorf("with %d more bytes waiting at each tick, the throughput is %v and not %v", waiting, got, want)
+		}
+	}
+}

@@ -14,7 +14,7 @@ func init() {
 		{name: "deadlines-are-ignored", tests: []string{"./internal/testing/sim", "-short", "-run=CauseNoCollapse"}, patches: []patch{
 			{"replica/write.go", `possible := r.machine`, `w.Timeout = 0; possible := r.machine`},
 		}},
-		{name: "admission-follows-its-own-intake", tests: []string{"./internal/testing/sim", "-run=ExecutionIsSaturated"}, patches: []patch{
+		{name: "admission-follows-its-own-intake", tests: []string{"./internal/flow", "-run=WaitForExecution"}, patches: []patch{
 			{"flow/admission.go", `return l.Bytes - l.UnexecutedBytes`, `return l.Bytes`},
 		}},
 	}...)

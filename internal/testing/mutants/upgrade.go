@@ -7,7 +7,7 @@ func init() {
 	const answer = "\tif !r.seatable(from.Versions) {\n"
 	const labelFirst = `if err := r.label.write(version); err != nil {`
 	seatsAnyAnswer := []patch{{"vsr/rollcall.go", `counted[slot] = peerReport{}`, `_ = slot`}}
-	protocol := []string{"./internal/vsr", "-run=TestTraces/32-upgrade"}
+	protocol := []string{"./internal/vsr", "-run=TestTraces/3[24]-"}
 
 	mutants = append(mutants, []mutant{
 		// Which rules an entry is executed by.
