@@ -292,6 +292,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Resumed TLS sessions erased each other's certificates, and a watermark could stall a repeated `init`. **Current.**
 - [A review of the tests that changed with flow control, the 2 TB work and membership](checks/review-of-changed-tests.md).
   Six tests were made strict again, and the limits that others had stepped around are now in the documents. **Current.**
+- [The quick promise check was inconclusive after the new flow control, index and membership](checks/quick-check-after-flow-control.md).
+  No promise was broken once the machine had disk space, but one scenario no longer fills its disks. **Current.**
 
 ## Adding an entry
 
