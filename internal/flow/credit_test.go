@@ -178,7 +178,7 @@ func TestLagIsTheTimeToCatchUp(t *testing.T) {
 			m := newModel(NoLagBound, 1, 1)
 			m.run(5)
 			m.followers[1].rate = rate
-			for range 40 { // long enough to outrun the meter's history
+			for range 40 { // longer than the meter's history
 				m.run(1)
 				lag, want := m.meter.Lag(m.now, 1), m.trueCatchUp(1)
 				if lag.Delay > judgeAfter && !near(lag.CatchUp, want, want/10) || want > 4*time.Second && lag.Delay > judgeAfter && !lag.Lagging {
