@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": main}) }
@@ -33,14 +34,23 @@ func scriptParams() testscript.Params {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Setenv("LEDGERLOG_DEV_PORT", "0")
+			env.Values[testKey{}] = env.T()
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
-			"capture": capture,
+			"capture": capture, "knownbug": knownBug,
 		},
 	}
 }
+
+// knownbug NAME marks the script as expected to fail, because of an open bug.
+func knownBug(ts *testscript.TestScript, _ bool, args []string) {
+	knownbug.Open(ts.Value(testKey{}).(knownbug.Test), args[0])
+}
+
+// testKey is the key of a script's own test among the script's values.
+type testKey struct{}
 
 // await PATTERN COMMAND... repeats a command until its output matches.
 func await(ts *testscript.TestScript, _ bool, args []string) {

@@ -63,7 +63,7 @@ func TestTheJournalsIndexListsEveryEntryWithItsStatus(t *testing.T) {
 		}
 	}
 	for _, entry := range files(t, "journal", ".md") {
-		if entry == index {
+		if entry == index || path.Dir(entry) == "journal/bugs" { // the bugs have an index of their own
 			continue
 		}
 		item, listed := items[entry]
