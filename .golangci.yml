@@ -246,6 +246,7 @@ linters:
         product: # no fault hook ships in ledgerlog
           files:
             - $all
+            - "!**/blackbox/**"
             - "!**/cmd/ledgerlab/**"
             - "!**/internal/testing/**"
             - "!$test"

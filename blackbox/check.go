@@ -1,0 +1,311 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// The product's own limits on the time until writes resume: after anything, and while a quorum of voters remains.
+const (
+	resumeLimit = 10 * time.Second
+	promptLimit = 5 * time.Second
+)
+
+// A sending is all the attempts at one write.
+type sending struct {
+	op       Op
+	sent     time.Duration
+	receipt  *Call // the earliest
+	doubtful *Call // the earliest attempt that was not refused
+	firsts   int   // receipts that were not marked as duplicates
+}
+
+// A verdict is what the checks made of a record.
+type verdict struct {
+	violations map[string][]string // by check
+
+	acknowledged, reads, groups, undecided int
+	slowestResume                          time.Duration
+	tested                                 map[string]int // how often each thing was done, or put to the test
+}
+
+type checker struct {
+	*Record
+	verdict
+	answers []*Call // by their end
+	writes  map[string]*sending
+	log     []Entry
+	byID    map[string]Entry
+}
+
+func check(r *Record) verdict {
+	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}}
+	k.violations, k.tested = map[string][]string{}, map[string]int{}
+	k.collect()
+	k.compareLogs()
+	k.checkRealTime()
+	k.checkNotes()
+	k.checkStatuses()
+	k.checkChanges()
+	k.checkObservations()
+	// If no reader got the whole log, that has been reported, and every later write would seem lost.
+	if slices.ContainsFunc(r.Logs, func(l Log) bool { return l.Oldest == 0 && len(l.Faults) == 0 }) {
+		k.checkWrites()
+		k.checkBatches()
+		k.checkTimes()
+		k.checkReads()
+		k.linearize()
+	}
+	return k.verdict
+}
+
+func (k *checker) fail(check, format string, args ...any) {
+	k.violations[check] = append(k.violations[check], fmt.Sprintf(format, args...))
+}
+
+// failAt also names the episode that was being played.
+func (k *checker) failAt(at time.Duration, check, format string, args ...any) {
+	during := "no episode"
+	for _, n := range k.Notes {
+		if n.Kind == episode && n.At <= at {
+			during = n.Text
+		}
+	}
+	k.fail(check, "at %.2f s, in %s: %s", at.Seconds(), during, fmt.Sprintf(format, args...))
+}
+
+func (k *checker) collect() {
+	slices.SortStableFunc(k.Calls, func(a, b Call) int { return cmp.Compare(a.End, b.End) })
+	slices.SortStableFunc(k.Notes, func(a, b Note) int { return cmp.Compare(a.At, b.At) })
+	for i := range k.Calls {
+		c := &k.Calls[i]
+		if c.Answer == answered {
+			k.answers = append(k.answers, c)
+		}
+		if c.Kind == conflict && c.Answer == answered {
+			k.fail("id-twice", "a used id with another body got a receipt: %+v", *c)
+		}
+		if c.Kind == spoilt && c.Answer == answered {
+			k.failAt(c.End, "spoilt", "a request that is invalid, or names another log, got a receipt: %+v", *c)
+		}
+		if c.Error == errMalformed.Error() {
+			k.failAt(c.End, "batch", "the response did not have one result for each operation: %+v", *c)
+		}
+		if c.Answer == answered {
+			k.tested["answers by "+strings.TrimRight(c.Via, "0123456789")]++
+		}
+		if c.Kind == spoilt && c.Answer == refused {
+			k.tested["spoilt"]++
+		}
+		if c.Kind != write {
+			continue
+		}
+		w := cmp.Or(k.writes[c.Op.ID], &sending{op: c.Op, sent: c.Start})
+		k.writes[c.Op.ID], w.sent = w, min(w.sent, c.Start)
+		if c.Answer != refused && (w.doubtful == nil || c.Start < w.doubtful.Start) {
+			w.doubtful = c
+		}
+		if c.Answer == answered && w.receipt == nil {
+			w.receipt = c
+			k.acknowledged++
+		}
+		if c.Answer == answered && !c.Duplicate {
+			w.firsts++
+			if w.firsts > 1 {
+				k.fail("id-twice", "a second receipt is not marked as a duplicate: %+v", *c)
+			}
+		}
+	}
+}
+
+// compareLogs checks that the tails and the replicas' final logs are one, but for what has expired, and that nothing expired too soon.
+func (k *checker) compareLogs() {
+	var longest Log
+	finals := 0
+	for _, log := range k.Logs {
+		if log.Final {
+			finals++
+		}
+		if log.Oldest == 0 && len(log.Entries) > len(longest.Entries) {
+			longest = log
+		}
+	}
+	k.log = longest.Entries
+	if finals != k.Replicas {
+		k.fail("logs-differ", "there are %d final logs", finals)
+	}
+	for _, log := range k.Logs {
+		for _, fault := range log.Faults {
+			k.fail("gap", "%s: %s", log.Name, fault)
+		}
+		expired := sort.Search(len(k.log), func(i int) bool { return k.log[i].Position >= log.Oldest })
+		if expired > 0 {
+			k.tested["retention"]++
+			if age := log.Began - time.Unix(0, k.log[expired-1].Time).Sub(k.Began); k.Retention == 0 || age < k.Retention {
+				k.fail("retention", "%s lacks %+v, which was %v old", log.Name, k.log[expired-1], age)
+			}
+		}
+		if expired+len(log.Entries) != len(k.log) {
+			k.fail("logs-differ", "%s has %d entries, and %s has %d", log.Name, expired+len(log.Entries), longest.Name, len(k.log))
+		}
+		for i, e := range log.Entries {
+			if j := expired + i; j >= len(k.log) || e != k.log[j] || i > 0 && log.Digests[i] != longest.Digests[j] {
+				k.fail("logs-differ", "%s departs from %s at or before %+v", log.Name, longest.Name, e)
+				break
+			}
+		}
+	}
+}
+
+func (k *checker) checkWrites() {
+	for _, e := range k.log {
+		if first, ok := k.byID[e.Op.ID]; ok {
+			k.fail("id-twice", "%+v is also at %d", first, e.Position)
+			continue
+		}
+		k.byID[e.Op.ID] = e
+		if w := k.writes[e.Op.ID]; w == nil || w.op != e.Op {
+			k.fail("phantom", "%+v was never sent in a valid request", e)
+		} else if w.doubtful == nil {
+			k.failAt(w.sent, "refused", "%+v was always refused", e)
+		}
+	}
+	for i := range k.Calls {
+		if c := &k.Calls[i]; c.Kind == write && k.writes[c.Op.ID].doubtful == nil && c.Via == viaCommands {
+			k.tested["refused for good: exit code 1"]++
+		} else if c.Kind == write && k.writes[c.Op.ID].doubtful == nil {
+			k.tested["refused for good: "+strings.TrimPrefix(c.Error, "REASON_")]++
+		}
+	}
+	for _, c := range k.answers {
+		if e := k.byID[c.Op.ID]; c.Kind == write && e != c.Entry {
+			k.failAt(c.End, "lost-write", "%s acknowledged %+v at %v, but the log has %+v", c.Via, c.Entry, c.End, e)
+		}
+	}
+}
+
+// checkBatches checks that the new writes of each batch are in the log in the order given.
+func (k *checker) checkBatches() {
+	places := map[string]*Call{}
+	for i := range k.Calls {
+		if c := &k.Calls[i]; c.Batch != 0 {
+			places[c.Op.ID] = c
+		}
+	}
+	previous := map[uint64]*Call{}
+	for _, e := range k.log {
+		if c := places[e.Op.ID]; c != nil {
+			if before := previous[c.Batch]; before != nil && before.Index > c.Index {
+				k.failAt(c.Start, "batch", "%+v is in the log after %+v", *c, *before)
+			}
+			previous[c.Batch] = c
+		}
+	}
+	k.tested["batches"] = len(previous)
+}
+
+// checkTimes checks that the log's time never goes back, and that no receipt is dated in the future.
+func (k *checker) checkTimes() {
+	for i, e := range k.log {
+		if i > 0 && e.Time < k.log[i-1].Time {
+			k.fail("time", "%+v is dated before %+v", e, k.log[i-1])
+		}
+	}
+	for _, c := range k.answers {
+		if lead := time.Unix(0, c.Entry.Time).Sub(k.Began) - c.End; c.Kind == write && lead > 100*time.Millisecond {
+			k.failAt(c.End, "time", "%+v is dated %v after it arrived", *c, lead)
+		}
+	}
+}
+
+// checkReads replays the log, and checks each outcome, and each read at the position that it named.
+func (k *checker) checkReads() {
+	state, log := map[string]group{}, k.log
+	replayTo := func(position uint64) {
+		for ; len(log) > 0 && log[0].Position <= position; log = log[1:] {
+			name := groupOf(log[0].Op.account())
+			g := state[name]
+			if want := g.apply(log[0].Op); want != log[0].Outcome {
+				k.fail("replay", "%+v should be %v", log[0], want)
+			}
+			state[name] = g
+		}
+	}
+	for _, c := range slices.SortedFunc(slices.Values(k.answers), func(a, b *Call) int { return cmp.Compare(a.Position, b.Position) }) {
+		replayTo(c.Position)
+		switch c.Kind {
+		case balance:
+			k.reads++
+			if g := state[groupOf(c.Op.ID)]; !g.shows(c) {
+				k.fail("replay", "%+v should show one of %+v", *c, g)
+			}
+		case lookup:
+			k.reads++
+			if e, ok := k.byID[c.Op.ID]; c.Found != (ok && e.Position <= c.Position) || c.Found && c.Entry != e {
+				k.fail("replay", "%+v, but the log has %+v", *c, e)
+			}
+		}
+	}
+	replayTo(math.MaxUint64)
+}
+
+// checkRealTime checks that nothing falls before a position that any client had been told of when it began.
+func (k *checker) checkRealTime() {
+	highest := make([]uint64, len(k.answers)+1)
+	for i, c := range k.answers {
+		highest[i+1] = max(highest[i], c.Position)
+	}
+	known := func(t time.Duration) uint64 {
+		return highest[sort.Search(len(k.answers), func(i int) bool { return k.answers[i].End >= t })]
+	}
+	for _, c := range k.answers {
+		if (c.Kind == balance || c.Kind == lookup) && c.Position < known(c.Start) {
+			k.failAt(c.Start, "stale-read", "%+v began when position %d was known", *c, known(c.Start))
+		}
+	}
+	for _, e := range k.log {
+		if w := k.writes[e.Op.ID]; w != nil && e.Position <= known(w.sent) {
+			k.failAt(w.sent, "real-time", "%+v was first sent when position %d was known", e, known(w.sent))
+		} else if w != nil && w.doubtful != nil && e.Position <= known(w.doubtful.Start) {
+			k.failAt(w.sent, "refused", "%+v was committed while every attempt had been refused", e)
+		}
+	}
+}
+
+// linearize has Porcupine seek an order for each group. A write lasts from its first attempt to its first
+// receipt. The final log is asked only what became of those that never got one.
+func (k *checker) linearize() {
+	histories := map[string][]porcupine.Operation{}
+	add := func(c *Call, start, end time.Duration) {
+		name := groupOf(c.Op.account())
+		histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(start), Return: int64(end)})
+	}
+	for id, w := range k.writes {
+		if w.receipt != nil {
+			add(w.receipt, w.sent, w.receipt.End)
+		} else if e, ok := k.byID[id]; ok {
+			add(&Call{Kind: write, Op: w.op, Entry: e}, w.sent, math.MaxInt64)
+		}
+	}
+	for _, c := range k.answers {
+		if c.Kind == balance {
+			add(c, c.Start, c.End)
+		}
+	}
+	for name, history := range histories {
+		k.groups++
+		switch porcupine.CheckOperationsTimeout(model, history, 2*time.Second) {
+		case porcupine.Illegal:
+			k.fail("porcupine", "accounts %s* have no legal order", name)
+		case porcupine.Unknown:
+			k.undecided++
+		}
+	}
+}

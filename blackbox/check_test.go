@@ -1,0 +1,210 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
+)
+
+const second = time.Second
+
+func membership(epoch uint64, members, standbys []int) Membership {
+	m := Membership{Epoch: epoch}
+	for _, slot := range members {
+		m.Members = append(m.Members, Location{Slot: slot, Site: firstSites[slot]})
+	}
+	for _, slot := range standbys {
+		m.Standbys = append(m.Standbys, Location{Slot: slot, Site: firstSites[slot]})
+	}
+	return m
+}
+
+var (
+	founded = membership(0, []int{0, 1, 2, 3, 4}, []int{6})
+	swapped = membership(1, []int{0, 1, 2, 3, 6}, []int{4})
+)
+
+// sound is a record of five writes, a balance and a look-up, one after another, a second apart. The second and the third
+// write are a batch. Then a retry is answered and a new write is refused for lack of space. A swap succeeds at its second attempt.
+func sound() *Record {
+	r, g := &Record{Began: time.Unix(0, 0), Replicas: 5}, group{}
+	add := func(c Call) {
+		c.Start = time.Duration(len(r.Calls)) * second
+		if c.Answer == "" {
+			c.Answer = answered
+		}
+		c.End = c.Start + time.Millisecond
+		r.Calls = append(r.Calls, c)
+	}
+	var log []Entry
+	for i, op := range []Op{{ID: "g.0", Amount: 100}, {ID: "g.1"}, {"x", "g.0", "g.1", 60}, {"y", "g.0", "g.1", 60}, {"z", "g.1", "g.0", 10}} {
+		log = append(log, Entry{Position: uint64(i + 1), Op: op, Outcome: g.apply(op), Time: int64(i) * int64(second)})
+		add(Call{Kind: write, Op: op, Position: log[i].Position, Entry: log[i]})
+	}
+	r.Calls[2].Batch, r.Calls[3].Batch, r.Calls[3].Index = 1, 1, 1
+	add(Call{Kind: balance, Op: Op{ID: "g.1"}, Position: 5, Found: true, Balance: 50})
+	add(Call{Kind: lookup, Op: Op{ID: "z"}, Position: 5, Found: true, Entry: log[4]})
+	add(Call{Kind: write, Op: log[4].Op, Position: 5, Entry: log[4], Duplicate: true})
+	add(Call{Kind: write, Op: Op{"w", "g.0", "g.1", 1}, Answer: refused, Error: pb.Reason_REASON_NO_SPACE.String()})
+	add(Call{Kind: spoilt, Op: Op{"v", "g.0", "g.1", 1}, Answer: refused})
+	for i := range r.Replicas + 1 {
+		r.Logs = append(r.Logs, Log{Final: i < r.Replicas, Entries: slices.Clone(log), Digests: make([]uint64, 6)})
+	}
+	r.Notes = []Note{
+		{At: 1, Kind: able},
+		{At: 2, Kind: prompt},
+		{At: 3, Kind: spared},
+		{At: 4, Kind: calm},
+		{At: 4500 * time.Millisecond, Kind: light},
+		{At: 4600 * time.Millisecond, Kind: cramped},
+		{At: 9 * second, Kind: light},
+		{At: 10 * second, Kind: dark},
+	}
+	r.Statuses = []Status{{Start: second, End: second, Available: true}, {Start: 8 * second, End: 8 * second, NoSpace: true, Exit: 1}}
+	r.Changes = []Change{{Verb: "swap", Slots: []int{4, 6}, Before: founded, Attempts: []Attempt{{Exit: 1, After: founded}, {After: swapped}}}}
+	r.Memberships = []Membership{founded, swapped}
+	r.Exits = []Exit{{Code: 4, Excuses: []string{removed}}}
+	for _, rule := range observed {
+		r.observe(rule, 0, 0, "")
+	}
+	return r
+}
+
+// observed lists the rules that compare one observation with its documented value.
+var observed = []string{"crash", "exit-code", "member", "readyz", "rebuild", "removal", "resume", "sigterm", "swap", "unsafe-change", "verify", "watermark"}
+
+func everyLog(r *Record, change func([]Entry) []Entry) {
+	for i := range r.Logs {
+		r.Logs[i].Entries = change(r.Logs[i].Entries)
+	}
+}
+
+// delay makes the writes from the second on come later.
+func delay(by time.Duration) func(*Record) {
+	return func(r *Record) {
+		for i := 1; i < len(r.Calls); i++ {
+			r.Calls[i].Start += by
+			r.Calls[i].End += by
+		}
+	}
+}
+
+type plant struct {
+	check  string
+	change func(*Record)
+}
+
+func plants() []plant {
+	stale := func(r *Record) { r.Calls[5].Position, r.Calls[5].Balance = 4, 60 }
+	early := func(r *Record) { r.Calls[3].Start, r.Calls[3].End = 1500*time.Millisecond, 1600*time.Millisecond }
+	list := []plant{
+		{"lost-write", func(r *Record) { everyLog(r, func(l []Entry) []Entry { return l[:4] }) }},
+		{"lost-write", func(r *Record) { r.Calls[3].Entry.Outcome = pb.Outcome_OUTCOME_APPLIED }},
+		{"logs-differ", func(r *Record) { r.Logs[2].Entries = r.Logs[2].Entries[:4] }},
+		{"logs-differ", func(r *Record) { r.Logs[5].Digests[3]++ }},
+		{"retention", func(r *Record) { r.Logs[2].Oldest, r.Logs[2].Entries = 3, r.Logs[2].Entries[2:] }},
+		{"retention", func(r *Record) {
+			r.Retention, r.Logs[2].Began, r.Logs[2].Oldest, r.Logs[2].Entries = 10*second, 10*second, 3, r.Logs[2].Entries[2:]
+		}},
+		{"gap", func(r *Record) { r.Logs[5].Faults = []string{"4 came in place of 3"} }},
+		{"id-twice", func(r *Record) { everyLog(r, func(l []Entry) []Entry { return append(l, l[4]) }) }},
+		{"id-twice", func(r *Record) { r.Calls[7].Duplicate = false }},
+		{"id-twice", func(r *Record) { r.Calls[7].Kind = conflict }},
+		{"phantom", func(r *Record) { r.Calls[3].Kind, r.Calls[3].Answer = spoilt, refused }},
+		{"refused", func(r *Record) { r.Calls[3].Answer = refused }},
+		{"refused", func(r *Record) { r.Calls[4].Answer = refused }}, // it was read before its retry began
+		{"spoilt", func(r *Record) { r.Calls[9].Answer = answered }},
+		{"batch", func(r *Record) { r.Calls[2].Index = 2 }},
+		{"batch", func(r *Record) { r.Calls[8].Answer, r.Calls[8].Error = unknown, errMalformed.Error() }},
+		{"time", func(r *Record) { everyLog(r, func(l []Entry) []Entry { l[3].Time = 0; return l }) }},
+		{"time", func(r *Record) { r.Began = r.Began.Add(-second) }},
+		{"stale-read", stale},
+		{"porcupine", stale},
+		{"porcupine", early},
+		{"real-time", early},
+		{"replay", func(r *Record) { r.Calls[5].Balance++ }},
+		{"replay", func(r *Record) { r.Calls[6].Found = false }},
+		{"no-quorum", func(r *Record) { r.Notes[7].At = 3500 * time.Millisecond }},
+		{"no-quorum", func(r *Record) { r.Notes[7].At = 4700 * time.Millisecond }}, // only a balance
+		{"liveness", delay(10 * second)},
+		{"liveness", func(r *Record) { r.note(broken, "replica 2 is still recovering") }},
+		{"progress", delay(5 * second)},
+		{"spares", delay(5 * second)},
+		{"served", func(r *Record) { r.Notes[4].At, r.Notes[5].At = 8500*time.Millisecond, 8600*time.Millisecond }},
+		{"space", func(r *Record) { r.Calls[8].Error = pb.Reason_REASON_OVERLOADED.String() }},
+		{"space", func(r *Record) { r.Calls[5].Answer = refused }},
+		{"space", func(r *Record) { r.Calls[7].Answer = refused }},
+		{"space", func(r *Record) { r.Statuses[1].NoSpace = false }},
+		{"status", func(r *Record) { r.Statuses[1].Exit = 0 }},
+		{"status", func(r *Record) { r.Statuses[1].Exit, r.Statuses[1].Available = 0, true }},
+		{"status", func(r *Record) {
+			for i := range 100 {
+				at := 20*second + time.Duration(i)*second/10
+				r.Calls = append(r.Calls, Call{Kind: write, Answer: answered, Op: Op{ID: newID()}, Start: at, End: at})
+			}
+			r.Statuses = append(r.Statuses, Status{Start: 24 * second, End: 24 * second, Exit: 1}, Status{Start: 25 * second, End: 25 * second, Exit: 1})
+		}},
+		{"member", func(r *Record) { r.Changes[0].Attempts[0].After = swapped }},
+		{"member", func(r *Record) { r.Changes[0].Attempts[1].After = founded }},
+		{"member", func(r *Record) { r.Changes[0].Attempts[1].DryRun = true }},
+		{"member", func(r *Record) { r.Changes[0].Attempts[1].After.Epoch = 2 }},
+		{"member", func(r *Record) { slices.Reverse(r.Memberships) }},
+		{"site-majority", func(r *Record) { r.Memberships[1] = membership(1, []int{0, 1, 2, 3, 5}, nil) }},
+		{"crash", func(r *Record) { r.Exits[0].Code = 2 }},
+		{"crash", func(r *Record) { r.Exits[0].Excuses = nil }},
+	}
+	for i, rule := range observed {
+		list = append(list, plant{rule, func(r *Record) { r.Observations[i].Got = "1" }})
+	}
+	return list
+}
+
+func TestASoundRecordPasses(t *testing.T) {
+	if v := check(sound()); len(v.violations) > 0 || v.acknowledged != 5 || v.reads != 2 {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestEachPlantedViolationIsFound(t *testing.T) {
+	for i, plant := range plants() {
+		r := sound()
+		plant.change(r)
+		if v := check(r); len(v.violations[plant.check]) == 0 {
+			t.Errorf("plant %d: %s found nothing; the others found %v", i, plant.check, v.violations)
+		}
+	}
+}
+
+func TestEveryRuleIsPlantedAndEveryRuleAndEpisodeIsInTheReadme(t *testing.T) {
+	readme, err := os.ReadFile("README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	names := slices.Collect(maps.Keys(episodes))
+	files, _ := filepath.Glob("*.go") // the pattern is valid
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(`\.(?:fail|observe|failAt|checkResumption)\((?:[\w.]+, )?"([a-z-]+)"`).FindAllSubmatch(source, -1) {
+			rule := string(match[1])
+			names = append(names, rule)
+			if !slices.ContainsFunc(plants(), func(p plant) bool { return p.check == rule }) {
+				t.Errorf("no falsified record shows that %s can fail", rule)
+			}
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if !strings.Contains(string(readme), "`"+name+"`") {
+			t.Errorf("README.md does not mention `%s`", name)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package main
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
+)
+
+// This file has the checks of what the cluster does when, and of what it tells its operators.
+
+const never = time.Duration(math.MaxInt64)
+
+func (k *checker) answersAfter(at time.Duration) []*Call {
+	return k.answers[sort.Search(len(k.answers), func(i int) bool { return k.answers[i].End > at }):]
+}
+
+// isNew reports whether a call is a write that was first sent after a time.
+func (k *checker) isNew(c *Call, since time.Duration) bool {
+	return c.Kind == write && k.writes[c.Op.ID].sent > since
+}
+
+func (k *checker) checkNotes() {
+	for i, note := range k.Notes {
+		end := never
+		if j := slices.IndexFunc(k.Notes[i:], func(n Note) bool { return n.Kind == light }); j >= 0 {
+			end = k.Notes[i+j].At
+		}
+		verb, _, _ := strings.Cut(note.Text, " ")
+		switch note.Kind {
+		case episode:
+			k.tested["episodes"]++
+			k.tested["episode "+verb]++
+		case fault:
+			if verb != "member" {
+				k.tested["faults"]++
+				k.tested["fault "+verb]++
+			} else if _, code, ended := strings.Cut(note.Text, " exits with "); ended {
+				k.tested["member commands in churn that exited with "+code]++
+			}
+		case broken:
+			k.failAt(note.At, "liveness", "%s", note.Text)
+		case able:
+			k.checkResumption(note.At, "liveness", resumeLimit)
+		case prompt:
+			k.checkResumption(note.At, "progress", promptLimit)
+		case spared:
+			k.checkResumption(note.At, "spares", promptLimit)
+		case dark:
+			k.checkDark(note.At, end)
+		case cramped:
+			k.checkCramped(note.At, end)
+		case calm:
+			k.checkCalm(note.At, end)
+		}
+	}
+}
+
+func (k *checker) checkResumption(at time.Duration, check string, limit time.Duration) {
+	k.tested[check]++
+	later, took := k.answersAfter(at), never
+	if j := slices.IndexFunc(later, func(c *Call) bool { return k.isNew(c, at) }); j >= 0 {
+		took = later[j].End - at
+		k.slowestResume = max(k.slowestResume, took)
+	}
+	if took > limit {
+		k.failAt(at, check, "no new write was taken for %v, and the limit is %v", took.Round(time.Millisecond), limit)
+	}
+}
+
+// checkDark checks that nothing new is answered without a quorum.
+func (k *checker) checkDark(begin, end time.Duration) {
+	k.tested["no-quorum"]++
+	for _, c := range k.answersAfter(begin) {
+		if c.End < end && (k.isNew(c, begin) || c.Kind == balance && c.Start > begin) {
+			k.failAt(c.End, "no-quorum", "%+v was answered in the dark from %v to %v", *c, begin, end)
+		}
+	}
+}
+
+// within returns the calls that began in a spell.
+func (k *checker) within(begin, end time.Duration) (calls []*Call) {
+	for i := range k.Calls {
+		if c := &k.Calls[i]; c.Start > begin && c.Start < end {
+			calls = append(calls, c)
+		}
+	}
+	return calls
+}
+
+// checkCramped checks that nearly full disks refuse new writes, that reads and retries go on, and that status says so.
+func (k *checker) checkCramped(begin, end time.Duration) {
+	k.tested["space"]++
+	var refusals, reads, retries int
+	for _, c := range k.within(begin, end) {
+		switch {
+		case c.Error == pb.Reason_REASON_NO_SPACE.String():
+			refusals++
+		case c.Answer == answered && c.Kind == balance:
+			reads++
+		case c.Answer == answered && c.Duplicate:
+			retries++
+		}
+	}
+	said := slices.ContainsFunc(k.Statuses, func(s Status) bool { return s.NoSpace && s.End > begin && s.Start < end })
+	if refusals == 0 || reads == 0 || retries == 0 || !said {
+		k.failAt(begin, "space", "there were %d refusals for lack of space, %d reads and %d retries; status said so: %v", refusals, reads, retries, said)
+	}
+}
+
+// checkCalm checks that nine in ten of the writes without a deadline are served. A replica may send its clients to the others.
+func (k *checker) checkCalm(begin, end time.Duration) {
+	k.tested["served"]++
+	answers := map[string]int{}
+	var offered int
+	for _, c := range k.within(begin, end) {
+		if c.Kind == write && c.Deadline == 0 && c.Error != pb.Reason_REASON_NOT_READY.String() {
+			offered++
+			answers[cmp.Or(c.Error, c.Answer)]++
+		}
+	}
+	if offered == 0 || 10*answers[answered] < 9*offered {
+		k.failAt(begin, "served", "of %d writes, these were the answers: %v", offered, answers)
+	}
+}
+
+// checkStatuses compares each status with the receipts around it. Status may take two seconds to notice a stall, and gets three.
+func (k *checker) checkStatuses() {
+	var commits []time.Duration
+	for _, c := range k.answers {
+		if c.Kind == write && !c.Duplicate {
+			commits = append(commits, c.End)
+		}
+	}
+	longestGap := func(begin, end time.Duration) (longest time.Duration) {
+		i, _ := slices.BinarySearch(commits, begin)
+		for ; i < len(commits) && commits[i] < end; i++ {
+			longest, begin = max(longest, commits[i]-begin), commits[i]
+		}
+		return max(longest, end-begin)
+	}
+	for i, s := range k.Statuses {
+		k.tested["status"]++
+		begin, end := s.Start-3*time.Second, s.End+1500*time.Millisecond
+		before := k.Statuses[max(i-1, 0)]
+		twice := before.Available == s.Available && s.Start > before.End // once may be a moment in an election
+		switch gap := longestGap(begin, end); {
+		case s.Available != (s.Exit == 0):
+			k.failAt(s.End, "status", "it exited with %d, and said that available is %v", s.Exit, s.Available)
+		case twice && s.Available && gap == end-begin:
+			k.failAt(s.End, "status", "it said twice that the cluster is available and %d more may fail, but nothing committed from %v to %v", s.Spare, begin, end)
+		case twice && !s.Available && !s.NoSpace && s.Start > before.End+300*time.Millisecond && gap < 250*time.Millisecond:
+			k.failAt(s.End, "status", "it said twice that the cluster takes no writes, but they committed steadily from %v to %v", begin, end)
+		}
+	}
+}
+
+// madeIn reports whether a membership shows a change. A swap by the primary can't alter that, except for a swap.
+func (c Change) madeIn(m Membership) bool {
+	l, present := m.find(c.Slots[0])
+	switch c.Verb {
+	case "add":
+		return present
+	case "remove":
+		return !present
+	case "promote":
+		return len(m.Members) == len(c.Before.Members)+2
+	case "demote":
+		return len(m.Members) == len(c.Before.Members)-2
+	case "set":
+		return l.Site == c.Site && l.Peer == c.Peer
+	}
+	return slices.Contains(slotsOf(m.Standbys), c.Slots[0]) && slices.Contains(slotsOf(m.Members), c.Slots[1])
+}
+
+// checkChanges checks that `ledgerlog member` tells the truth, and that the membership moves only forward, and keeps its sites spread.
+func (k *checker) checkChanges() {
+	for _, c := range k.Changes {
+		possible := false // some attempt may have made the change
+		for _, a := range c.Attempts {
+			k.tested["member "+c.Verb]++
+			possible = possible || a.Exit != 1 && !a.DryRun
+			made, steps, unsure := c.madeIn(a.After), a.After.Epoch-c.Before.Epoch, c.Swappable && c.Verb == "swap"
+			switch {
+			case a.Exit == 0 && !a.DryRun && !made && (!unsure || steps < 2):
+				k.failAt(a.At, "member", "%s %v succeeded, but then the membership was %+v", c.Verb, c.Slots, a.After)
+			case !possible && made && !unsure:
+				k.failAt(a.At, "member", "%s %v was made, though every attempt failed or was a dry run: %s", c.Verb, c.Slots, a.Output)
+			case !c.Swappable && (steps > 1 || steps == 1 && !made):
+				k.failAt(a.At, "member", "%s %v led from %+v to %+v", c.Verb, c.Slots, c.Before, a.After)
+			}
+		}
+	}
+	for i, m := range k.Memberships {
+		var sites []string
+		for _, l := range m.Members {
+			sites = append(sites, l.Site)
+		}
+		if hasMajority(sites) {
+			k.failAt(m.At, "site-majority", "the members are %+v", m.Members)
+		}
+		if before := k.Memberships[max(i-1, 0)]; m.Epoch < before.Epoch || m.Epoch == before.Epoch && !slices.Equal(slotsOf(m.Members), slotsOf(before.Members)) {
+			k.failAt(m.At, "member", "the membership went from %+v to %+v", before, m)
+		}
+	}
+}
+
+func (k *checker) checkObservations() {
+	for _, o := range k.Observations {
+		k.tested[o.Rule]++
+		if o.Got != o.Want {
+			k.failAt(o.At, o.Rule, "%s: want %q, got %q", o.What, o.Want, o.Got)
+		}
+	}
+	allowed := map[string]int{damagedDisk: 1, twinned: 1, removed: 4, terminated: 0, hindered: 1}
+	for _, e := range k.Exits {
+		if i := slices.IndexFunc(e.Excuses, func(why string) bool { return allowed[why] == e.Code }); i >= 0 {
+			k.tested["exits because "+e.Excuses[i]]++
+		} else {
+			k.failAt(e.At, "crash", "process %d exited with %d: %s", e.Process, e.Code, e.LastWords)
+		}
+	}
+}

@@ -1,0 +1,407 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	slots = 7     // five members and at most two standbys, or seven members
+	twin  = slots // the number of a further process, which claims a slot that another holds
+
+	shortVacate = 2 * time.Second
+	coldWait    = 2 * time.Second
+	diskBytes   = 1 << 30 // of each tmpfs, which takes memory only for what it holds
+)
+
+// firstSites gives slot 5 a site at which it can replace only some members.
+var firstSites = [slots]string{"a", "a", "b", "b", "c", "a", "d"}
+
+// The sizes are small so that a short run has many checkpoints, and a rebuild must copy them.
+const settings = `
+[clients]
+plaintext = "never"
+[log]
+checkpoint_interval = %d
+%s
+segment_size = "128KiB"
+chunk_size = "16KiB"
+[storage]
+memory = "4MiB"
+index_memory = "64MiB"
+wal_file_size = "1MiB"
+[protocol]
+window = "4MiB"
+vacate = %q
+cold_start_wait = %q
+`
+
+// A shape is what the seed fixes for a whole run.
+type shape struct {
+	vacate     time.Duration
+	standbys   int
+	watermarks bool
+	coldWait   bool          // cold_start_wait is set
+	tmpfs      bool          // each replica has a file system of its own, which can be filled; if not, syncs are real
+	delay      time.Duration // one way, between sites
+	retainAge  time.Duration
+	checkpoint int // the interval, in bytes
+}
+
+func shapeOf(seed uint64) shape {
+	draw := rand.New(rand.NewPCG(seed, 1<<32))
+	return shape{
+		vacate: []time.Duration{time.Minute, shortVacate}[seed%2], watermarks: seed%3 > 0, coldWait: seed%3 == 2,
+		standbys: draw.IntN(3), tmpfs: draw.IntN(3) > 0, delay: time.Duration(draw.IntN(3)) * 4 * time.Millisecond,
+		retainAge: []time.Duration{0, 30 * time.Second}[draw.IntN(2)], checkpoint: 256 << 10 << (3 * draw.IntN(2)),
+	}
+}
+
+// A cluster is real processes on this machine. Its methods panic with a trouble.
+type cluster struct {
+	*load
+	*network
+	shape
+	root      string
+	draw      *rand.Rand
+	surgers   []endpoint // the same endpoints, with another certificate
+	processes [slots + 1]*process
+	excuses   [slots + 1]atomic.Pointer[[]string] // why each may exit by itself in this episode
+	exits     sync.WaitGroup
+
+	known             Membership // as last read
+	members, standbys []int      // likewise
+	pending           []int      // about to be added
+	primary           int        // when the cluster last settled
+	swappable         bool       // in this episode, the primary has had cause to swap a standby in
+	forgetful         []int      // the slots whose disks may have forgotten since the cluster last settled
+	damaged           [slots]bool
+	imageDamaged      [slots]bool
+	asideDamaged      [slots]bool
+	squeezed          bool
+}
+
+type process struct {
+	*os.Process
+	ended chan struct{}
+	code  int // valid once it has ended
+}
+
+// A trouble is a failure of the harness, and says nothing of the product.
+type trouble struct{ error }
+
+// A panic with stuckCluster ends the faults early, after a violation has been noted.
+type stuckCluster struct{}
+
+func must(err error) {
+	if err != nil {
+		panic(trouble{err})
+	}
+}
+
+func run(name string, args ...string) {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		must(fmt.Errorf("%s %v: %w: %s", name, args, err, out))
+	}
+}
+
+func local(ctx context.Context) (r *Record, v verdict, err error) {
+	c := &cluster{draw: rand.New(rand.NewPCG(*seed, 0)), shape: shapeOf(*seed)}
+	defer func() {
+		c.end(0, 1, 2, 3, 4, 5, 6, twin)
+		if p := recover(); p != nil {
+			t, ok := p.(trouble)
+			if err = t.error; !ok {
+				panic(p)
+			}
+		}
+	}()
+	c.found()
+	c.nemesis(ctx)
+	c.finish(3 * resumeLimit)
+	c.end(0, 1, 2, 3, 4, 5, 6, twin)
+	c.exits.Wait()
+	for p := range c.processes {
+		log, _ := os.ReadFile(c.file("log", p)) // it may never have run
+		line := regexp.MustCompile(`(?m)^(panic|fatal error): .*|msg=diverged.*`).Find(log)
+		c.observe("crash", "", string(line), "a panic or a divergence in the log of process %d", p)
+		if c.tmpfs {
+			must(syscall.Unmount(c.file("disk", p), 0))
+		}
+	}
+	v = check(c.Record)
+	if len(v.violations) == 0 {
+		return c.Record, v, os.RemoveAll(c.root)
+	}
+	fmt.Println("The record and the logs are kept in", c.root)
+	return c.Record, v, c.save(filepath.Join(c.root, "record.json.gz"))
+}
+
+func (c *cluster) file(kind string, process int) string {
+	return filepath.Join(c.root, fmt.Sprint(kind, process))
+}
+
+func (c *cluster) data(process int) string { return filepath.Join(c.file("disk", process), "data") }
+func (c *cluster) config() string          { return filepath.Join(c.root, "cluster.toml") }
+func (c *cluster) all() []int              { return slices.Concat(c.members, c.standbys) }
+
+func (c *cluster) found() {
+	var err error
+	c.root, err = os.MkdirTemp("", fmt.Sprint("blackbox-", *seed, "-"))
+	must(err)
+	c.network, err = newNetwork(c.delay)
+	must(err)
+	fmt.Printf("Seed %d: vacate %v, %d standbys, watermarks %v, cold_start_wait %v, tmpfs %v, %v between sites, retain_age %v, checkpoints every %d KiB.\n",
+		*seed, c.vacate, c.shape.standbys, c.watermarks, c.coldWait, c.tmpfs, c.delay, c.retainAge, c.checkpoint>>10)
+
+	var addresses []string
+	for p := range c.processes {
+		addresses = append(addresses, clientAddress(p))
+		must(os.Mkdir(c.file("disk", p), 0o700))
+		if c.tmpfs {
+			must(syscall.Mount("disk", c.file("disk", p), "tmpfs", 0, fmt.Sprint("size=", diskBytes)))
+		}
+	}
+	c.members, c.standbys = []int{0, 1, 2, 3, 4}, []int{5, 6}[2-c.shape.standbys:]
+	c.writeConfig()
+	run(*binaryPath, "certs", "--config", c.config())
+	run(*binaryPath, "certs", "--config", c.config(), "client", "surge", "--role", "write")
+	endpoints, err := dial(addresses, filepath.Join(c.root, "certs"), "write")
+	must(err)
+	c.surgers, err = dial(addresses, filepath.Join(c.root, "certs"), "surge")
+	must(err)
+	record := &Record{Began: time.Now(), Retention: c.retainAge}
+	c.load = &load{Record: record}
+	c.start(c.all()...)
+	run(*binaryPath, "init", "--config", c.config())
+	l, err := startLoad(record, endpoints, c.all())
+	must(err)
+	c.load = l
+	c.surge(c.surgers, 2, 8, 200*time.Millisecond, false) // so that there are checkpoints to make, and segments to copy
+	c.running.Go(c.pollStatus)
+	c.running.Go(c.commandLineClient)
+}
+
+// writeConfig brings the one cluster file up to date, with any standby that is about to be added.
+func (c *cluster) writeConfig() {
+	text := []byte("cluster = \"blackbox\"\ncerts = \"certs\"\n")
+	for _, slot := range slices.Compact(slices.Sorted(slices.Values(append(c.all(), c.pending...)))) {
+		text = fmt.Appendf(text, "[[replica]]\nslot = %d\nsite = %q\nclient = %q\npeer = %q\nstandby = %v\n",
+			slot, c.siteOf(slot), clientAddress(slot), peerAddress(slot, c.moved[slot]), !slices.Contains(c.members, slot))
+	}
+	wait, retention := "forever", ""
+	if c.retainAge > 0 {
+		retention = fmt.Sprintf("retain_age = %q", c.retainAge)
+	}
+	if c.coldWait {
+		wait = coldWait.String()
+	}
+	must(os.WriteFile(c.config()+".new", fmt.Appendf(text, settings, c.checkpoint, retention, c.vacate, wait), 0o600))
+	must(os.Rename(c.config()+".new", c.config()))
+}
+
+func (c *cluster) siteOf(slot int) string {
+	l, _ := c.known.find(slot)
+	return cmp.Or(l.Site, firstSites[slot])
+}
+
+// start starts those that are not running, and wakes those that are.
+func (c *cluster) start(slots ...int) {
+	for _, slot := range slots {
+		c.launch(slot, slot)
+	}
+}
+
+func (c *cluster) launch(p, slot int) {
+	if old := c.processes[p]; old != nil && old.Signal(syscall.SIGCONT) == nil {
+		return
+	}
+	log, err := os.OpenFile(c.file("log", p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	must(err)
+	defer log.Close()
+	cmd := exec.Command(*binaryPath, "start", "--config", c.config(), "--slot", fmt.Sprint(slot), "--dir", c.data(p),
+		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p))
+	if c.watermarks {
+		cmd.Args = append(cmd.Args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
+	}
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	c.change(func() { // the proxy must know the process before it dials
+		if err = cmd.Start(); err == nil {
+			c.owners[cmd.Process.Pid] = slot
+		}
+	})
+	must(err)
+	started, record := &process{Process: cmd.Process, ended: make(chan struct{})}, c.Record
+	c.processes[p] = started
+	c.exits.Go(func() {
+		_ = cmd.Wait() // the exit code and its log say why
+		c.change(func() { delete(c.owners, cmd.Process.Pid) })
+		signal := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() // a second SIGTERM kills too
+		started.code = cmd.ProcessState.ExitCode()
+		if signal != syscall.SIGKILL && signal != syscall.SIGTERM {
+			text, _ := os.ReadFile(c.file("log", p)) // it was opened above
+			text = bytes.TrimSpace(text)
+			add(record, &record.Exits, Exit{record.now(), p, started.code, c.excusesOf(p), string(text[bytes.LastIndexByte(text, '\n')+1:])})
+		}
+		close(started.ended)
+	})
+}
+
+func (c *cluster) excuse(why string, processes ...int) {
+	for _, p := range processes {
+		c.excuses[p].Store(new(slices.Concat(c.excusesOf(p), []string{why})))
+	}
+}
+
+func (c *cluster) excusesOf(p int) []string { return *cmp.Or(c.excuses[p].Load(), new([]string)) }
+
+// exitCode waits for a process to end.
+func (c *cluster) exitCode(p int, limit time.Duration) string {
+	select {
+	case <-c.processes[p].ended:
+		return fmt.Sprint(c.processes[p].code)
+	case <-time.After(limit):
+		return fmt.Sprint("still running after ", limit)
+	}
+}
+
+func (c *cluster) signal(signal syscall.Signal, processes ...int) {
+	for _, p := range processes {
+		if c.processes[p] != nil {
+			_ = c.processes[p].Signal(signal) // it may have ended
+		}
+	}
+}
+
+func (c *cluster) kill(processes ...int) {
+	if len(processes) > 0 {
+		c.note(fault, "kill %v", processes)
+	}
+	c.end(processes...)
+}
+
+// end is kill for what does not count as a fault.
+func (c *cluster) end(processes ...int) {
+	c.signal(syscall.SIGKILL, processes...)
+	for _, p := range processes {
+		if c.processes[p] != nil {
+			<-c.processes[p].ended
+		}
+	}
+}
+
+func (c *cluster) freeze(processes ...int) {
+	c.note(fault, "freeze %v", processes)
+	c.signal(syscall.SIGSTOP, processes...)
+	time.Sleep(100 * time.Millisecond) // the signal takes effect a little later
+}
+
+// cut stops what the first slots send to the second.
+func (c *cluster) cut(from, to []int) {
+	c.note(fault, "cut %v to %v", from, to)
+	c.alter(from, to, func(l *link) { l.cut = true })
+}
+
+// split cuts every link between different sides.
+func (c *cluster) split(sides ...[]int) {
+	c.note(fault, "split %v", sides)
+	for i, side := range sides {
+		c.alter(side, slices.Concat(slices.Concat(sides[:i]...), slices.Concat(sides[i+1:]...)), func(l *link) { l.cut = true })
+	}
+}
+
+func (c *cluster) throttle(from, to []int, rate int) {
+	c.note(fault, "throttle %v to %v at %d kB/s", from, to, rate/1000)
+	c.alter(from, to, func(l *link) { l.rate = rate })
+}
+
+// restore mends the network and the disks, and starts or wakes every replica.
+func (c *cluster) restore() {
+	c.note(light, "")
+	c.end(twin)
+	if c.draw.IntN(3) == 0 {
+		c.reset()
+	}
+	c.mend()
+	c.relieve()
+	c.use(c.all()...)
+	c.start(c.all()...)
+}
+
+// heal restores everything, and expects writes and then every replica to come back.
+func (c *cluster) heal() {
+	c.restore()
+	c.expect(able)
+	c.settle()
+}
+
+// settle restarts what exits, as a supervisor would, until every member votes and every standby has its seat.
+func (c *cluster) settle() {
+	const limit = 30 * time.Second
+	all := map[int]standing{}
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
+		c.start(c.all()...)
+		clear(all)
+		leader := standing{}
+		for _, slot := range c.all() {
+			all[slot] = c.endpoints[slot].standing()
+			if all[slot].Role == "primary" {
+				c.primary, leader = slot, all[slot]
+			}
+		}
+		// One whose seat a twin has taken still calls itself a follower for a moment, so ask the primary too.
+		unsettled := slices.ContainsFunc(slices.Collect(maps.Values(all)), func(s standing) bool {
+			return !s.seated() || !slices.Contains(leader.Roster, s.Incarnation) ||
+				s.Epoch != leader.Epoch || s.ChangePending || c.watermarks && s.ColdStart.Trust != "vouched"
+		})
+		if !unsettled && c.learn(patience) && c.known.Epoch == uint64(leader.Epoch) && slices.Contains(c.members, c.primary) {
+			for _, slot := range c.forgetful {
+				must(os.RemoveAll(c.data(slot) + ".aside"))
+				c.asideDamaged[slot] = false
+			}
+			c.forgetful = nil
+			c.writeConfig()
+			return
+		}
+	}
+	c.stuck("%v after everything was mended, the replicas are %+v", limit, all)
+}
+
+func (c *cluster) stuck(format string, args ...any) {
+	_, text := c.command(context.Background(), "status", "--timeout", "1s")
+	c.note(broken, "%s\n%s", fmt.Sprintf(format, args...), text)
+	panic(stuckCluster{})
+}
+
+// expect notes that writes must resume, and waits until they do, or for longer than any rule allows.
+func (c *cluster) expect(kind string) {
+	c.note(kind, "")
+	for since := c.now(); c.fresh.Load() < int64(since) && c.now() < since+resumeLimit; {
+		time.Sleep(pause)
+	}
+}
+
+// expectSilence sometimes waits long enough for status to have noticed too.
+func (c *cluster) expectSilence() {
+	c.note(dark, "")
+	time.Sleep(coldWait + 500*time.Millisecond)
+	if c.draw.IntN(2) == 0 {
+		time.Sleep(2500 * time.Millisecond)
+		for _, slot := range c.all() {
+			c.observe("readyz", false, c.endpoints[slot].ready(), "replica %d is ready, after five seconds without a quorum", slot)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Command blackbox checks ledgerlog's promises from outside, with none of its code. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var (
+	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "local: fixes the faults that are drawn, though not their timing")
+	binaryPath = flag.String("binary", "", "local: the server")
+	port       = flag.Int("port", 11000, "local: the first of 40 loopback ports")
+	only       = flag.String("only", "", "local: draw only these episodes, with commas between")
+	skip       = flag.String("skip", "", "local: never draw these episodes, with commas between")
+	thinnest   = flag.Int("thinnest", 250_000, "local: the bytes a second of the thinnest link at which a time limit is checked")
+	grace      = flag.Duration("grace", promptLimit, "local: how long the cluster has to serve all writes again, after a flood or once a link is thin")
+	duration   = flag.Duration("duration", 3*time.Minute, "local, watch: how long to go on")
+	address    = flag.String("address", "", "watch: the client addresses, with commas between")
+	certs      = flag.String("certs", "certs", "watch: a directory with ca.crt, write.crt and write.key")
+	path       = flag.String("record", "record.json.gz", "watch, check: the record")
+	notes      = flag.String("notes", "", "check: a file of further notes, each a line of Unix time, kind and text")
+	step       = flag.Duration("timeline", 0, "print the notes, the gaps, and the latency for each step of this length")
+)
+
+func main() {
+	modes := map[string]func(context.Context) (*Record, verdict, error){"local": local, "watch": watch, "check": recheck}
+	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
+		fmt.Fprintln(os.Stderr, "usage: blackbox local|watch|check [flags]")
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	_ = flag.CommandLine.Parse(os.Args[2:]) // it exits on an error
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	r, v, err := modes[os.Args[1]](ctx)
+	stop()
+	if err != nil {
+		fmt.Println("blackbox: ERROR:", err)
+		os.Exit(2)
+	}
+	if *step > 0 {
+		timeline(r, *step)
+	}
+	var tested []string
+	for _, name := range slices.Sorted(maps.Keys(v.tested)) {
+		tested = append(tested, fmt.Sprint(name, " ", v.tested[name]))
+	}
+	fmt.Println("Tested:", strings.Join(tested, "; "))
+	result, checks := "PASS", slices.Sorted(maps.Keys(v.violations))
+	for _, name := range checks {
+		result = "FAIL (" + strings.Join(checks, ", ") + ")"
+		for i, text := range v.violations[name][:min(len(v.violations[name]), 4)] {
+			fmt.Printf("%s (%d of %d): %s\n", name, i+1, len(v.violations[name]), text)
+		}
+	}
+	fmt.Printf("blackbox: %s: %d writes acknowledged, %d reads, %d groups in Porcupine (%d undecided), %d episodes, %d faults, slowest resumption %.2f s\n",
+		result, v.acknowledged, v.reads, v.groups, v.undecided, v.tested["episodes"], v.tested["faults"], v.slowestResume.Seconds())
+	if len(checks) > 0 {
+		os.Exit(1)
+	}
+}
+
+// watch loads a cluster to which someone else does the harm. A signal ends the load early.
+func watch(ctx context.Context) (*Record, verdict, error) {
+	addresses := strings.Split(*address, ",")
+	if len(addresses) < 3 {
+		return nil, verdict{}, errors.New("give the address of every replica")
+	}
+	endpoints, err := dial(addresses, *certs, "write")
+	if err != nil {
+		return nil, verdict{}, err
+	}
+	r := &Record{Began: time.Now()}
+	l, err := startLoad(r, endpoints, rand.Perm(len(endpoints)))
+	if err != nil {
+		return nil, verdict{}, err
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(*duration):
+	}
+	l.finish(5 * time.Minute)
+	return r, check(r), r.save(*path)
+}
+
+func recheck(context.Context) (*Record, verdict, error) {
+	r, err := readRecord(*path)
+	var text []byte
+	if err == nil && *notes != "" {
+		text, err = os.ReadFile(*notes)
+	}
+	if err != nil {
+		return nil, verdict{}, err
+	}
+	for line := range strings.Lines(string(text)) {
+		unix, rest, _ := strings.Cut(strings.TrimSpace(line), " ")
+		kind, what, _ := strings.Cut(rest, " ")
+		seconds, err := strconv.ParseFloat(unix, 64)
+		if err != nil {
+			return nil, verdict{}, err
+		}
+		r.Notes = append(r.Notes, Note{time.UnixMicro(int64(seconds * 1e6)).Sub(r.Began), kind, what})
+	}
+	return r, check(r), nil
+}
+
+// timeline needs a record that has been checked, and so is sorted.
+func timeline(r *Record, step time.Duration) {
+	lines := slices.Clone(r.Notes)
+	latencies := map[time.Duration][]time.Duration{}
+	var previous time.Duration
+	for _, c := range r.Calls {
+		if c.Kind == write && c.Answer == answered && !c.Duplicate {
+			if gap := c.End - previous; gap > 300*time.Millisecond {
+				lines = append(lines, Note{previous, "GAP", fmt.Sprintf("no write for %.2f s", gap.Seconds())})
+			}
+			previous = c.End
+			latencies[c.End.Truncate(step)] = append(latencies[c.End.Truncate(step)], c.End-c.Start)
+		}
+	}
+	said := ""
+	for _, s := range r.Statuses {
+		if says := fmt.Sprintf("available %v, no space %v, %d more may fail", s.Available, s.NoSpace, s.Spare); says != said {
+			lines, said = append(lines, Note{s.End, "status", says}), says
+		}
+	}
+	for _, e := range r.Exits {
+		lines = append(lines, Note{e.At, "exit", fmt.Sprintf("process %d, with %d: %s", e.Process, e.Code, e.LastWords)})
+	}
+	for at, l := range latencies {
+		slices.Sort(l)
+		lines = append(lines, Note{at, "", fmt.Sprintf("%d writes, p50 %.1f ms, p99 %.1f ms", len(l), l[len(l)/2].Seconds()*1e3, l[len(l)*99/100].Seconds()*1e3)})
+	}
+	slices.SortStableFunc(lines, func(a, b Note) int { return int(a.At - b.At) })
+	fmt.Printf("The record began at %.3f.\n", float64(r.Began.UnixMilli())/1e3)
+	for _, n := range lines {
+		fmt.Printf("%7.2f %-7s %s\n", n.At.Seconds(), n.Kind, n.Text)
+	}
+}

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
+)
+
+// A Record is everything that was seen from outside, on one monotonic clock.
+type Record struct {
+	Began        time.Time
+	Replicas     int           // at the end, standbys included
+	Retention    time.Duration // the age at which history may expire; 0 if it never does
+	Calls        []Call
+	Logs         []Log
+	Notes        []Note
+	Statuses     []Status
+	Changes      []Change
+	Memberships  []Membership
+	Exits        []Exit
+	Observations []Observation
+
+	mu sync.Mutex
+}
+
+// An Op is a transfer, or with no Debit the opening of account ID with Amount as its overdraft.
+type Op struct {
+	ID, Debit, Credit string
+	Amount            int64
+}
+
+// The kinds of call.
+const (
+	write    = "write"
+	conflict = "conflict" // an acknowledged id with another body
+	spoilt   = "spoilt"   // a new write in a request that is invalid, or that names another log
+	balance  = "balance"
+	lookup   = "lookup"
+)
+
+// What a call may be told.
+const (
+	answered = "answered"
+	refused  = "refused" // this attempt certainly committed nothing
+	unknown  = "unknown"
+)
+
+// A Call is one attempt at one operation. The calls of one request have the same Start and End.
+type Call struct {
+	Kind, Via  string
+	Start, End time.Duration
+	Op         Op            // a read has only the ID
+	Deadline   time.Duration `json:",omitempty"` // if the replica was told of a shorter one than the client's patience
+	Batch      uint64        `json:",omitempty"` // shared by the new writes that are always sent together
+	Index      int           `json:",omitempty"` // in the batch
+	Answer     string
+	Error      string `json:",omitempty"`
+	Position   uint64 // of the receipt, or at which it was read
+	Entry      Entry  `json:",omitzero"` // the receipt, or what a look-up found
+	Duplicate  bool   `json:",omitempty"`
+	Found      bool   `json:",omitempty"`
+	Balance    int64  `json:",omitempty"`
+}
+
+// An Entry is an operation as history has it.
+type Entry struct {
+	Position uint64
+	Op       Op
+	Outcome  pb.Outcome
+	Time     int64
+}
+
+// A Log is what one reader saw: a replica's final log, or a tail that moved between replicas.
+type Log struct {
+	Name    string
+	Final   bool   // it is one replica's, and was read at the end
+	Oldest  uint64 // the first position that the replica had, if earlier ones had expired
+	Began   time.Duration
+	Entries []Entry  // only this run's
+	Digests []uint64 // for each, a digest of all since the entry before, other clients' operations too
+	Faults  []string // gaps, or failure to reach the end
+}
+
+// The kinds of note.
+const (
+	dark    = "dark"    // from now until the next light, no quorum may form
+	cramped = "cramped" // from now until the next light, the disks are nearly full
+	calm    = "calm"    // from now until the next light, a quorum can carry all that is offered
+	light   = "light"   // the dark, cramped or calm spell may end
+	able    = "able"    // enough replicas are back, so writes must resume
+	prompt  = "prompt"  // a quorum of voters has survived a fault, so writes must resume promptly
+	spared  = "spared"  // as many have been stopped as status allowed, so writes must resume promptly
+	broken  = "broken"  // replicas have not come back
+	episode = "episode"
+	fault   = "fault"
+	role    = "role"
+)
+
+// A Note is something that was done to the cluster, or noticed about it.
+type Note struct {
+	At         time.Duration
+	Kind, Text string
+}
+
+// A Status is one run of `ledgerlog status --json`.
+type Status struct {
+	Start, End time.Duration
+	Exit       int
+	Available  bool
+	NoSpace    bool `json:"no_space"`
+	Spare      int
+	Members    []struct {
+		Slot            int
+		Role            string
+		Counts, Lagging bool
+	}
+}
+
+// A Membership is an answer to GetMembership.
+type Membership struct {
+	At                time.Duration
+	Epoch             uint64 `json:",string"`
+	Members, Standbys []Location
+}
+
+// A Location is where the cluster says that a replica runs.
+type Location struct {
+	Slot       int
+	Site, Peer string
+}
+
+// A Change is a `ledgerlog member` command, which was run again until it succeeded or was given up.
+type Change struct {
+	Verb       string // add, remove, swap, promote, demote or set
+	Slots      []int
+	Site, Peer string // for set
+	Swappable  bool   // the primary may have swapped a standby in by itself meanwhile
+	Before     Membership
+	Attempts   []Attempt
+}
+
+// An Attempt is one run of a Change's command, and the membership that was read after it.
+type Attempt struct {
+	At     time.Duration
+	DryRun bool
+	Exit   int // -1 if it was interrupted
+	Output string
+	After  Membership
+}
+
+// An Exit is the end of a replica's process that was not killed.
+type Exit struct {
+	At            time.Duration
+	Process, Code int
+	Excuses       []string // why it was allowed to stop, if it was
+	LastWords     string
+}
+
+// An Observation is one fact for which the documents give the right value.
+type Observation struct {
+	At                    time.Duration
+	Rule, What, Want, Got string
+}
+
+// add appends to one of the record's lists.
+func add[T any](r *Record, list *[]T, items ...T) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*list = append(*list, items...)
+}
+
+func (r *Record) observe(rule string, want, got any, format string, args ...any) {
+	add(r, &r.Observations, Observation{r.now(), rule, fmt.Sprintf(format, args...), fmt.Sprint(want), fmt.Sprint(got)})
+}
+
+func (r *Record) now() time.Duration { return time.Since(r.Began) }
+
+func (r *Record) note(kind, format string, args ...any) {
+	add(r, &r.Notes, Note{r.now(), kind, fmt.Sprintf(format, args...)})
+}
+
+func (r *Record) save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // the level is valid
+	return errors.Join(json.NewEncoder(packed).Encode(r), packed.Close(), file.Close())
+}
+
+func readRecord(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	packed, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Record)
+	return r, json.NewDecoder(packed).Decode(r)
+}

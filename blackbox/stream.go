@@ -1,0 +1,266 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
+)
+
+// This file is a client of the batch stream, written from the comments in stream.proto alone.
+
+// A wire carries the stream's messages, by gRPC or on an upgraded connection.
+type wire interface {
+	Send(*pb.StreamRequest) error
+	Recv() (*pb.StreamResponse, error)
+}
+
+// A stream is shared by all the clients of one endpoint. It is opened again when it has broken.
+type stream struct {
+	open func(context.Context) (wire, error)
+
+	mu      sync.Mutex
+	ctx     context.Context // ends when the present wire breaks
+	out     chan *pb.StreamRequest
+	tag     uint64
+	waiting map[uint64]chan *pb.StreamResponse
+}
+
+func (s *stream) connect() {
+	ctx, cancel := context.WithCancel(context.Background())
+	out := make(chan *pb.StreamRequest)
+	s.ctx, s.out, s.waiting = ctx, out, map[uint64]chan *pb.StreamResponse{}
+	go func() {
+		defer cancel()
+		w, err := s.open(ctx)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer cancel()
+			for resp, err := w.Recv(); err == nil; resp, err = w.Recv() {
+				s.mu.Lock()
+				if reply := s.waiting[resp.Tag]; reply != nil {
+					delete(s.waiting, resp.Tag)
+					reply <- resp
+				}
+				s.mu.Unlock()
+			}
+		}()
+		for err == nil {
+			select {
+			case req := <-out:
+				err = w.Send(req)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (s *stream) exchange(ctx context.Context, req *pb.StreamRequest) (*pb.StreamResponse, error) {
+	reply := make(chan *pb.StreamResponse, 1)
+	s.mu.Lock()
+	if s.ctx == nil || s.ctx.Err() != nil {
+		s.connect()
+	}
+	s.tag++
+	req.Tag, s.waiting[s.tag] = s.tag, reply
+	out, alive := s.out, s.ctx
+	s.mu.Unlock()
+	for {
+		select {
+		case out <- req:
+			out = nil
+		case resp := <-reply:
+			return resp, nil
+		case <-alive.Done():
+			return nil, io.ErrUnexpectedEOF
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *stream) send(ctx context.Context, r *request) error {
+	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds())}
+	if r.foreign {
+		req.LogId = packID(nil, newID())
+	}
+	if verb, reads := map[string]pb.Verb{balance: pb.Verb_VERB_BALANCES, lookup: pb.Verb_VERB_LOOKUPS}[r.calls[0].Kind]; reads {
+		req.Verb = verb
+		for _, c := range r.calls {
+			req.Payload = packID(req.Payload, c.Op.ID)
+		}
+	} else {
+		for _, op := range r.operations() {
+			req.Payload = packOp(req.Payload, op)
+		}
+	}
+	resp, err := s.exchange(ctx, req)
+	if err != nil {
+		return err
+	}
+	if resp.Failure != nil {
+		return failed(resp.Failure)
+	}
+	u := unpacker{rest: resp.Payload}
+	if req.Verb == pb.Verb_VERB_SUBMIT {
+		var receipts []receipt
+		for len(u.rest) > 0 {
+			receipts = append(receipts, u.receipt(u.take(1)[0]))
+		}
+		err = r.settle(receipts)
+	} else {
+		for i := range r.calls {
+			r.calls[i].Position = resp.Position
+			u.read(&r.calls[i])
+		}
+	}
+	if u.bad || len(u.rest) > 0 {
+		return errMalformed
+	}
+	return err
+}
+
+func packID(to []byte, id string) []byte {
+	var packed [16]byte
+	if len(id) > len(packed) {
+		_, _ = hex.Decode(packed[:], []byte(strings.ReplaceAll(id, "-", ""))) // newID made it
+	} else {
+		copy(packed[:], id)
+	}
+	return append(to, packed[:]...)
+}
+
+func packOp(to []byte, op Op) []byte {
+	if op.Debit == "" {
+		return binary.AppendUvarint(append(packID(append(to, 1), op.ID), "EUR"...), uint64(op.Amount+1))
+	}
+	to = packID(packID(packID(append(to, 2), op.ID), op.Debit), op.Credit)
+	return append(binary.AppendUvarint(binary.AppendUvarint(to, uint64(op.Amount)), uint64(len(op.memo()))), op.memo()...)
+}
+
+// An unpacker reads a packed list. After an error it sets bad, and gives zeros.
+type unpacker struct {
+	rest []byte
+	last Entry // positions and times are differences from the receipt before
+	bad  bool
+}
+
+func (u *unpacker) take(n int) []byte {
+	if n < 0 || n > len(u.rest) {
+		u.rest, u.bad = nil, true
+		return make([]byte, 16)
+	}
+	taken := u.rest[:n]
+	u.rest = u.rest[n:]
+	return taken
+}
+
+func (u *unpacker) unsigned() uint64 {
+	value, n := binary.Uvarint(u.rest)
+	if n == 0 {
+		n = -1
+	}
+	u.take(n)
+	return value
+}
+
+func (u *unpacker) signed() int64 {
+	zigzag := u.unsigned()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// id tells names from UUIDs by byte 8, whose top bit is set in every UUID that newID makes.
+func (u *unpacker) id() string {
+	b := u.take(16)
+	if b[8] >= 0x80 {
+		return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
+	}
+	return strings.TrimRight(string(b), "\x00")
+}
+
+func (u *unpacker) receipt(first byte) receipt {
+	u.last.Outcome = pb.Outcome(first &^ 0x80)
+	u.last.Position += uint64(u.signed())
+	u.last.Time += u.signed()
+	return receipt{u.last, first >= 0x80}
+}
+
+// read takes an account or a record.
+func (u *unpacker) read(c *Call) {
+	first := u.take(1)[0]
+	c.Found = first != 0
+	if !c.Found {
+		return
+	}
+	if c.Kind == balance {
+		id, _, _ := u.id(), u.take(3), u.signed()
+		c.Balance, u.bad = u.signed(), u.bad || id != c.Op.ID
+		return
+	}
+	c.Entry = u.receipt(first).Entry
+	if u.take(1)[0] == 1 {
+		id, _ := u.id(), u.take(3)
+		c.Entry.Op = Op{ID: id, Amount: int64(u.unsigned()) - 1}
+		return
+	}
+	c.Entry.Op = Op{u.id(), u.id(), u.id(), int64(u.unsigned())}
+	u.take(int(u.unsigned()))
+}
+
+// An upgraded is the stream without HTTP/2.
+type upgraded struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func upgrade(ctx context.Context, address string, config *tls.Config) (wire, error) {
+	conn, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: time.Second}, Config: config}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	u := upgraded{conn, bufio.NewReader(conn)}
+	fmt.Fprintf(conn, "GET /stream HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: ledgerlog/1\r\n\r\n", address)
+	resp, err := http.ReadResponse(u.in, nil) //nolint:bodyclose // the body is the connection, which ctx closes
+	if err == nil && resp.StatusCode != http.StatusSwitchingProtocols {
+		err = fmt.Errorf("no upgrade: %s", resp.Status)
+	}
+	return u, err
+}
+
+func (u upgraded) Send(req *pb.StreamRequest) error {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 5), req)
+	if err == nil {
+		binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-5))
+		_, err = u.Write(frame)
+	}
+	return err
+}
+
+func (u upgraded) Recv() (*pb.StreamResponse, error) {
+	var head [5]byte
+	if _, err := io.ReadFull(u.in, head[:]); err != nil {
+		return nil, err
+	}
+	body := make([]byte, binary.BigEndian.Uint32(head[1:]))
+	if _, err := io.ReadFull(u.in, body); err != nil {
+		return nil, err
+	}
+	resp := new(pb.StreamResponse)
+	return resp, proto.Unmarshal(body, resp)
+}
