@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -59,7 +60,7 @@ func fetchOverview(ctx context.Context, c *client.Client, timeout time.Duration)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var reports []status.Report
-	for _, r := range c.Survey(ctx) {
+	for _, r := range withoutWrongCluster(c.Survey(ctx)) {
 		report := status.Report{Address: r.Address, Replica: r.Status}
 		if errors.Is(r.Err, context.DeadlineExceeded) {
 			report.Error = r.Address + ": no answer in time: it is frozen, starting or cut off"
@@ -69,6 +70,17 @@ func fetchOverview(ctx context.Context, c *client.Client, timeout time.Duration)
 		reports = append(reports, report)
 	}
 	return status.Assess(reports...)
+}
+
+// withoutWrongCluster drops the reports of blank replicas if the only logs in sight are not the one
+// that --log-id names. Those reports alone would pass for a new cluster that awaits `ledgerlog init`.
+func withoutWrongCluster(reports []client.Report) []client.Report {
+	wrongLog := slices.ContainsFunc(reports, func(r client.Report) bool { return errors.Is(r.Err, client.ErrWrongLog) })
+	rightLog := slices.ContainsFunc(reports, func(r client.Report) bool { return r.Err == nil && r.Status.LogID != "" })
+	if wrongLog && !rightLog {
+		return slices.DeleteFunc(reports, func(r client.Report) bool { return r.Err == nil })
+	}
+	return reports
 }
 
 func (v *statusVerb) watch(ctx context.Context, c *client.Client) error {

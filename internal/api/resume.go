@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRequest]) (*connect.Response[pb.ResumeResponse], error) {
@@ -43,7 +45,22 @@ func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRe
 	return respond(response, nil)
 }
 
-// checkLog refuses a reader that names another log than this replica's. It returns the id of this
+// guardLog refuses an admin call unless this replica holds the log that the call's header names.
+// A blank replica still reports its status, which changes nothing and shows that it holds no log.
+func (s *Server) guardLog(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+		named := strings.ToLower(r.Header().Get(pb.LogIDHeader))
+		statusOfBlank := r.Spec().Procedure == rpc.AdminServiceGetStatusProcedure && s.backend.LogID() == vsr.LogID{}
+		if named != "" && !statusOfBlank {
+			if _, err := s.checkLog(named); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, r)
+	}
+}
+
+// checkLog refuses a caller that names another log than this replica's. It returns the id of this
 // replica's log.
 func (s *Server) checkLog(named string) (string, error) {
 	own := s.backend.LogID()
