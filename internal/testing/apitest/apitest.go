@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -173,6 +174,8 @@ type Replica struct {
 	FoundingTimesOut atomic.Bool
 	// Predecessor, if set, is the log from which Log was salvaged.
 	Predecessor *status.Predecessor
+	// WriteDelay is how long a write that holds any operation takes. Set it before the first write.
+	WriteDelay time.Duration
 
 	Log *Log
 
@@ -254,6 +257,12 @@ func (r *Replica) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	r.lastWrite = w
 	r.lastWrite.Ops = nil
 	r.mu.Unlock()
+	if r.WriteDelay > 0 && w.Count > 0 {
+		answer := done
+		done = func(receipts []ledger.Receipt, err error) {
+			time.AfterFunc(r.WriteDelay, func() { answer(receipts, err) })
+		}
+	}
 	r.act(func(err error) {
 		switch {
 		case err == nil && r.Log.lacks(w.Horizon):

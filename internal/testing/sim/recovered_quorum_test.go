@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// Every replica's outbound link carries half of what a primary needs, so all candidates fail their
+// trials. Then the links of four replicas of the seven are mended, which makes a sound quorum.
+func TestAQuorumThatHasRecoveredIsFoundInTime(t *testing.T) {
+	knownbug.Open(t, "known-recovered-quorum-found-late")
+	const replicas = 7
+	c := newGreyCluster(replicas, 0)
+	c.serve(greyLoad, time.Second)
+	var mend []func()
+	for _, m := range c.machines {
+		mend = append(mend, c.thinLink(c.outOf(m.slot), greyLoadBytes*(replicas-1)/2))
+	}
+	c.serve(greyLoad, 10*time.Second)
+	for k := 3; k < replicas; k++ {
+		mend[c.follower(k).slot]()
+	}
+	if took := c.serve(greyLoad, 15*time.Second); took > progressBound {
+		t.Errorf("a write that was sent %v after a quorum became sound failed", took)
+	}
+}

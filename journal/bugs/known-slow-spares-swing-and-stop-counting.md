@@ -1,0 +1,14 @@
+# With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare
+
+**Status: open.**
+
+**How it showed.** Nine of the 56 bounded points of `-credit-sweep` fail. The rate swings by over a quarter, or status allows no failure although
+writes are being slowed. Status errs on the safe side.
+
+**Cause.** By reading: these followers report progress in steps of a second or more, and the controller and status estimate their lag in different
+ways.
+
+**Fix.** None has been tried yet. Steer by the estimate that status uses.
+
+**Test.** `TestSlowSparesSetASteadyPaceAndStaySpares` and `TestSlowSparesAreNotWaitedForInVain` in the simulator, which is expected to fail:
+`scripts/known-bugs -v known-slow-spares-swing-and-stop-counting`.
