@@ -29,7 +29,7 @@ type Disk struct {
 // Resume restarts a stalled cluster without some replicas that are silent. With an empty token it
 // changes nothing, and returns a plan. With the plan's token it begins the restart, and does not
 // wait for it. It fails with [ErrInvalid] if the restart is not needed or not possible, or the plan
-// no longer holds.
+// no longer holds. The error matches [ErrUnknown] if an attempt may have begun the restart.
 //
 // Acknowledged writes may be lost if a disk in the plan was put back from an old image.
 func (c *Client) Resume(ctx context.Context, without []int, token string) (plan ResumePlan, err error) {
@@ -37,13 +37,20 @@ func (c *Client) Resume(ctx context.Context, without []int, token string) (plan 
 	for _, slot := range without {
 		request.Without = append(request.Without, uint32(slot))
 	}
+	inDoubt := false
 	err = c.askAny(ctx, func(ctx context.Context, admin ledgerlogv1connect.AdminServiceClient) error {
 		response, err := admin.Resume(ctx, connect.NewRequest(request))
 		if err == nil {
 			plan = resumePlanOf(response.Msg)
+		} else if token != "" && !wasRefused(err) {
+			inDoubt = true
 		}
 		return err
 	})
+	if err != nil && inDoubt {
+		// A later refusal leaves the doubt: the earlier attempt may have spent the token.
+		return plan, callError(true, err)
+	}
 	return plan, err
 }
 
@@ -60,7 +67,7 @@ func resumePlanOf(m *pb.ResumeResponse) ResumePlan {
 }
 
 // Predecessor returns the id of the log from which the log in use was salvaged, and the last position
-// that the two share. The id is "" if there is no such log, or until the client has found a replica that is ready.
+// that the two are known to share. The id is "" if there is no such log, or until the client has found a replica that is ready.
 func (c *Client) Predecessor() (logID string, sharedThrough uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,13 +1,18 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // The reader must not wait for the replicas that are still down, as it would through an outage.
@@ -45,4 +50,46 @@ func TestInitRecognisesItsFoundingOfASalvagedLog(t *testing.T) {
 		_, err = w.client(client.Options{}).Init(w.Context())
 		w.must(err)
 	})
+}
+
+// An unfoundedReplica holds a salvaged log, and becomes ready when it is told to found that log.
+type unfoundedReplica struct {
+	*apitest.Replica
+	position uint64
+}
+
+func (r unfoundedReplica) Status() status.Replica {
+	report := r.Replica.Status()
+	report.Position = r.position
+	return report
+}
+
+func (r unfoundedReplica) Found(ctx context.Context, settings statemachine.Settings) (vsr.LogID, error) {
+	r.Set(apitest.Healthy)
+	return r.Replica.Found(ctx, settings)
+}
+
+func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) {
+	fake := &apitest.Replica{Log: apitest.NewLog(2), Predecessor: &status.Predecessor{LogID: "07", Position: 0}}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, credentials := apitest.Certificates(t, "test")
+	server := api.New(api.Options{Backend: unfoundedReplica{fake, 1}, Credentials: credentials, Plaintext: true})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close(t.Context())
+	c, err := client.New(client.Options{Addresses: []string{listener.Addr().String()}, Timeout: 2 * time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.Transfer(t.Context(), payment()); err != nil {
+		t.Fatal(err)
+	}
+	fake.Set(apitest.Recovering)
+	fake.FoundingTimesOut.Store(true)
+	if _, err := c.Init(t.Context()); err != nil {
+		t.Error(err)
+	}
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // A SalvagedError is the case of [ErrWrongLog] in which the cluster has lost writes, and goes on
-// under a new log id. Its Position is the last that survived. To go on, undo or send again whatever
+// under a new log id. Its Position is the last that is known to have survived. To go on, undo or send again whatever
 // came after that position, and make a new client for the log New.
 type SalvagedError = balancer.SalvagedError
 

@@ -38,7 +38,7 @@ type verbs struct {
 	Set     setVerb     `cmd:"" group:"Run a cluster:" help:"Change a setting while the cluster runs."`
 	Resume  resumeVerb  `cmd:"" group:"Run a cluster:" help:"Restart a stalled cluster without some of its machines. Prints a plan first."`
 	Salvage salvageVerb `cmd:"" group:"Run a cluster:" help:"As a last resort, begin a new log from one surviving disk. Prints a plan first."`
-	Verify  verifyVerb  `cmd:"" group:"Run a cluster:" help:"Check every byte in a stopped replica's directory."`
+	Verify  verifyVerb  `cmd:"" group:"Run a cluster:" help:"Check a stopped replica's newest checkpoint, its history and its log."`
 	Inspect inspectVerb `cmd:"" group:"Run a cluster:" help:"Describe a stopped replica's directory."`
 }
 

@@ -3,12 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,7 +41,7 @@ func scriptParams() testscript.Params {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
-			"capture": capture, "knownbug": knownBug,
+			"capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled,
 		},
 	}
 }
@@ -108,6 +110,27 @@ func post(ts *testscript.TestScript, _ bool, args []string) {
 	defer response.Body.Close()
 	_, err = io.Copy(ts.Stdout(), response.Body)
 	ts.Check(err)
+}
+
+// mutedListeners holds the listeners of mute, by address.
+var mutedListeners sync.Map
+
+// mute ADDRESS listens and never answers, like a frozen replica.
+func mute(ts *testscript.TestScript, _ bool, args []string) {
+	listener, err := net.Listen("tcp", args[0])
+	ts.Check(err)
+	mutedListeners.Store(args[0], listener)
+	ts.Defer(func() { listener.Close() })
+}
+
+// dialled ADDRESS waits for a connection to an address that is muted.
+func dialled(ts *testscript.TestScript, _ bool, args []string) {
+	stored, _ := mutedListeners.Load(args[0])
+	listener := stored.(*net.TCPListener)
+	ts.Check(listener.SetDeadline(time.Now().Add(2 * time.Minute)))
+	conn, err := listener.Accept()
+	ts.Check(err)
+	ts.Defer(func() { conn.Close() })
 }
 
 // killpid FILE kills the process whose id is in the file.

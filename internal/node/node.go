@@ -28,7 +28,7 @@ import (
 )
 
 // ErrHungDisk reports that a node stopped without closing its files.
-var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, which is not answering: check it, or replace it with a blank one")
+var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, which is not answering: check it, or replace it and keep the old one until this replica has been rebuilt")
 
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {

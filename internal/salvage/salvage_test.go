@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -17,6 +18,7 @@ import (
 
 const (
 	accounts    = 12 // each is opened by an entry of its own
+	committed   = 8  // the last position that the disk shows to be committed
 	maxAccounts = 77 // a setting that must survive
 )
 
@@ -56,12 +58,12 @@ func survivor(t *testing.T) *memfs.FS {
 
 func checkSalvaged(t *testing.T, disk *memfs.FS, result Result) {
 	t.Helper()
-	want := statemachine.Predecessor{Log: oldLog, Position: accounts}
+	want := statemachine.Predecessor{Log: oldLog, Position: committed}
 	stored, err := statemachine.Verify(disk)
 	must(t, err)
 	roster := stored.Checkpoint.Base.Roster
-	if result.Predecessor != want || stored.Settings.Predecessor != want || stored.Settings.MaxAccounts != maxAccounts ||
-		roster.Log != result.Log || roster.Log == oldLog || roster.Seated() != 0 || stored.Accounts != accounts || len(stored.Problems) > 0 {
+	if result.Predecessor != want || result.Position != accounts || stored.Settings.Predecessor != want || stored.Settings.MaxAccounts != maxAccounts ||
+		roster.Log != result.Log || roster.Log == oldLog || roster.Seated() != 0 || stored.Accounts != accounts || len(stored.Problems)+len(stored.CorruptTables) > 0 {
 		t.Fatalf("got %+v, and the directory holds %+v", result, stored)
 	}
 	log, err := wal.Inspect(disk, stored.Checkpoint.Base)
@@ -80,6 +82,70 @@ func TestTheWholeLogIsKept(t *testing.T) {
 	result, err := Run(disk, newLog, options)
 	must(t, err)
 	checkSalvaged(t, disk, result)
+}
+
+// withTail appends entries of some kinds that are not known to be committed.
+func withTail(t *testing.T, disk *memfs.FS, kinds ...vsr.Kind) *memfs.FS {
+	stored, err := statemachine.Inspect(disk)
+	must(t, err)
+	log, found, err := wal.Open(disk, stored.Checkpoint.Base, wal.Options{FileBytes: 8 << 10})
+	must(t, err)
+	last := found.Tail[len(found.Tail)-1]
+	for _, kind := range kinds {
+		last = vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 16}, Parent: last.Hash, Kind: kind, Commit: last.Commit, Time: last.Time + 1}.Seal(nil)
+		must(t, log.Write(vsr.Write{HardState: found.HardState, Entries: []*vsr.Entry{last}}))
+	}
+	must(t, log.Close())
+	return disk
+}
+
+// A checkpoint that an interrupted salvage wrote must not make the entries before it look committed.
+func TestEntriesThatMayNotHaveCommittedAreNeverCalledShared(t *testing.T) {
+	original, random := withTail(t, survivor(t), vsr.KindCheckpoint, vsr.KindNoop), rand.New(rand.NewPCG(1, 1))
+	for calls := 0; ; calls++ {
+		disk := original.Clone()
+		disk.FailAfter(calls, syscall.EIO)
+		if result, err := Run(disk, newLog, options); err == nil {
+			if result.Predecessor.Position != committed {
+				t.Fatalf("got %+v", result)
+			}
+			return
+		}
+		disk = disk.Crash(random)
+		result, err := Run(disk, newLog, options)
+		must(t, err)
+		checkSalvaged(t, disk, result)
+	}
+}
+
+// corruptFirstSegment flips a bit in the file of the oldest segment.
+func corruptFirstSegment(t *testing.T, disk *memfs.FS, offset int) {
+	stored, err := statemachine.Inspect(disk)
+	must(t, err)
+	path := stored.Segments[0].Ref.Path()
+	data, err := vfs.ReadFile(disk, path)
+	must(t, err)
+	data[offset] ^= 1
+	must(t, vfs.WriteFileAtomic(disk, path, data))
+}
+
+func TestACorruptTableIsMended(t *testing.T) {
+	disk := survivor(t)
+	corruptFirstSegment(t, disk, vfs.BlockSize) // a small blob's table is in its second block
+	if before, err := statemachine.Verify(disk); err != nil || len(before.CorruptTables) != 1 || len(before.Problems) > 0 {
+		t.Fatalf("got %+v, %v", before, err)
+	}
+	result, err := Run(disk, newLog, options)
+	must(t, err)
+	checkSalvaged(t, disk, result)
+}
+
+func TestCorruptHistoryIsAProblemInThePlan(t *testing.T) {
+	disk := survivor(t)
+	corruptFirstSegment(t, disk, 0)
+	if plan, err := Verify(disk); err != nil || len(plan.Problems) != 1 {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
 }
 
 func TestABlankDirectoryIsRefused(t *testing.T) {
@@ -102,6 +168,9 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 		disk = disk.Crash(random)
 		plan, err := Inspect(disk)
 		must(t, err)
+		if plan.LacksLog {
+			t.Fatalf("after %d calls the directory would be refused", calls)
+		}
 		lock, err := datadir.Claim(disk, "test", 0, statemachine.ThisRelease().Versions(), nil)
 		if err == nil {
 			must(t, lock.Close())

@@ -268,6 +268,27 @@ func TestOwnSegmentsStayUntilReleased(t *testing.T) {
 	}
 }
 
+func TestVerifyTellsReleasedSegmentsFromLostOnes(t *testing.T) {
+	forgetful := small
+	forgetful.RetainBytes = 1
+	entries, fs := payments(&chain{}, forgetful, 60), memfs.New()
+	donor, s := open(t, memfs.New(), tiny), open(t, fs, tiny)
+	applyAll(t, donor, entries...)
+	applyAll(t, s, entries[:20]...)
+	lost := fs.Clone()
+	check(t, lost.Remove(s.store.Newest().Contents.Segments[0].Ref.Path()))
+	if report := must(Verify(lost)); len(report.Problems) != 1 || report.Released != 0 {
+		t.Errorf("with no copy under way, got %+v", report)
+	}
+	c := donor.State().Checkpoint
+	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	s.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
+	settle(t, s)
+	if report := must(Verify(fs.Clone())); len(report.Problems) > 0 || report.Released == 0 {
+		t.Errorf("during the copy, got %+v", report)
+	}
+}
+
 // The index gives up the ids of released segments. It must then refuse to search for them, also
 // after the install has been given up, and after a restart.
 func TestReleasedIDsAreNeverCalledAbsent(t *testing.T) {

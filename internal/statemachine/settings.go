@@ -52,7 +52,7 @@ type Settings struct {
 // A Predecessor is the log on whose history another log was begun.
 type Predecessor struct {
 	Log      vsr.LogID
-	Position ledger.Position // the last position that the two logs share
+	Position ledger.Position // the last position that the two logs are known to share
 }
 
 // settingsFormat is the first byte of encoded settings.

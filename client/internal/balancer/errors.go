@@ -21,11 +21,11 @@ var (
 // what survived of it. It matches [ErrWrongLog].
 type SalvagedError struct {
 	Old, New string // the ids of the two logs
-	Position uint64 // the last position that they share
+	Position uint64 // the last position that they are known to share
 }
 
 func (e *SalvagedError) Error() string {
-	return fmt.Sprintf("%v: log %s was salvaged as log %s, and anything after position %d of the old log is lost", ErrWrongLog, e.Old, e.New, e.Position)
+	return fmt.Sprintf("%v: log %s was salvaged as log %s, and anything after position %d of the old log is lost or may differ", ErrWrongLog, e.Old, e.New, e.Position)
 }
 
 func (e *SalvagedError) Unwrap() error { return ErrWrongLog }

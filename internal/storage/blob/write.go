@@ -1,9 +1,12 @@
 package blob
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	iofs "io/fs"
+	"maps"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -86,6 +89,31 @@ func (s *Store) Put(data []byte, chunkBytes int) (Ref, error) {
 		return Ref{}, err
 	}
 	return w.Commit()
+}
+
+// RepairTables writes again each blob whose table is corrupt but whose data still matches its name.
+// It leaves the blobs whose data is corrupt.
+func (s *Store) RepairTables() error {
+	s.mu.Lock()
+	refs := slices.SortedFunc(maps.Keys(s.held), func(a, b Ref) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
+	s.mu.Unlock()
+	for _, ref := range refs {
+		if err := s.repairTable(ref); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) repairTable(ref Ref) error {
+	if _, err := s.ReadTable(ref); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	data, err := s.ReadAll(ref)
+	if err == nil {
+		_, err = s.Put(data, int(ref.ChunkBytes)) // ReadTable has marked the blob, so Put writes it
+	}
+	return err
 }
 
 // Write appends p to the blob.

@@ -126,7 +126,7 @@ func (l Label) checkMatches(want Label) error {
 	switch {
 	case l.Format != want.Format:
 		return fmt.Errorf("the data directory has format version %d, and this release reads only version %d; "+
-			"run the release that wrote it, or start on an empty directory to rebuild from the other replicas", l.Format, want.Format)
+			"run the release that wrote it, and do not wipe the directory", l.Format, want.Format)
 	case l.Cluster != want.Cluster:
 		return fmt.Errorf("the data directory belongs to cluster %q, not %q; check --dir and --config", l.Cluster, want.Cluster)
 	case l.Slot != want.Slot:

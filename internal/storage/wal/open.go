@@ -77,6 +77,12 @@ type Report struct {
 	Bytes           int64     // their total size
 }
 
+// LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file or
+// all its files of entries. It is also true for a moment after a reset, until the next file is made.
+func (r Report) LacksFiles() bool {
+	return r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated
+}
+
 // Inspect verifies the log of a stopped replica, and changes nothing.
 func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	l, found, err := load(disk, base)

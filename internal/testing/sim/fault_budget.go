@@ -84,7 +84,7 @@ func (d *disk) isDamaged() bool {
 			return true
 		}
 	}
-	if report, err := statemachine.Verify(fs); err != nil || len(report.Problems) > 0 {
+	if report, err := statemachine.Verify(fs); err != nil || len(report.Problems)+report.Released > 0 {
 		return true
 	}
 	d.damage = nil

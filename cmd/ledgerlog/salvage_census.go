@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A census finds out, before a salvage, which of the other replicas are running and what they hold.
+//
+// Every slot must be accounted for in one of three ways: its replica answers, its machine says that
+// nothing listens at its address, or the operator names it. Any other error proves nothing. The slots
+// and their addresses come from the cluster file, from the salvaged disk, and from the replicas that answer.
+type census struct {
+	options   client.Options
+	cluster   string                 // the cluster's name
+	own       vsr.Slot               // the slot whose directory is being salvaged
+	without   []int                  // the slots that the operator says are not running
+	slots     vsr.SlotSet            // the slots to account for
+	addresses map[string]vsr.SlotSet // the addresses to ask, each with the slots that may be there
+
+	// These are the results of the latest round.
+	running  []*status.Replica
+	failures map[string]error // by address
+	answered vsr.SlotSet
+	heard    vsr.SlotSet // the slots that a running replica is in touch with
+}
+
+func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*census, error) {
+	c := &census{cluster: label.Cluster, own: label.Slot, without: v.Without, slots: plan.End.Roster.Slots(), addresses: map[string]vsr.SlotSet{}}
+	if v.Config != "" || len(v.Address) == 0 {
+		file, err := findCluster(v.Config)
+		if err != nil {
+			return nil, err
+		}
+		if file.Name != label.Cluster {
+			return nil, fmt.Errorf("%s belongs to cluster %q, but the cluster file describes %q: check --config", v.Dir, label.Cluster, file.Name)
+		}
+		for slot, r := range file.Replicas {
+			c.expect(slot, r.Client)
+		}
+	}
+	for slot, location := range plan.Locations {
+		c.expect(slot, location.Client)
+	}
+	var err error
+	c.options, err = v.options(pki.RoleRead)
+	c.options.LogID = "" // a replica of another log must be seen too
+	for _, address := range c.options.Addresses {
+		c.addresses[address] |= 0
+	}
+	return c, err
+}
+
+// expect adds an address at which a slot's replica may be running.
+func (c *census) expect(slot int, address string) {
+	if address != "" {
+		c.slots |= vsr.SetOf(vsr.Slot(slot))
+		c.addresses[address] |= vsr.SetOf(vsr.Slot(slot))
+	}
+}
+
+// take asks round after round, until every slot is accounted for or the time is up. It fails only
+// if ctx ends: the errors of an interrupted round say nothing about the replicas.
+func (c *census) take(ctx context.Context, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
+		asked := len(c.addresses)
+		c.askAll(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return errInterrupted
+		case len(c.addresses) > asked:
+		case c.denial() != nil || c.checkComplete() == nil || time.Now().After(deadline):
+			return nil
+		}
+	}
+}
+
+func (c *census) askAll(ctx context.Context) {
+	addresses := slices.Sorted(maps.Keys(c.addresses))
+	reports := make([]client.Report, len(addresses))
+	var group sync.WaitGroup
+	for i, address := range addresses {
+		group.Go(func() { reports[i] = c.ask(ctx, address) })
+	}
+	group.Wait()
+	c.running, c.failures, c.answered, c.heard = nil, map[string]error{}, 0, 0
+	for _, report := range reports {
+		c.record(report)
+	}
+}
+
+func (c *census) ask(ctx context.Context, address string) client.Report {
+	options := c.options
+	options.Addresses, options.FixedAddresses = []string{address}, true
+	one, err := client.New(options)
+	if err != nil {
+		return client.Report{Address: address, Err: err}
+	}
+	defer one.Close()
+	return one.Status(ctx)[0]
+}
+
+func (c *census) record(report client.Report) {
+	r := report.Status
+	switch {
+	case report.Err != nil:
+		c.failures[report.Address] = report.Err
+		return
+	case r.Cluster != c.cluster:
+		c.failures[report.Address] = fmt.Errorf("%s belongs to cluster %q", report.Address, r.Cluster)
+		return
+	}
+	c.running = append(c.running, r)
+	c.answered |= vsr.SetOf(vsr.Slot(r.Slot))
+	for _, peer := range r.Peers {
+		if !peer.Absent {
+			c.slots |= vsr.SetOf(vsr.Slot(peer.Slot))
+			c.expect(peer.Slot, peer.ClientAddress)
+		}
+		if peer.Reachable {
+			c.heard |= vsr.SetOf(vsr.Slot(peer.Slot))
+		}
+	}
+}
+
+// silent returns the other slots whose replicas have not answered.
+func (c *census) silent() vsr.SlotSet { return c.slots &^ c.answered &^ vsr.SetOf(c.own) }
+
+// whyMayRun returns why a silent slot's replica may be running, or "" if every one of its addresses
+// has refused the connection.
+func (c *census) whyMayRun(slot vsr.Slot) string {
+	if c.heard.Has(slot) {
+		return "its peers hear it"
+	}
+	why := "its address is not known"
+	for _, address := range slices.Sorted(maps.Keys(c.addresses)) {
+		switch err := c.failures[address]; {
+		case !c.addresses[address].Has(slot):
+		case errors.Is(err, syscall.ECONNREFUSED):
+			why = ""
+		case err == nil:
+			return "another replica answers at " + address
+		default:
+			return err.Error()
+		}
+	}
+	return why
+}
+
+// denial returns an error if a replica and this command have refused each other's certificates.
+func (c *census) denial() error {
+	for _, address := range slices.Sorted(maps.Keys(c.failures)) {
+		if err := c.failures[address]; errors.Is(err, client.ErrDenied) {
+			return fmt.Errorf("a replica is running, but cannot be compared: %w", err)
+		}
+	}
+	return nil
+}
+
+// checkComplete returns an error unless every slot is accounted for.
+func (c *census) checkComplete() error {
+	if err := c.denial(); err != nil {
+		return err
+	}
+	if heard := c.silent() & c.heard; heard != 0 {
+		return fmt.Errorf("running replicas are in touch with %s, which cannot be compared from here: check the network and the cluster file", status.Name(heard.Ints()))
+	}
+	inDoubt := c.silent().Where(func(slot vsr.Slot) bool { return c.whyMayRun(slot) != "" })
+	if unnamed := inDoubt.Where(func(slot vsr.Slot) bool { return !slices.Contains(c.without, int(slot)) }); unnamed != 0 {
+		list := strings.ReplaceAll(strings.Trim(inDoubt.String(), "[]"), " ", ",")
+		return fmt.Errorf("%s may be running, and may hold more of the log: check the network; only if you know otherwise, give --without %s",
+			status.Name(unnamed.Ints()), list)
+	}
+	return nil
+}
+
+func (c *census) print() {
+	fmt.Println("\nThe other replicas:")
+	for _, r := range c.running {
+		fmt.Printf("  replica %d: %s; its log ends at entry %d of view %d\n", r.Slot, r.ColdStart.Trust, r.Head, r.ColdStart.HeadView)
+	}
+	for slot := range c.silent().All {
+		if why := c.whyMayRun(slot); why != "" {
+			fmt.Printf("  replica %d: not compared, and may be running: %s\n", slot, why)
+		} else {
+			fmt.Printf("  replica %d: not running, so not compared; its disk may hold more\n", slot)
+		}
+	}
+}

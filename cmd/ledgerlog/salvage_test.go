@@ -1,0 +1,121 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// stoppedReplica returns the directory of a replica with a checkpoint, and one more entry in its log.
+func stoppedReplica(t *testing.T) string {
+	path := t.TempDir()
+	disk, err := vfs.OS(path)
+	must(t, err)
+	lock, err := datadir.Claim(disk, "test", 0, statemachine.ThisRelease().Versions(), nil)
+	must(t, err)
+	defer lock.Close()
+	roster := vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(3), Seats: [vsr.MaxSlots]vsr.Incarnation{1, 2, 3}}
+	founding := vsr.Entry{Point: vsr.Point{Index: 1, View: 16}, Kind: vsr.KindFounding, Roster: &roster}
+	entries := []*vsr.Entry{founding.Seal(statemachine.DefaultSettings().Encode())}
+	for i, kind := range []vsr.Kind{vsr.KindCheckpoint, vsr.KindNoop} {
+		last := entries[i]
+		e := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 16}, Parent: last.Hash, Kind: kind, Commit: last.Index, Time: last.Time + 1}
+		entries = append(entries, e.Seal(nil))
+	}
+	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{})
+	must(t, err)
+	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 16, EverSeated: true}, Entries: entries}), log.Close()))
+	machine, err := statemachine.Open(disk, statemachine.Options{})
+	must(t, err)
+	_, _, err = machine.Apply(entries[:2], false)
+	for err == nil && machine.State().FlushDue {
+		err = machine.Flush()
+	}
+	must(t, errors.Join(err, machine.Close()))
+	return path
+}
+
+// salvageOf returns a salvage whose operator has vouched that no other replica runs.
+func salvageOf(dir string) *salvageVerb {
+	nowhere := access{Address: []string{"127.0.0.1:1"}, Timeout: time.Minute}
+	return &salvageVerb{Dir: dir, AcceptDataLoss: true, Without: []int{1, 2}, target: target{access: nowhere}}
+}
+
+func filesIn(t *testing.T, dir, pattern string) []string {
+	files, _ := filepath.Glob(filepath.Join(dir, pattern))
+	if len(files) == 0 {
+		t.Fatalf("no file matches %s", pattern)
+	}
+	return files
+}
+
+func TestADirectoryThatLacksItsLogFailsVerifyAndSalvage(t *testing.T) {
+	for _, lost := range []string{"wal", "wal/*.log", "wal/promise"} {
+		dir := stoppedReplica(t)
+		must(t, (&verifyVerb{Dir: dir}).Run())
+		for _, file := range filesIn(t, dir, lost) {
+			must(t, os.RemoveAll(file))
+		}
+		if (&verifyVerb{Dir: dir}).Run() == nil {
+			t.Errorf("verify passes without %s", lost)
+		}
+		verb := salvageOf(dir)
+		if err := verb.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "write-ahead log are missing") {
+			t.Errorf("without %s, salvage gives %v", lost, err)
+		}
+		verb.FromCheckpoint = true
+		must(t, verb.Run(t.Context()))
+	}
+}
+
+// corruptBlobs flips a bit at one offset of every blob.
+func corruptBlobs(t *testing.T, dir string, offset int) {
+	for _, file := range filesIn(t, dir, "blobs/*-*-*") {
+		data, err := os.ReadFile(file)
+		must(t, err)
+		if offset < len(data) {
+			data[offset] ^= 1
+		}
+		must(t, os.WriteFile(file, data, 0o644))
+	}
+}
+
+func TestVerifyFindsACorruptTable(t *testing.T) {
+	dir := stoppedReplica(t)
+	corruptBlobs(t, dir, vfs.BlockSize) // a small blob's table is in its second block
+	if (&verifyVerb{Dir: dir}).Run() == nil {
+		t.Error("verify passes")
+	}
+}
+
+func TestAStandbysDiskDoesNotMakeASalvageNeedless(t *testing.T) {
+	plan := salvage.Plan{History: true}
+	plan.End.Roster = vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(5), Standbys: vsr.SetOf(5)}
+	survivor := func(slot int) *status.Replica {
+		return &status.Replica{Slot: slot, LogID: plan.End.Roster.Log.String(), Primary: -1, History: true}
+	}
+	running := []*status.Replica{survivor(0), survivor(1)}
+	must(t, checkLastResort(&plan, 5, running))
+	must(t, checkLastResort(&plan, 1, running)) // a copy of a running replica's directory is no third disk
+	if checkLastResort(&plan, 2, running) == nil {
+		t.Error("three members have history, and yet a salvage is allowed")
+	}
+}
