@@ -49,6 +49,10 @@ type batcher struct {
 	sequence uint64                 // the last number given to a batch, or to a request as its tag
 	streams  []*stream              // one for each link that is not dropped, so at most two
 
+	horizon uint64      // the latest in any successful response; see horizon.go
+	seen    evidence    // of how far the log has come; see seen.go
+	stale   failedCalls // that receive must notify once it has released the lock
+
 	retries clientflow.RetryBudget
 	limits  [balancer.Verbs]clientflow.ConcurrencyLimit
 }
@@ -87,7 +91,9 @@ func (q *batcher) enqueue(verb pb.Verb, deadline timing.Instant, count, size int
 	}
 	before := len(b.payload)
 	b.payload = encode(slices.Grow(b.payload, size))
-	b.calls = append(b.calls, call{waiter: w, deadline: deadline, count: int32(count), size: int32(len(b.payload) - before)})
+	b.calls = append(b.calls, call{
+		waiter: w, began: now, deadline: deadline, horizon: q.horizon, count: int32(count), size: int32(len(b.payload) - before),
+	})
 	b.count += count
 	b.deadline = min(b.deadline, deadline)
 	q.pending[verb] += count

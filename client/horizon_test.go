@@ -71,6 +71,7 @@ func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
 	inWorld(t, []float64{1}, func(w *world) {
 		c, _ := paid(w)
 		w.log.Expire(1)
+		time.Sleep(time.Second)
 		began := time.Now()
 		_, err := c.Transfer(w.Context(), payment())
 		w.must(err)
@@ -83,9 +84,9 @@ func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
 func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
 	inWorld(t, []float64{1}, func(w *world) {
 		w.machines[0].Set(apitest.Recovering)
+		w.log.Commit((&ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: ledger.Currency{'E', 'U', 'R'}}).Append(nil))
+		w.log.Expire(1)
 		time.AfterFunc(500*time.Millisecond, func() {
-			w.log.Commit((&ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: ledger.Currency{'E', 'U', 'R'}}).Append(nil))
-			w.log.Expire(1)
 			w.machines[0].Set(apitest.LosesOutcomes)
 			time.Sleep(time.Second)
 			w.machines[0].Set(apitest.Healthy)
@@ -148,5 +149,67 @@ func TestALateResponseClearsOnlyItsOwnAttempt(t *testing.T) {
 		}()
 		_, err := c.Transfer(w.Context(), transfer)
 		w.wantFailure(err, client.ErrUnknown)
+	})
+}
+
+// wantPaidOnce checks that a retry of the log's first transfer has failed as stale, and has not run.
+func (w *world) wantPaidOnce(transfer client.Transfer, err error, kind error) {
+	w.Helper()
+	time.Sleep(time.Minute) // for any attempt that is still on its way
+	if at := w.position(transfer.ID); at != 1 {
+		w.Fatalf("it ran again, at position %d", at)
+	}
+	w.wantFailure(err, kind, client.ErrStale)
+}
+
+func TestARetryWhoseIDExpiresOnTheWayIsNotSentAgain(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, transfer := paid(w)
+		w.machines[0].freeze()
+		time.AfterFunc(time.Second, func() { w.log.Expire(1); w.machines[0].thaw() })
+		_, err := c.Transfer(w.Context(), transfer)
+		w.wantPaidOnce(transfer, err, client.ErrRefused)
+	})
+}
+
+func TestARetryWhoseIDExpiresDuringAFailoverIsNotSentAgain(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, transfer := paid(w)
+		w.machines[0].freeze()
+		time.AfterFunc(100*time.Millisecond, func() { w.log.Expire(1) })
+		_, err := c.Transfer(w.Context(), transfer)
+		w.wantPaidOnce(transfer, err, client.ErrUnknown)
+	})
+}
+
+func TestARetryWhoseIDExpiresBeforeANewClientConnectsIsNotSent(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		_, transfer := paid(w)
+		w.machines[0].freeze()
+		time.AfterFunc(time.Second, func() { w.log.Expire(1) })
+		time.AfterFunc(2*time.Second, w.machines[0].thaw)
+		c := w.client(client.Options{})
+		// A younger call in the same batch is not held to the older call's horizon.
+		younger := make(chan error, 1)
+		time.AfterFunc(1500*time.Millisecond, func() {
+			_, err := c.Transfer(w.Context(), payment())
+			younger <- err
+		})
+		_, err := c.Transfer(w.Context(), transfer)
+		w.wantPaidOnce(transfer, err, client.ErrRefused)
+		w.must(<-younger)
+	})
+}
+
+func TestAClientThatWasIdleForLongerThanTheWindowFailsOver(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, _ := paid(w)
+		_, err := w.connected(client.Options{}).Submit(w.Context(), []client.Op{payment().Op(), payment().Op()})
+		w.must(err)
+		w.machines[0].freeze()
+		w.log.Expire(3)
+		time.Sleep(time.Minute)
+		_, err = c.Transfer(w.Context(), payment())
+		w.must(err)
 	})
 }

@@ -48,13 +48,18 @@ var (
 	ErrOverloaded = errors.New("overloaded")
 	// ErrNoSpace means that the cluster takes no writes until an operator frees or adds disk space.
 	ErrNoSpace = errors.New("the cluster is out of disk space")
+	// ErrStale means that the call was delayed for so long that history has expired meanwhile. If the
+	// call was a retry, the cluster might no longer recognise it. Make the call again only if its ids
+	// are new, or were first used within the duplicate window.
+	ErrStale = errors.New("the call has outlasted the duplicate window's grace period")
 	// ErrInvalid means that the request is malformed or too large. Sending it again won't help.
 	ErrInvalid = errors.New("invalid request")
 	// ErrDenied means that one side refused the other's certificate, or that the client's
 	// certificate lacks the role for the call.
 	ErrDenied = balancer.ErrDenied
 	// ErrWrongLog means that the replicas hold a different log from the one that the client
-	// uses: see [Options.LogID].
+	// uses: see [Options.LogID]. Or their log has the right id, but has gone back: it lacks something
+	// that this client has seen.
 	ErrWrongLog = balancer.ErrWrongLog
 	// ErrIDConflict means that the id belongs to an earlier operation with a different body.
 	ErrIDConflict = errors.New("the id was already used with another body")

@@ -41,6 +41,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	role, _ := s.authorize(r, pki.RoleRead)
+	horizon := horizonOf(s.backend) // the client sends no frame until it has had the response
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -59,7 +60,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	stream.memory = s.newReservation(r)
 	stream.reader.Meter = stream.memory
-	session := s.newSession(stream, role, stream.memory)
+	session := s.newSession(stream, role, stream.memory, horizon)
 	// Leave this goroutine, so that net/http frees its buffers.
 	go stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
 		session.finish()
@@ -118,7 +119,7 @@ func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb
 	caller := callerOf(ctx)
 	messages := &grpcStream{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
 	messages.reader.Meter = caller.memory
-	session := s.newSession(messages, caller.role, caller.memory)
+	session := s.newSession(messages, caller.role, caller.memory, caller.origin.horizon)
 	defer session.finish()
 	for session.serveNext() {
 	}

@@ -25,6 +25,7 @@ func (s *Server) runPeriodicChecks() {
 		select {
 		case <-healthTicker.C:
 			s.refreshHealth()
+			s.observeHorizon()
 			s.quota.ticks.Add(1)
 		case <-stuckTicker.C:
 			s.evictStuck()

@@ -20,9 +20,11 @@ func (s *Server) serveHTTP2(conn *httpConn, memory *reservation) {
 		Logger:         s.options.Logger,
 		Go:             s.pool.Go,
 		Close:          func() { socket.Close() },
+		Stamp:          socket.horizon.Load(),
 		MaxHeaderBytes: maxHeaderBytes,
 		WriteTimeout:   stuckLimit,
 	})
+	socket.http2.Store(served)
 	s.mu.Lock()
 	s.http2[served] = socket
 	s.mu.Unlock()

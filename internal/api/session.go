@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ const (
 	accountCost  = 128                     // for each account that is read
 	recordCost   = 256 + ledger.MaxOpBytes // for each operation that is looked up
 	pageCost     = 4 * packedPageBytes     // for a page of the log
+	seenCost     = 8 << 10                 // for the goroutine that checks what the caller has seen
 	// waitingCost is charged to the quota while the session's window is full. The reader then
 	// holds one more request, and HTTP/2 buffers further data behind it.
 	waitingCost = maxMessageBytes + 1<<20
@@ -46,6 +48,8 @@ type session struct {
 	role   pki.Role
 	memory *reservation
 	ended  atomic.Bool // finish has returned
+	// horizon is from before the stream was opened. It guards the writes that name none.
+	horizon ledger.Position
 
 	request  pb.StreamRequest // the request that is being read; kept here to save an allocation
 	writeJob func()           // the method write, bound once for the same reason
@@ -76,8 +80,8 @@ type reply struct {
 }
 
 // newSession starts a session. The caller must call serveNext until that returns false, and then finish.
-func (s *Server) newSession(stream messageStream, role pki.Role, memory *reservation) *session {
-	session := &session{server: s, stream: stream, role: role, memory: memory}
+func (s *Server) newSession(stream messageStream, role pki.Role, memory *reservation, horizon ledger.Position) *session {
+	session := &session{server: s, stream: stream, role: role, memory: memory, horizon: horizon}
 	session.settled.L = &session.mu
 	session.writeJob = session.write
 	if !s.register(session) {
@@ -91,6 +95,11 @@ func (s *session) serveNext() bool {
 	defer s.request.Reset() // an idle session must not keep any of the request's memory
 	failure, ok := s.stream.receive(&s.request)
 	switch {
+	case ok && s.outlivedHorizon(&s.request):
+		// The requests behind this one may be just as old, and nothing on this stream can show otherwise.
+		s.post(reply{tag: s.request.GetTag(), failure: failf(pb.Reason_REASON_STALE,
+			"this write names no horizon, and history has expired since the stream was opened: name one, or open a new stream")})
+		return false
 	case ok:
 		s.handle(&s.request)
 	case failure != nil:
@@ -99,23 +108,29 @@ func (s *session) serveNext() bool {
 	return ok
 }
 
+// outlivedHorizon reports whether a request is a write that relies on the session's horizon, which has expired.
+func (s *session) outlivedHorizon(request *pb.StreamRequest) bool {
+	return request.GetVerb() == pb.Verb_VERB_SUBMIT && request.GetHorizon() == 0 && s.server.backend.DueToExpire(s.horizon)
+}
+
 // handle starts one request. It answers pings and invalid requests itself.
 func (s *session) handle(request *pb.StreamRequest) {
 	r := reply{tag: request.GetTag(), verb: request.GetVerb(), cost: requestCost}
-	payload, tenant := request.GetPayload(), s.memory.tenant.id
+	payload, seen, tenant := request.GetPayload(), request.GetSeen(), s.memory.tenant.id
 	timeout := time.Duration(min(request.GetTimeoutMicros(), maxTimeoutMicros)) * time.Microsecond
 	r.failure = s.check(request)
 	if r.failure == nil {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
-			r.failure = s.submit(r.tag, replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Tenant: tenant, Timeout: timeout})
+			horizon := cmp.Or(ledger.Position(request.GetHorizon()), s.horizon)
+			r.failure = s.submit(r.tag, seen, replica.Write{Ops: payload, Horizon: horizon, Tenant: tenant, Timeout: timeout})
 		case pb.Verb_VERB_PROBE:
-			s.commit(r.tag, replica.Write{Tenant: tenant}) // an empty write, by which a client tests that this replica can commit
+			s.commit(r.tag, nil, replica.Write{Tenant: tenant}) // an empty write, by which a client tests that this replica can commit
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
-			r.failure = s.read(r.tag, r.verb, payload, timeout)
+			r.failure = s.read(r.tag, seen, r.verb, payload, timeout)
 		case pb.Verb_VERB_READ_LOG:
-			r.failure = s.readLog(r.tag, payload)
+			r.failure = s.readLog(r.tag, seen, payload, request.GetFollow())
 		default:
 			r.failure = failf(pb.Reason_REASON_INVALID, "this release does not know verb %d", r.verb)
 		}
@@ -144,7 +159,7 @@ func (s *session) check(request *pb.StreamRequest) *pb.Failure {
 
 // submit validates a batch and commits it. The client's bytes are passed on without conversion,
 // because they are already in the ledger's long encoding. The replica shortens them for the log.
-func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
+func (s *session) submit(tag uint64, seen *pb.Seen, w replica.Write) *pb.Failure {
 	count, err := ledger.CountOps(w.Ops)
 	if err != nil {
 		return failf(pb.Reason_REASON_INVALID, "%v: see stream.proto for the format", err)
@@ -153,20 +168,20 @@ func (s *session) submit(tag uint64, w replica.Write) *pb.Failure {
 		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, count)
 	}
 	w.Count = count
-	s.commit(tag, w)
+	s.commit(tag, seen, w)
 	return nil
 }
 
-func (s *session) commit(tag uint64, w replica.Write) {
-	if cost := requestCost + len(w.Ops); s.charge(cost) {
+func (s *session) commit(tag uint64, seen *pb.Seen, w replica.Write) {
+	if cost := requestCost + costOfSeen(seen) + len(w.Ops); s.charge(cost) {
 		arrivedAt, timeout := time.Now(), w.Timeout
-		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
+		s.server.submit(seen, w, func(receipts []ledger.Receipt, err error) {
 			s.postPaced(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err}, arrivedAt, timeout)
 		})
 	}
 }
 
-func (s *session) read(tag uint64, verb pb.Verb, payload []byte, timeout time.Duration) *pb.Failure {
+func (s *session) read(tag uint64, seen *pb.Seen, verb pb.Verb, payload []byte, timeout time.Duration) *pb.Failure {
 	const idBytes = len(ledger.ID{})
 	count := len(payload) / idBytes
 	if count == 0 || count > streamcodec.MaxIDs || len(payload)%idBytes != 0 {
@@ -181,16 +196,23 @@ func (s *session) read(tag uint64, verb pb.Verb, payload []byte, timeout time.Du
 		query, each = replica.Query{Operations: ids}, recordCost
 	}
 	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
-	if cost := requestCost + count*each; s.charge(cost) {
+	if cost := requestCost + costOfSeen(seen) + count*each; s.charge(cost) {
 		arrivedAt := time.Now()
-		s.server.backend.Read(query, func(answer replica.Answer, err error) {
+		s.server.read(seen, query, func(answer replica.Answer, err error) {
 			s.postPaced(reply{tag: tag, verb: verb, cost: cost, answer: &answer, err: err}, arrivedAt, timeout)
 		})
 	}
 	return nil
 }
 
-func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
+func costOfSeen(seen *pb.Seen) int {
+	if seen == nil {
+		return 0
+	}
+	return seenCost
+}
+
+func (s *session) readLog(tag uint64, seen *pb.Seen, payload []byte, follow bool) *pb.Failure {
 	from, n := binary.Uvarint(payload)
 	if n <= 0 || n != len(payload) {
 		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
@@ -199,7 +221,7 @@ func (s *session) readLog(tag uint64, payload []byte) *pb.Failure {
 	// been read. Most readers wait at the end of the log, and hold no memory meanwhile.
 	if s.awaitWindow(pageCost) {
 		go func() {
-			records, err := s.server.readPage(s.server.closed, s.memory, ledger.Position(from), packedPages)
+			records, err := s.server.readPage(s.server.closed, s.memory, pageQuery{from: ledger.Position(from), format: packedPages, follow: follow, seen: seen})
 			if used := min(requestCost+costOfPage(records), pageCost); s.take(used) {
 				s.post(reply{tag: tag, verb: pb.Verb_VERB_READ_LOG, cost: pageCost, unused: pageCost - used, records: records, err: err})
 			}
@@ -342,7 +364,7 @@ func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r 
 	scratch.Bytes = scratch.Bytes[:0]
 	scratch.Grow(r.payloadBytes())
 	horizon, last := s.server.backend.HorizonAndPosition()
-	out.Tag, out.Failure, out.Health = r.tag, r.failure, nil
+	out.Tag, out.Failure, out.Health, out.PastHorizons = r.tag, r.failure, nil, nil
 	out.Horizon, out.Position = uint64(horizon), uint64(last)
 	list := streamcodec.Packer{Bytes: scratch.Bytes}
 	switch {
@@ -373,6 +395,10 @@ func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r 
 	}
 	if reason := out.GetFailure().GetReason(); reason == pb.Reason_REASON_NOT_READY || reason == pb.Reason_REASON_WRONG_LOG {
 		out.Health = s.server.refreshHealth() // so that the client knows whether to wait or to move
+	}
+	if r.verb == pb.Verb_VERB_PING || out.GetFailure().GetReason() == pb.Reason_REASON_STALE {
+		s.server.observeHorizon()
+		out.PastHorizons = s.server.horizons.list()
 	}
 	out.Payload, scratch.Bytes = list.Bytes, list.Bytes
 }

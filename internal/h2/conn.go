@@ -17,6 +17,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net"
@@ -83,6 +84,9 @@ type Options struct {
 	Go    func(job func())
 	Close func()
 
+	// Stamp is the first value of [Stream.Stamp].
+	Stamp uint64
+
 	MaxHeaderBytes int
 	// WriteTimeout is how long a client may leave output unread before it is disconnected.
 	WriteTimeout time.Duration
@@ -103,6 +107,8 @@ type Conn struct {
 	goingAway  bool               // GOAWAY has been sent, so new streams are ignored
 	lingering  bool               // a timer will close the socket
 	err        error              // why the connection has ended, or nil
+
+	sentStamp, echoedStamp uint64 // the latest that was sent in a PING, and that the client has echoed
 
 	output      outputBuffer
 	flushing    bool      // some goroutine is writing output to the socket
@@ -125,6 +131,7 @@ func NewConn(socket net.Conn, options Options) *Conn {
 		options: options, socket: socket, input: bufio.NewReaderSize(socket, 2<<10), streams: map[uint32]*Stream{},
 		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes, receiveWindow: receiveWindowBytes,
 	}
+	c.sentStamp, c.echoedStamp = options.Stamp, options.Stamp
 	c.writable.L = &c.mu
 	c.encoder = hpack.NewEncoder(&c.headerBlock)
 	c.framer = http2.NewFramer(&c.output, c.input)
@@ -157,6 +164,22 @@ func (c *Conn) Shutdown() {
 	defer c.mu.Unlock()
 	c.goAway(http2.ErrCodeNo)
 	c.options.Go(c.lockAndFlush)
+}
+
+// SendStamp sends a number to the client in a PING, unless one as high has been sent. Every client
+// echoes a PING, so the echo shows which requests left the client after this call. See [Stream.Stamp].
+// SendStamp never blocks.
+func (c *Conn) SendStamp(stamp uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if stamp <= c.sentStamp || c.err != nil {
+		return
+	}
+	c.sentStamp = stamp
+	var data [8]byte
+	binary.BigEndian.PutUint64(data[:], stamp)
+	must(c.framer.WritePing(false, data))
+	c.flushLater()
 }
 
 func (c *Conn) goAway(code http2.ErrCode) {

@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 
@@ -94,7 +95,9 @@ func (c *Conn) onFrame(frame http2.Frame) error {
 			return c.onSettings(f)
 		}
 	case *http2.PingFrame:
-		if !f.IsAck() {
+		if f.IsAck() {
+			c.echoedStamp = min(binary.BigEndian.Uint64(f.Data[:]), c.sentStamp)
+		} else {
 			must(c.framer.WritePing(true, f.Data))
 		}
 	case *http2.PushPromiseFrame:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -82,6 +83,23 @@ func (n *Node) AwaitRecord(ctx context.Context, at ledger.Position) error {
 func (n *Node) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	defer crashOnPanic()
 	return n.replica.Records(from, maxBytes)
+}
+
+// TimeAt returns the time of the record at a position that has been executed. It reads on the
+// caller's goroutine.
+func (n *Node) TimeAt(at ledger.Position) (int64, error) {
+	defer crashOnPanic()
+	records, err := n.replica.Store().RecordsThrough(at, at, 0)
+	if len(records) == 0 {
+		return 0, cmp.Or(err, replica.ErrNotReady) // a repair has taken the state back
+	}
+	return records[0].Time, nil
+}
+
+// DueToExpire returns [statemachine.Machine.DueToExpire].
+func (n *Node) DueToExpire(horizon ledger.Position) bool {
+	defer crashOnPanic()
+	return n.replica.Store().DueToExpire(horizon)
 }
 
 // Status returns the replica's status, which is at most a few ticks old. It never waits for the

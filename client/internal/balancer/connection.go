@@ -44,23 +44,36 @@ func (t Transport) Open(ctx context.Context, address string) (socket, secured ne
 	return socket, tls.Client(socket, config), nil
 }
 
-// LogBounds are what a replica says of the log in every response.
-type LogBounds struct {
-	Horizon uint64 // the position at which the duplicate window begins
-	Next    uint64 // whatever is sent now will commit at this position or later
-}
-
-func boundsOf(response *pb.StreamResponse) LogBounds {
-	return LogBounds{Horizon: response.GetHorizon(), Next: response.GetPosition() + 1}
-}
-
 // A connection is an open batch stream to one replica.
 type connection struct {
 	socket    net.Conn
 	stream    io.ReadWriter // the socket, through TLS if that is in use
 	reader    *streamcodec.Reader
 	roundTrip time.Duration // the shortest time that a call of ping took
-	bounds    LogBounds     // from the latest response
+	horizons  []pastHorizon // from the latest response that listed them, oldest first
+}
+
+// A pastHorizon is a position at or after which the duplicate window has begun since some time.
+type pastHorizon struct {
+	position uint64
+	since    time.Time
+}
+
+// observeHorizons takes in the past horizons of a response that has just arrived.
+func (conn *connection) observeHorizons(response *pb.StreamResponse) {
+	listed := response.GetPastHorizons()
+	if len(listed) == 0 {
+		if response.GetFailure().GetReason() == pb.Reason_REASON_STALE {
+			// A replica of an earlier build tells only its present horizon.
+			conn.horizons = []pastHorizon{{position: response.GetHorizon()}}
+		}
+		return
+	}
+	now := time.Now()
+	conn.horizons = conn.horizons[:0]
+	for _, h := range listed {
+		conn.horizons = append(conn.horizons, pastHorizon{h.GetHorizon(), now.Add(-time.Duration(h.GetAgeMicros()) * time.Microsecond)})
+	}
 }
 
 // close closes the socket directly, because closing through TLS might block.
@@ -133,7 +146,7 @@ func (conn *connection) ping() (*pb.Health, error) {
 		}
 		if response.GetTag() == PingTag {
 			conn.roundTrip = min(conn.roundTrip, time.Since(start))
-			conn.bounds = boundsOf(&response)
+			conn.observeHorizons(&response)
 			return response.GetHealth(), nil
 		}
 	}
@@ -149,6 +162,6 @@ func (conn *connection) nextHealth() (*pb.Health, error) {
 	defer giveUp.Stop()
 	var response pb.StreamResponse
 	err := conn.reader.Read(&response)
-	conn.bounds = boundsOf(&response)
+	conn.observeHorizons(&response)
 	return response.GetHealth(), err
 }

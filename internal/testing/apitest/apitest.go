@@ -49,12 +49,37 @@ type Log struct {
 	balances      map[ledger.ID]int64
 	expired       int           // how many records have expired
 	beforeHorizon int           // how many records are before the horizon
+	unconfirmed   int           // how many of the latest records are hidden from readers of the log
+	clock         int64         // is added to the time of each new record
 	grown         chan struct{} // closed and replaced after each commit
 }
 
 // NewLog returns an empty log, whose id begins with the given byte.
 func NewLog(id byte) *Log {
 	return &Log{id: vsr.LogID{id}, byID: map[ledger.ID]int{}, balances: map[ledger.ID]int64{}, grown: make(chan struct{})}
+}
+
+// Fork returns a second log with the same id and only the first count records, as a cluster that
+// was restarted from old disks would have.
+func (l *Log) Fork(count int) *Log {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fork := NewLog(l.id[0])
+	for i := range count {
+		fork.Commit(l.records[i].Op.Append(nil))
+	}
+	fork.clock = 1
+	return fork
+}
+
+// HideLatest keeps the latest count records from readers of the log, as if no second replica had
+// computed them yet.
+func (l *Log) HideLatest(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unconfirmed = count
+	close(l.grown)
+	l.grown = make(chan struct{})
 }
 
 // Commit executes valid operations.
@@ -71,7 +96,7 @@ func (l *Log) Commit(ops []byte) (receipts []ledger.Receipt) {
 		seen = seen && i >= l.expired
 		if !seen {
 			i, l.byID[op.ID] = len(l.records), len(l.records)
-			l.records = append(l.records, ledger.Record{Position: ledger.Position(i + 1), Time: int64(i/3) * 1e6, Outcome: ledger.Applied, Op: op})
+			l.records = append(l.records, ledger.Record{Position: ledger.Position(i + 1), Time: l.clock + int64(i/3)*1e6, Outcome: ledger.Applied, Op: op})
 			l.balances[op.Debit] -= op.Amount
 			l.balances[op.Credit] += op.Amount
 		}
@@ -146,7 +171,8 @@ func (l *Log) page(from ledger.Position) (records []ledger.Record, grown <-chan 
 	if from <= ledger.Position(l.expired) {
 		return nil, nil, &storage.ExpiredError{Oldest: ledger.Position(l.expired + 1)}
 	}
-	rest := l.records[min(uint64(from-1), uint64(len(l.records))):]
+	shown := l.records[:len(l.records)-l.unconfirmed]
+	rest := shown[min(uint64(from-1), uint64(len(shown))):]
 	return slices.Clone(rest[:min(len(rest), 50)]), l.grown, nil
 }
 
@@ -176,6 +202,8 @@ type Replica struct {
 	Predecessor *status.Predecessor
 	// WriteDelay is how long a write that holds any operation takes. Set it before the first write.
 	WriteDelay time.Duration
+	// BeforeRecords, if set, is called before each read of history. It may block, as a disk would.
+	BeforeRecords func(from ledger.Position)
 
 	Log *Log
 
@@ -309,9 +337,25 @@ func (r *Replica) AwaitRecord(ctx context.Context, at ledger.Position) error {
 
 // Records implements api.Backend.
 func (r *Replica) Records(from ledger.Position, _ int) ([]ledger.Record, error) {
+	if r.BeforeRecords != nil {
+		r.BeforeRecords(from)
+	}
 	records, _, err := r.Log.page(from)
 	return records, err
 }
+
+// TimeAt implements api.Backend.
+func (r *Replica) TimeAt(at ledger.Position) (int64, error) {
+	r.Log.mu.Lock()
+	defer r.Log.mu.Unlock()
+	if at <= ledger.Position(r.Log.expired) {
+		return 0, &storage.ExpiredError{Oldest: ledger.Position(r.Log.expired + 1)}
+	}
+	return r.Log.records[at-1].Time, nil
+}
+
+// DueToExpire implements api.Backend.
+func (r *Replica) DueToExpire(horizon ledger.Position) bool { return r.Log.lacks(horizon) }
 
 // Status implements api.Backend.
 func (r *Replica) Status() status.Replica {

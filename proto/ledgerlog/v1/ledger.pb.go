@@ -134,7 +134,9 @@ type OpenAccountRequest struct {
 	// Three capital letters or digits, such as "EUR".
 	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// How far below zero the balance may go, in minor units; -1 for no limit.
-	Overdraft     int64 `protobuf:"varint,3,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	Overdraft int64 `protobuf:"varint,3,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	// As in TransferRequest.
+	After         *uint64 `protobuf:"varint,4,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *OpenAccountRequest) GetCurrency() string {
 func (x *OpenAccountRequest) GetOverdraft() int64 {
 	if x != nil {
 		return x.Overdraft
+	}
+	return 0
+}
+
+func (x *OpenAccountRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
 	}
 	return 0
 }
@@ -252,7 +261,15 @@ type TransferRequest struct {
 	//
 	//	*TransferRequest_Memo
 	//	*TransferRequest_MemoBytes
-	Note          isTransferRequest_Note `protobuf_oneof:"note"`
+	Note isTransferRequest_Note `protobuf_oneof:"note"`
+	// Optional: the highest position that you had seen, in a receipt or a read, before you first sent
+	// this id. Send the same value with every retry. It is not part of the operation's body.
+	//
+	// The operation then runs only while all history after that position is retained, and is otherwise
+	// refused with REASON_STALE. So it happens at most once, however late any attempt is sent or
+	// arrives. A cluster that has not reached the position has gone back, and refuses the operation
+	// with REASON_WRONG_LOG.
+	After         *uint64 `protobuf:"varint,7,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +355,13 @@ func (x *TransferRequest) GetMemoBytes() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *TransferRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
 }
 
 type isTransferRequest_Note interface {
@@ -484,8 +508,11 @@ func (*Operation_OpenAccount) isOperation_Kind() {}
 func (*Operation_Transfer) isOperation_Kind() {}
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// As in TransferRequest, for all the operations. The batch is refused as a whole if this value, or
+	// that of any one operation, is.
+	After         *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +552,13 @@ func (x *SubmitRequest) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -988,7 +1022,7 @@ type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first position to return; 0 for the oldest that is retained.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The most records to return; 0 lets the replica choose. A page may be shorter.
+	// The most records to return; 0 lets the replica choose. A page is also full at about 64 KiB.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The log_id of an earlier response. If it is set and the cluster holds another log, as it does
 	// after a salvage, the call fails with REASON_WRONG_LOG. A reader that stores its position should
@@ -1213,13 +1247,15 @@ var File_ledgerlog_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x19ledgerlog/v1/ledger.proto\x12\fledgerlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19ledgerlog/v1/stream.proto\"^\n" +
+	"\x19ledgerlog/v1/ledger.proto\x12\fledgerlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19ledgerlog/v1/stream.proto\"\x83\x01\n" +
 	"\x12OpenAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x1c\n" +
-	"\toverdraft\x18\x03 \x01(\x03R\toverdraft\"F\n" +
+	"\toverdraft\x18\x03 \x01(\x03R\toverdraft\x12\x19\n" +
+	"\x05after\x18\x04 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"F\n" +
 	"\x13OpenAccountResponse\x12/\n" +
-	"\areceipt\x18\x01 \x01(\v2\x15.ledgerlog.v1.ReceiptR\areceipt\"\xa6\x01\n" +
+	"\areceipt\x18\x01 \x01(\v2\x15.ledgerlog.v1.ReceiptR\areceipt\"\xcb\x01\n" +
 	"\x0fTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05debit\x18\x02 \x01(\tR\x05debit\x12\x16\n" +
@@ -1227,18 +1263,22 @@ const file_ledgerlog_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x14\n" +
 	"\x04memo\x18\x05 \x01(\tH\x00R\x04memo\x12\x1f\n" +
 	"\n" +
-	"memo_bytes\x18\x06 \x01(\fH\x00R\tmemoBytesB\x06\n" +
-	"\x04note\"C\n" +
+	"memo_bytes\x18\x06 \x01(\fH\x00R\tmemoBytes\x12\x19\n" +
+	"\x05after\x18\a \x01(\x04H\x01R\x05after\x88\x01\x01B\x06\n" +
+	"\x04noteB\b\n" +
+	"\x06_after\"C\n" +
 	"\x10TransferResponse\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.ledgerlog.v1.ReceiptR\areceipt\"\x97\x01\n" +
 	"\tOperation\x12E\n" +
 	"\fopen_account\x18\x01 \x01(\v2 .ledgerlog.v1.OpenAccountRequestH\x00R\vopenAccount\x12;\n" +
 	"\btransfer\x18\x02 \x01(\v2\x1d.ledgerlog.v1.TransferRequestH\x00R\btransferB\x06\n" +
-	"\x04kind\"H\n" +
+	"\x04kind\"m\n" +
 	"\rSubmitRequest\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.ledgerlog.v1.OperationR\n" +
-	"operations\"C\n" +
+	"operations\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"C\n" +
 	"\x0eSubmitResponse\x121\n" +
 	"\breceipts\x18\x01 \x03(\v2\x15.ledgerlog.v1.ReceiptR\breceipts\"\xa4\x01\n" +
 	"\aReceipt\x12\x1a\n" +
@@ -1386,6 +1426,7 @@ func file_ledgerlog_v1_ledger_proto_init() {
 		return
 	}
 	file_ledgerlog_v1_stream_proto_init()
+	file_ledgerlog_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
 	file_ledgerlog_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
 		(*TransferRequest_Memo)(nil),
 		(*TransferRequest_MemoBytes)(nil),
@@ -1394,6 +1435,7 @@ func file_ledgerlog_v1_ledger_proto_init() {
 		(*Operation_OpenAccount)(nil),
 		(*Operation_Transfer)(nil),
 	}
+	file_ledgerlog_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

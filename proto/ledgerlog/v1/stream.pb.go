@@ -191,7 +191,8 @@ const (
 	Reason_REASON_INVALID Reason = 4
 	// The certificate is missing, or its role does not allow this request.
 	Reason_REASON_DENIED Reason = 5
-	// The replica holds a different log from the one that the request names.
+	// The replica holds a different log from the one that the request names, or its log lacks what
+	// the caller has already seen.
 	Reason_REASON_WRONG_LOG Reason = 6
 	// The position to read has expired from history. Failure.oldest is the first that has not.
 	Reason_REASON_EXPIRED Reason = 7
@@ -201,7 +202,8 @@ const (
 	Reason_REASON_ALREADY_FOUNDED Reason = 9
 	// Init or Resume must be called on a different replica, which Failure.slot names.
 	Reason_REASON_WRONG_FOUNDER Reason = 10
-	// History expired past the request's horizon while the request was on its way. Send it again.
+	// History expired past the request's horizon while the request was on its way. Send it again,
+	// unless an earlier attempt with the same id may be older than the duplicate window by now.
 	Reason_REASON_STALE Reason = 11
 	// Too few replicas have free disk space. Writes resume when an operator has added space or
 	// lowered retention, or when history has expired. Reads continue.
@@ -296,20 +298,28 @@ type StreamRequest struct {
 	// For VERB_SUBMIT: a position that protects against a delayed copy of the request. Such a copy
 	// could otherwise arrive after its ids have expired from history, and run a second time. The
 	// request runs only while all history from this position on is retained, and is otherwise
-	// refused with REASON_STALE. Zero protects the request only from the moment when the replica
-	// reads it.
+	// refused with REASON_STALE. Zero stands for the horizon at the time when the stream was opened.
+	// Once that has expired, the replica refuses such a request and ends the stream.
 	//
-	// Set it to the horizon of the latest response. If you stop waiting for a request and send its
-	// operations again, the first copy is still in doubt, and two rules apply:
+	// Set it to the horizon of the latest response, and keep these two rules:
 	//
-	//   - A receipt is final if its position is at or after the first copy's horizon.
-	//   - The second copy's horizon must not be beyond the position that was next in the log when
-	//     you sent the first copy.
+	//   - Every copy of a request names a horizon from no later than the moment when your caller
+	//     asked for the operations. They may be a retry, and their ids may have expired since. If
+	//     that horizon is refused, you may take another from past_horizons, and no other.
+	//   - If you stop waiting for a copy, it is still in doubt. A receipt is then final only if its
+	//     position is at or after that copy's horizon.
 	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Optional: how long the caller will still wait for the response, in microseconds. It does what
 	// grpc-timeout does for a single call. A write or a read that could not be answered in that time
 	// is refused with REASON_OVERLOADED. Zero means the replica's default.
 	TimeoutMicros uint64 `protobuf:"varint,6,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
+	// Optional: what the caller has seen of the log through other connections. If the cluster lacks
+	// it, the request is refused with REASON_WRONG_LOG. The check may delay the request, so set this
+	// only until a request that carried it has succeeded on this connection.
+	Seen *Seen `protobuf:"bytes,7,opt,name=seen,proto3" json:"seen,omitempty"`
+	// For VERB_READ_LOG: the caller follows the log, as Tail does, and never takes a page for the
+	// log's end. The replica then answers sooner, with a page that may lack the latest writes.
+	Follow        bool `protobuf:"varint,8,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +396,140 @@ func (x *StreamRequest) GetTimeoutMicros() uint64 {
 	return 0
 }
 
+func (x *StreamRequest) GetSeen() *Seen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *StreamRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+// Seen is evidence of how far a log has come. A cluster that lacks it has gone back, because it was
+// restarted from old disks.
+type Seen struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest position in any successful response.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Optional: the position and the time, in Unix nanoseconds, of the latest receipt or record. They
+	// expose a cluster that has gone back and then filled the same positions with other operations.
+	RecordPosition uint64 `protobuf:"varint,2,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	RecordTime     int64  `protobuf:"varint,3,opt,name=record_time,json=recordTime,proto3" json:"record_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Seen) Reset() {
+	*x = Seen{}
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seen) ProtoMessage() {}
+
+func (x *Seen) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seen.ProtoReflect.Descriptor instead.
+func (*Seen) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seen) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Seen) GetRecordPosition() uint64 {
+	if x != nil {
+		return x.RecordPosition
+	}
+	return 0
+}
+
+func (x *Seen) GetRecordTime() int64 {
+	if x != nil {
+		return x.RecordTime
+	}
+	return 0
+}
+
+// A PastHorizon is a horizon, and a time for which the duplicate window has not begun before it.
+type PastHorizon struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Horizon uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The horizon is safe for operations that your caller asked for at most this many microseconds
+	// before you received the response.
+	AgeMicros     uint64 `protobuf:"varint,2,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastHorizon) Reset() {
+	*x = PastHorizon{}
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastHorizon) ProtoMessage() {}
+
+func (x *PastHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastHorizon.ProtoReflect.Descriptor instead.
+func (*PastHorizon) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PastHorizon) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *PastHorizon) GetAgeMicros() uint64 {
+	if x != nil {
+		return x.AgeMicros
+	}
+	return 0
+}
+
 type StreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request's tag. It is zero in a message that the replica sends unasked, to announce that
@@ -403,14 +547,17 @@ type StreamResponse struct {
 	Health *Health `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	// The first position of the duplicate window, for use as the horizon of later requests. Every
 	// response has it.
-	Horizon       uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The recent horizons, oldest first, for a client that has been quiet or has only just connected.
+	// Set in the response to a ping, in an announcement, and with REASON_STALE.
+	PastHorizons  []*PastHorizon `protobuf:"bytes,7,rep,name=past_horizons,json=pastHorizons,proto3" json:"past_horizons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +569,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[1]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +582,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{1}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamResponse) GetTag() uint64 {
@@ -480,6 +627,13 @@ func (x *StreamResponse) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *StreamResponse) GetPastHorizons() []*PastHorizon {
+	if x != nil {
+		return x.PastHorizons
+	}
+	return nil
+}
+
 // Health tells a client whether it should use this replica.
 type Health struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +658,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +670,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[2]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +683,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{2}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Health) GetReadiness() Readiness {
@@ -608,7 +762,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +774,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_stream_proto_msgTypes[3]
+	mi := &file_ledgerlog_v1_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +787,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{3}
+	return file_ledgerlog_v1_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetReason() Reason {
@@ -675,21 +829,33 @@ var File_ledgerlog_v1_stream_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19ledgerlog/v1/stream.proto\x12\fledgerlog.v1\"\xbb\x01\n" +
+	"\x19ledgerlog/v1/stream.proto\x12\fledgerlog.v1\"\xfb\x01\n" +
 	"\rStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x12.ledgerlog.v1.VerbR\x04verb\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\fR\x05logId\x12\x18\n" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12%\n" +
-	"\x0etimeout_micros\x18\x06 \x01(\x04R\rtimeoutMicros\"\xd1\x01\n" +
+	"\x0etimeout_micros\x18\x06 \x01(\x04R\rtimeoutMicros\x12&\n" +
+	"\x04seen\x18\a \x01(\v2\x12.ledgerlog.v1.SeenR\x04seen\x12\x16\n" +
+	"\x06follow\x18\b \x01(\bR\x06follow\"l\n" +
+	"\x04Seen\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
+	"\x0frecord_position\x18\x02 \x01(\x04R\x0erecordPosition\x12\x1f\n" +
+	"\vrecord_time\x18\x03 \x01(\x03R\n" +
+	"recordTime\"F\n" +
+	"\vPastHorizon\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x02 \x01(\x04R\tageMicros\"\x91\x02\n" +
 	"\x0eStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12/\n" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x12,\n" +
 	"\x06health\x18\x05 \x01(\v2\x14.ledgerlog.v1.HealthR\x06health\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"\xaa\x02\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\x12>\n" +
+	"\rpast_horizons\x18\a \x03(\v2\x19.ledgerlog.v1.PastHorizonR\fpastHorizons\"\xaa\x02\n" +
 	"\x06Health\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
@@ -753,27 +919,31 @@ func file_ledgerlog_v1_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerlog_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerlog_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ledgerlog_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ledgerlog_v1_stream_proto_goTypes = []any{
 	(Verb)(0),              // 0: ledgerlog.v1.Verb
 	(Readiness)(0),         // 1: ledgerlog.v1.Readiness
 	(Reason)(0),            // 2: ledgerlog.v1.Reason
 	(*StreamRequest)(nil),  // 3: ledgerlog.v1.StreamRequest
-	(*StreamResponse)(nil), // 4: ledgerlog.v1.StreamResponse
-	(*Health)(nil),         // 5: ledgerlog.v1.Health
-	(*Failure)(nil),        // 6: ledgerlog.v1.Failure
+	(*Seen)(nil),           // 4: ledgerlog.v1.Seen
+	(*PastHorizon)(nil),    // 5: ledgerlog.v1.PastHorizon
+	(*StreamResponse)(nil), // 6: ledgerlog.v1.StreamResponse
+	(*Health)(nil),         // 7: ledgerlog.v1.Health
+	(*Failure)(nil),        // 8: ledgerlog.v1.Failure
 }
 var file_ledgerlog_v1_stream_proto_depIdxs = []int32{
 	0, // 0: ledgerlog.v1.StreamRequest.verb:type_name -> ledgerlog.v1.Verb
-	6, // 1: ledgerlog.v1.StreamResponse.failure:type_name -> ledgerlog.v1.Failure
-	5, // 2: ledgerlog.v1.StreamResponse.health:type_name -> ledgerlog.v1.Health
-	1, // 3: ledgerlog.v1.Health.readiness:type_name -> ledgerlog.v1.Readiness
-	2, // 4: ledgerlog.v1.Failure.reason:type_name -> ledgerlog.v1.Reason
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: ledgerlog.v1.StreamRequest.seen:type_name -> ledgerlog.v1.Seen
+	8, // 2: ledgerlog.v1.StreamResponse.failure:type_name -> ledgerlog.v1.Failure
+	7, // 3: ledgerlog.v1.StreamResponse.health:type_name -> ledgerlog.v1.Health
+	5, // 4: ledgerlog.v1.StreamResponse.past_horizons:type_name -> ledgerlog.v1.PastHorizon
+	1, // 5: ledgerlog.v1.Health.readiness:type_name -> ledgerlog.v1.Readiness
+	2, // 6: ledgerlog.v1.Failure.reason:type_name -> ledgerlog.v1.Reason
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_stream_proto_init() }
@@ -787,7 +957,7 @@ func file_ledgerlog_v1_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_stream_proto_rawDesc), len(file_ledgerlog_v1_stream_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,8 +89,9 @@ type LedgerServiceClient interface {
 	// Finds a retained operation by its id. The result reflects every write that was acknowledged
 	// before the call began.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
-	// Returns one page of committed history. At the end of the log it waits a second for more
-	// records, and then returns an empty page. If the position has expired, the call fails with
+	// Returns one page of committed history. The page is full, or has every write that was
+	// acknowledged before the call began. Only an empty page means the end of the log: there the call
+	// first waits a second for more records. If the position has expired, the call fails with
 	// OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
@@ -233,8 +234,9 @@ type LedgerServiceHandler interface {
 	// Finds a retained operation by its id. The result reflects every write that was acknowledged
 	// before the call began.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
-	// Returns one page of committed history. At the end of the log it waits a second for more
-	// records, and then returns an empty page. If the position has expired, the call fails with
+	// Returns one page of committed history. The page is full, or has every write that was
+	// acknowledged before the call began. Only an empty page means the end of the log: there the call
+	// first waits a second for more records. If the position has expired, the call fails with
 	// OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the

@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+)
+
+// firstPage tails the log until the first page arrives, and returns the client's log id at that moment.
+func (w *world) firstPage(c *client.Client, from uint64) (logID string) {
+	w.Helper()
+	enough := errors.New("enough")
+	err := c.Tail(w.within(time.Minute), from, func([]client.Record) error {
+		logID = c.LogID()
+		return enough
+	})
+	if !errors.Is(err, enough) {
+		w.Fatalf("got %v, want a page", err)
+	}
+	return logID
+}
+
+func TestTheLogIDIsKnownBeforeTailDeliversARecord(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		paid(w)
+		// The client's own dials are backing off by the time that the replica is back.
+		w.machines[0].kill()
+		c := w.client(client.Options{})
+		time.Sleep(time.Second)
+		w.machines[0].start()
+		if w.firstPage(c, 1) == "" {
+			w.Error("the log's id was empty during the first visit")
+		}
+	})
+}
+
+func TestAHungReadOfHistoryStopsNoTail(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		disk := make(chan struct{})
+		defer close(disk)
+		w.machines[0].BeforeRecords = func(from ledger.Position) {
+			if from == 1 {
+				<-disk
+			}
+		}
+		c := paidThrice(w)
+		for range 40 { // more than a replica has turns, and more than it lets wait for the disk
+			go c.Tail(w.Context(), 1, func([]client.Record) error { return nil }) //nolint:errcheck // it ends with the test
+		}
+		time.Sleep(20 * time.Second)
+		w.firstPage(c, 3)
+		w.firstPage(c, 1)
+	})
+}
+
+func TestTailEndsWhenEveryReplicaThatAnswersRejectsIt(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, _ := paid(w)
+		w.machines[0].kill()
+		w.machines[1].kill() // for good
+		w.machines[0].Replica = &apitest.Replica{Log: apitest.NewLog(2)}
+		w.machines[0].start()
+		err := c.Tail(w.within(time.Hour), 1, func([]client.Record) error { return nil })
+		w.wantFailure(err, client.ErrWrongLog)
+	})
+}
+
+func TestTailOutwaitsAnOutageBesideAnAddressOfAnotherCluster(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, _ := paid(w)
+		w.machines[1].kill()
+		w.machines[1].Replica = &apitest.Replica{Log: apitest.NewLog(2)}
+		w.machines[1].start()
+		w.machines[0].Set(apitest.Recovering)
+		time.AfterFunc(55*time.Second, func() { w.machines[0].Set(apitest.Healthy) })
+		w.firstPage(c, 1)
+	})
+}

@@ -1,0 +1,159 @@
+package api
+
+import (
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/h2"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// A write is harmless however late it arrives, if it names a horizon from before it was sent (see
+// package gateway). A stock client names none, so the server takes one from the latest moment that
+// is certain to precede the sending. No clock is involved. That moment is:
+//
+//   - for a connection's first requests, when the connection was accepted, since the TLS handshake
+//     comes after that;
+//   - on HTTP/2, when the server sent the last PING that the client had echoed before the request;
+//   - on HTTP/1, when the server read the request before, since a client waits for each response.
+//
+// The server keeps those horizons fresh, so that a prompt request is not refused. It pings HTTP/2
+// connections when the horizon has moved, and closes an idle HTTP/1 connection whose horizon has expired.
+
+const (
+	// The pause between two rounds of renewals is minRenewalGap, and renewalGapEach more for each
+	// connection. So a replica sends at most 5,000 pings a second.
+	minRenewalGap  = 50 * time.Millisecond
+	renewalGapEach = 200 * time.Microsecond
+	// maxPastHorizons bounds a [horizonHistory].
+	maxPastHorizons = 16
+)
+
+// horizonOf returns the horizon that writes should name now. It is never zero, which would name none.
+func horizonOf(backend Backend) ledger.Position {
+	horizon, _ := backend.HorizonAndPosition()
+	return max(horizon, 1)
+}
+
+// An origin is the connection that a request came on, and a horizon from before the request was sent.
+type origin struct {
+	socket  *clientConn
+	horizon ledger.Position
+}
+
+// originOf must be called at most once for a request, before any of the response is written.
+func (s *Server) originOf(r *http.Request) origin {
+	socket := socketOf(r)
+	horizon, stamped := h2.StampOf(r.Context())
+	if !stamped {
+		horizon = socket.horizon.Swap(uint64(horizonOf(s.backend)))
+	}
+	return origin{socket, ledger.Position(horizon)}
+}
+
+// renewHorizon gives the present horizon to the requests that an HTTP/2 client sends after the
+// server's next response. On HTTP/1, every request does that.
+func (s *Server) renewHorizon(socket *clientConn) {
+	if conn := socket.http2.Load(); conn != nil {
+		conn.SendStamp(uint64(horizonOf(s.backend)))
+	}
+}
+
+// trackIdle is the [http.Server.ConnState] of the HTTP/1 server.
+func (s *Server) trackIdle(conn net.Conn, state http.ConnState) {
+	if socket := conn.(*httpConn).socket; state == http.StateIdle {
+		s.idleHTTP1.Store(socket, nil)
+	} else {
+		s.idleHTTP1.Delete(socket)
+	}
+}
+
+// keepHorizonsFresh runs until the server closes.
+func (s *Server) keepHorizonsFresh() {
+	for count := 0; ; {
+		select {
+		case <-time.After(minRenewalGap + time.Duration(count)*renewalGapEach):
+		case <-s.closed.Done():
+			return
+		}
+		if horizon := horizonOf(s.backend); horizon > 1 {
+			count = s.renewHorizons(horizon)
+		}
+	}
+}
+
+// renewHorizons makes one round of renewals, and returns how many connections it has looked at.
+func (s *Server) renewHorizons(horizon ledger.Position) (count int) {
+	s.mu.Lock()
+	conns := slices.Collect(maps.Keys(s.http2))
+	s.mu.Unlock()
+	for _, conn := range conns {
+		conn.SendStamp(uint64(horizon))
+	}
+	for key := range s.idleHTTP1.Range {
+		count++
+		if socket := key.(*clientConn); s.backend.DueToExpire(ledger.Position(socket.horizon.Load())) {
+			socket.Close()
+		}
+	}
+	return count + len(conns)
+}
+
+// A horizonHistory remembers when the horizon moved. From it, a client that was not listening learns
+// where the duplicate window began when its call did. The history errs only toward earlier horizons,
+// which are safe: a move is noticed late, and some moves are forgotten.
+type horizonHistory struct {
+	mu    sync.Mutex
+	moves []horizonMove // oldest first, with rising positions
+}
+
+type horizonMove struct {
+	to ledger.Position
+	at time.Time
+}
+
+func (s *Server) observeHorizon() { s.horizons.observe(horizonOf(s.backend), s.backend.DueToExpire) }
+
+func (h *horizonHistory) observe(horizon ledger.Position, expired func(ledger.Position) bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n := len(h.moves); n > 0 && horizon <= h.moves[n-1].to {
+		return
+	}
+	now := time.Now()
+	h.moves = slices.DeleteFunc(h.moves, func(m horizonMove) bool { return expired(m.to) })
+	if len(h.moves) == maxPastHorizons {
+		i := h.leastUseful(now)
+		h.moves = slices.Delete(h.moves, i, i+1)
+	}
+	h.moves = append(h.moves, horizonMove{horizon, now})
+}
+
+// leastUseful returns the index of the move whose neighbours are closest in time, relative to their age.
+func (h *horizonHistory) leastUseful(now time.Time) int {
+	gap := func(i int) float64 {
+		return float64(h.moves[i+1].at.Sub(h.moves[i-1].at)) / float64(now.Sub(h.moves[i-1].at)+1)
+	}
+	least := 1
+	for i := 2; i < len(h.moves)-1; i++ {
+		if gap(i) < gap(least) {
+			least = i
+		}
+	}
+	return least
+}
+
+func (h *horizonHistory) list() []*pb.PastHorizon {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	list := make([]*pb.PastHorizon, len(h.moves))
+	for i, m := range h.moves {
+		list[i] = &pb.PastHorizon{Horizon: uint64(m.to), AgeMicros: uint64(time.Since(m.at).Microseconds())}
+	}
+	return list
+}

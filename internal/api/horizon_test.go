@@ -1,0 +1,180 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A slowPath is a network that can hold what a client writes, and deliver it later.
+type slowPath struct {
+	net.Conn
+	mu      sync.Mutex
+	holding bool
+	held    []byte
+}
+
+func (p *slowPath) Write(data []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holding {
+		p.held = append(p.held, data...)
+		return len(data), nil
+	}
+	return p.Conn.Write(data)
+}
+
+// hold starts or stops holding, and returns how many bytes were being held.
+func (p *slowPath) hold(holding bool) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.holding = holding
+	if !holding {
+		_, _ = p.Conn.Write(p.held) // the replica may have closed the connection
+	}
+	return len(p.held)
+}
+
+// stockProtocols are the ways in which a single call can reach its handler.
+var stockProtocols = map[string]struct {
+	http2  bool
+	option connect.ClientOption
+}{
+	"gRPC":           {true, connect.WithGRPC()},
+	"gRPC-Web":       {true, connect.WithGRPCWeb()},
+	"JSON on HTTP/1": {false, connect.WithProtoJSON()},
+}
+
+// eachStockClient runs a test with a TLS client of each protocol. Its first connection is path.
+func eachStockClient(t *testing.T, test func(d *harness, c rpc.LedgerServiceClient, path *slowPath)) {
+	for name, protocol := range stockProtocols {
+		t.Run(name, func(t *testing.T) {
+			d, path := open(t, api.Options{}), new(slowPath)
+			config, err := client.LoadTLS(d.certs, "write")
+			d.must(err)
+			transport := &http.Transport{TLSClientConfig: config, Protocols: new(http.Protocols)}
+			transport.Protocols.SetHTTP1(!protocol.http2)
+			transport.Protocols.SetHTTP2(protocol.http2)
+			transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+				conn, err := net.Dial("tcp", d.address)
+				if path.Conn != nil || err != nil {
+					return conn, err
+				}
+				path.Conn = conn
+				return path, nil
+			}
+			t.Cleanup(transport.CloseIdleConnections)
+			test(d, rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, "https://"+d.address, protocol.option), path)
+		})
+	}
+}
+
+func (d *harness) pay(c rpc.LedgerServiceClient, id string, after uint64) error {
+	_, err := c.Transfer(d.Context(), connect.NewRequest(&pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1, After: &after}))
+	return err
+}
+
+func (d *harness) wantReason(err error, want pb.Reason) {
+	d.Helper()
+	if remote, ok := errors.AsType[*connect.Error](err); ok && len(remote.Details()) == 1 {
+		if detail, _ := remote.Details()[0].Value(); detail.(*pb.Failure).GetReason() == want {
+			return
+		}
+	}
+	d.Fatalf("got %v, want %v", err, want)
+}
+
+func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
+	eachStockClient(t, func(d *harness, c rpc.LedgerServiceClient, path *slowPath) {
+		d.must(d.pay(c, "w", 0))
+		path.hold(true)
+		late := make(chan error)
+		go func() { late <- d.pay(c, "w", 0) }()
+		d.eventually("the retry is sent", func() bool { return path.hold(true) > 50 })
+		d.replica.Log.Expire(1)
+		path.hold(false)
+		if err := <-late; err == nil || d.replica.Log.Position(ledger.ID{'w'}) != 1 {
+			d.Fatalf("the retry ended with %v, and its id is at position %d", err, d.replica.Log.Position(ledger.ID{'w'}))
+		}
+	})
+}
+
+func TestAConnectionThatOutlivesTheWindowStillTakesWrites(t *testing.T) {
+	eachStockClient(t, func(d *harness, c rpc.LedgerServiceClient, _ *slowPath) {
+		d.must(d.pay(c, "w", 0))
+		d.replica.Log.AdvanceHorizon(1)
+		d.eventually("writes name the new horizon", func() bool {
+			d.must(d.pay(c, client.NewID().String(), 0))
+			return d.replica.LastWrite().Horizon == 2
+		})
+		d.replica.Log.Expire(1)
+		d.must(d.pay(c, "x", 0))
+	})
+}
+
+func TestAStreamThatNamesNoHorizonEndsWhenItsOwnHasExpired(t *testing.T) {
+	for name, connect := range streamKinds {
+		t.Run(name, func(t *testing.T) {
+			d := open(t, api.Options{Plaintext: true})
+			stream, write := connect(d), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}
+			d.ask(stream, write)
+			d.replica.Log.Expire(1)
+			if late := d.ask(stream, write); late.GetFailure().GetReason() != pb.Reason_REASON_STALE {
+				t.Fatalf("got %v, want a refusal as stale", late)
+			}
+			for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+				t.Logf("before the stream ended: %v", response)
+			}
+			if fresh := d.ask(connect(d), write); fresh.GetFailure() != nil {
+				t.Errorf("a new stream got %v", fresh)
+			}
+		})
+	}
+}
+
+// A proxy that holds a request and then connects makes that request look new.
+func TestAfterProtectsACallThatAProxyHasHeld(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.must(d.pay(d.grpc(nil), "first", 0))
+	d.must(d.pay(d.grpc(nil), "w", 1))
+	d.replica.Log.Expire(1)
+	d.must(d.pay(d.grpc(nil), "w", 1))
+	d.replica.Log.Expire(2)
+	d.wantReason(d.pay(d.grpc(nil), "w", 1), pb.Reason_REASON_STALE)
+
+	transfer := &pb.Operation_Transfer{Transfer: &pb.TransferRequest{Id: "w", Debit: "a", Credit: "b", Amount: 1}}
+	_, err := d.grpc(nil).Submit(t.Context(), connect.NewRequest(&pb.SubmitRequest{Operations: []*pb.Operation{{Kind: transfer}}, After: new(uint64(1))}))
+	d.wantReason(err, pb.Reason_REASON_STALE)
+}
+
+func TestAfterKeepsAWriteOutOfAClusterThatWentBack(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.must(d.pay(d.grpc(nil), "first", 0))
+	d.wantReason(d.pay(d.grpc(nil), "w", 2), pb.Reason_REASON_WRONG_LOG)
+	if at := d.replica.Log.Position(ledger.ID{'w'}); at != 0 {
+		t.Errorf("the write committed at position %d", at)
+	}
+}
+
+// A lateReplica has executed nothing until a read makes it catch up.
+type lateReplica struct{ *apitest.Replica }
+
+func (lateReplica) HorizonAndPosition() (horizon, last ledger.Position) { return 1, 0 }
+
+func TestAReplicaThatIsOnlyLateAcceptsAfter(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true, Backend: lateReplica{&apitest.Replica{Log: apitest.NewLog(1)}}})
+	d.must(d.pay(d.grpc(nil), "first", 0))
+	d.must(d.pay(d.grpc(nil), "w", 1))
+}

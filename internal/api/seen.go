@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// Enough old disks can start a second cluster with the same log id, and no replica in that cluster
+// can tell. But a client that has used the real cluster can. So a request may say what its caller
+// has seen of the log, and is served only if this cluster's log holds that.
+
+// maxSeenChecks bounds the checks that are reading history at once.
+const maxSeenChecks = 8
+
+var errWentBack = errors.New("this cluster's log has gone back, so it may have been restarted from old disks: tell an operator")
+
+// submit is [Backend.Submit] for a caller that has seen something of the log, unless seen is nil.
+func (s *Server) submit(seen *pb.Seen, w replica.Write, done func([]ledger.Receipt, error)) {
+	if s.plainlyHolds(seen) {
+		s.backend.Submit(w, done)
+		return
+	}
+	go func(w replica.Write) {
+		var err error
+		if w.Timeout, err = s.checkSeenWithin(w.Timeout, seen, w.Tenant); err != nil {
+			done(nil, err)
+			return
+		}
+		s.backend.Submit(w, done)
+	}(w)
+}
+
+// read is [Backend.Read] for a caller that has seen something of the log, unless seen is nil.
+func (s *Server) read(seen *pb.Seen, query replica.Query, done func(replica.Answer, error)) {
+	if s.plainlyHolds(seen) {
+		s.backend.Read(query, done)
+		return
+	}
+	go func(query replica.Query) {
+		var err error
+		if query.Timeout, err = s.checkSeenWithin(query.Timeout, seen, query.Tenant); err != nil {
+			done(replica.Answer{}, err)
+			return
+		}
+		s.backend.Read(query, done)
+	}(query)
+}
+
+// plainlyHolds reports whether checkSeen would succeed with no need to wait.
+func (s *Server) plainlyHolds(seen *pb.Seen) bool {
+	return seen == nil || seen.GetRecordPosition() == 0 && s.hasExecuted(seen.GetPosition())
+}
+
+func (s *Server) hasExecuted(position uint64) bool {
+	_, last := s.backend.HorizonAndPosition()
+	return position <= uint64(last)
+}
+
+// checkSeenWithin runs checkSeen for a request with a timeout, which may be zero, and returns what is
+// left of that timeout. Every error is a refusal.
+func (s *Server) checkSeenWithin(timeout time.Duration, seen *pb.Seen, tenant flow.Tenant) (left time.Duration, err error) {
+	began := time.Now()
+	err = s.checkSeen(s.closed, seen, tenant)
+	if err != nil && !errors.Is(err, errWentBack) && !errors.Is(err, replica.ErrOverloaded) {
+		return 0, fmt.Errorf("%w: cannot check what the caller has seen: %w", replica.ErrNotReady, err)
+	}
+	return timeLeft(began, timeout), err
+}
+
+// checkSeen returns errWentBack if the cluster's log lacks what a caller has seen.
+func (s *Server) checkSeen(ctx context.Context, seen *pb.Seen, tenant flow.Tenant) error {
+	if seen == nil {
+		return nil
+	}
+	// This replica may only be late. A linearizable read shows where the cluster's log ends.
+	if position := max(seen.GetPosition(), seen.GetRecordPosition()); !s.hasExecuted(position) {
+		end, err := s.endOfLog(ctx, tenant)
+		if err != nil {
+			return err
+		}
+		if uint64(end) < position {
+			return fmt.Errorf("the caller has seen position %d, and the log ends at %d: %w", position, end, errWentBack)
+		}
+	}
+	if seen.GetRecordPosition() == 0 {
+		return nil
+	}
+	return s.checkRecord(ctx, ledger.Position(seen.GetRecordPosition()), seen.GetRecordTime())
+}
+
+// checkRecord returns errWentBack if the record at a position is retained, and has another time.
+func (s *Server) checkRecord(ctx context.Context, at ledger.Position, want int64) error {
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	if s.seenChecks.Acquire(ctx, 1) != nil {
+		return errNoTurn
+	}
+	got, err := s.backend.TimeAt(at)
+	s.seenChecks.Release(1)
+	if _, expired := errors.AsType[*storage.ExpiredError](err); expired {
+		return nil
+	}
+	if err == nil && got != want {
+		return fmt.Errorf("the caller has seen another operation at position %d: %w", at, errWentBack)
+	}
+	return err
+}
+
+// endOfLog returns a position that this replica has executed, and that is at or after every write
+// that was acknowledged before the call.
+func (s *Server) endOfLog(ctx context.Context, tenant flow.Tenant) (ledger.Position, error) {
+	var end ledger.Position
+	done := make(chan error, 1)
+	// No account has the zero id, but the answer says at which position it was looked for.
+	s.backend.Read(replica.Query{Accounts: make([]ledger.ID, 1), Tenant: tenant}, func(answer replica.Answer, err error) {
+		end = answer.AccountsAt
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return end, err
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}
