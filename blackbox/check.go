@@ -269,6 +269,9 @@ func (k *checker) checkRealTime() {
 		if (c.Kind == balance || c.Kind == lookup) && c.Position < known(c.Start) {
 			k.failAt(c.Start, "stale-read", "%+v began when position %d was known", *c, known(c.Start))
 		}
+		if c.Kind == page {
+			k.checkPage(c, known(c.Start))
+		}
 	}
 	for _, e := range k.log {
 		if w := k.writes[e.Op.ID]; w != nil && e.Position <= known(w.sent) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -32,7 +31,8 @@ var (
 )
 
 // sound is a record of five writes, a balance and a look-up, one after another, a second apart. The second and the third
-// write are a batch. Then a retry is answered and a new write is refused for lack of space. A swap succeeds at its second attempt.
+// write are a batch. Then a retry is answered and a new write is refused for lack of space. A full page and an
+// empty one are read. A swap succeeds at its second attempt.
 func sound() *Record {
 	r, g := &Record{Began: time.Unix(0, 0), Replicas: 5}, group{}
 	add := func(c Call) {
@@ -54,6 +54,8 @@ func sound() *Record {
 	add(Call{Kind: write, Op: log[4].Op, Position: 5, Entry: log[4], Duplicate: true})
 	add(Call{Kind: write, Op: Op{"w", "g.0", "g.1", 1}, Answer: refused, Error: pb.Reason_REASON_NO_SPACE.String()})
 	add(Call{Kind: spoilt, Op: Op{"v", "g.0", "g.1", 1}, Answer: refused})
+	add(Call{Kind: page, From: 2, Position: 4})
+	add(Call{Kind: page, From: 6})
 	for i := range r.Replicas + 1 {
 		r.Logs = append(r.Logs, Log{Final: i < r.Replicas, Entries: slices.Clone(log), Digests: make([]uint64, 6)})
 	}
@@ -78,7 +80,10 @@ func sound() *Record {
 }
 
 // observed lists the rules that compare one observation with its documented value.
-var observed = []string{"crash", "exit-code", "member", "readyz", "rebuild", "removal", "resume", "sigterm", "swap", "unsafe-change", "verify", "watermark"}
+var observed = []string{
+	"crash", "emptied", "exit-code", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
+	"unsafe-change", "verify", "watermark", "wrong-log",
+}
 
 func everyLog(r *Record, change func([]Entry) []Entry) {
 	for i := range r.Logs {
@@ -126,6 +131,9 @@ func plants() []plant {
 		{"time", func(r *Record) { everyLog(r, func(l []Entry) []Entry { l[3].Time = 0; return l }) }},
 		{"time", func(r *Record) { r.Began = r.Began.Add(-second) }},
 		{"stale-read", stale},
+		{"empty-page", func(r *Record) { r.Calls[11].From = 5 }},
+		{"empty-page", func(r *Record) { r.Calls[11].From = 0 }},
+		{"short-page", func(r *Record) { r.Calls[10].HadRoom = true }},
 		{"porcupine", stale},
 		{"porcupine", early},
 		{"real-time", early},
@@ -187,7 +195,7 @@ func TestEveryRuleIsPlantedAndEveryRuleAndEpisodeIsInTheReadme(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	names := slices.Collect(maps.Keys(episodes))
+	names := episodeNames()
 	files, _ := filepath.Glob("*.go") // the pattern is valid
 	for _, file := range files {
 		source, err := os.ReadFile(file)

@@ -82,6 +82,9 @@ type request struct {
 	padding  int           // kilobytes of further transfers, between accounts that are not this run's
 	invalid  bool          // one further transfer is malformed
 	foreign  bool          // it names another log, which only the batch stream can
+	horizon  bool          // it names the horizon of the latest response, which only the batch stream can
+	limit    uint32        // of the records in a page
+	patience time.Duration // how long the client waits, if not as long as usual
 }
 
 // operations returns the writes. The padding and the malformed transfer come before the last call.
@@ -196,6 +199,8 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 		resp, err := client.GetBalance(ctx, &pb.GetBalanceRequest{Id: c.Op.ID})
 		c.Position, c.Found, c.Balance = resp.GetPosition(), resp.GetAccount() != nil, resp.GetAccount().GetBalance()
 		return err
+	case page:
+		return readPage(ctx, client, c, r.limit)
 	case lookup:
 		resp, err := client.Lookup(ctx, &pb.LookupRequest{Id: c.Op.ID})
 		c.Position, c.Found = resp.GetPosition(), resp.GetRecord() != nil
@@ -305,6 +310,8 @@ func (c jsonConn) post(ctx context.Context, method string, body []byte) ([]byte,
 // Status gives every number as a JSON float.
 type standing struct {
 	Role, Incarnation string
+	LogID             string `json:"log_id"`
+	View              float64
 	Roster            []string
 	Ready             bool
 	Epoch             float64

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -35,8 +36,10 @@ type load struct {
 	lanes     [lanes]atomic.Int64
 	batches   atomic.Uint64
 	recent    atomic.Pointer[Op]
-	fresh     atomic.Int64 // when the latest write that has been acknowledged was first sent
-	noSpace   atomic.Int64 // when a write was last refused for lack of space
+	fresh     atomic.Int64  // when the latest write that has been acknowledged was first sent
+	noSpace   atomic.Int64  // when a write was last refused for lack of space
+	highest   atomic.Uint64 // a position that an answer gave a moment ago
+	lull      atomic.Bool   // only the command line sends writes
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -57,6 +60,7 @@ func startLoad(r *Record, endpoints []endpoint, inUse []int) (*load, error) {
 	for i := range roamers + 2*len(endpoints) {
 		l.running.Go(func() { l.client(i%len(endpoints), i < roamers) })
 	}
+	l.running.Go(l.reconcile)
 	for i := range l.tails {
 		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere}
 		l.running.Go(func() { _ = l.read(l.ctx, &l.tails[i], ^uint64(0)) }) // finish reads on, and reports what is missing
@@ -64,6 +68,9 @@ func startLoad(r *Record, endpoints []endpoint, inUse []int) (*load, error) {
 	for at, e := range endpoints {
 		l.running.Go(func() {
 			for was := "silent"; l.ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+				if at > twin && !slices.Contains(*l.inUse.Load(), at) {
+					continue
+				}
 				if is := e.standing().Role; is != was {
 					l.note(role, "process %d is %s", at, is)
 					was = is
@@ -168,6 +175,9 @@ func (l *load) client(at int, roams bool) {
 		for l.Retention > 0 && len(sentAt) > 0 && sentAt[0] < began-l.Retention/3 { // a frozen replica may delay a retry further
 			acknowledged, sentAt = acknowledged[1:], sentAt[1:]
 		}
+		if l.lull.Load() {
+			continue
+		}
 		inUse := slices.Contains(*l.inUse.Load(), at)
 		if roams && (!inUse || rand.N(200) == 0) {
 			at = l.anywhere()
@@ -259,6 +269,10 @@ func (l *load) surge(from []endpoint, clients, kilobytes int, period time.Durati
 	for range clients {
 		l.running.Go(func() {
 			for time.Sleep(rand.N(period)); ctx.Err() == nil; {
+				if l.lull.Load() {
+					time.Sleep(period)
+					continue
+				}
 				next, number := time.Now().Add(period), l.batches.Add(1)
 				r := request{padding: kilobytes}
 				for i := range 2 { // between accounts that are never opened
@@ -299,7 +313,14 @@ func (l *load) attempt(r request, via string, at int) []Call {
 
 // attemptAt sends a request once, in any way if via is empty, and records its calls.
 func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
-	wait := patience
+	calls := l.exchange(e, r, via, at)
+	add(l.Record, &l.Calls, calls...)
+	return calls
+}
+
+// exchange is attemptAt without the record.
+func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
+	wait := cmp.Or(r.patience, patience)
 	if r.padding > 0 {
 		wait *= 3 // longer than a replica may hold a write
 	}
@@ -321,7 +342,9 @@ func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
 	if r.calls[0].Error == pb.Reason_REASON_NO_SPACE.String() {
 		l.noSpace.Store(int64(end))
 	}
-	add(l.Record, &l.Calls, r.calls...)
+	if c := r.calls[0]; c.Answer == answered && c.Position > l.highest.Load() {
+		l.highest.Store(c.Position)
+	}
 	return r.calls
 }
 

@@ -19,16 +19,28 @@ import (
 )
 
 const (
-	slots = 7     // five members and at most two standbys, or seven members
+	slots = 8     // five members and at most three standbys, or seven members
 	twin  = slots // the number of a further process, which claims a slot that another holds
+
+	machines = 2*slots + 1 // the slots' own, the twin's, and a former one for each slot
 
 	shortVacate = 2 * time.Second
 	coldWait    = 2 * time.Second
 	diskBytes   = 1 << 30 // of each tmpfs, which takes memory only for what it holds
 )
 
+// former returns the number of the process on a slot's replaced machine.
+func former(slot int) int { return twin + 1 + slot }
+
+func upTo(n int) (numbers []int) {
+	for i := range n {
+		numbers = append(numbers, i)
+	}
+	return numbers
+}
+
 // firstSites gives slot 5 a site at which it can replace only some members.
-var firstSites = [slots]string{"a", "a", "b", "b", "c", "a", "d"}
+var firstSites = [slots]string{"a", "a", "b", "b", "c", "a", "d", "e"}
 
 // The sizes are small so that a short run has many checkpoints, and a rebuild must copy them.
 const settings = `
@@ -63,11 +75,16 @@ type shape struct {
 
 func shapeOf(seed uint64) shape {
 	draw := rand.New(rand.NewPCG(seed, 1<<32))
-	return shape{
+	s := shape{
 		vacate: []time.Duration{time.Minute, shortVacate}[seed%2], watermarks: seed%3 > 0, coldWait: seed%3 == 2,
 		standbys: draw.IntN(3), tmpfs: draw.IntN(3) > 0, delay: time.Duration(draw.IntN(3)) * 4 * time.Millisecond,
 		retainAge: []time.Duration{0, 30 * time.Second}[draw.IntN(2)], checkpoint: 256 << 10 << (3 * draw.IntN(2)),
 	}
+	if *every { // so that any three seeds in a row fit every episode
+		s.retainAge = []time.Duration{0, 30 * time.Second}[seed/2%2]
+		s.tmpfs = s.tmpfs || s.retainAge == 0
+	}
+	return s
 }
 
 // A cluster is real processes on this machine. Its methods panic with a trouble.
@@ -78,8 +95,8 @@ type cluster struct {
 	root      string
 	draw      *rand.Rand
 	surgers   []endpoint // the same endpoints, with another certificate
-	processes [slots + 1]*process
-	excuses   [slots + 1]atomic.Pointer[[]string] // why each may exit by itself in this episode
+	processes [machines]*process
+	excuses   [machines]atomic.Pointer[[]string] // why each may exit by itself in this episode
 	exits     sync.WaitGroup
 
 	known             Membership // as last read
@@ -121,7 +138,7 @@ func run(name string, args ...string) {
 func local(ctx context.Context) (r *Record, v verdict, err error) {
 	c := &cluster{draw: rand.New(rand.NewPCG(*seed, 0)), shape: shapeOf(*seed)}
 	defer func() {
-		c.end(0, 1, 2, 3, 4, 5, 6, twin)
+		c.end(upTo(machines)...)
 		if p := recover(); p != nil {
 			t, ok := p.(trouble)
 			if err = t.error; !ok {
@@ -130,9 +147,12 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 		}
 	}()
 	c.found()
-	c.nemesis(ctx)
+	played := c.nemesis(ctx)
 	c.finish(3 * resumeLimit)
-	c.end(0, 1, 2, 3, 4, 5, 6, twin)
+	if played && ctx.Err() == nil && wanted(lastEpisode) {
+		c.salvage()
+	}
+	c.end(upTo(machines)...)
 	c.exits.Wait()
 	for p := range c.processes {
 		log, _ := os.ReadFile(c.file("log", p)) // it may never have run
@@ -221,18 +241,18 @@ func (c *cluster) siteOf(slot int) string {
 // start starts those that are not running, and wakes those that are.
 func (c *cluster) start(slots ...int) {
 	for _, slot := range slots {
-		c.launch(slot, slot)
+		c.launch(slot, slot, c.config())
 	}
 }
 
-func (c *cluster) launch(p, slot int) {
+func (c *cluster) launch(p, slot int, config string) {
 	if old := c.processes[p]; old != nil && old.Signal(syscall.SIGCONT) == nil {
 		return
 	}
 	log, err := os.OpenFile(c.file("log", p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(*binaryPath, "start", "--config", c.config(), "--slot", fmt.Sprint(slot), "--dir", c.data(p),
+	cmd := exec.Command(*binaryPath, "start", "--config", config, "--slot", fmt.Sprint(slot), "--dir", c.data(p),
 		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p))
 	if c.watermarks {
 		cmd.Args = append(cmd.Args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
@@ -240,7 +260,7 @@ func (c *cluster) launch(p, slot int) {
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.change(func() { // the proxy must know the process before it dials
 		if err = cmd.Start(); err == nil {
-			c.owners[cmd.Process.Pid] = slot
+			c.owners[cmd.Process.Pid] = owner{slot, p > twin}
 		}
 	})
 	must(err)
@@ -331,7 +351,7 @@ func (c *cluster) throttle(from, to []int, rate int) {
 // restore mends the network and the disks, and starts or wakes every replica.
 func (c *cluster) restore() {
 	c.note(light, "")
-	c.end(twin)
+	c.end(upTo(machines)[twin:]...)
 	if c.draw.IntN(3) == 0 {
 		c.reset()
 	}

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -20,9 +21,10 @@ import (
 var (
 	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "local: fixes the faults that are drawn, though not their timing")
 	binaryPath = flag.String("binary", "", "local: the server")
-	port       = flag.Int("port", 11000, "local: the first of 40 loopback ports")
+	port       = flag.Int("port", 11000, "local: the first of 60 loopback ports")
 	only       = flag.String("only", "", "local: draw only these episodes, with commas between")
 	skip       = flag.String("skip", "", "local: never draw these episodes, with commas between")
+	every      = flag.Bool("every", false, "local: play each episode that fits the seed once, however long that takes")
 	thinnest   = flag.Int("thinnest", 250_000, "local: the bytes a second of the thinnest link at which a time limit is checked")
 	grace      = flag.Duration("grace", promptLimit, "local: how long the cluster has to serve all writes again, after a flood or once a link is thin")
 	duration   = flag.Duration("duration", 3*time.Minute, "local, watch: how long to go on")
@@ -56,6 +58,9 @@ func main() {
 		tested = append(tested, fmt.Sprint(name, " ", v.tested[name]))
 	}
 	fmt.Println("Tested:", strings.Join(tested, "; "))
+	if unplayed := slices.DeleteFunc(episodeNames(), func(name string) bool { return v.tested["episode "+name] > 0 }); v.tested["episodes"] > 0 && *only == "" {
+		fmt.Println("Not played:", cmp.Or(strings.Join(unplayed, ","), "none"))
+	}
 	result, checks := "PASS", slices.Sorted(maps.Keys(v.violations))
 	for _, name := range checks {
 		result = "FAIL (" + strings.Join(checks, ", ") + ")"

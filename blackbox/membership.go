@@ -162,11 +162,15 @@ func (c *cluster) member(change Change) (made bool) {
 // erase stops a removed replica, and erases its disk and its images.
 func (c *cluster) erase(slot int) {
 	c.end(slot)
+	c.eraseDisk(slot)
+	c.change(func() { c.moved[slot] = 0 })
+}
+
+func (c *cluster) eraseDisk(slot int) {
 	for _, path := range []string{c.data(slot), c.file("watermark", slot), c.file("image", slot), c.file("image-watermark", slot)} {
 		must(os.RemoveAll(path))
 	}
 	c.damaged[slot], c.imageDamaged[slot] = false, false
-	c.change(func() { c.moved[slot] = 0 })
 }
 
 // refuse asks for a change that the cluster must refuse.
@@ -181,7 +185,7 @@ func (c *cluster) refuse(change Change, why string) {
 
 // needStandbys adds standbys as the runbook does, until there are at least so many.
 func (c *cluster) needStandbys(n int) {
-	for _, slot := range c.shuffled([]int{0, 1, 2, 3, 4, 5, 6}) {
+	for _, slot := range append(c.shuffled(upTo(slots-1)), slots-1) {
 		if len(c.standbys) < n && !slices.Contains(c.all(), slot) {
 			c.pending = []int{slot}
 			c.writeConfig()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -226,7 +227,7 @@ var episodes = map[string]func(c *cluster, s []int){
 			c.start(s[0])
 		}
 		c.note(fault, "twin %d", s[0])
-		c.launch(twin, s[0])
+		c.launch(twin, s[0], c.config())
 		c.use(append(c.all(), twin)...)
 		c.alter(s[1:2+c.draw.IntN(4)], s[:1], func(l *link) { l.twin = true })
 		c.reset()
@@ -486,14 +487,30 @@ var episodes = map[string]func(c *cluster, s []int){
 	},
 
 	// Standbys and membership.
-	"takeover": (*cluster).takeover,
-	"move":     (*cluster).move,
-	"swap":     (*cluster).swapSome,
-	"grow":     (*cluster).grow,
-	"shrink":   (*cluster).shrink,
-	"churn":    (*cluster).churn,
-	"relocate": (*cluster).relocate,
+	"takeover":       (*cluster).takeover,
+	"move":           (*cluster).move,
+	"swap":           (*cluster).swapSome,
+	"grow":           (*cluster).grow,
+	"shrink":         (*cluster).shrink,
+	"churn":          (*cluster).churn,
+	"relocate":       (*cluster).relocate,
+	"three-standbys": (*cluster).threeStandbys,
+
+	// Machines that return.
+	"replaced-machines":    (*cluster).replacedMachines,
+	"snapshot-after-swaps": (*cluster).snapshotAfterSwaps,
+	"former-members":       (*cluster).formerMembers,
+	"removed-returns":      (*cluster).removedReturns,
+
+	// Readers, late copies and operators' mistakes.
+	"crowd":       (*cluster).crowd,
+	"late-copies": (*cluster).lateCopies,
+	"emptied":     (*cluster).emptied,
+	"other-log":   (*cluster).otherLog,
 }
+
+// lastEpisode is played once, after the load has ended.
+const lastEpisode = "salvage"
 
 // fits reports whether an episode can be played in a cluster of this shape.
 func (s shape) fits(name string) bool {
@@ -504,39 +521,66 @@ func (s shape) fits(name string) bool {
 		return s.tmpfs
 	case "watermark":
 		return s.watermarks
+	case "late-copies":
+		return s.retainAge > 0
 	}
 	return true
 }
 
+func episodeNames() []string { return append(slices.Sorted(maps.Keys(episodes)), lastEpisode) }
+
+func splitList(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+}
+
+// wanted reports whether the flags allow an episode.
+func wanted(name string) bool {
+	return (*only == "" || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
+}
+
+// repertoire returns the episodes that are to be played under load.
 func (c *cluster) repertoire() []string {
-	names, skipped := slices.Sorted(maps.Keys(episodes)), strings.FieldsFunc(*skip, func(r rune) bool { return r == ',' })
-	if *only != "" {
-		names = strings.Split(*only, ",")
-	}
-	for _, name := range slices.Concat(names, skipped) {
-		if episodes[name] == nil {
+	for _, name := range splitList(*only + "," + *skip) {
+		if !slices.Contains(episodeNames(), name) {
 			must(fmt.Errorf("there is no episode %q", name))
 		}
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(skipped, name) || !c.fits(name) })
+	names := slices.DeleteFunc(episodeNames(), func(name string) bool { return !wanted(name) || !c.fits(name) })
 	if len(names) == 0 {
 		must(fmt.Errorf("no episode is left that fits seed %d", *seed))
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return name == lastEpisode })
 }
 
-// nemesis plays every episode in a random order, again and again until the time is up.
-func (c *cluster) nemesis(ctx context.Context) {
-	defer func() {
-		if p := recover(); p == (stuckCluster{}) {
-			c.restore()
-		} else if p != nil {
-			panic(p)
-		}
-	}()
+// recoverStuck is deferred by what plays episodes.
+func (c *cluster) recoverStuck() {
+	if p := recover(); p == (stuckCluster{}) {
+		c.restore()
+	} else if p != nil {
+		panic(p)
+	}
+}
+
+// loadAverage says how busy the machine is, which matters to the rules with a time limit.
+func loadAverage() string {
+	text, _ := os.ReadFile("/proc/loadavg") // it is only a remark
+	average, _, _ := strings.Cut(string(text), " ")
+	return fmt.Sprintf("%s on %d processors", average, runtime.NumCPU())
+}
+
+// nemesis plays every episode in a random order: once with -every, and otherwise again and again until the time is up.
+// It returns false if the cluster got stuck.
+func (c *cluster) nemesis(ctx context.Context) bool {
+	defer c.recoverStuck()
 	names := c.repertoire()
+	more := func(played int) bool {
+		if *every || len(names) == 0 {
+			return played < len(names)
+		}
+		return c.now() < *duration
+	}
 	c.heal()
-	for i := 0; ctx.Err() == nil && c.now() < *duration; i++ {
+	for i := 0; ctx.Err() == nil && more(i); i++ {
 		// Each episode has draws of its own, so that timing in one can't change those that follow.
 		c.draw = rand.New(rand.NewPCG(*seed, uint64(i+1)))
 		if i%len(names) == 0 {
@@ -552,7 +596,7 @@ func (c *cluster) nemesis(ctx context.Context) {
 		if at := slices.Index(s, c.primary); c.draw.IntN(2) == 0 {
 			s[0], s[at] = s[at], s[0]
 		}
-		c.note(episode, "%s %v, with %d as primary and standbys %v", name, s, c.primary, c.standbys)
+		c.note(episode, "%s %v, with %d as primary and standbys %v, and load %s", name, s, c.primary, c.standbys, loadAverage())
 		epoch, changes := c.known.Epoch, len(c.Changes)
 		c.swappable = c.vacate == shortVacate
 		episodes[name](c, s)
@@ -564,6 +608,7 @@ func (c *cluster) nemesis(ctx context.Context) {
 			c.excuses[p].Store(nil)
 		}
 	}
+	return true
 }
 
 func (c *cluster) takeImages() {

@@ -42,6 +42,7 @@ const (
 	spoilt   = "spoilt"   // a new write in a request that is invalid, or that names another log
 	balance  = "balance"
 	lookup   = "lookup"
+	page     = "page" // of the log
 )
 
 // What a call may be told.
@@ -66,6 +67,8 @@ type Call struct {
 	Duplicate  bool   `json:",omitempty"`
 	Found      bool   `json:",omitempty"`
 	Balance    int64  `json:",omitempty"`
+	From       uint64 `json:",omitempty"` // where a page was to begin
+	HadRoom    bool   `json:",omitempty"` // the same page was longer when it was read again
 }
 
 // An Entry is an operation as history has it.

@@ -35,6 +35,7 @@ type stream struct {
 	ctx     context.Context // ends when the present wire breaks
 	out     chan *pb.StreamRequest
 	tag     uint64
+	horizon uint64 // of the latest response
 	waiting map[uint64]chan *pb.StreamResponse
 }
 
@@ -52,6 +53,7 @@ func (s *stream) connect() {
 			defer cancel()
 			for resp, err := w.Recv(); err == nil; resp, err = w.Recv() {
 				s.mu.Lock()
+				s.horizon = resp.Horizon
 				if reply := s.waiting[resp.Tag]; reply != nil {
 					delete(s.waiting, resp.Tag)
 					reply <- resp
@@ -95,7 +97,15 @@ func (s *stream) exchange(ctx context.Context, req *pb.StreamRequest) (*pb.Strea
 }
 
 func (s *stream) send(ctx context.Context, r *request) error {
+	if r.calls[0].Kind == page {
+		return s.readPage(ctx, &r.calls[0])
+	}
 	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds())}
+	if r.horizon {
+		s.mu.Lock()
+		req.Horizon = s.horizon
+		s.mu.Unlock()
+	}
 	if r.foreign {
 		req.LogId = packID(nil, newID())
 	}

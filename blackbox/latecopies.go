@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"io"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
+)
+
+// A delayLine is a TCP proxy in front of a client port. While it is locked, bytes wait in it, as they would in a frozen machine.
+type delayLine struct {
+	net.Listener
+	sync.RWMutex
+}
+
+func newDelayLine(target string) *delayLine {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	d := &delayLine{Listener: listener}
+	go func() {
+		for near, err := d.Accept(); err == nil; near, err = d.Accept() {
+			far, err := net.Dial("tcp", target)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go d.carry(near, far)
+			go d.carry(far, near)
+		}
+	}()
+	return d
+}
+
+func (d *delayLine) carry(in io.Reader, out io.WriteCloser) {
+	defer out.Close()
+	buffer := make([]byte, 16<<10)
+	for {
+		size, readErr := in.Read(buffer)
+		d.RLock()
+		_, err := out.Write(buffer[:size])
+		d.RUnlock()
+		if readErr != nil || err != nil {
+			return
+		}
+	}
+}
+
+// lateCopies delays copies of writes until their ids have expired, in each form of the API. Each copy is sent inside the
+// duplicate window: either before the attempt that commits, or as a retry near the window's end.
+func (c *cluster) lateCopies([]int) {
+	defer c.surge(c.surgers, 4, 16, 100*time.Millisecond, false)() // history expires only at a checkpoint
+	var copies sync.WaitGroup
+	for _, via := range []string{viaGRPC, viaJSON, viaStream, viaUpgrade} {
+		for _, age := range []time.Duration{0, c.retainAge * 8 / 10} {
+			at := pick(c.all()...)
+			line := newDelayLine(clientAddress(at))
+			defer line.Close()
+			behind, err := dial([]string{line.Addr().String()}, filepath.Join(c.root, "certs"), "write")
+			must(err)
+			copies.Go(func() { c.lateCopy(line, behind[0], via, at, age) })
+		}
+	}
+	copies.Wait()
+}
+
+// lateCopy sends a copy of one write through a delay line, when the write is of the given age.
+func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int, age time.Duration) {
+	op, _ := c.transfer(0)
+	commit := func() {
+		ctx, cancel := context.WithTimeout(c.ctx, c.retainAge/10) // so that no attempt leaves after the window
+		defer cancel()
+		c.persist(ctx, single(write, op), new(c.anywhere()))
+	}
+	if age > 0 {
+		next := time.Now().Add(age)
+		commit()
+		time.Sleep(time.Until(next))
+		commit()
+	}
+	c.attemptAt(behind, single(balance, Op{ID: op.Debit}), via, at) // this opens the connection, and learns the horizon
+	line.Lock()
+	late, answer := single(write, op), make(chan Call)
+	late.patience, late.horizon = 4*c.retainAge, true
+	go func() { answer <- c.attemptAt(behind, late, via, at)[0] }()
+	if age == 0 {
+		commit()
+	}
+	wasRetained := c.awaitExpiry(op.ID, 3*c.retainAge)
+	line.Unlock()
+	if call := <-answer; wasRetained {
+		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate,
+			"a copy that left by %s when its id was %v old, and arrived after the id had expired, ran as a new write", via, age)
+	}
+}
+
+// awaitExpiry reports whether an id was seen to be retained, and then to expire. Its look-ups are not recorded.
+func (c *cluster) awaitExpiry(id string, limit time.Duration) bool {
+	seen := false
+	for began := c.now(); c.now() < began+limit; time.Sleep(200 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		resp, err := c.endpoints[c.anywhere()].grpc.Lookup(ctx, &pb.LookupRequest{Id: id})
+		cancel()
+		if err == nil && resp.Record == nil && seen {
+			return true
+		}
+		seen = seen || resp.GetRecord() != nil
+	}
+	return false
+}
