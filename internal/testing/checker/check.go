@@ -97,11 +97,12 @@ type checker struct {
 type worker struct {
 	recording.Decoder
 	tally
-	last    uint64
-	reads   []balanceRead
-	inDoubt []inDoubtCall
-	load    []secondOfLoad
-	batched bool // this worker has seen a call that is part of a batch
+	last     uint64
+	reads    []balanceRead
+	inDoubt  []inDoubtCall
+	unlogged []recording.Call // receipts that are not duplicates, and that the log contradicts
+	load     []secondOfLoad
+	batched  bool // this worker has seen a call that is part of a batch
 }
 
 func (c *checker) prepare() {

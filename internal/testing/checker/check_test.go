@@ -317,6 +317,11 @@ var mutations = map[string]struct {
 	"P2: two callers are each told that they were first": {[]rule{exactlyOnce}, func(s *fixture) {
 		s.calls = append(s.calls, *s.find(isNew))
 	}},
+	"P2: a retry is told that it ran as new, where the log has something else": {[]rule{exactlyOnce, receiptsMatch}, func(s *fixture) {
+		again := *s.find(isNew)
+		again.Position += 10
+		s.calls = append(s.calls, again)
+	}},
 	"P2: a refused write commits":                                {[]rule{recordsWereSent, linearizable}, func(s *fixture) { s.find(isNew).Status = recording.Refused }},
 	"P2: the log invents a write":                                {[]rule{recordsWereSent}, func(s *fixture) { s.extend(recording.Record{Body: recording.Foreign, Outcome: recording.Applied}) }},
 	"P2: a copy of a first sending runs after its receipt":       {[]rule{noStrayCopyRuns}, func(s *fixture) { rerun(s) }},
@@ -451,6 +456,7 @@ var mutations = map[string]struct {
 	}},
 	"P5: two slow links stop the others":              {[]rule{quorumCarriesLoad}, func(s *fixture) { stallWhileSlowed(s, 0, 1) }},
 	"P5: a stalled cluster is available":              {[]rule{availableMeansCommits}, func(s *fixture) { stallWithStatus(s, 6*time.Second, true) }},
+	"P5: available, until the clients have given up":  {[]rule{availableMeansCommits}, func(s *fixture) { failsAndIdles(s, 2*time.Second) }},
 	"P5: status counts a replica that can't stand in": {[]rule{sparesAreReal}, func(s *fixture) { stallAfterStatus(s, 2) }},
 	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *fixture) {
 		s.during(at(100), at(110), recording.Wiped, recording.Up, 4)

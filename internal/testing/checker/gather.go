@@ -196,6 +196,9 @@ func (c *checker) gatherReceipt(w *worker, call *recording.Call) {
 	switch {
 	case !ok:
 		w.lost++
+		if !call.Duplicate {
+			w.unlogged = append(w.unlogged, *call)
+		}
 		c.fail(receiptsMatch, "a writer was told at %s that %v", c.formatTime(call.Done), contradiction{c, call.Position, cellOf(call.Record()), was})
 	case call.Position > c.reached && len(c.finals) > 0:
 		w.lost++
@@ -246,7 +249,22 @@ func (c *checker) index() error {
 			}
 		}
 	}
+	for _, w := range c.workers {
+		for _, call := range w.unlogged {
+			c.checkSecondReceipt(call)
+		}
+	}
 	return err
+}
+
+// checkSecondReceipt checks a receipt that the log contradicts. A replica that runs a retained id again may later
+// repair its state, so that the log holds the id once. The two receipts are then the only trace.
+func (c *checker) checkSecondReceipt(call recording.Call) {
+	first := c.somePosition(call.Subject)
+	acknowledged := first != 0 && cell(c.cells.load(first))&firstTime != 0
+	if acknowledged && !c.mayHaveExpired(first, moment{call.Position, call.Time, call.Done}) {
+		c.fail(exactlyOnce, "%s was acknowledged as new at position %d, and also at %d", c.name(call.Subject), first, call.Position)
+	}
 }
 
 // somePosition returns a position at which operation n ran, or zero.
