@@ -127,9 +127,12 @@ func (c *cluster) watch(l *instance, address string) {
 	// Of two live processes for one slot, either may be told to exit.
 	yielded := l.twinned && ending.ExitCode() == 1 && strings.Contains(last, vsr.ErrSlotTaken.Error())
 	if !l.exitExpected && !yielded || ending.ExitCode() == panicked {
-		c.fail("%s stopped by itself (%v): %s", slotWord(m.slot), ending, last)
+		c.fail("%s %s (%v): %s", slotWord(m.slot), UnexpectedExit, ending, last)
 	}
 }
+
+// UnexpectedExit is in the text of every failure that reports a replica's unexpected exit. The promise check looks for it.
+const UnexpectedExit = "stopped by itself"
 
 // panicked is the exit code of a Go program that panics.
 const panicked = 2

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -120,9 +121,20 @@ func (t *runner) take(ctx context.Context, r *run) (*report, error) {
 
 	var left report
 	if err := readJSON(filepath.Join(r.evidence, "report.json"), &left); err != nil {
-		return nil, fmt.Errorf("it left no report; see output.txt (%w)", cmp.Or(failure, err))
+		printed, _ := os.ReadFile(output.Name()) // it only adds to the reason
+		return nil, noReport(printed, cmp.Or(failure, err))
 	}
 	return &left, failure
+}
+
+// noReport explains a run that left no report. If the run printed that a replica had exited, that is the reason.
+func noReport(printed []byte, cause error) error {
+	for line := range strings.Lines(string(printed)) {
+		if reportsExit(line) {
+			cause = errors.New(strings.TrimSpace(line))
+		}
+	}
+	return fmt.Errorf("it left no report; see output.txt (%w)", cause)
 }
 
 // command returns the command line of a run's process.

@@ -10,7 +10,18 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/lab"
+	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
+
+// staysUp is the id of the promise that no replica exits unexpectedly. Every run tests it.
+const staysUp = "stays-up"
+
+// reportsExit reports whether a reason for a run's failure is that a replica exited unexpectedly.
+func reportsExit(reason string) bool {
+	return strings.Contains(reason, lab.UnexpectedExit) || strings.Contains(reason, blackbox.UnexpectedExit)
+}
 
 // A report is what the lab's report.json and the black-box checker's have in common.
 type report struct {
@@ -38,6 +49,15 @@ type outcome struct {
 // judge turns a run's report into an outcome. The report is nil if the run wrote none. A run is
 // conclusive only if both its report and its exit status say so.
 func (p *plan) judge(r *run, left *report, failure error) outcome {
+	o := p.judgeRules(r, left, failure)
+	o.checked[staysUp] = int64(max(r.replicas, 1))
+	if i := slices.IndexFunc(o.doubts, reportsExit); i >= 0 {
+		o.broken[staysUp] = o.doubts[i]
+	}
+	return o
+}
+
+func (p *plan) judgeRules(r *run, left *report, failure error) outcome {
 	o := outcome{checked: map[string]int64{}, broken: map[string]string{}}
 	for _, id := range r.Shows {
 		o.checked[id] = 0
@@ -99,10 +119,9 @@ func (r *run) summary() string {
 // A table is the result of the whole check.
 type table struct {
 	rows     []*row
-	runs     []*run   // of the unchanged code
-	controls []*run   // with a planted fault
-	skipped  []string // the cases with an open failure that were not run
-	partial  bool     // the user chose the runs, so promises may be left unchecked
+	runs     []*run // of the unchanged code
+	controls []*run // with a planted fault
+	partial  bool   // the user chose the runs, so promises may be left unchecked
 }
 
 // A row is what all runs say about one promise.
@@ -111,7 +130,8 @@ type row struct {
 	runs     int   // conclusive runs that tested it
 	checked  int64 // items in those runs
 	broken   []*run
-	open     []*run // known to break it, though they did not this time
+	open     []*run   // known to break it, though they did not this time
+	skipped  []string // the cases that are known to break it, and were not run
 	doubtful []*run
 }
 
@@ -129,12 +149,12 @@ func tabulate(p *plan, runs []*run, partial bool) *table {
 		for _, r := range t.runs {
 			row.add(r)
 		}
-		t.rows = append(t.rows, row)
-	}
-	for i, c := range p.Cases {
-		if c.Open != "" && !slices.ContainsFunc(runs, func(r *run) bool { return r.testCase == &p.Cases[i] }) {
-			t.skipped = append(t.skipped, fmt.Sprintf("%s is known to break %s, and was not run.", c.name(), c.Open))
+		for i, c := range p.Cases {
+			if c.Open == promise.ID && !slices.ContainsFunc(runs, func(r *run) bool { return r.testCase == &p.Cases[i] }) {
+				row.skipped = append(row.skipped, c.name())
+			}
 		}
+		t.rows = append(t.rows, row)
 	}
 	return t
 }
@@ -163,6 +183,8 @@ func (row *row) verdict() (verdict, evidence string) {
 		return fmt.Sprintf("BROKEN in %d", len(row.broken)), row.broken[0].evidence
 	case len(row.open) > 0:
 		return "BROKEN, open", "not reproduced this time by " + row.open[0].name
+	case len(row.skipped) > 0:
+		return "BROKEN, open", "by " + strings.Join(row.skipped, ", ") + ", not run this time"
 	case len(row.doubtful) > 0:
 		return fmt.Sprintf("INCONCLUSIVE in %d", len(row.doubtful)), row.doubtful[0].evidence
 	case row.checked > 0:
@@ -174,7 +196,7 @@ func (row *row) verdict() (verdict, evidence string) {
 }
 
 func (t *table) exitStatus() int {
-	isBroken := func(r *row) bool { return len(r.broken)+len(r.open) > 0 }
+	isBroken := func(r *row) bool { return len(r.broken)+len(r.open)+len(r.skipped) > 0 }
 	isUnchecked := func(r *row) bool { return r.checked == 0 && r.Elsewhere == "" && !t.partial }
 	isDoubtful := func(r *run) bool { return len(r.outcome.doubts) > 0 }
 	isMissed := func(r *run) bool { return !r.caught() }
@@ -212,9 +234,6 @@ func (t *table) String() string {
 		fmt.Fprintf(&text, "  %s: %s\n", r.name, r.summary())
 	}
 	fmt.Fprintln(&text)
-	for _, note := range t.skipped {
-		fmt.Fprintln(&text, note)
-	}
 	fmt.Fprintln(&text, map[int]string{
 		exitKept:         "No run broke a promise.",
 		exitBroken:       "A PROMISE IS BROKEN.",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,13 +25,21 @@ func mustReadPlan(t *testing.T) *plan {
 	return p
 }
 
+var fixedSize = regexp.MustCompile(`(voters|ready) == \d`)
+
 // A mistake in a case would otherwise be found only during a long check.
 func TestEveryCaseCanBeRun(t *testing.T) {
 	mutants, _ := filepath.Glob(filepath.Join(root, "internal/testing/mutants/*.go"))
 	for _, r := range mustReadPlan(t).runs() {
 		if r.Scenario != "" {
-			if _, err := lab.ReadScenario(filepath.Join(root, "scenarios", r.Scenario+".toml"), r.overrides()...); err != nil {
-				t.Errorf("%s: %v", r.name, err)
+			scenario, err := lab.ReadScenario(filepath.Join(root, "scenarios", r.Scenario+".toml"), r.overrides()...)
+			if err != nil {
+				t.Fatalf("%s: %v", r.name, err)
+			}
+			for _, step := range scenario.Steps {
+				if len(r.Replicas) > 1 && fixedSize.MatchString(step.When) {
+					t.Errorf("%s runs with several sizes, but waits for %q; use `replicas`", r.name, step.When)
+				}
 			}
 		}
 		definesMutant := func(path string) bool {
@@ -52,7 +61,7 @@ func TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest(t *testing.T) {
 	}
 	for _, promise := range p.Promises {
 		shown := slices.ContainsFunc(p.runs(), func(r *run) bool { return r.quick && slices.Contains(r.Shows, promise.ID) })
-		if len(promise.Rules) == 0 && promise.Elsewhere == "" && !shown {
+		if len(promise.Rules) == 0 && promise.Elsewhere == "" && !shown && promise.ID != staysUp {
 			t.Errorf("no quick case shows the promise %s", promise.ID)
 		}
 	}
@@ -101,6 +110,37 @@ func TestAPlantedFaultMustBreakItsOwnPromise(t *testing.T) {
 		r.outcome = p.judge(r, &report{Violations: []violation{{Promise: label}}}, nil)
 		if got := tabulate(p, []*run{r}, true).exitStatus(); got != status {
 			t.Errorf("with a violation of %s, the exit status is %d", label, got)
+		}
+	}
+}
+
+func TestAnUnexpectedExitBreaksAPromise(t *testing.T) {
+	p := &plan{Promises: []promise{{ID: staysUp}}}
+	exit := func(words string) string { return "replica 2 " + words + " (exit status 2)" }
+	for name, test := range map[string]struct {
+		left    *report
+		failure error
+		status  int
+	}{
+		"no exit":           {left: &report{Passed: true, Acknowledged: 7}, status: exitKept},
+		"in the lab":        {left: &report{Acknowledged: 7, Failures: []string{exit(lab.UnexpectedExit)}}, status: exitBroken},
+		"in the black box":  {left: &report{Acknowledged: 7, Failures: []string{exit(blackbox.UnexpectedExit)}}, status: exitBroken},
+		"before any report": {failure: noReport([]byte("founding\n"+exit(lab.UnexpectedExit)+"\n"), errors.New("exit status 1")), status: exitBroken},
+	} {
+		r := &run{testCase: &testCase{}}
+		r.outcome = p.judge(r, test.left, test.failure)
+		if got := tabulate(p, []*run{r}, false).exitStatus(); got != test.status {
+			t.Errorf("%s: the exit status is %d, want %d", name, got, test.status)
+		}
+	}
+}
+
+func TestACaseThatIsKnownToFailCountsEvenIfItIsNotRun(t *testing.T) {
+	p := &plan{Promises: []promise{{ID: "fairness", Elsewhere: "the full check"}}, Cases: []testCase{{Name: "flood", Open: "fairness"}}}
+	for _, partial := range []bool{false, true} {
+		table := tabulate(p, nil, partial)
+		if verdict, _ := table.rows[0].verdict(); verdict != "BROKEN, open" || table.exitStatus() != exitBroken {
+			t.Errorf("got %q and exit status %d", verdict, table.exitStatus())
 		}
 	}
 }

@@ -106,12 +106,18 @@ func (c *cluster) startOne(slot int) error {
 	return nil
 }
 
+// UnexpectedExit is in the text of every error that reports a replica's unexpected exit. The promise check looks for it.
+const UnexpectedExit = "stopped by itself"
+
+// panicked is the exit code of a Go program that panics.
+const panicked = 2
+
 // signal sends a signal to running replicas, and returns once it has taken effect on all of them.
 func (c *cluster) signal(signal syscall.Signal, slots ...int) {
 	for _, slot := range slots {
 		if p := c.processes[slot]; p != nil && p.Process.Signal(signal) != nil {
 			<-p.exited
-			c.try(fmt.Errorf("replica %d stopped by itself (%v); see its log", slot, p.ProcessState))
+			c.try(fmt.Errorf("replica %d %s (%v); see its log", slot, UnexpectedExit, p.ProcessState))
 			c.processes[slot] = nil
 		}
 	}
@@ -124,6 +130,9 @@ func (c *cluster) signal(signal syscall.Signal, slots ...int) {
 		case signal == syscall.SIGKILL || signal == syscall.SIGTERM:
 			<-p.exited
 			c.processes[slot] = nil
+			if p.ProcessState.ExitCode() == panicked {
+				c.try(fmt.Errorf("replica %d %s (%v); see its log", slot, UnexpectedExit, p.ProcessState))
+			}
 		}
 	}
 }
