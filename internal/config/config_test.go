@@ -61,20 +61,21 @@ func TestLoad(t *testing.T) {
 func TestAnErrorComesWithItsKeyAndRemedy(t *testing.T) {
 	edit := func(old, new string) string { return strings.Replace(tuned, old, new, 1) }
 	for text, want := range map[string][]string{
-		"":                                               {"cluster: name", "certs: name", "3, 5 or 7"},
-		edit("retain_size", "retain"):                    {"line 17", `"log.retain"`, "retain_size, retain_age"},
-		edit("site", "zone"):                             {`"replica.zone"`, "site, peer, client"},
-		edit("[rebuild]", "[rebild]"):                    {`"rebild"`, "storage, rebuild"},
-		edit(`"1.5 TB"`, "2"):                            {"retain_size", "has no unit"},
-		edit("1.5 TB", "lots"):                           {"retain_size", `such as "64MiB"`},
-		edit("1048576", "-1"):                            {"segment_size", `such as "64MiB"`},
-		edit(`"36h"`, "36"):                              {"retain_age", `such as "250ms"`},
-		edit("192.0.2.3:7410", "0.0.0.0:7410"):           {"replica[2].peer", "at which others reach it"},
-		edit("192.0.2.3:7410", "192.0.2.3"):              {"replica[2].peer", "host and port"},
-		edit("3:7410", "3:7400"):                         {"replica[2].client", "also replica[2].peer"},
-		edit("localhost:0", ":6060"):                     {"debug.pprof", "loopback"},
-		edit("max_rate", "min_rate = \"1GB\"\nmax_rate"): {"rebuild.min_rate", "lower it"},
-		minimal + "[clients]\nplaintext = 'yes'":         {"clients.plaintext", `"anywhere"`},
+		"":                                                     {"cluster: name", "certs: name", "3, 5 or 7"},
+		edit("retain_size", "retain"):                          {"line 17", `"log.retain"`, "retain_size, retain_age"},
+		edit("site", "zone"):                                   {`"replica.zone"`, "site, peer, client"},
+		edit("[rebuild]", "[rebild]"):                          {`"rebild"`, "storage, rebuild"},
+		edit(`"1.5 TB"`, "2"):                                  {"retain_size", "has no unit"},
+		edit("1.5 TB", "lots"):                                 {"retain_size", `such as "64MiB"`},
+		edit("1048576", "-1"):                                  {"segment_size", `such as "64MiB"`},
+		edit(`"36h"`, "36"):                                    {"retain_age", `such as "250ms"`},
+		edit("192.0.2.3:7410", "0.0.0.0:7410"):                 {"replica[2].peer", "at which others reach it"},
+		edit("192.0.2.3:7410", "192.0.2.3"):                    {"replica[2].peer", "host and port"},
+		edit("3:7410", "3:7400"):                               {"replica[2].client", "also replica[2].peer"},
+		edit("localhost:0", ":6060"):                           {"debug.pprof", "loopback"},
+		edit("max_rate", "min_rate = \"1GB\"\nmax_rate"):       {"rebuild.min_rate", "lower it"},
+		minimal + "[clients]\nplaintext = 'yes'":               {"clients.plaintext", `"anywhere"`},
+		minimal + "[protocol]\nelection = '4s'\nvacate = '1s'": {"protocol.vacate", "not more than protocol.election"},
 	} {
 		_, err := Parse([]byte(text))
 		for _, words := range want {

@@ -69,6 +69,9 @@ func sampleMessages() []Message {
 		ChangeRequest{View: 5, Nonce: 6, Change: Change{Epoch: 7, Add: 1, Remove: 2, Promote: 4, Demote: 8, AllowSiteMajority: true}},
 		ChangeRequest{Change: Change{DryRun: true}},
 		ChangeReply{Nonce: 6, Refusal: Refusal{Uninformed, SetOf(3)}},
+		Prepare{Beat: true, Silences: []Silence{{Slot: 0, For: 1000}, {Slot: 15, For: 2000}}},
+		Progress{Hears: SetOf(1, 15)},
+		Poll{Deaf: true},
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 	OldBuild
 	UnknownBuild
 	NotVoting
+	Lagging
+	ShortOfSpace
 )
 
 // explanations has the text of each reason. SLOTS stands for the refusal's slots.
@@ -58,7 +60,9 @@ var explanations = map[Reason]string{
 	OldBuild:       "every replica must first run a build that supports the new version: upgrade SLOTS",
 	UnknownBuild: "every replica that has a seat must first say that it supports the new version: start SLOTS on the new build, " +
 		"or wait until a seat that nobody uses has been vacated",
-	NotVoting: "a replica that is down or rebuilding can afterwards run only the new build: wait for SLOTS, or give --allow-absent",
+	NotVoting:    "a replica that is down or rebuilding can afterwards run only the new build: wait for SLOTS, or give --allow-absent",
+	Lagging:      "after the change, writes would stop until a member that is behind had caught up: wait for SLOTS",
+	ShortOfSpace: "after the change, too few members would have disk space for new writes: first free some on SLOTS",
 }
 
 func (r Refusal) Error() string {
@@ -81,5 +85,5 @@ func (r Refusal) MayPass() bool { return r.Temporary() || r.Unsafe() && r.Reason
 
 // Unsafe reports whether the change is a valid one, which would harm the cluster as it is now.
 func (r Refusal) Unsafe() bool {
-	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting}, r.Reason)
+	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting, Lagging, ShortOfSpace}, r.Reason)
 }

@@ -56,7 +56,10 @@ func init() {
 		{name: "grows-without-watermarks", patches: []patch{{"vsr/change.go", `unvouched != 0 && !c.AllowUnvouched {`, `unvouched != 0 && false {`}}},
 		{name: "retried-change-acts-twice", patches: []patch{{"vsr/change.go", `case c.Epoch != roster.Epoch:`, `case false:`}}},
 		{name: "promotes-a-blank-standby", patches: []patch{{"vsr/change.go", `behind != 0 {`, `behind != 0 && false {`}}},
-		{name: "change-stalls-the-cluster", stalls: true, patches: []patch{{"vsr/change.go", `!joint.HasQuorum(answering) {`, `!majority(answering, before) {`}}},
+		{name: "change-stalls-the-cluster", stalls: true, patches: []patch{
+			{"vsr/change.go", `joint := Membership{Members: after, Outgoing: before}`, `joint := Membership{Members: before}`},
+			{"vsr/change.go", `majority(roomy, before) &&`, `false &&`},
+		}},
 		{name: "swap-gives-a-site-a-majority", patches: []patch{{"vsr/change.go", `gained != 0 && !c.AllowSiteMajority {`, `gained != 0 && false {`}}},
 		{name: "restart-causes-a-swap", patches: []patch{{"vsr/swap.go", ` && f.claim.blank`, ``}}},
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
@@ -151,6 +152,22 @@ func TestEqualDisksNeverFill(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAShrinkMustLeaveAQuorumWithSpace(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	after := func(distance int) *machine { return c.machines[(int(c.primary().slot)+distance)%5] }
+	c.resize(after(1), 0)
+	c.resize(after(2), 0)
+	c.loadUntil("two disks are low", fillRate/10, func() bool { return c.diskIs(after(1), status.DiskLow)() && c.diskIs(after(2), status.DiskLow)() })
+	c.runFor(time.Second)
+
+	var err error
+	c.requestChange(c.primary(), vsr.Change{Demote: vsr.SetOf(after(3).slot, after(4).slot)}, func(result error) { err = result })
+	c.runFor(time.Second)
+	if want := (vsr.Refusal{Reason: vsr.ShortOfSpace, Slots: vsr.SetOf(after(1).slot, after(2).slot)}); !errors.Is(err, want) {
+		t.Errorf("demoting two members that have space gave %v, want %v", err, want)
 	}
 }
 

@@ -1,0 +1,93 @@
+package vsr
+
+import "time"
+
+// A seat is vacated for silence only if the whole cluster has heard nothing from its holder for
+// Tuning.Vacate. The primary's own word is not enough: its links may be the ones that have failed,
+// and the voters that it cannot reach are needed to replace it.
+//
+//   - A voter that does not hear the primary polls every peer, to campaign.
+//   - A voter that the primary does not hear learns of that from the heartbeats, and polls too.
+//   - Each follower tells the primary which voters have polled it.
+//
+// The heartbeats also let a new primary go on counting where the last one stopped. These rules
+// decide only when a seat is vacated, never whether that is safe.
+
+// A Silence says for how long nobody has heard from a slot. Only time with a primary counts.
+type Silence struct {
+	Slot Slot
+	For  time.Duration
+}
+
+// hearing is the failure detector for peers that the primary cannot reach.
+type hearing struct {
+	receivedAt  time.Duration           // when the latest message came from any peer
+	polledUntil [MaxSlots]time.Duration // the slot's voter counts as alive until this time, because it has polled
+	silentFor   [MaxSlots]time.Duration // as the latest heartbeat said; zero if the slot has polled since
+}
+
+// deaf reports whether no peer has been able to reach this replica for a long time.
+func (r *Replica) deaf() bool {
+	return r.now-r.hearing.receivedAt > electionsFailAfter*r.tuning.Election
+}
+
+// notePoll takes a seated voter's poll as a sign of life. A voter that nobody can reach is of no
+// use in an election, and with a seat it would only hold up a cold start.
+func (r *Replica) notePoll(from Sender, m Poll) {
+	if m.Deaf || !r.log.roster().counts(from.voterID()) {
+		return
+	}
+	r.hearing.polledUntil[from.Slot] = r.now + r.tuning.Election
+	r.hearing.silentFor[from.Slot] = 0
+	if r.lead != nil {
+		r.lead.followers[from.Slot].aliveAt = r.now
+	}
+}
+
+// polledBy returns the slots whose voters have polled within the last election timeout.
+func (r *Replica) polledBy() SlotSet {
+	return FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.now < r.hearing.polledUntil[slot] })
+}
+
+// silentFor returns for how long neither this primary nor any of its followers has heard from a slot.
+func (r *Replica) silentFor(slot Slot) time.Duration { return r.now - r.lead.followers[slot].aliveAt }
+
+// longSilent reports whether nobody has heard from a slot for Tuning.Vacate. Whatever a new primary
+// has inherited, it first gives the slot an election timeout in which to answer.
+func (r *Replica) longSilent(slot Slot) bool {
+	return r.silent(&r.lead.followers[slot]) && r.silentFor(slot) > r.tuning.Vacate
+}
+
+// silences lists the slots that are silent, for a heartbeat. It leaves out short silences, which
+// are usually those of a full link, where longer heartbeats would do harm.
+func (r *Replica) silences() (silences []Silence) {
+	for slot := range r.others {
+		if silence := r.silentFor(slot); silence > max(r.tuning.Vacate/10, r.tuning.Election) {
+			silences = append(silences, Silence{slot, silence})
+		}
+	}
+	return silences
+}
+
+// noteSilences takes in a heartbeat's list. A voter that finds itself on the list, and halfway to
+// losing its seat, shows its peers that it is alive. It ignores their answers.
+func (r *Replica) noteSilences(silences []Silence) {
+	r.hearing.silentFor = [MaxSlots]time.Duration{}
+	for _, silence := range silences {
+		r.hearing.silentFor[silence.Slot] = silence.For
+	}
+	if r.voter && r.hearing.silentFor[r.slot] > r.tuning.Vacate/2 {
+		r.probe("voter that the primary does not hear polls")
+		for slot := range r.others {
+			r.send(slot, Poll{View: r.hardState.View})
+		}
+	}
+}
+
+// takeSilences returns the silences that a new primary inherits. A slot that is not silent in the
+// new view must not be counted as silent in a later one, so they are inherited only once.
+func (r *Replica) takeSilences() [MaxSlots]time.Duration {
+	inherited := r.hearing.silentFor
+	r.hearing.silentFor = [MaxSlots]time.Duration{}
+	return inherited
+}
