@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -41,4 +43,20 @@ func (s *shared) answersWithoutHistory() (count int) {
 		}
 	}
 	return count
+}
+
+// tooManySilent returns the silent slots, if they are so many that no roll call goes on without an operator.
+func (r *Replica) tooManySilent() []int {
+	// A replica that is answering a roll call does not poll, so the beacons must agree.
+	silent := r.protocol.ColdStart().TooManySilent.Where(func(slot vsr.Slot) bool { return !r.health.Reachable(r.now, slot) })
+	if silent.Len() <= r.state.Membership.Faults() || r.protocol.Unfounded() {
+		return nil
+	}
+	return silent.Ints()
+}
+
+func tooManySilentNotice(silent []int) string {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(silent), "[]"), " ", ",")
+	return fmt.Sprintf("too few voters, and no word from %s, which are enough to be running the cluster by themselves: "+
+		"bring them back, or if you know that they are down, see `ledgerlog resume --without %s`", status.Name(silent), list)
 }

@@ -72,6 +72,7 @@ func sampleMessages() []Message {
 		Prepare{Beat: true, Silences: []Silence{{Slot: 0, For: 1000}, {Slot: 15, For: 2000}}},
 		Progress{Hears: SetOf(1, 15)},
 		Poll{Deaf: true},
+		Report{Contacts: SetOf(1, 9), Watermark: Watermark{Log: sampleLog, View: 5, Stored: samplePoint(1)}},
 	}
 }
 

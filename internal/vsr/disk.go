@@ -8,7 +8,7 @@ type HardState struct {
 	EverSeated bool
 	// Vouched says that a [Watermark] was being kept up to date for this disk.
 	Vouched bool
-	// Disk is the id under which the disk is vouched for.
+	// Disk is the id under which the disk was first seated, or last vouched for.
 	Disk DiskID
 }
 

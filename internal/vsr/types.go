@@ -76,7 +76,7 @@ type Roster struct {
 	Epoch    uint64                // how often Members or Standbys have changed since the founding
 	Version  Version               // the cluster version
 	Seats    [MaxSlots]Incarnation // by slot; zero where the seat is vacant
-	Disks    [MaxSlots]DiskID      // the disk under each seat; zero where the seat is vacant or has no watermark
+	Disks    [MaxSlots]DiskID      // the disk under each seat; zero where the seat is vacant
 }
 
 // seat gives a slot's seat to an incarnation on a disk. Zeros vacate the seat.

@@ -15,12 +15,41 @@ type Watermark struct {
 	Stored Point // the log is both durable and committed through this entry
 }
 
-// A DiskID tells apart the disks that have held one slot. A process that starts on a disk which is
-// not vouched for draws a new random id, and its seat records that id.
+// A DiskID tells apart the disks that have held one slot, and every seat records one. A machine that
+// was replaced may return with its old disk, which still reaches its old watermark. That disk lacks
+// all that its successor acknowledged, and only its id shows it.
 //
-// A machine that was replaced may return with its old disk, which still reaches its old watermark.
-// That disk lacks all that its successor acknowledged, and only its id shows it.
+// The id has two random halves. The upper half is the disk's origin, and lasts for as long as the
+// disk has history. The lower half lasts only while a watermark vouches for the disk, because any
+// other disk may be a copy. Zero means that no id is known.
 type DiskID uint64
+
+const originMask DiskID = 0xffffffff << 32
+
+// sameOrigin reports whether two ids belong to one disk, or to copies of one disk.
+func (id DiskID) sameOrigin(other DiskID) bool { return id&originMask == other&originMask }
+
+// identifyDisk gives this process's disk its id. The first incarnation serves as the random number.
+func (r *Replica) identifyDisk() {
+	state, random := &r.hardState, DiskID(r.incarnation)
+	switch {
+	case state.Vouched:
+		r.watermark.disk = state.Disk
+	case !state.EverSeated:
+		r.watermark.disk = random // recordHistory stores it
+	case state.Disk == 0: // an earlier build gave an id only to a disk with a watermark
+		r.watermark.disk, state.Disk = random, random
+	default:
+		r.watermark.disk = state.Disk&originMask | random&^originMask
+	}
+}
+
+// recordHistory notes that this disk is seated. The disk keeps its origin from then on.
+func (r *Replica) recordHistory() {
+	if !r.hardState.EverSeated {
+		r.hardState.EverSeated, r.hardState.Disk = true, r.watermark.disk
+	}
+}
 
 // A DiskState says how far a roll call may trust a disk.
 type DiskState uint8
@@ -48,7 +77,7 @@ const watermarkPatience = 4
 type watermarkKeeper struct {
 	kept     bool   // the host has a place for a watermark
 	wentBack bool   // see GoneBack
-	disk     DiskID // this disk's id; zero if no watermark is kept
+	disk     DiskID // this disk's id
 
 	startView View  // the disk's view when the process started
 	startHead Point // the end of the disk's log when the process started
@@ -75,11 +104,6 @@ func (r *Replica) compareWithWatermark(found *Watermark) {
 		keeper.wentBack = true
 	}
 	state.Vouched = state.Vouched && state.EverSeated && ours
-	if state.Vouched {
-		keeper.disk = state.Disk
-	} else if keeper.kept {
-		keeper.disk = DiskID(r.nonce())
-	}
 	if found != nil {
 		// A blank disk takes the view too. Otherwise it could vote in a lower view, lose power
 		// before its first watermark, and then seem to have gone back.

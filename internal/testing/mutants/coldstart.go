@@ -17,11 +17,22 @@ func init() {
 		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", "\ttrusted := reports.where(", "trusts = Unvouched; trusted := reports.where("}}},
 		{name: "replaced-disk-counts", patches: []patch{{"vsr/coldstart.go", `trusts < Vouched || `, `true || `}}},
 		{name: "silent-slot-is-a-witness", patches: []patch{{"vsr/rollcall.go", ` &^ opening.Absent()`, ``}}},
-		{name: "short-call-skips-committed-roster", patches: []patch{{"vsr/coldstart.go", `return hasQuorum(&r.log.committed.Roster)`, `return hasQuorum(new(r.log.roster()))`}}},
-		{name: "short-call-skips-pending-rosters", patches: []patch{{"vsr/coldstart.go", `if !hasQuorum(e.Roster) {`, `if e == nil {`}}},
+		{name: "short-call-skips-committed-roster", patches: []patch{
+			{"vsr/coldstart.go", `return majority((trusted`, `return len(r.log.rosters) > 0 && roster == &r.log.committed.Roster || majority((trusted`},
+		}},
+		{name: "short-call-skips-pending-rosters", patches: []patch{
+			{"vsr/coldstart.go", `return majority((trusted`, `return roster != &r.log.committed.Roster || majority((trusted`},
+		}},
 		{name: "cold-start-does-not-wait", patches: []patch{{"vsr/coldstart.go", `r.waitLeft(slot) > 0`, `false`}}},
 		{name: "answer-does-not-restart-the-wait", patches: []patch{{"vsr/coldstart.go", "\ta.silentSince[slot] = r.witnessedTime\n\n", "\n"}}},
 		{name: "cold-start-is-short-by-default", patches: []patch{{"vsr/coldstart.go", `r.tuning.ColdStart > 0 && `, ``}}},
+
+		{name: "any-standbys-may-be-silent", patches: []patch{{"vsr/rollcall.go", `r.fewAreSilent(reports) && `, ``}}},
+		{name: "wait-outlasts-any-silence", patches: []patch{{"vsr/coldstart.go", ` || !short.ordered && !r.fewAreSilent(reports)`, ``}}},
+		{name: "replaced-disk-has-history", patches: []patch{{"vsr/trust.go", `!report.Disk.sameOrigin(roster.Disks[slot])`, `false`}}},
+		{name: "copied-disk-has-history", patches: []patch{{"vsr/trust.go", `return report.Vouched && `, `return false && `}}},
+		{name: "stand-in-holds-the-entry", patches: []patch{{"vsr/rollcall.go", `majority(holders, roster.Members)`, `holders != 0`}}},
+		{name: "blank-disks-watermark-is-ignored", patches: []patch{{"vsr/rollcall.go", ` || r.lacksWatermark(report)`, ``}}},
 
 		{name: "resume-accepts-any-token", patches: []patch{{"vsr/resume.go", `if token != plan.Token {`, `if false {`}}},
 		{name: "resume-token-outlives-a-restart", patches: []patch{{"vsr/resume.go", `uint64(report.from.Incarnation))`, `min(uint64(report.from.Incarnation), 1))`}}},

@@ -6,7 +6,6 @@ func init() {
 	const confirmed = "func (r *Replica) confirmed(round uint64) bool {\n"
 	const informed = `return !r.log.roster().counts(ack.from.voterID()) || ack.durable < r.log.committed.RosterAt.Index`
 	const confirmers = `confirmers := r.Membership().Slots().Where(func(slot Slot) bool { return r.ackOf(slot).round >= round })` + "\n"
-	const histories = `reports.where(func(report peerReport) bool { return report.History })`
 	releases := []string{"./internal/rebuild", "-run=OnlyAQuorumOfMembers"}
 
 	mutants = append(mutants, []mutant{
@@ -15,7 +14,7 @@ func init() {
 		{name: "old-members-decide-alone", patches: []patch{{"vsr/quorum.go", joint, `return majority(slots, m.Outgoing) || m.Outgoing == 0 && majority(slots, m.Members)`}}},
 		{name: "standby-counts", patches: []patch{{"vsr/quorum.go", `2*(slots&members).Len()`, `2*slots.Len()`}}},
 		{name: "standby-counts-among-histories", patches: []patch{
-			{"vsr/rollcall.go", `r.Membership().HasQuorum(` + histories + `)`, histories + `.Len() >= r.Membership().Quorum()`},
+			{"vsr/trust.go", `majority(roster.Members.Where(counts), roster.Members)`, `roster.Slots().Where(counts).Len() > roster.Members.Len()/2`},
 		}},
 		{name: "new-members-confirm-a-read", patches: []patch{
 			{"vsr/read.go", confirmed, confirmed + confirmers + "if majority(confirmers, r.Membership().Members) { return true }\n"},

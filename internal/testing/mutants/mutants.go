@@ -17,12 +17,12 @@ var mutants = []mutant{
 		{"vsr/recovery.go", `seated := committed.Roster.Has(r.slot, r.incarnation)`, `seated := r.log.roster().Has(r.slot, r.incarnation)`},
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
-		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
+		{"vsr/replica.go", "\tr.identifyDisk()\n\treturn r", `r.identifyDisk()
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation, r.recovery.offeredToVote = seat, true }
 			return r`},
 	}},
 	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
-		{"vsr/replica.go", "\tr.reincarnate()\n\treturn r", `r.reincarnate()
+		{"vsr/replica.go", "\tr.identifyDisk()\n\treturn r", `r.identifyDisk()
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation = seat }
 			return r`},
 	}},
@@ -125,12 +125,12 @@ var mutants = []mutant{
 		{"vsr/log.go", `return w.committed.Roster.seatsMember(slot) ||`, `return w.roster().seatsMember(slot) || false &&`},
 	}},
 	{name: "roll-call-ignores-a-better-log", patches: []patch{{"vsr/rollcall.go", `if report.History && report.Head.Beats(r.log.head()) {`, `if report.History && false {`}}},
-	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `if r.lacks(report.Commit) {`, `if false {`}}},
-	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return covers(&r.log.committed.Roster)`, `return true`}}},
-	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster) {`, `if e == opening && !covers(e.Roster) {`}}},
-	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `if !covers(e.Roster) {`, `if e != opening && !covers(e.Roster) {`}}},
+	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `r.lacks(report.Commit) || `, ``}}},
+	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster == &r.log.committed.Roster || majority(witnesses(roster),`}}},
+	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster != opening.Roster && roster != &r.log.committed.Roster || majority(witnesses(roster),`}}},
+	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster == opening.Roster || majority(witnesses(roster),`}}},
 	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offeredToVote || s.readyToVote && !s.pulling`, `return s != nil`}}},
-	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `witnesses(opening.Roster) == opening.Roster.Seated()`, `covers(opening.Roster)`}}},
+	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `witnesses(opening.Roster) == opening.Roster.Seated()`, `majority(witnesses(opening.Roster), opening.Roster.Members)`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
 
 	// Reads, and what clients are told.

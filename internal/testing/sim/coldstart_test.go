@@ -28,11 +28,17 @@ func (s *script) coldStartCommand(verb string, words []string) bool {
 	switch verb {
 	case "restore-machine":
 		each(func(m *machine) {
-			if !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
+			if !s.withinBudget(m.slot) && !slices.Contains(words, "over-budget") {
 				s.failScript("more disks would have forgotten than the promises allow")
 			}
 			s.restoreMachine(m, m.images[0])
 		})
+	case "replace-machine":
+		each(func(m *machine) { s.replaceMachine(m, slices.Contains(words, "copy")) })
+	case "switch-machine":
+		each(s.switchMachine)
+	case "notice":
+		s.note("replica %s says: %s", words[0], s.process(words[0]).replica.Status().Notice)
 	case "lose-watermark":
 		each(func(m *machine) { m.watermark = nil })
 	case "hang-watermark":

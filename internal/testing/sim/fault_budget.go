@@ -121,10 +121,13 @@ func (w *world) image(m *machine) *disk {
 // restore silently puts an old image back, and leaves the machine down.
 func (w *world) restore(m *machine, image *disk) {
 	if image.takenAt < w.membership.grewAt {
-		// The larger budget does not cover such an image unless a watermark exposes it, and random
-		// faults destroy watermarks. The script "growth-and-images" tests that case.
-		w.wipe(m)
-		return
+		if image.takenAt < w.membership.addedAt {
+			// The image may not know that the new members exist, and no cluster file here names them.
+			// Only a watermark would cover that case, and random faults destroy watermarks.
+			w.wipe(m)
+			return
+		}
+		w.probes["sim: image from before a growth"]++
 	}
 	w.kill(m, killed)
 	w.note("disk %d is put back from an old image", m.slot)

@@ -300,7 +300,8 @@ func (w *world) twinSlot(t *task, m *machine) {
 		resume = p.pause()
 	}
 	w.twin(m.slot, d, w.some(w.plan.slots-w.rand.IntN(w.plan.slots), w.everyone()))
-	t.await(w.faultDuration()+4*election, func() bool { p := w.twins[m.slot].process; return p != nil && p.state.Voter })
+	twin := w.twins[m.slot] // the slot may be retired meanwhile, and lose its twin
+	t.await(w.faultDuration()+4*election, func() bool { return twin.process != nil && twin.process.state.Voter })
 	resume()
 	for range 3 {
 		for from := range w.everyone().each {

@@ -57,6 +57,7 @@ type membership struct {
 	leastTolerance int           // the lowest so far, which is the budget for wrong clocks
 	shrinkEpoch    uint64        // one more than the epoch of the last request for fewer members
 	grewAt         time.Duration // when tolerance last rose
+	addedAt        time.Duration // when a slot was last added
 
 	everMembers slotSet           // the slots that any roster has ever made members, committed or not
 	everRemoved slotSet           // the slots that have ever been removed

@@ -26,6 +26,12 @@ func (s *script) applyMembershipOptions(p *plan, words []string) {
 	}
 }
 
+// withinBudget reports whether the promises allow a slot to forget. Only members count.
+func (s *script) withinBudget(slot vsr.Slot) bool {
+	members := s.members()
+	return !members.has(slot) || s.forgetfulAmong(members&^only(slot)).size() < members.size()/2
+}
+
 // change runs the command of that name.
 func (s *script) change(p *process, words []string) {
 	set := func(key string) vsr.SlotSet {

@@ -48,6 +48,9 @@ func (w *world) checkMembership(e *vsr.Entry, before *vsr.Roster) {
 		m.changedAt = e.Index
 		w.probes[[...]string{"sim: cluster shrinks", "sim: members are swapped", "sim: cluster grows"}[made.Promote.Len()]]++
 	}
+	if made.Add != 0 {
+		m.addedAt = w.now
+	}
 	if made.Remove == 0 {
 		return
 	}

@@ -24,7 +24,8 @@ type machine struct {
 	images  []*disk  // old copies of the disk, which an operator might restore
 	process *process // nil while it is down
 
-	watermark *memfs.FS // the other device; nil if it is blank
+	watermark *memfs.FS   // the other device; nil if it is blank
+	idle      idleMachine // the machine that this one has replaced, if any
 
 	upgraded     bool // the next release is installed
 	corruptsBulk bool // the machine flips bits in the bulk data that it sends

@@ -19,6 +19,7 @@
 //	memory.go                  corrupt memory
 //	coldstart.go               watermarks, and starting without every machine
 //	membership.go              standbys, and changes of members
+//	old_machines.go            former members and replaced machines that return
 //	upgrade.go                 mixed builds, rollbacks, and the cluster version
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
@@ -139,6 +140,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.2) {
 		pick(w.rand, (*world).requireGreyPrimaryReplaced, (*world).requireGreyPrimaryReplaced, (*world).checkStatusWhileAllAreGrey)(w)
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.chance(0.05) || w.standbys() != 0 && w.chance(0.3) {
+		w.runOldMachines()
 		w.heal()
 		w.requireRecovery()
 	}

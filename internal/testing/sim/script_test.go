@@ -324,7 +324,7 @@ func (s *script) holdsTargetManifest(slot vsr.Slot) bool {
 }
 
 func (s *script) machineCommand(verb string, m *machine, words []string) {
-	if slices.Contains([]string{"wipe", "restore", "rot", "rot-history", "unreadable", "twin"}, verb) && !s.mayForget(m.slot) && !slices.Contains(words, "over-budget") {
+	if slices.Contains([]string{"wipe", "restore", "rot", "rot-history", "unreadable", "twin"}, verb) && !s.withinBudget(m.slot) && !slices.Contains(words, "over-budget") {
 		s.failScript("more disks would have forgotten than the promises allow")
 	}
 	// The script's own commands are not traced.

@@ -57,6 +57,7 @@ func TestSeeds(t *testing.T) {
 		"primary with a full disk hands over", "voter with a full disk gives up its vote", "rebuild: a full replica follows a manifest",
 		"sim: id is used again after it expired", "sim: old image", "sim: twin",
 		"sim: unreadable sector",
+		"sim: former members return", "sim: replaced machines return", "sim: image from before a growth",
 		"disk has gone back", "watermark is out of date", "sim: watermark is fooled", "roll call goes without a listed slot",
 		"operator resumes the cluster", "sim: writes resume without a machine",
 		"standby is swapped in", "sim: cluster grows", "sim: cluster shrinks", "sim: removed machine is erased", "removed replica stops",
