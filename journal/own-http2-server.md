@@ -22,8 +22,8 @@ one replica's load. Any pause filled the quota. The quota then closed connection
 | grpc-go's server | Not built. It has three goroutines for each connection and one for each call, and goroutines were what made [collections stall clients](idle-connections-have-no-goroutine.md). It does not report its memory, and JSON over HTTP/2 would need a second server. |
 | Our own connection state, on the framing and header compression of `golang.org/x/net` | Kept. |
 
-We prefer libraries, and a hand-written server is a risk to security. Three things limit that risk. The parsing is still the library's. Only a client that
-has shown a certificate reaches this server, unless the operator has allowed plain text. And it replaces code of ours that followed `net/http`'s frames from
+We prefer libraries, and a hand-written server is a risk to security. Three things limit that risk. The parsing is still the library's. A client that
+has shown no certificate may send this server only 2 KiB, and one request. (At first such clients went to `net/http`, [which kept their closed connections in memory](bugs/ports-strangers-leak-memory-for-five-minutes.md).) And it replaces code of ours that followed `net/http`'s frames from
 outside, to guess how much memory that server held. The new server knows.
 
 ## The design

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -143,6 +142,9 @@ func (c *grpcStream) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	if !errors.Is(err, io.EOF) {
 		c.err = err
 	}
+	if connect.CodeOf(err) == connect.CodeInvalidArgument {
+		return failf(pb.Reason_REASON_INVALID, "%v", err), false
+	}
 	return frameFailure(err), err == nil
 }
 
@@ -150,8 +152,4 @@ func (c *grpcStream) send(response *pb.StreamResponse, _ bool) error {
 	return c.stream.Send(response)
 }
 
-func (c *grpcStream) abort() {
-	past := time.Unix(1, 0)
-	c.control.SetReadDeadline(past)
-	c.control.SetWriteDeadline(past)
-}
+func (c *grpcStream) abort() { c.response.abort() }

@@ -9,21 +9,26 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/h2"
 )
 
-// serveHTTP2 serves an HTTP/2 connection that has credentials.
-func (s *Server) serveHTTP2(conn *httpConn, memory *reservation) {
-	socket := conn.socket
-	served := h2.NewConn(conn, h2.Options{
+// http2Options returns the options that all HTTP/2 connections share.
+func (s *Server) http2Options(conn *httpConn) h2.Options {
+	return h2.Options{
 		Context:        withClientConn(context.Background(), conn),
 		Handler:        http.HandlerFunc(s.route),
-		Shortcut:       shortcut{s, socket, memory},
-		Meter:          memory,
 		Logger:         s.options.Logger,
 		Go:             s.pool.Go,
-		Close:          func() { socket.Close() },
-		Stamp:          socket.horizon.Load(),
+		Close:          func() { conn.socket.Close() },
+		Stamp:          conn.socket.horizon.Load(),
 		MaxHeaderBytes: maxHeaderBytes,
+		ArrivalTimeout: s.bodyTimeout,
 		WriteTimeout:   stuckLimit,
-	})
+	}
+}
+
+// serveHTTP2 serves an HTTP/2 connection that has credentials.
+func (s *Server) serveHTTP2(conn *httpConn, memory *reservation) {
+	socket, options := conn.socket, s.http2Options(conn)
+	options.Shortcut, options.Meter = shortcut{s, socket, memory}, memory
+	served := h2.NewConn(conn, options)
 	socket.http2.Store(served)
 	s.mu.Lock()
 	s.http2[served] = socket

@@ -43,7 +43,7 @@ func (s adminService) layout(ctx context.Context) (replica.Layout, error) {
 		return layout, rpcError(readFailure(err))
 	}
 	// The caller's certificate may have been revoked while this request was waiting.
-	if err := checkCaller(ctx, layout.Settings); err != nil {
+	if err := checkCaller(ctx, layout.Settings.Revoked); err != nil {
 		return layout, rpcError(failf(pb.Reason_REASON_DENIED, "%v", err))
 	}
 	return layout, nil

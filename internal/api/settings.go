@@ -101,7 +101,7 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 		return changeError(current.Outcome(base, id))
 	}
 	// The caller's certificate may have been revoked while this request was waiting.
-	if err := checkCaller(ctx, current); err != nil {
+	if err := checkCaller(ctx, current.Revoked); err != nil {
 		return rpcError(failf(pb.Reason_REASON_DENIED, "%v", err))
 	}
 	next := current.Successor(id)
@@ -115,13 +115,13 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 	return nil
 }
 
-// checkCaller returns an error if the settings revoke the caller's certificate.
-func checkCaller(ctx context.Context, settings statemachine.Settings) error {
+// checkCaller returns an error if the list revokes the caller's certificate.
+func checkCaller(ctx context.Context, revoked statemachine.Revocations) error {
 	holder := callerOf(ctx).holder
 	if holder == nil {
 		return nil
 	}
-	return pki.Revocations(settings.Revoked.Cutoffs()).CheckHolder(*holder)
+	return pki.Revocations(revoked.Cutoffs()).CheckHolder(*holder)
 }
 
 func changeError(err error) error {

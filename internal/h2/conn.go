@@ -73,7 +73,7 @@ type Shortcut interface {
 	Start(s *Stream, body []byte) bool
 }
 
-// Options configure a [Conn]. All are required.
+// Options configure a [Conn]. All are required, except Shortcut and OneRequest.
 type Options struct {
 	Context  context.Context // the parent of each handler's context
 	Handler  http.Handler
@@ -87,7 +87,12 @@ type Options struct {
 	// Stamp is the first value of [Stream.Stamp].
 	Stamp uint64
 
+	// OneRequest refuses every request after the first, and closes the connection once that one is answered.
+	OneRequest     bool
 	MaxHeaderBytes int
+	// ArrivalTimeout is how long a request may gather its body for the shortcut. The request then
+	// goes to the handler, whose reads of the body fail.
+	ArrivalTimeout time.Duration
 	// WriteTimeout is how long a client may leave output unread before it is disconnected.
 	WriteTimeout time.Duration
 }
@@ -105,14 +110,14 @@ type Conn struct {
 	streams    map[uint32]*Stream // the requests in progress
 	lastStream uint32             // the highest id that the client has used
 	goingAway  bool               // GOAWAY has been sent, so new streams are ignored
-	lingering  bool               // a timer will close the socket
+	linger     *time.Timer        // closes the socket after the last response; nil until then
 	err        error              // why the connection has ended, or nil
 
 	sentStamp, echoedStamp uint64 // the latest that was sent in a PING, and that the client has echoed
 
 	output      outputBuffer
 	flushing    bool      // some goroutine is writing output to the socket
-	writable    sync.Cond // signalled when a response body that had to wait may be able to go on
+	writable    sync.Cond // signalled when a response body that had to wait may be able to go on, or a flush ends
 	encoder     *hpack.Encoder
 	headerBlock bytes.Buffer // the encoder's output
 
@@ -143,11 +148,18 @@ func NewConn(socket net.Conn, options Options) *Conn {
 		// gRPC clients put each call's timeout into the header table, which then fills with small
 		// strings that every garbage collection must mark. So we ask clients to keep it empty.
 		http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0},
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: MaxStreams},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.maxStreams())},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(options.MaxHeaderBytes)}))
 	must(c.framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes))
 	return c
+}
+
+func (c *Conn) maxStreams() int {
+	if c.options.OneRequest {
+		return 1
+	}
+	return MaxStreams
 }
 
 // must checks the result of encoding into memory, which fails only if our own frame is invalid.
@@ -203,6 +215,9 @@ func (c *Conn) fail(err error) {
 	}
 	c.err = err
 	c.options.Close()
+	if c.linger != nil {
+		c.linger.Stop() // a timer would keep the closed connection in memory
+	}
 	for _, s := range c.streams {
 		s.abort(errConnClosed)
 	}
@@ -245,9 +260,9 @@ func (c *Conn) flush() {
 		}
 	}
 	c.flushing = false
-	if c.goingAway && len(c.streams) == 0 && !c.lingering {
-		c.lingering = true
-		time.AfterFunc(lingerTime, c.options.Close)
+	c.writable.Broadcast()
+	if c.goingAway && len(c.streams) == 0 && c.linger == nil && c.err == nil {
+		c.linger = time.AfterFunc(lingerTime, c.options.Close)
 	}
 }
 
@@ -260,7 +275,7 @@ func (c *Conn) lockAndFlush() {
 // flushLater has another goroutine flush, so that the caller is not held up by the socket.
 func (c *Conn) flushLater() {
 	c.charge()
-	due := c.output.len() > 0 || c.goingAway && !c.lingering
+	due := c.output.len() > 0 || c.goingAway && c.linger == nil
 	if due && !c.flushing {
 		c.options.Go(c.lockAndFlush)
 	}

@@ -22,7 +22,10 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const writeTimeout = 30 * time.Second
+const (
+	arrivalTimeout = 10 * time.Second
+	writeTimeout   = 30 * time.Second
+)
 
 type countingMeter struct{ bytes atomic.Int64 }
 
@@ -73,6 +76,7 @@ func newPeer(t *testing.T, handler http.Handler) *peer {
 	p.conn = NewConn(server, Options{
 		Context: t.Context(), Handler: handler, Shortcut: echo{}, Meter: &p.meter, Logger: slog.New(slog.DiscardHandler),
 		Go: func(job func()) { go job() }, Close: func() { server.Close() }, MaxHeaderBytes: 1 << 10, WriteTimeout: writeTimeout,
+		ArrivalTimeout: arrivalTimeout,
 	})
 	go func() {
 		for p.conn.ServeFrame() {
@@ -268,6 +272,64 @@ func TestBadRequestsSpoilOnlyTheirOwnStreams(t *testing.T) {
 		p.expect("9 reset INTERNAL_ERROR")
 		_ = p.WritePing(false, [8]byte{})
 		p.expect("pong")
+	})
+}
+
+func TestABodyMustHaveItsDeclaredLength(t *testing.T) {
+	handler := func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.ReadAll(r.Body); err == nil && r.Header.Get("Content-Length") != "2" {
+			t.Errorf("a handler read a whole body with the headers %v", r.Header)
+		}
+	}
+	withPeer(t, handler, func(p *peer) {
+		id := uint32(1)
+		for _, path := range []string{"/", "/echo"} {
+			for _, headers := range [][]string{{"1"}, {"3"}, {"-1"}, {"+2"}, {"two"}, {""}, {"2", "content-length", "3"}} {
+				p.post(id, path, append([]string{"content-length"}, headers...)...)
+				p.send(id, true, "ab")
+				p.expect(fmt.Sprintf("%d reset PROTOCOL_ERROR", id))
+				id += 2
+			}
+		}
+		p.post(id, "/", "content-length", "3")
+		p.send(id, false, "ab")
+		_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true, EndStream: true}) // trailers
+		p.expect(fmt.Sprintf("%d reset PROTOCOL_ERROR", id))
+
+		p.post(id+2, "/", "content-length", "2")
+		p.send(id+2, true, "ab")
+		p.expect(fmt.Sprintf("%d :status=200 end", id+2))
+	})
+}
+
+func TestARequestForTheShortcutMustArriveInTime(t *testing.T) {
+	handler := func(w http.ResponseWriter, r *http.Request) {
+		_, err := io.ReadAll(r.Body)
+		fmt.Fprint(w, errors.Is(err, os.ErrDeadlineExceeded))
+	}
+	withPeer(t, handler, func(p *peer) {
+		p.post(1, "/echo")
+		p.send(1, false, "a part")
+		time.Sleep(arrivalTimeout - time.Second)
+		p.expect()
+		time.Sleep(time.Second)
+		p.expect("1 :status=200", `1 "true"`, `1 "" end`, "1 reset NO_ERROR")
+	})
+}
+
+func TestAConnectionForOneRequestTakesNoOther(t *testing.T) {
+	withPeer(t, countBody, func(p *peer) {
+		p.conn.mu.Lock()
+		p.conn.options.OneRequest = true
+		p.conn.mu.Unlock()
+		p.post(1, "/")
+		p.post(3, "/")
+		p.expect("3 reset REFUSED_STREAM")
+		p.send(1, true, "x")
+		p.expect("1 :status=200", `1 "1"`, `1 "" end`, "go away after 3: NO_ERROR")
+		p.post(5, "/")
+		time.Sleep(lingerTime)
+		p.expect("5 reset REFUSED_STREAM", "closed")
 	})
 }
 

@@ -65,6 +65,9 @@ func (c *Conn) onError(err error) {
 	}
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.goAway(http2.ErrCode(code))
+		for c.flushing { // otherwise the socket could close before GOAWAY is written
+			c.writable.Wait()
+		}
 		c.flush()
 	}
 	c.fail(err)
@@ -120,7 +123,7 @@ func (c *Conn) onHeaders(f *http2.MetaHeadersFrame) error {
 		return nil // trailers of a request that has been answered
 	}
 	c.lastStream = id
-	if c.goingAway || len(c.streams) >= MaxStreams {
+	if c.goingAway || len(c.streams) >= c.maxStreams() {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 
@@ -131,8 +134,13 @@ func (c *Conn) onHeaders(f *http2.MetaHeadersFrame) error {
 		s.finish()
 		return nil
 	}
-	s.gathering = !f.StreamEnded() && c.options.Shortcut.Wants(s)
-	if !s.gathering {
+	switch {
+	case !s.readContentLength() || f.StreamEnded() && s.declaredBytes > 0:
+		c.reset(id, http2.ErrCodeProtocol)
+		s.finish()
+	case !f.StreamEnded() && c.options.Shortcut != nil && c.options.Shortcut.Wants(s):
+		s.startGathering()
+	default:
 		s.requestEnded = f.StreamEnded()
 		s.startHandler()
 	}

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"context"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -15,8 +15,7 @@ type revoker struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	enforced    statemachine.Revocations
-	index       vsr.Index     // the latest entry after which enforced is known to have been in force
-	version     atomic.Uint64 // the version of the settings that enforced came from; 0 if there are none yet
+	index       vsr.Index // the latest entry after which enforced is known to have been in force
 }
 
 // follow enforces the state machine's revocation list, if the list has changed. It runs at the
@@ -34,9 +33,18 @@ func (r *revoker) follow(store *statemachine.Machine) {
 		r.credentials.Enforce(cutoffs)
 		r.logger.Info("refusing revoked certificates", "names", len(cutoffs), "settings_version", known.SettingsVersion)
 	}
-	r.version.Store(known.SettingsVersion)
 }
 
-// SettingsUnknown reports whether this replica has not yet learned any settings, and so does not
-// know which certificates are revoked.
-func (n *Node) SettingsUnknown() bool { return n.revoker.version.Load() == 0 }
+// CurrentRevocations runs [replica.Replica.CurrentRevocations] on the loop.
+func (n *Node) CurrentRevocations(ctx context.Context) (statemachine.Revocations, error) {
+	read := make(chan statemachine.Revocations, 1)
+	err := n.await(ctx, func(done func(error)) {
+		list, err := n.replica.CurrentRevocations()
+		read <- list
+		done(err)
+	})
+	if err != nil {
+		return statemachine.Revocations{}, err
+	}
+	return <-read, nil
+}

@@ -115,7 +115,7 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	l.admitted++
 	c.number = l.admitted
 	c.element = c.source.connections.PushBack(c)
-	c.expiry = time.AfterFunc(l.limits.Lifetime, func() { c.Close() })
+	c.expiry = time.AfterFunc(l.limits.Lifetime, c.expire)
 	c.pool.connections++
 	if c.pool.connections <= l.limits.Connections {
 		return nil, false
@@ -162,16 +162,18 @@ func (s *source) outranks(other *source) bool {
 	return s.oldest().number < other.oldest().number
 }
 
-func (l *Limiter) remove(c *Conn) {
+// remove takes a connection out of its pool, and reports whether it was still there.
+func (l *Limiter) remove(c *Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c.element == nil {
+		return false
+	}
 	l.removeLocked(c)
+	return true
 }
 
 func (l *Limiter) removeLocked(c *Conn) {
-	if c.element == nil {
-		return
-	}
 	c.source.connections.Remove(c.element)
 	if c.source.connections.Len() == 0 {
 		delete(c.pool.sources, c.source.address)

@@ -179,3 +179,16 @@ func TestKnownAddressesAreBounded(t *testing.T) {
 		t.Errorf("%d addresses are known", known)
 	}
 }
+
+// A caller that missed the eviction would keep the connection's other resources for ever.
+func TestAConnectionThatWasEvictedCannotAuthenticate(t *testing.T) {
+	l := newLimiter(1)
+	first, second := l.connect(clientIP), l.connect(clientIP)
+	if first.Authenticated() || !second.Authenticated() {
+		t.Error("only the second connection must authenticate")
+	}
+	second.expire() // as a timer does that fired just before
+	if !closed(first) || closed(second) {
+		t.Error("only the first connection must be closed")
+	}
+}

@@ -150,6 +150,7 @@ type Replica struct {
 
 	logAge        logAge
 	revocationLag revocationLag
+	servingList   servingList
 	seatedAt      vsr.Index     // the commit index when this incarnation began to vote
 	lastContact   time.Duration // when a working primary was last heard, or when the process started
 	lastView      vsr.View      // the last view in which a primary was heard

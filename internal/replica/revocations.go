@@ -51,3 +51,22 @@ func (l *revocationLag) overdue(own *statemachine.State, now time.Duration) bool
 func (r *Replica) knowsRevocations() bool {
 	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.machineState, r.now)
 }
+
+// A servingList is the list of revocations that a peer reported while it was fit to serve clients.
+type servingList struct {
+	hash    uint64
+	expires time.Duration // by the monotonic clock
+}
+
+// CurrentRevocations returns this replica's list of revocations, or [ErrNotReady] if the list may be out of date.
+//
+// A replica that is not serving may have its list from an old disk, or from a checkpoint that is
+// older than the latest revocation. So its list counts only while a serving peer reports the same one.
+func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
+	list := r.machine.Revocations().List
+	confirmed := r.now < r.servingList.expires && r.servingList.hash == list.Hash()
+	if !confirmed && !r.fitToServe() {
+		return statemachine.Revocations{}, ErrNotReady
+	}
+	return list, nil
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -28,4 +29,26 @@ func TestACorruptSettingsVersionIsAwaitedOnlyAsFarAsItsSenderHadExecuted(t *test
 	if lag.overdue(&own, 2*time.Second) || !lag.overdue(&own, 3*time.Second) {
 		t.Error("a later revocation did not get a deadline of its own")
 	}
+}
+
+// A replica that is being rebuilt does not serve, and may have its list from any old checkpoint.
+func TestAReplicaThatIsNotServingTrustsItsListOnlyWhileAServingPeerHasTheSame(t *testing.T) {
+	r := newCluster(t, evenDistances).machines[1].replica
+	r.seatedAt = r.applied() + 1 // so it does not serve
+	own := r.machineState.Settings.Revoked.Hash()
+	expect := func(when string, want error) {
+		t.Helper()
+		if _, err := r.CurrentRevocations(); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
+		}
+	}
+	expect("with the same list as its peers", nil)
+	r.onBeacon(0, health.Beacon{Eligible: true, Revocations: health.RevocationDigest{ListHash: own + 1}}, true)
+	expect("after a serving peer has shown another list", ErrNotReady)
+	r.onBeacon(2, health.Beacon{Revocations: health.RevocationDigest{ListHash: own}}, true)
+	expect("after a peer that is not serving has shown the same list", ErrNotReady)
+	r.onBeacon(0, health.Beacon{Eligible: true, Revocations: health.RevocationDigest{ListHash: own}}, true)
+	expect("after a serving peer has shown the same list", nil)
+	r.now += r.tuning.Election
+	expect("after its peers have fallen silent", ErrNotReady)
 }

@@ -88,5 +88,29 @@ func TestABlankReplicaTakesNoOrders(t *testing.T) {
 	c.start(0)
 	admin := c.watcher(c.holding(c.config.Certs, "admin"))
 	admin.await("/livez", "^200")
-	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 1}`, "^503 .*which certificates are revoked")
+	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 100000}`, "^503 .*which certificates are revoked")
+}
+
+func TestARestartedReplicaTakesNoOrdersFromARevokedAdmin(t *testing.T) {
+	c := found(t)
+	c.must(pki.IssueClient(c.config.Certs, "leaked", pki.RoleAdmin))
+	cert, err := pki.ReadCertificate(c.config.Certs, "leaked")
+	c.must(err)
+	c.stops[0]()
+	_, err = c.client.Revoke(t.Context(), client.Revocation{Name: "leaked", Cutoff: pki.CutoffAfter(cert)})
+	c.must(err)
+
+	// With its peers stopped, replica 0 stays for ever in the moment before it learns of the revocation.
+	c.stops[1]()
+	c.stops[2]()
+	c.start(0)
+	thief := c.watcher(c.holding(c.config.Certs, "leaked"))
+	thief.await("/livez", "^200")
+	thief.call("SetRebuildMaxRate", `{"bytesPerSecond": 100000}`, "^503 .*which certificates are revoked")
+
+	c.start(1)
+	c.start(2)
+	c.awaitReady()
+	admin := c.watcher(c.holding(c.config.Certs, "admin"))
+	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 1}`, "^400 .*too low")
 }

@@ -49,7 +49,10 @@ func (t *Transport) accept(raw net.Conn, limited *preauth.Conn) {
 		}
 		return
 	}
-	limited.Authenticated()
+	if !limited.Authenticated() {
+		socket.close(errEvicted)
+		return
+	}
 	p := t.peers[c.peer]
 	if c.class == stripeClass {
 		t.acceptStripe(p, c)

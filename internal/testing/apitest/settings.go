@@ -21,8 +21,10 @@ func (r *Replica) Settings(context.Context) (statemachine.Settings, error) {
 	return r.Log.currentSettings(), nil
 }
 
-// SettingsUnknown implements api.Backend.
-func (r *Replica) SettingsUnknown() bool { return false }
+// CurrentRevocations implements api.Backend.
+func (r *Replica) CurrentRevocations(context.Context) (statemachine.Revocations, error) {
+	return r.Log.currentSettings().Revoked, nil
+}
 
 // Configure implements api.Backend.
 func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error {

@@ -12,7 +12,7 @@ import (
 func init() {
 	mutants = append(mutants, []mutant{
 		{name: "strangers-get-every-stream", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
-			{"api/anonymous.go", `MaxConcurrentStreams = 1`, `MaxConcurrentStreams = 250`},
+			{"api/anonymous.go", `options.Meter = true,`, `options.Meter = false,`},
 		}},
 		{name: "streams-are-not-charged", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"h2/conn.go", `c.heldBytes+c.output.capacity()-freeBytes`, `c.output.capacity()-freeBytes`},
@@ -24,7 +24,7 @@ func init() {
 			{"api/clientconn.go", `if state.DidResume {`, `if false {`},
 		}},
 		{name: "shortcut-ignores-the-role", tests: []string{"./internal/api", "-run=ShortcutAnswers"}, patches: []patch{
-			{"api/shortcut.go", `return holder.Role.Allows(needed)`, `return true`},
+			{"api/shortcut.go", `return denied == nil`, `return denied == nil || true`},
 		}},
 		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=IdleSessionKeepsNothing"}, patches: []patch{
 			{"api/session.go", `defer s.request.Reset()`, `defer func() { s.request.Payload = nil }()`},

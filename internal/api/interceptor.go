@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+)
+
+// An interceptor runs between the RPC library and the services' methods.
+type interceptor struct{}
+
+func (interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		callerOf(ctx).reachedMethod = true
+		return next(ctx, request)
+	}
+}
+
+func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		callerOf(ctx).reachedMethod = true
+		return next(ctx, streamingCall{conn, callerOf(ctx)})
+	}
+}
+
+// A streamingCall sends each message of a response as soon as the RPC library has encoded it.
+type streamingCall struct {
+	connect.StreamingHandlerConn
+	caller *caller
+}
+
+func (c streamingCall) Send(message any) error {
+	if err := c.StreamingHandlerConn.Send(message); err != nil {
+		return err
+	}
+	return c.caller.response.sendAndFlush()
+}
+
+// Receive adds a Failure to the error for a sole request that cannot be decoded. A batch stream
+// reports that error in a message instead, since the stream's other requests may have committed.
+func (c streamingCall) Receive(message any) error {
+	err := c.StreamingHandlerConn.Receive(message)
+	if err != nil && !errors.Is(err, io.EOF) && c.Spec().StreamType == connect.StreamTypeServer {
+		return invalid(err)
+	}
+	return err
+}

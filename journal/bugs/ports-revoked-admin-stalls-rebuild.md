@@ -1,0 +1,17 @@
+# A restarted replica obeyed an admin certificate that had been revoked while it was down
+
+**Status: fixed.**
+
+**How it showed.** The holder of a revoked key kept asking a replica to rebuild at one byte a second. The replica obeyed in the moment after it started, and so never learned of the revocation, and never voted again.
+
+**Cause.** `SetRebuildMaxRate` does not pass through the log. It was refused only on a blank disk, and an old disk has an old list. The test of that guard used only a blank disk.
+
+**Fix.** The replica takes the order only if it knows that its list is current: it is fit to serve, or a peer that is fit to serve has just reported the same list in a beacon.
+The caller is then checked against that list, because its request may have arrived before the list did. Trusting the list of a checkpoint that is being copied would not do, since the revocation may be newer than the checkpoint.
+The rate must also be at least 64 KiB a second, as in the configuration.
+
+**Tests.** `TestARestartedReplicaTakesNoOrdersFromARevokedAdmin` in `internal/server`, and `TestAReplicaThatIsNotServingTrustsItsListOnlyWhileAServingPeerHasTheSame` in `internal/replica`.
+
+**Cost.** The command is refused while the cluster has no primary. A replica that is being rebuilt refuses it if the list has changed since its checkpoint. Its donors still take the limit.
+
+**What remains.** A limit that was set before the key was revoked stays until an operator lifts it, or the replica restarts.

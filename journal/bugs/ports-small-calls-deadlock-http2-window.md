@@ -1,0 +1,14 @@
+# A burst of small gRPC calls from a Node client deadlocked its HTTP/2 connection
+
+**Status: fixed.**
+
+**How it showed.** Two stock Node libraries got no answer to any of 1,000 concurrent transfers with memos of 1 KiB, from a healthy cluster.
+
+**Cause.** A small call is held until its body is whole, and returned no flow-control credit meanwhile. 1,024 such calls can hold 4 MiB, but the connection's window is 1 MiB.
+Node sends each call's end in a later frame, and sends nothing while the window is zero. Our tests used Go clients, which end a call in the frame that carries its message.
+
+**Fix.** The connection's credit for those bytes is returned at once, since they are charged to the memory quota anyway. Such a call must now also arrive within 10 s, like any other.
+
+**Tests.** `TestABurstOfSmallCallsOnOneConnectionIsAnswered` in `internal/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/h2`.
+
+**Cost.** One timer for each small call, which we have not measured.
