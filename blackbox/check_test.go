@@ -81,7 +81,7 @@ func sound() *Record {
 
 // observed lists the rules that compare one observation with its documented value.
 var observed = []string{
-	"crash", "emptied", "exit-code", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
+	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log",
 }
 
@@ -143,6 +143,7 @@ func plants() []plant {
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 4700 * time.Millisecond }}, // only a balance
 		{"liveness", delay(10 * second)},
 		{"liveness", func(r *Record) { r.note(broken, "replica 2 is still recovering") }},
+		{"standby-awaited", func(r *Record) { r.Notes[0].Kind = unaided; delay(10 * second)(r) }},
 		{"progress", delay(5 * second)},
 		{"spares", delay(5 * second)},
 		{"served", func(r *Record) { r.Notes[4].At, r.Notes[5].At = 8500*time.Millisecond, 8600*time.Millisecond }},

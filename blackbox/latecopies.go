@@ -5,16 +5,22 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
+// largeMemo is a size in bytes that tells a write from everything else that a client sends after its handshake.
+const largeMemo = 1000
+
 // A delayLine is a TCP proxy in front of a client port. While it is locked, bytes wait in it, as they would in a frozen machine.
 type delayLine struct {
 	net.Listener
 	sync.RWMutex
+	trap atomic.Bool // the next large request locks the line
 }
 
 func newDelayLine(target string) *delayLine {
@@ -28,18 +34,22 @@ func newDelayLine(target string) *delayLine {
 				near.Close()
 				continue
 			}
-			go d.carry(near, far)
-			go d.carry(far, near)
+			go d.carry(near, far, true)
+			go d.carry(far, near, false)
 		}
 	}()
 	return d
 }
 
-func (d *delayLine) carry(in io.Reader, out io.WriteCloser) {
+func (d *delayLine) carry(in io.Reader, out io.WriteCloser, requests bool) {
+	const handshakeFlights = 2 // that a client sends
 	defer out.Close()
 	buffer := make([]byte, 16<<10)
-	for {
+	for reads := 1; ; reads++ {
 		size, readErr := in.Read(buffer)
+		if requests && reads > handshakeFlights && size > largeMemo && d.trap.CompareAndSwap(true, false) {
+			d.Lock()
+		}
 		d.RLock()
 		_, err := out.Write(buffer[:size])
 		d.RUnlock()
@@ -64,7 +74,31 @@ func (c *cluster) lateCopies([]int) {
 			copies.Go(func() { c.lateCopy(line, behind[0], via, at, age) })
 		}
 	}
+	line := newDelayLine(clientAddress(pick(c.all()...)))
+	defer line.Close()
+	c.lateRetryByCommand(line)
 	copies.Wait()
+}
+
+// lateRetryByCommand delays a retry that the Go client sends near the end of the window. That client may send further copies by itself.
+func (c *cluster) lateRetryByCommand(line *delayLine) {
+	op, _ := c.transfer(0)
+	memo, next := "--memo="+strings.Repeat("m", largeMemo), time.Now().Add(c.retainAge*8/10)
+	if c.transferByCommand(op, c.retainAge/10, memo).Answer != answered {
+		return
+	}
+	time.Sleep(time.Until(next))
+	line.trap.Store(true)
+	answer := make(chan Call)
+	go func() { answer <- c.transferByCommand(op, 2*c.retainAge, memo, "--address", line.Addr().String()) }()
+	expired := c.awaitExpiry(op.ID, 3*c.retainAge)
+	held := !line.trap.Swap(false)
+	if held {
+		line.Unlock()
+	}
+	if call := <-answer; held && expired {
+		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate, "a retry that the Go client sent inside the window, and that arrived after it, ran as a new write")
+	}
 }
 
 // lateCopy sends a copy of one write through a delay line, when the write is of the given age.
@@ -89,9 +123,9 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 	if age == 0 {
 		commit()
 	}
-	wasRetained := c.awaitExpiry(op.ID, 3*c.retainAge)
+	expired := c.awaitExpiry(op.ID, 3*c.retainAge)
 	line.Unlock()
-	if call := <-answer; wasRetained {
+	if call := <-answer; expired {
 		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate,
 			"a copy that left by %s when its id was %v old, and arrived after the id had expired, ran as a new write", via, age)
 	}

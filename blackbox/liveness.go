@@ -46,6 +46,8 @@ func (k *checker) checkNotes() {
 			k.failAt(note.At, "liveness", "%s", note.Text)
 		case able:
 			k.checkResumption(note.At, "liveness", resumeLimit)
+		case unaided:
+			k.checkResumption(note.At, "standby-awaited", resumeLimit)
 		case prompt:
 			k.checkResumption(note.At, "progress", promptLimit)
 		case spared:

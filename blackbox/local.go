@@ -217,8 +217,14 @@ func (c *cluster) found() {
 
 // writeConfig brings the one cluster file up to date, with any standby that is about to be added.
 func (c *cluster) writeConfig() {
+	must(os.WriteFile(c.config()+".new", c.describe(slices.Compact(slices.Sorted(slices.Values(append(c.all(), c.pending...))))), 0o600))
+	must(os.Rename(c.config()+".new", c.config()))
+}
+
+// describe returns a cluster file with the given replicas.
+func (c *cluster) describe(replicas []int) []byte {
 	text := []byte("cluster = \"blackbox\"\ncerts = \"certs\"\n")
-	for _, slot := range slices.Compact(slices.Sorted(slices.Values(append(c.all(), c.pending...)))) {
+	for _, slot := range replicas {
 		text = fmt.Appendf(text, "[[replica]]\nslot = %d\nsite = %q\nclient = %q\npeer = %q\nstandby = %v\n",
 			slot, c.siteOf(slot), clientAddress(slot), peerAddress(slot, c.moved[slot]), !slices.Contains(c.members, slot))
 	}
@@ -229,8 +235,7 @@ func (c *cluster) writeConfig() {
 	if c.coldWait {
 		wait = coldWait.String()
 	}
-	must(os.WriteFile(c.config()+".new", fmt.Appendf(text, settings, c.checkpoint, retention, c.vacate, wait), 0o600))
-	must(os.Rename(c.config()+".new", c.config()))
+	return fmt.Appendf(text, settings, c.checkpoint, retention, c.vacate, wait)
 }
 
 func (c *cluster) siteOf(slot int) string {

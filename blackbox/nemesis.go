@@ -318,10 +318,15 @@ var episodes = map[string]func(c *cluster, s []int){
 		if len(silent) == 1 && c.draw.IntN(2) == 0 {
 			c.forget(s[1])
 		}
-		c.start(append(c.someStandbys(), s[len(silent):]...)...)
+		standbys := c.someStandbys()
+		c.start(append(standbys, s[len(silent):]...)...)
 		if c.coldWait {
 			time.Sleep(coldWait - 100*time.Millisecond)
 			c.note(light, "")
+			if len(silent)+len(c.standbys)-len(standbys) > 2 {
+				c.expect(unaided)
+				c.start(c.standbys...)
+			}
 		} else {
 			c.resume(silent)
 		}
@@ -506,6 +511,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	"crowd":       (*cluster).crowd,
 	"late-copies": (*cluster).lateCopies,
 	"emptied":     (*cluster).emptied,
+	"three-blank": (*cluster).threeBlank,
 	"other-log":   (*cluster).otherLog,
 }
 

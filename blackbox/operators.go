@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -37,6 +38,33 @@ func (c *cluster) emptied(s []int) {
 	c.observe("emptied", false, after.seated() && after.Incarnation == before.Incarnation, "replica %d still votes %v after its files %s were deleted", slot, limit, pattern)
 	c.expect(prompt)
 	c.kill(slot)
+}
+
+// threeBlank starts three members without their disks, as if those had failed to mount. The cluster must stall, and `init` must
+// be refused, even if the three have a cluster file from before the others were added. Then the disks come back.
+func (c *cluster) threeBlank(s []int) {
+	blank, config := s[:3], c.config()
+	if founders := []int{0, 1, 2}; slices.Equal(slices.Sorted(slices.Values(s))[:3], founders) && c.draw.IntN(3) > 0 {
+		blank, config = founders, filepath.Join(c.root, "founders.toml")
+		must(os.WriteFile(config, c.describe(founders), 0o600))
+	}
+	c.swappable = true
+	c.kill(blank...)
+	c.note(fault, "unmount the disks of %v, with %s", blank, filepath.Base(config))
+	for _, slot := range blank {
+		must(os.Rename(c.data(slot), c.data(slot)+".unmounted"))
+		c.launch(slot, slot, config)
+	}
+	c.expectSilence()
+	for range 5 {
+		code, text := c.command(context.Background(), "init", "--config", config, "--timeout", "500ms")
+		c.observe("init", false, code == 0 && strings.Contains(text, "Founded"), "init founded a new log while two members had the old one: %s", text)
+	}
+	c.note(light, "")
+	c.end(blank...)
+	for _, slot := range blank {
+		must(errors.Join(os.RemoveAll(c.data(slot)), os.Rename(c.data(slot)+".unmounted", c.data(slot))))
+	}
 }
 
 // otherLog gives commands that would change nothing, first with another log's id. With the right id they must

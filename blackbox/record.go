@@ -97,6 +97,7 @@ const (
 	calm    = "calm"    // from now until the next light, a quorum can carry all that is offered
 	light   = "light"   // the dark, cramped or calm spell may end
 	able    = "able"    // enough replicas are back, so writes must resume
+	unaided = "unaided" // as able, but the silent members and standbys together could be a quorum of members
 	prompt  = "prompt"  // a quorum of voters has survived a fault, so writes must resume promptly
 	spared  = "spared"  // as many have been stopped as status allowed, so writes must resume promptly
 	broken  = "broken"  // replicas have not come back
