@@ -93,3 +93,12 @@ func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnInitThatMayStillFinishHasAnUnknownOutcome(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c := w.connected(client.Options{})
+		w.machines[0].freeze()
+		_, err := c.Init(w.within(time.Minute))
+		w.wantFailure(err, client.ErrUnknown)
+	})
+}

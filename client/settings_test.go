@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -70,6 +71,17 @@ func TestAdminCallsPassOverOneReplicaOfAnotherLog(t *testing.T) {
 		w.must(w.client(client.Options{LogID: w.machines[1].LogID().String()}).SetMaxAccounts(w.Context(), 5))
 		if settings, err := stray.Settings(w.Context()); err != nil || settings.Version != 1 {
 			w.Errorf("the other log has %+v, %v", settings, err)
+		}
+	})
+}
+
+func TestStatusCanBeReadWithTheLargestSettings(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c := w.client(client.Options{})
+		w.must(c.SetRetention(w.Context(), 0, math.MaxInt64))
+		w.must(c.SetRebuildMaxRate(w.Context(), math.MaxInt64))
+		if r := c.Status(w.Context())[0]; r.Err != nil || r.Status.RetainAge < math.MaxInt64-time.Second || r.Status.Rebuild.MaxRate < 1<<62 {
+			w.Errorf("got %+v", r)
 		}
 	})
 }

@@ -158,7 +158,7 @@ func Parse(text []byte) (*Cluster, error) {
 	if err := toml.Unmarshal(text, &raw); err != nil {
 		return nil, explain(err)
 	}
-	if err := checkNumbers(raw); err != nil {
+	if err := errors.Join(checkCase("", raw), checkNumbers(raw)); err != nil {
 		return nil, err
 	}
 	c := new(Cluster)

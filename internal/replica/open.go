@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
@@ -18,7 +19,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	if err != nil {
 		return disk, err
 	}
-	scan, err := r.openStore()
+	scan, err := r.openStore(mark)
 	if err != nil {
 		return disk, fmt.Errorf("open the store: %w", err)
 	}
@@ -43,13 +44,13 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 
 // openStore loads a checkpoint, which keeps the processors busy. Meanwhile it scans the log after
 // that checkpoint, which keeps the disk busy. If the store ends up at another entry, it scans again.
-func (r *Replica) openStore() (scan *wal.ScanResult, err error) {
+func (r *Replica) openStore(mark *vsr.Watermark) (scan *wal.ScanResult, err error) {
 	var scanned vsr.Base
 	options := r.config.Store
 	options.Probe, options.AwaitConfirmation = r.probe, true
 	options.OnCheckpointChosen = func(base vsr.Base) error {
 		scanned, scan = base, wal.Scan(r.config.FS, base)
-		return scan.Err()
+		return errors.Join(scan.Err(), checkSameLog(scan, mark))
 	}
 	r.machine, err = r.config.Release.Open(r.config.FS, options)
 	if scan != nil && (err != nil || r.machine.State().Applied != scanned) {
@@ -58,6 +59,23 @@ func (r *Replica) openStore() (scan *wal.ScanResult, err error) {
 	}
 	if scan == nil && err == nil {
 		scan = wal.Scan(r.config.FS, r.machine.State().Applied)
+		if err = checkSameLog(scan, mark); err != nil {
+			scan.Discard()
+		}
 	}
 	return scan, err
+}
+
+// checkSameLog refuses, before anything is written, a directory that a watermark of another log has
+// vouched for. A disk is vouched for only once the watermark names the disk's log, so this directory
+// and this watermark do not belong together.
+func checkSameLog(scan *wal.ScanResult, mark *vsr.Watermark) error {
+	if mark == nil || scan.Err() != nil {
+		return nil
+	}
+	if disk := scan.Disk(); disk.Vouched && disk.Base.Index > 0 && disk.Base.Roster.Log != mark.Log {
+		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
+			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, mark.Log)
+	}
+	return nil
 }

@@ -110,3 +110,19 @@ func TestRetentionImpactForetellsWhatIsDeleted(t *testing.T) {
 		}
 	}
 }
+
+// The clocks were ahead and have been corrected, so the log's time stands still while its age grows.
+func TestAFirstLimitOnAgeShortensTheWindowWhateverTheTimeOfDay(t *testing.T) {
+	s, log := open(t, memfs.New(), Options{}), &chain{}
+	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1)))
+	for hour := range uint64(10) {
+		applyAll(t, s, log.operations(transfer(2+hour, 0, 1)), log.next(vsr.KindCheckpoint, nil))
+		log.head.Age += time.Hour
+	}
+	applyAll(t, s, log.next(vsr.KindNoop, nil))
+	next := s.State().Settings.Successor(1)
+	next.RetainAge = 90 * time.Minute
+	if impact := s.RetentionImpact(next, log.head.Age); !impact.Shortens || impact.DeletedOperations == 0 {
+		t.Errorf("got %+v", impact)
+	}
+}

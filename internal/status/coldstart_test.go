@@ -28,3 +28,12 @@ func TestAdviceOnAColdStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbysDiskIsNoReasonToAdviseAResume(t *testing.T) {
+	o := Overview{Quorum: 3, Awaiting: []int{2, 3, 4}}
+	o.Members = []Member{{Slot: 0, Trust: Vouched}, {Slot: 1, Trust: Vouched}, {Slot: 5, Trust: Vouched, Standby: true}}
+	o.adviseOnColdStart(&Replica{})
+	if len(o.Advice) > 0 {
+		t.Errorf("got %q", o.Advice)
+	}
+}

@@ -36,6 +36,20 @@ func TestSafeToStop(t *testing.T) {
 	}
 }
 
+// A build from before cluster versions reports no quorum.
+func TestAReportWithNoQuorumMakesNothingSafeToStop(t *testing.T) {
+	reports := cluster("PFFFF")
+	for _, report := range reports {
+		report.Quorum = 0
+	}
+	o := Assess(reports...)
+	for _, m := range o.Members {
+		if m.SafeToStop || o.Spare != 0 {
+			t.Errorf("slot %d is safe to stop: %t, and %d more may fail", m.Slot, m.SafeToStop, o.Spare)
+		}
+	}
+}
+
 func TestAdviceOnBuilds(t *testing.T) {
 	for _, c := range []struct {
 		version uint32

@@ -43,6 +43,9 @@ func Scan(disk vfs.FS, base vsr.Base) *ScanResult {
 // Err returns the scan's error, if there was one. The log cannot then be opened.
 func (f *ScanResult) Err() error { return f.err }
 
+// Disk returns what the scan has found. The scan must have succeeded.
+func (f *ScanResult) Disk() vsr.Disk { return f.found.disk }
+
 // Discard closes the files without changing them.
 func (f *ScanResult) Discard() {
 	if f.err == nil {

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A fakeAdmin accepts changes, and never reports a status.
+type fakeAdmin struct {
+	rpc.UnimplementedAdminServiceHandler
+	onStatus func() // called when it is asked for its status
+	resumes  atomic.Int32
+	lose     int32 // how many answers to Resume are lost; the token is spent after that
+}
+
+func (f *fakeAdmin) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	f.onStatus()
+	return nil, errors.New("no status")
+}
+
+func (*fakeAdmin) GetMembership(context.Context, *connect.Request[pb.GetMembershipRequest]) (*connect.Response[pb.GetMembershipResponse], error) {
+	return connect.NewResponse(&pb.GetMembershipResponse{ClusterVersion: 1}), nil
+}
+
+func (*fakeAdmin) ChangeMembership(context.Context, *connect.Request[pb.ChangeMembershipRequest]) (*connect.Response[pb.ChangeMembershipResponse], error) {
+	return connect.NewResponse(&pb.ChangeMembershipResponse{}), nil
+}
+
+func (f *fakeAdmin) Resume(context.Context, *connect.Request[pb.ResumeRequest]) (*connect.Response[pb.ResumeResponse], error) {
+	switch calls := f.resumes.Add(1); {
+	case f.lose == 0:
+		return connect.NewResponse(&pb.ResumeResponse{}), nil
+	case calls <= f.lose:
+		return nil, errors.New("the answer is lost")
+	}
+	refusal := connect.NewError(connect.CodeInvalidArgument, errors.New("make a new plan"))
+	detail, _ := connect.NewErrorDetail(&pb.Failure{Reason: pb.Reason_REASON_INVALID})
+	refusal.AddDetail(detail)
+	return nil, refusal
+}
+
+// serve returns the fake's address, and a context that is interrupted when the fake is asked for its status.
+func (f *fakeAdmin) serve(t *testing.T) (target, context.Context) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	f.onStatus = interrupt
+	mux := http.NewServeMux()
+	mux.Handle(rpc.NewAdminServiceHandler(f))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return target{access: access{Address: []string{server.Listener.Addr().String()}, Timeout: 2 * time.Minute}}, ctx
+}
+
+func wantUnknown(t *testing.T, err error) {
+	t.Helper()
+	if exit, ok := errors.AsType[exitError](err); !errors.Is(err, client.ErrUnknown) && (!ok || exit.code != exitUnknown) {
+		t.Errorf("got %v, want exit status %d", err, exitUnknown)
+	}
+}
+
+func TestAResumeThatHasBegunIsNeverCalledFailed(t *testing.T) {
+	for lost := range int32(2) {
+		cluster, ctx := (&fakeAdmin{lose: lost}).serve(t)
+		wantUnknown(t, (&resumeVerb{Without: []int{2}, Confirm: "token", target: cluster}).Run(ctx))
+	}
+}
+
+func TestAnAdditionWhoseWaitIsInterruptedIsNeverCalledFailed(t *testing.T) {
+	cluster, ctx := new(fakeAdmin).serve(t)
+	verb := memberAddVerb{Slot: 3, Wait: true, locationFlags: locationFlags{Peer: "a:1", Client: "a:2"}, changeFlags: changeFlags{target: cluster}}
+	wantUnknown(t, verb.Run(ctx))
+}
+
+func TestFinalizeFailsIfItIsInterruptedOrNoReplicaReportsItsBuild(t *testing.T) {
+	cluster, interrupted := new(fakeAdmin).serve(t)
+	for _, ctx := range []context.Context{interrupted, t.Context()} {
+		for _, allowAbsent := range []bool{false, true} {
+			if (&finalizeVerb{AllowAbsent: allowAbsent, changeFlags: changeFlags{target: cluster}}).Run(ctx) == nil {
+				t.Error("the command succeeded, and finalised nothing")
+			}
+		}
+	}
+}
