@@ -16,7 +16,8 @@ func (v *verifyVerb) Run() error {
 		return err
 	}
 	if problems > 0 {
-		return fmt.Errorf("found %d problems: start the replica, and it will repair damaged files from its peers", problems)
+		return fmt.Errorf("found %d problems: if its peers hold the log, start the replica, and it will repair damaged files from them; "+
+			"if this may be the only copy, first copy the directory to a safe place", problems)
 	}
 	fmt.Println("\nNo problem found in the checksums, the hash chain or the conservation of money.")
 	return nil
