@@ -89,7 +89,8 @@ that it saw. A fifth of the seeds now end with a power cut and old images that c
 The primary begins to vacate 4, which has been silent for a minute. The entry reaches only 1. Then the primary and 2 fail,
 and 4 wakes. 1, 3 and 4 are voters, and elect nobody: 1 has the best log, and in it 4 has no seat (`half-vacated`).
 
-P5 could be kept here. The election would count 4 by the earlier roster, and the new view would open by seating it again.
+It seemed that P5 could be kept here: the election would count 4 by the earlier roster, and the new view would open by seating it again.
+(That was later [shown to lose a write](bugs/known-half-vacated-seat-stalls-three-voters.md).)
 But 1 can't tell this state from the one a round trip later, when the vacancy has committed, 4 is no voter, and the same
 failures rightly stall. So the gain is a window of one round trip, in a fault that has lasted a minute, and the price is a second
 way to count votes and an entry that undoes a possibly committed one. We left it, and the guarantees now say that a voter stops

@@ -127,7 +127,8 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		return
 	}
 	if m, ok := message.(vsr.Message); ok {
-		if poll, ok := m.(vsr.Poll); ok && back != nil && (!from.Voter || !r.peers.Slots.Has(slot)) {
+		// A replica that is about to call the roll must hear the report by the way that the answers will come.
+		if poll, ok := m.(vsr.Poll); ok && back != nil && !poll.CheckDisk && (!from.Voter || !r.peers.Slots.Has(slot)) {
 			r.pollReplies = append(r.pollReplies, pollReply{slot, poll.Nonce, back})
 		}
 		r.clock.Observe(int(slot), uint64(from.Incarnation), reading)

@@ -73,6 +73,9 @@ func sampleMessages() []Message {
 		Progress{Hears: SetOf(1, 15)},
 		Poll{Deaf: true},
 		Report{Contacts: SetOf(1, 9), Watermark: Watermark{Log: sampleLog, View: 5, Stored: samplePoint(1)}},
+		Poll{CheckDisk: true, CopyAfter: samplePoint(1)},
+		Report{Unchecked: true},
+		LogEnd{Head: samplePoint(5), Entries: log[1:3]},
 	}
 }
 

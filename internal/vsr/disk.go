@@ -16,6 +16,8 @@ type HardState struct {
 // order of its fields, and a crash may keep any prefix of them.
 type Write struct {
 	HardState HardState
+	// Rewrite asks for the hard state to be stored even if it has not changed, to test the disk.
+	Rewrite bool
 	// Reset, if set, discards the whole log. The next entry follows this point. A durable
 	// checkpoint already covers everything through the point.
 	Reset *Point

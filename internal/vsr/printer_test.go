@@ -190,7 +190,9 @@ func (p *printer) fields(message Message) string {
 	case ReadReply:
 		return fmt.Sprintf("read=%d commit=%v", m.Ticket, m.Commit)
 	case Poll:
-		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d", m.View))
+		return words(p.nonce(m.Nonce), fmt.Sprintf("v%d", m.View), when(m.CheckDisk, "check-disk"), when(m.CopyAfter.Index > 0, "copy-after=%v", m.CopyAfter))
+	case LogEnd:
+		return fmt.Sprintf("head=%v [%s]", m.Head, span(m.Entries))
 	case ChangeReply:
 		return when(m.Reason == 0, "accepted") + when(m.Reason != 0, "refused")
 	case Report:

@@ -56,7 +56,7 @@ func (r *Replica) State() State {
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(), Membership: r.Membership(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
-		MustPull:         r.recovery.pulling && r.recovery.knowsView && r.lead == nil && r.call == nil,
+		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil,
 		Behind:           r.log.committed.Index < r.recovery.lackedCommit,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,

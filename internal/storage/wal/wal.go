@@ -144,7 +144,7 @@ func (l *Log) write(w vsr.Write) error {
 	if w.Reset != nil {
 		state.firstFile = max(state.firstFile, l.lastFile()+1)
 	}
-	if state != l.control.state {
+	if state != l.control.state || w.Rewrite {
 		if err := l.control.store(state); err != nil {
 			return err
 		}

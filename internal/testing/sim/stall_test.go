@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// playAll runs the commands of a script, one to a line.
+func (s *script) playAll(commands string) {
+	for line := range strings.Lines(commands) {
+		s.where = strings.TrimSpace(line)
+		s.play(strings.Fields(line))
+	}
+}
+
+// A replica that nobody can dial still gets answers to its polls, on its own connections. The answers
+// to a roll call would not reach it, and nor would anyone else's call.
+func TestAReplicaThatNobodyCanDialBeginsNoRollCall(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5
+		write a at 0
+		wait 1
+		kill 4
+		cut 0,1 -> 2,3
+		cut 2,3 -> 0,1`)
+	s.intercept(func(p *packet) bool { return p.to == 4 && p.target == nil })
+	s.playAll(`
+		start 4
+		never probe roll call begins
+		mend
+		expect commit`)
+}
+
+func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(`
+		cluster 3
+		write a at 0
+		power-cut all
+		cut 0 -> 1
+		cut 1 -> 2
+		cut 2 -> 0
+		start all
+		never commit`)
+	o := s.askStatus()
+	named := slices.ContainsFunc(o.Advice, func(advice string) bool { return strings.Contains(advice, "Replica 1 hears nothing from replica 0") })
+	if all := strings.Join(o.Advice, "\n"); !named || strings.Contains(all, "start what is stopped") {
+		t.Errorf("all three replicas run, and the advice is:\n%s", all)
+	}
+}
+
+// Replica 4 has been paused for a minute, and the primary has just begun to vacate its seat. Replica 4
+// wakes, and only then do two machines lose power.
+func TestThreeVotersElectAPrimaryDespiteAHalfVacatedSeat(t *testing.T) {
+	knownbug.Open(t, "known-half-vacated-seat-stalls-three-voters")
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5
+		write w at 0
+		pause 4
+		cut all -> 4
+		wait 90
+		hold entry Entries 0 -> 2,3
+		await held entry
+		settle
+		mend
+		resume 4
+		power-cut 0,2
+		lift entry
+		expect leader 1,3,4`)
+}

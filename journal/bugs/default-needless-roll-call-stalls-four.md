@@ -1,0 +1,17 @@
+# After an outage, one restarted replica took every voter's seat with a needless roll call, and one bad disk then stalled four healthy replicas
+
+**Status: fixed.**
+
+**How it showed.** The links between the sites failed for over four seconds. Meanwhile one replica restarted, and another's disk hung unnoticed. When the links returned, the restarted replica
+called the roll before the voters could elect a primary. The bad disk could not store the call's view, so the call never closed.
+
+**Cause.** The voters' time to elect was counted from the loss of the primary, so the outage used it up. And a disk that had nothing to write was taken to be working.
+
+**Fix.** In `internal/vsr/stalemate.go`. While a quorum of voters answers, they get ten election timeouts, counted only while the caller's polls are complete. Then the caller asks each replica to
+complete a write, and one that does not counts as silent. Those reports travel as a roll call's answers would, so a replica that nobody can dial begins no such call either.
+
+**Test.** The script `needless-roll-call`, and `TestAReplicaThatNobodyCanDialBeginsNoRollCall`.
+
+**Cost.** Where voters exist but cannot reach each other, a roll call begins about a second later than before. Two new fields in messages. A replica of an older build is not checked.
+
+**What remains.** Suppose that no quorum of voters reaches each other for those four seconds, so that a call is needed. A member that dies in the few round trips between the check and the call's commit is then awaited.
