@@ -76,6 +76,7 @@ type MembershipChange struct {
 
 	AllowSiteMajority bool // go ahead even if one site gains a majority of the members
 	AllowUnvouched    bool // grow even if some member keeps no watermark
+	AllowOldDisks     bool // add or shrink even if disks that miss the change could later restart the cluster without it
 	DryRun            bool // change nothing, and return nil if the change would be accepted now
 }
 
@@ -92,7 +93,7 @@ func (c *Client) ChangeMembership(ctx context.Context, base Membership, change M
 	}
 	request := &pb.ChangeMembershipRequest{
 		Epoch: base.Epoch, Remove: numbers(change.Remove), Promote: numbers(change.Promote), Demote: numbers(change.Demote),
-		AllowSiteMajority: change.AllowSiteMajority, AllowUnvouched: change.AllowUnvouched, DryRun: change.DryRun,
+		AllowSiteMajority: change.AllowSiteMajority, AllowUnvouched: change.AllowUnvouched, AllowOldDisks: change.AllowOldDisks, DryRun: change.DryRun,
 	}
 	if change.Add != nil {
 		request.Add = change.Add.message()

@@ -141,6 +141,8 @@ func (o overview) String() string {
 	switch {
 	case o.Cluster == "":
 		text.WriteString("No replica answered.\n")
+	case o.LogMissing:
+		fmt.Fprintf(&text, "Cluster %s is stalled: it has had a log, but no replica that answered holds it.\n", o.Cluster)
 	case o.LogID == "":
 		fmt.Fprintf(&text, "Cluster %s has no log. If it is new, start every replica and run `ledgerlog init`.\n", o.Cluster)
 	case o.Available:

@@ -108,7 +108,7 @@ func parseChange(m *pb.ChangeMembershipRequest) (vsr.Change, error) {
 	}
 	change := vsr.Change{
 		Epoch: m.GetEpoch(), Remove: set(m.GetRemove()...), Promote: set(m.GetPromote()...), Demote: set(m.GetDemote()...),
-		AllowSiteMajority: m.GetAllowSiteMajority(), AllowUnvouched: m.GetAllowUnvouched(), DryRun: m.GetDryRun(),
+		AllowSiteMajority: m.GetAllowSiteMajority(), AllowUnvouched: m.GetAllowUnvouched(), AllowOldDisks: m.GetAllowOldDisks(), DryRun: m.GetDryRun(),
 	}
 	if m.GetAdd() != nil {
 		change.Add = set(m.GetAdd().GetSlot())
@@ -162,6 +162,11 @@ func (s adminService) locateNewcomer(ctx context.Context, layout *replica.Layout
 		return nil
 	case change.Epoch != layout.Roster.Epoch:
 		return nil // the change will be refused, and must leave nothing behind
+	}
+	// Nor must a change that the primary refuses: a cold start would count the slot as silent.
+	change.DryRun = true
+	if err := s.commitChange(ctx, change); err != nil {
+		return err
 	}
 	return s.changeSettings(ctx, layout.Settings.Version, describeLocation(slot, location), func(next *statemachine.Settings) error {
 		next.Directory = next.Directory.With(slot, location)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -23,6 +22,7 @@ func (r *Replica) Resume(without vsr.SlotSet, token string) (vsr.ResumePlan, err
 func (s *shared) describeColdStart(out *status.Replica) {
 	known := s.protocol.ColdStart()
 	out.ColdStart = status.ColdStart{Trust: status.Trust(s.protocol.DiskState().String()), HeadView: uint64(s.state.Head.View)}
+	out.ColdStart.HeardOfLog = s.state.Log == vsr.LogID{} && s.protocol.HeardOfLog()
 	if known.Waiting {
 		out.ColdStart.WaitLeft = &known.TimeLeft
 	}
@@ -56,7 +56,6 @@ func (r *Replica) tooManySilent() []int {
 }
 
 func tooManySilentNotice(silent []int) string {
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(silent), "[]"), " ", ",")
 	return fmt.Sprintf("too few voters, and no word from %s, which are enough to be running the cluster by themselves: "+
-		"bring them back, or if you know that they are down, see `ledgerlog resume --without %s`", status.Name(silent), list)
+		"bring them back, and go on without them only if you know that they are down", status.Name(silent))
 }

@@ -76,6 +76,7 @@ func sampleMessages() []Message {
 		Poll{CheckDisk: true, CopyAfter: samplePoint(1)},
 		Report{Unchecked: true},
 		LogEnd{Head: samplePoint(5), Entries: log[1:3]},
+		ChangeRequest{Change: Change{AllowOldDisks: true}},
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	NotVoting
 	Lagging
 	ShortOfSpace
+	WouldMiss
+	OldSnapshots
 )
 
 // explanations has the text of each reason. SLOTS stands for the refusal's slots.
@@ -63,6 +65,10 @@ var explanations = map[Reason]string{
 	NotVoting:    "a replica that is down or rebuilding can afterwards run only the new build: wait for SLOTS, or give --allow-absent",
 	Lagging:      "after the change, writes would stop until a member that is behind had caught up: wait for SLOTS",
 	ShortOfSpace: "after the change, too few members would have disk space for new writes: first free some on SLOTS",
+	WouldMiss: "a member that is down would miss this change, and its disk could later help to restart the cluster as it was: " +
+		"bring back SLOTS, or make sure that no such disk ever runs again, and give --allow-old-disks",
+	OldSnapshots: "with cold_start_wait, snapshots of two of the three members could later restart the cluster without the new replica: " +
+		"destroy all snapshots from before the change, and give --allow-old-disks",
 }
 
 func (r Refusal) Error() string {
@@ -81,9 +87,14 @@ func (r Refusal) Error() string {
 func (r Refusal) Temporary() bool { return r.Reason == Busy || r.Reason == HandingOver }
 
 // MayPass reports whether the refusal may have come only from an answer that is still on its way.
-func (r Refusal) MayPass() bool { return r.Temporary() || r.Unsafe() && r.Reason != SiteMajority }
+func (r Refusal) MayPass() bool {
+	return r.Temporary() || r.Unsafe() && r.Reason != SiteMajority && r.Reason != OldSnapshots
+}
 
 // Unsafe reports whether the change is a valid one, which would harm the cluster as it is now.
 func (r Refusal) Unsafe() bool {
-	return slices.Contains([]Reason{NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting, Lagging, ShortOfSpace}, r.Reason)
+	return slices.Contains([]Reason{
+		NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting, Lagging, ShortOfSpace,
+		WouldMiss, OldSnapshots,
+	}, r.Reason)
 }

@@ -60,6 +60,25 @@ func (r *Replica) lacksWatermark(report peerReport) bool {
 	return report.Watermark.Log == r.logID && r.lacks(report.Watermark.Stored)
 }
 
+// checkOldDisks guards the two changes that fewAreSilent cannot allow for. A log that misses an addition
+// does not know that the new slot is silent. A log that misses a shrinking takes a quorum for too few.
+func (r *Replica) checkOldDisks(c Change) Refusal {
+	if c.AllowOldDisks || c.Add == 0 && c.Demote.Len() <= c.Promote.Len() {
+		return Refusal{}
+	}
+	members := r.log.latestRoster().Members
+	// Snapshots of two machines would be a vouched quorum, although five members must tolerate them.
+	if c.Add != 0 && members.Len() == 3 && r.tuning.ColdStart > 0 {
+		return Refusal{Reason: OldSnapshots}
+	}
+	// A member that is down keeps a log without the change for as long as its disk exists.
+	down := members.Where(func(slot Slot) bool { return slot != r.slot && r.silent(&r.lead.followers[slot]) })
+	if down != 0 {
+		return Refusal{WouldMiss, down}
+	}
+	return Refusal{}
+}
+
 // everyListedRoster reports whether a condition holds for the last committed roster and every later one.
 func (w *logTail) everyListedRoster(holds func(*Roster) bool) bool {
 	return holds(&w.committed.Roster) && !slices.ContainsFunc(w.rosters, func(e *Entry) bool { return !holds(e.Roster) })

@@ -33,6 +33,11 @@ func init() {
 		{name: "copied-disk-has-history", patches: []patch{{"vsr/trust.go", `return report.Vouched && `, `return false && `}}},
 		{name: "stand-in-holds-the-entry", patches: []patch{{"vsr/rollcall.go", `majority(holders, roster.Members)`, `holders != 0`}}},
 		{name: "blank-disks-watermark-is-ignored", patches: []patch{{"vsr/rollcall.go", ` || r.lacksWatermark(report)`, ``}}},
+		{name: "cluster-files-are-ignored", patches: []patch{
+			{"vsr/trust.go", `return r.knownSlots(reports) &^`, `return r.Membership().Slots() &^`},
+		}},
+		{name: "init-awaits-only-its-file", patches: []patch{{"vsr/founding.go", `return r.knownSlots(reports) | r.pollersWithLog`, `return r.Membership().Slots()`}}},
+		{name: "init-ignores-watermarks", patches: []patch{{"vsr/founding.go", `r.log.head().Index == 0 && report.Watermark`, `false && report.Watermark`}}},
 
 		{name: "resume-accepts-any-token", patches: []patch{{"vsr/resume.go", `if token != plan.Token {`, `if false {`}}},
 		{name: "resume-token-outlives-a-restart", patches: []patch{{"vsr/resume.go", `uint64(report.from.Incarnation))`, `min(uint64(report.from.Incarnation), 1))`}}},

@@ -37,6 +37,8 @@ func (s *script) coldStartCommand(verb string, words []string) bool {
 		each(func(m *machine) { s.replaceMachine(m, slices.Contains(words, "copy")) })
 	case "switch-machine":
 		each(s.switchMachine)
+	case "update-files":
+		s.plan.replica.Unlisted = 0
 	case "notice":
 		s.note("replica %s says: %s", words[0], s.process(words[0]).replica.Status().Notice)
 	case "lose-watermark":

@@ -92,6 +92,7 @@ func (p *process) hasAddress(to vsr.Slot) bool {
 func (w *world) drawChange() vsr.Change {
 	some := func(count int, from slotSet) vsr.SlotSet { return vsr.SlotSet(w.some(count, from)) }
 	c := vsr.Change{Epoch: w.oracle.committed.Roster.Epoch, AllowSiteMajority: w.chance(0.8), AllowUnvouched: w.chance(0.5)}
+	c.AllowOldDisks = c.AllowUnvouched
 	switch verb := w.rand.IntN(10); {
 	case verb < 3 && w.standbys().size() >= 2:
 		c.Promote = some(2, w.standbys())
@@ -270,6 +271,6 @@ func (w *world) admit(slot vsr.Slot) {
 		w.locate(slot, location)
 		return
 	}
-	add := vsr.Change{Epoch: w.oracle.committed.Roster.Epoch, Add: vsr.SetOf(slot)}
+	add := vsr.Change{Epoch: w.oracle.committed.Roster.Epoch, Add: vsr.SetOf(slot), AllowOldDisks: true}
 	w.requestChange(pick(w.rand, w.machines...).process, add, func(error) {})
 }

@@ -43,6 +43,7 @@ func (s *script) change(p *process, words []string) {
 	c := vsr.Change{
 		Epoch: s.oracle.committed.Roster.Epoch, Remove: set("remove"), Promote: set("promote"), Demote: set("demote"),
 		AllowSiteMajority: slices.Contains(words, "any-site"), AllowUnvouched: slices.Contains(words, "unvouched"),
+		Add: set("add"), AllowOldDisks: slices.Contains(words, "old-disks"),
 	}
 	if epoch := option(words, "epoch", ""); epoch != "" {
 		c.Epoch = uint64(s.number(epoch))

@@ -73,7 +73,7 @@ func (w *world) checkAuthority(e *vsr.Entry, made vsr.Change, before *vsr.Roster
 	gains := w.siteWithMajority(e.Roster) != "" && w.siteWithMajority(e.Roster) != w.siteWithMajority(before)
 	asked := slices.ContainsFunc(w.membership.requested, func(c vsr.Change) bool {
 		allowed := c.AllowSiteMajority || !gains
-		c.AllowSiteMajority, c.AllowUnvouched = false, false
+		c.AllowSiteMajority, c.AllowUnvouched, c.AllowOldDisks = false, false, false
 		return c == made && allowed
 	})
 	automatic := made.Promote.Len() == 1 && made.Demote.Len() == 1 && !gains && w.oracle.swaps[e.View] > 0

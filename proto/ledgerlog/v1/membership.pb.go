@@ -234,7 +234,10 @@ type ChangeMembershipRequest struct {
 	// no more old disk images than it did at its smallest size.
 	AllowUnvouched bool `protobuf:"varint,7,opt,name=allow_unvouched,json=allowUnvouched,proto3" json:"allow_unvouched,omitempty"`
 	// Changes nothing, and succeeds if the change would be accepted now.
-	DryRun        bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Allows a replica to be added, or the cluster to shrink, although some disks or snapshots will never
+	// know of it. The caller sees to it that those never run again, since they could start a second cluster.
+	AllowOldDisks bool `protobuf:"varint,9,opt,name=allow_old_disks,json=allowOldDisks,proto3" json:"allow_old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +324,13 @@ func (x *ChangeMembershipRequest) GetAllowUnvouched() bool {
 func (x *ChangeMembershipRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *ChangeMembershipRequest) GetAllowOldDisks() bool {
+	if x != nil {
+		return x.AllowOldDisks
 	}
 	return false
 }
@@ -485,7 +495,7 @@ const file_ledgerlog_v1_membership_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x16.ledgerlog.v1.LocationR\amembers\x122\n" +
 	"\bstandbys\x18\x03 \x03(\v2\x16.ledgerlog.v1.LocationR\bstandbys\x12)\n" +
 	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\x95\x02\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\xbd\x02\n" +
 	"\x17ChangeMembershipRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x03add\x18\x02 \x01(\v2\x16.ledgerlog.v1.LocationR\x03add\x12\x16\n" +
@@ -494,7 +504,8 @@ const file_ledgerlog_v1_membership_proto_rawDesc = "" +
 	"\x06demote\x18\x05 \x03(\rR\x06demote\x12.\n" +
 	"\x13allow_site_majority\x18\x06 \x01(\bR\x11allowSiteMajority\x12'\n" +
 	"\x0fallow_unvouched\x18\a \x01(\bR\x0eallowUnvouched\x12\x17\n" +
-	"\adry_run\x18\b \x01(\bR\x06dryRun\"\x1a\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\x12&\n" +
+	"\x0fallow_old_disks\x18\t \x01(\bR\rallowOldDisks\"\x1a\n" +
 	"\x18ChangeMembershipResponse\"\xbc\x01\n" +
 	"\x12SetLocationRequest\x122\n" +
 	"\blocation\x18\x01 \x01(\v2\x16.ledgerlog.v1.LocationR\blocation\x12)\n" +

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// In each case at most f members are faulty, and a quorum of the members runs on. But the other machines hold
+// exactly what they would hold after a power cut, so no rule of theirs can tell the difference.
+func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
+	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+	for name, lines := range map[string]string{
+		"snapshots from before an addition": `
+			cluster 5 late=1 short-wait
+			await vouched 0,1,2,3,4
+			image 2,3,4
+			admit
+			await vouched all
+			wait 1
+			change at 0 promote=5 demote=4
+			write w at 0
+			isolate 2,3,4
+			restore-machine 2,3,4
+			start 2,3,4
+			never leader 2,3,4`,
+		"snapshots from before a shrinking": `
+			cluster 5 short-wait
+			await vouched all
+			image 2,3,4
+			change at 0 demote=3,4
+			write w at 0
+			isolate 2,3,4
+			restore-machine 2,3,4
+			start 2,3,4
+			never leader 2,3,4`,
+		"two snapshots and a replaced machine": `
+			cluster 5 short-wait
+			await vouched all
+			image 3,4
+			replace-machine 2
+			start 2
+			await vouched all
+			write w at 0
+			isolate 2,3,4
+			restore-machine 3,4
+			switch-machine 2
+			start 2,3,4
+			never leader 2,3,4`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &script{t: t}
+			for line := range strings.Lines(lines) {
+				s.where = strings.TrimSpace(line)
+				s.play(strings.Fields(line))
+			}
+		})
+	}
+}
