@@ -1,0 +1,16 @@
+# `init` founded an empty ledger beside running replicas that held the old one
+
+**Status: fixed.**
+
+**How it showed.** A cluster had grown from three to five, and the first three still had their first cluster file. They lost their disks. `status` advised `init`, and `init` succeeded.
+
+**Cause.** A blank founder awaited only the slots of its cluster file. It did poll the other two, but called the roll as soon as its own three had answered.
+
+**Fix.** A blank founder awaits every slot that a peer names, and every process with a log that has polled it. It also refuses if any replica's watermark names a commit, so no survivor need be running.
+In both cases `status` says that the cluster has had a log, and does not advise `init`.
+
+**Test.** The script `init-beside-survivors`.
+
+**Cost.** To discard a ledger on purpose, the watermarks must be deleted too. The cluster files of a new cluster must agree on its slots.
+
+**What remains.** Blank replicas with no watermarks, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds. `init` founds a log for them.

@@ -1,0 +1,36 @@
+# A cold start asks for more than the word of the machines that answer it
+
+**Status: current.**
+
+An independent review found five ways to lose acknowledged writes, with one root. A roll call believed the roster of the best log that it heard, and counted faults among that roster's members.
+So enough out-of-date disks agreed among themselves, and started a second cluster under the same log id. We had known of part of this, and had narrowed the promise.
+
+## The rules
+
+[The protocol](../docs/protocol.md#old-machines) has the argument, and `internal/vsr/trust.go` the code.
+
+1. A call that no operator has ordered needs all but f of the known slots. Standbys count, and so do the slots in the answerers' cluster files.
+2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history.
+3. An opening entry needs a majority of real holders among the members of each listed roster.
+4. A blank disk reports its watermark, and a log that lacks the watermark's commit cannot call the roll.
+5. The primary refuses to add a replica or to shrink while a member is down, and to add one to three members with `cold_start_wait`, unless it is given `--allow-old-disks`.
+
+## Why our tests missed it
+
+The model and the simulator shared the protocol's assumption: they counted a former member's disk against the budget of faults. Neither had a replaced machine that returns at no cost.
+The model's watermark exposed every disk that came back, and the simulator restored an image from before a growth as a wipe. Both now draw these faults.
+
+## What we did not choose
+
+- **Await every standby.** Then one dead standby would block every cold start.
+- **Count a replaced disk as silent.** An image from before a wipe looks the same, so one faulty member would stall a cold start for ever.
+- **One id that changes at each start.** A crash between a seat's entry and the write of the id would make a sound disk look replaced. So half of the id lasts as long as the disk's history.
+- **Refuse every addition and every shrinking under `cold_start_wait`.** That would put the rest of [the open case](bugs/protocol-a-quorum-of-old-disks-forks.md) behind the override, but would not remove it.
+  Every routine move of a healthy replica would then need the override, and a replaced machine needs no command at all.
+
+## The cost
+
+- **Availability.** A cold start with more than f silent machines, standbys included, needs `ledgerlog resume`. With `cold_start_wait`, two dead members and a dead standby used to resume by themselves.
+  That state is exactly what the answerers see in [a fork](bugs/protocol-one-snapshot-forks-after-a-swap.md), so both cannot be had. A slot that a cluster file names and that never runs counts as silent too.
+- **Protocol.** `Report` has two more fields, and `ChangeRequest` one. An earlier build ignores them, and is as safe as it was. No format changes: the disk's id uses fields that were there.
+  A disk from an earlier build gets its id at its next start.
