@@ -92,6 +92,9 @@ func (r *Receiver) onPiece(p *peer, m pieceReply) {
 		}
 		return
 	}
+	if r.now >= d.refusedUntil[p.slot] {
+		d.refusedUntil[p.slot] = 0
+	}
 	piece.arrived = true
 	r.storingBytes += m.size()
 	done := func(missing []int, complete bool, err error) {
