@@ -188,12 +188,13 @@ func (w *logTail) resetTo(base Base) {
 // shrink evicts the oldest entries from memory until about keepBytes are left. It evicts
 // only entries that are both committed and durable, and none after the index pinned.
 func (w *logTail) shrink(keepBytes int64, pinned Index) {
-	// Each entry is charged this many bytes beyond its size, which bounds the number of tiny entries.
-	const overhead = 256
 	for w.start.Index < min(w.committed.Index, w.durable, pinned) &&
-		w.bytesAfter(w.start.Index)+overhead*int64(len(w.entries)) > keepBytes {
+		w.bytesAfter(w.start.Index)+entryOverheadBytes*int64(len(w.entries)) > keepBytes {
 		w.start, w.origin = w.entries[0].Point, w.ends[0]
 		w.entries[0] = nil
 		w.entries, w.ends = w.entries[1:], w.ends[1:]
 	}
 }
+
+// entryOverheadBytes is what an entry in memory is charged beyond its size, which bounds the number of tiny entries.
+const entryOverheadBytes = 256
