@@ -15,11 +15,24 @@ type watermarkWriter struct {
 }
 
 // open returns the watermark that the process starts with, or nil.
-func (w *watermarkWriter) open() (found *vsr.Watermark, err error) {
-	if w.config.WatermarkFS != nil {
-		owner := watermark.Owner{Cluster: w.config.Cluster, Slot: w.config.Slot}
-		w.file, found, err = watermark.Open(w.config.WatermarkFS, w.config.WatermarkName, owner)
+func (w *watermarkWriter) open() (*vsr.Watermark, error) {
+	disk, name, owner := w.config.WatermarkFS, w.config.WatermarkName, watermark.Owner{Cluster: w.config.Cluster, Slot: w.config.Slot}
+	if disk == nil {
+		return nil, nil
 	}
+	// A read that is given up may still end, so it writes only to variables that nothing reads then.
+	var file *watermark.File
+	var found *vsr.Watermark
+	var err error
+	read := func() { file, found, err = watermark.Open(disk, name, owner) }
+	if w.config.AwaitWatermark == nil {
+		read()
+	} else if !w.config.AwaitWatermark(read) {
+		w.logger.Warn("the watermark's device does not answer, so the watermark counts as missing and this disk is not vouched for; check that device")
+		w.file = watermark.Unread(disk, name, owner)
+		return nil, nil
+	}
+	w.file = file
 	return found, err
 }
 

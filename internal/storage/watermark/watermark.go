@@ -69,6 +69,11 @@ func Open(disk vfs.FS, name string, owner Owner) (*File, *vsr.Watermark, error) 
 	return f, &latest.mark, nil
 }
 
+// Unread returns a watermark's file that could not be read. The first [File.Store] replaces it.
+func Unread(disk vfs.FS, name string, owner Owner) *File {
+	return &File{fs: disk, name: name, owner: owner}
+}
+
 // readLatest returns the intact record with the highest version. It returns the zero record if
 // any block is unreadable, since that block may hold a higher version than the others.
 func readLatest(disk vfs.FS, name string) (latest record) {
