@@ -96,8 +96,8 @@ func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) {
 
 func TestAnInitThatMayStillFinishHasAnUnknownOutcome(t *testing.T) {
 	inWorld(t, []float64{1}, func(w *world) {
+		w.machines[0].OnFound = w.machines[0].freeze
 		c := w.connected(client.Options{})
-		w.machines[0].freeze()
 		_, err := c.Init(w.within(time.Minute))
 		w.wantFailure(err, client.ErrUnknown)
 	})

@@ -198,6 +198,8 @@ const (
 type Replica struct {
 	// FoundingTimesOut makes the next call of Found report that it did not finish in time.
 	FoundingTimesOut atomic.Bool
+	// OnFound, if set, is called when a call of Found arrives.
+	OnFound func()
 	// Predecessor, if set, is the log from which Log was salvaged.
 	Predecessor *status.Predecessor
 	// WriteDelay is how long a write that holds any operation takes. Set it before the first write.
@@ -393,6 +395,9 @@ func (r *Replica) Resume(context.Context, vsr.SlotSet, string) (vsr.ResumePlan, 
 
 // Found implements api.Backend.
 func (r *Replica) Found(context.Context, statemachine.Settings) (vsr.LogID, error) {
+	if r.OnFound != nil {
+		r.OnFound()
+	}
 	if r.FoundingTimesOut.Swap(false) {
 		return vsr.LogID{}, &vsr.IncompleteError{}
 	}

@@ -31,9 +31,14 @@ func TestADistantReplicaGivesUpOnAnExpiredSegment(t *testing.T) {
 				s.net.links[slot][2].delay = c.roundTrip * time.Millisecond / 2
 			}
 			for _, command := range [][]string{
-				{"start", "all"}, {"init", "0"}, {"await", "votes", "all"},
-				{"write", "w", "at", "0"}, {"load", "25", "at", "0"}, {"wait", "20"},
-				{"power-cut", "2"}, {"rot-history", "2", "25"},
+				{"start", "all"},
+				{"init", "0"},
+				{"await", "votes", "all"},
+				{"write", "w", "at", "0"},
+				{"load", "25", "at", "0"},
+				{"wait", "20"},
+				{"power-cut", "2"},
+				{"rot-history", "2", "25"},
 				{"write", "w", "at", "0"}, // a retry, so executing it reads the old segment
 			} {
 				s.play(command)

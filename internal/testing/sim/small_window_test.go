@@ -13,11 +13,11 @@ import (
 // longer than a second to come near the head.
 func TestADistantReplicaRegainsItsVoteWithASmallWindow(t *testing.T) {
 	for _, point := range []struct {
-		roundTripMS       time.Duration
+		milliseconds      int
 		load, utilisation int // in percent: of the quorum's capacity, and of the distant replica's link
 	}{{2, 10, 80}, {200, 40, 50}, {300, 40, 16}} {
-		t.Run(fmt.Sprintf("%d ms, load %d%%, link %d%% full", point.roundTripMS, point.load, point.utilisation), func(t *testing.T) {
-			roundTrip, logRate := point.roundTripMS*time.Millisecond, int64(linkBytes*point.load/100)
+		t.Run(fmt.Sprintf("%d ms, load %d%%, link %d%% full", point.milliseconds, point.load, point.utilisation), func(t *testing.T) {
+			roundTrip, logRate := time.Duration(point.milliseconds)*time.Millisecond, int64(linkBytes*point.load/100)
 			flight := max(int64(1.5*float64(logRate)*roundTrip.Seconds()), smallFlight)
 			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
 			far := c.follower(2)
