@@ -7,7 +7,8 @@ import "time"
 // slot copies the end of the best log, committed or not, and can then call.
 //
 // That is safe for the reason that the best log may lead at all: a better log holds every committed
-// entry that a worse log holds. The copy acknowledges nothing, and commits nothing.
+// entry that a worse log holds. The copy commits nothing, and is never acknowledged to the
+// primary of a view that this replica has left.
 
 const (
 	// holderCallsWithin is how many election timeouts the holder of the best log gets to call the roll itself.
@@ -65,12 +66,18 @@ func (r *Replica) onLogEnd(m LogEnd) {
 	// As with a Prepare, the view comes first. A part of the better log may replace entries of a later
 	// view than its own, and that view's primary must not be followed again.
 	r.enterView(m.Head.View)
-	r.upstream.matched = 0
 	if !r.log.merge(m.Entries) {
 		return
 	}
 	r.probe("end of a better log is copied")
 	l.after = m.Entries[len(m.Entries)-1].Point
+	// A log that ends in this replica's view is the primary's own, so this was just a late Prepare.
+	// Any other log may have replaced entries that the primary sent.
+	if u := &r.upstream; m.Head.View == r.hardState.View {
+		u.matched = max(u.matched, l.after.Index)
+	} else {
+		u.matched = 0
+	}
 	if l.after != l.head {
 		r.askForLogEnd()
 	}

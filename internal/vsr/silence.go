@@ -55,8 +55,13 @@ func (r *Replica) silentFor(slot Slot) time.Duration { return r.now - r.lead.fol
 // longSilent reports whether nobody has heard from a slot for Tuning.Vacate. Whatever a new primary
 // has inherited, it first gives the slot an election timeout in which to answer.
 func (r *Replica) longSilent(slot Slot) bool {
-	return r.silent(&r.lead.followers[slot]) && r.silentFor(slot) > r.tuning.Vacate
+	return r.silent(&r.lead.followers[slot]) && r.silentFor(slot) > r.vacateAfter()
 }
+
+// vacateAfter returns Tuning.Vacate, but at least a few election timeouts, which grow with the network's
+// jitter. Otherwise a primary that had lost all its links could vacate the seat of the first follower
+// to fall silent, while the others still seemed to answer.
+func (r *Replica) vacateAfter() time.Duration { return max(r.tuning.Vacate, 4*r.tuning.Election) }
 
 // silences lists the slots that are silent, for a heartbeat. It leaves out short silences, which
 // are usually those of a full link, where longer heartbeats would do harm.

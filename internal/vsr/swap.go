@@ -25,8 +25,7 @@ func (r *Replica) dueSwap() (swap Change, due bool) {
 func (r *Replica) lost(member Slot) bool {
 	f := &r.lead.followers[member]
 	cameBackBlank := r.log.latestRoster().Seats[member] == 0 && f.claim.blank && r.now < f.claim.expires
-	// The election timeout grows with the round trip, and may come to exceed Vacate.
-	absent := r.now-max(f.ack.heard, r.lead.began) > max(r.tuning.Vacate, r.tuning.Election) || r.longSilent(member)
+	absent := r.now-max(f.ack.heard, r.lead.began) > r.vacateAfter() || r.longSilent(member)
 	return member != r.slot && (cameBackBlank || absent)
 }
 

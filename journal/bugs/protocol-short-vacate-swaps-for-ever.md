@@ -6,7 +6,8 @@
 
 **Cause.** Silence was measured from the last heartbeat that was answered, and nothing compared `vacate` with the other timeouts.
 
-**Fix.** A cluster file whose `vacate` is not more than its `election` is refused. The election timeout can grow at run time, so the primary also never vacates or swaps before one has passed.
+**Fix.** A cluster file whose `vacate` is not more than its `election` is refused. The election timeout can grow at run time, so the primary also never vacates or swaps before four have passed.
+With less, the simulator found that a primary which lost all its links took the seat of a healthy follower before it resigned.
 
 **Test.** A case in `TestAnErrorComesWithItsKeyAndRemedy`.
 
