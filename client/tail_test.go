@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
@@ -35,6 +38,23 @@ func TestTheLogIDIsKnownBeforeTailDeliversARecord(t *testing.T) {
 		if w.firstPage(c, 1) == "" {
 			w.Error("the log's id was empty during the first visit")
 		}
+	})
+}
+
+func TestTailStartsAtTheAddressesThatTheClientHasLearned(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		paid(w)
+		old, moved := w.machines[0], w.machines[1]
+		old.kill()
+		old.Replica = &apitest.Replica{Log: w.log, Announced: []status.Address{{Client: moved.address}}}
+		old.start()
+		dial := func(_ context.Context, address string) (net.Conn, error) { return w.at(address).dial() }
+		c, err := client.New(client.Options{Addresses: []string{old.address}, Dial: dial})
+		w.must(err)
+		defer c.Close()
+		w.must(c.Connect(w.Context()))
+		old.kill()
+		w.firstPage(c, 1)
 	})
 }
 

@@ -116,7 +116,6 @@ type request struct {
 	horizon    ledger.Position
 	maxHorizon ledger.Position // the latest that may replace a horizon that has expired
 	done       func([]ledger.Receipt, error)
-	original   *request // the request before the pre-check took retries out of it, or nil
 }
 
 // New returns an empty gateway. Call [Gateway.RenewHorizon] before the first write.

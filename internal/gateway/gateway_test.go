@@ -181,22 +181,23 @@ func TestAFullGatewayRefusesAtOnce(t *testing.T) {
 	}
 }
 
-func TestAnExpiredHorizonIsRenewedOnlyIfTheGatewayChoseIt(t *testing.T) {
+func TestAnExpiredHorizonIsRenewedOnlyForARequestWithoutOperations(t *testing.T) {
 	f := newFixture(t)
 	named := prepare(1)
 	named.Horizon = f.horizon
-	clientChose, gatewayChose := f.submit(named), f.submit(prepare(1))
+	clientChose, gatewayChose, empty := f.submit(named), f.submit(prepare(1)), f.submit(prepare(0))
 	first := f.forward()
 	f.horizon = 50
 	f.answer(first, Stale)
 	f.expect(clientChose, ErrStale)
+	f.expect(gatewayChose, ErrStale)
 
 	second := f.forward()
 	f.horizon = 500
 	f.answer(second, Stale)
 	third := f.forward()
 	f.answer(third, Stale)
-	f.expect(gatewayChose, ErrStale)
+	f.expect(empty, ErrStale)
 	if second.Horizon != 50 || third.Horizon != executed+1 {
 		t.Errorf("the horizon became %d and then %d, want 50 and then %d", second.Horizon, third.Horizon, executed+1)
 	}

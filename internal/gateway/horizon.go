@@ -50,38 +50,40 @@ func (g *Gateway) observePrimaryHorizon(p ledger.Position) {
 	}
 }
 
-// newRequest gives the recommended horizon to a write that names none. If that horizon expires,
-// the gateway may choose a later one, up to the first position that this replica had not executed
-// when the write arrived. A copy of the write may have committed there, through another replica.
+// newRequest gives the recommended horizon to a write that names none.
+//
+// The horizon of operations is never raised: they may be a retry, whose ids expire with that horizon.
+// Any other request may get a later horizon if its own expires, up to the first position that this
+// replica had not executed when the request arrived. A copy may have committed there, through another replica.
 func (g *Gateway) newRequest(w PreparedWrite, executed ledger.Position, done func([]ledger.Receipt, error)) request {
 	maxHorizon := cmp.Or(w.Horizon, executed+1)
+	horizon := cmp.Or(w.Horizon, min(g.Horizon(), maxHorizon))
+	if w.Count > 0 {
+		maxHorizon = horizon
+	}
 	return request{
 		ops:        w.Ops,
 		count:      w.Count,
 		tenant:     w.Tenant,
 		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
-		horizon:    cmp.Or(w.Horizon, min(g.Horizon(), maxHorizon)),
+		horizon:    horizon,
 		maxHorizon: maxHorizon,
 		done:       done,
 	}
 }
 
 // resubmitStale deals with a batch whose horizon has expired, and which has certainly not run.
-// A request with that horizon gets a later one if it may, and is refused otherwise. It goes again
-// in its original form, since what the pre-check found relied on the old horizon.
+// A request with that horizon gets a later one if it may, and is refused otherwise.
 func (g *Gateway) resubmitStale(now time.Duration, b *batch) {
 	for _, req := range b.requests {
 		if req.horizon == b.horizon {
-			if req.original != nil {
-				req = *req.original
-			}
 			req.horizon = min(g.Horizon(), req.maxHorizon)
 			if req.horizon <= b.horizon {
 				g.CountRefused(now, req.count, ErrStale)
 				req.done(nil, ErrStale)
 				continue
 			}
-			g.host.Probe("request goes again, whole, with a later horizon")
+			g.host.Probe("request goes again, with a later horizon")
 		}
 		g.enqueue(b.kind, req)
 	}

@@ -204,6 +204,8 @@ type Replica struct {
 	Predecessor *status.Predecessor
 	// WriteDelay is how long a write that holds any operation takes. Set it before the first write.
 	WriteDelay time.Duration
+	// Announced are the replicas that operators have added or moved.
+	Announced []status.Address
 	// BeforeRecords, if set, is called before each read of history. It may block, as a disk would.
 	BeforeRecords func(from ledger.Position)
 
@@ -366,6 +368,7 @@ func (r *Replica) Status() status.Replica {
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
 	report.Rebuild.MaxRate, report.Predecessor = r.maxRate, r.Predecessor
+	report.Announced = r.Announced
 	switch r.mode {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false

@@ -333,6 +333,10 @@ var mutations = map[string]struct {
 		s.extend(recording.Record{Operation: conflict.Subject, Body: conflict.Body, Outcome: recording.Applied})
 		s.expire(conflict.Position + 1)
 	}},
+	"P2: a retry that was sent within the window runs after it": {[]rule{noStrayCopyRuns}, func(s *fixture) {
+		rerunAt(s, 4*time.Second, 4*time.Second)
+		s.calls[len(s.calls)-1].Sent = at(1)
+	}},
 	"P2: one call of unknown outcome runs twice": {[]rule{noStrayCopyRuns}, func(s *fixture) {
 		s.calls[0].Status = recording.Unknown
 		rerun(s)

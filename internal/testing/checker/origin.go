@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
@@ -16,12 +17,14 @@ import (
 //   - A call that was refused, or told of a conflict, accounts for none.
 //
 // Expiry does not change these rules. After an id expires, a new call may run the id again. A
-// delayed copy of an old call may not, because its caller has already been told what happened.
+// delayed copy of an old call may not, and neither may a retry that was sent within the duplicate
+// window, whatever its caller was told.
 
 // An inDoubtCall is a call of unknown outcome, for an operation that ran more than once.
 type inDoubtCall struct {
 	operation uint64
 	body      recording.Body
+	sent      int64
 	seen      uint64 // the highest position that was seen before the call was sent
 }
 
@@ -30,7 +33,7 @@ type inDoubtCall struct {
 func (c *checker) attribute(w *worker, call *recording.Call, seen uint64) {
 	ambiguous := call.Status == recording.Unknown && c.reruns[call.Subject] != nil
 	if ambiguous {
-		w.inDoubt = append(w.inDoubt, inDoubtCall{call.Subject, call.Body, seen})
+		w.inDoubt = append(w.inDoubt, inDoubtCall{call.Subject, call.Body, call.Sent, seen})
 	}
 	c.eachPosition(call.Subject, func(position uint64) {
 		held := cell(c.cells.load(position))
@@ -41,6 +44,9 @@ func (c *checker) attribute(w *worker, call *recording.Call, seen uint64) {
 		switch {
 		case position <= seen:
 			c.raiseOrigin(position, sent)
+		case c.sentWithinWindow(call.Subject, call.Sent, position):
+			c.raiseOrigin(position, sentInTime)
+			c.contest(position)
 		case told || call.Status == recording.Unknown && !ambiguous:
 			if c.raiseOrigin(position, accounted) == accounted {
 				c.contest(position)
@@ -52,6 +58,17 @@ func (c *checker) attribute(w *worker, call *recording.Call, seen uint64) {
 			c.raiseOrigin(position, sentInTime)
 		}
 	})
+}
+
+// startAllowance is how long a call may take to begin, after the time that is recorded for it.
+const startAllowance = 250 * time.Millisecond
+
+// sentWithinWindow reports whether an operation had run before a position, and was certainly still within
+// the duplicate window when a call was sent.
+func (c *checker) sentWithinWindow(operation uint64, sent int64, position uint64) bool {
+	positions := c.reruns[operation]
+	i := slices.Index(positions, position)
+	return i > 0 && !c.retentionAllows(positions[i-1], c.momentOf(sent+int64(startAllowance), 0))
 }
 
 // raiseOrigin sets a position's origin unless the position has a better origin already. It returns the
@@ -100,6 +117,9 @@ func (c *checker) attributeReruns() {
 	slices.SortFunc(doubts, func(a, b inDoubtCall) int { return cmp.Compare(a.seen, b.seen) })
 	for _, d := range doubts {
 		for _, position := range c.reruns[d.operation] {
+			if c.sentWithinWindow(d.operation, d.sent, position) {
+				continue
+			}
 			if held := cell(c.cells.load(position)); position > d.seen && held.hasBody(d.body) && held.origin() < accounted {
 				c.raiseOrigin(position, accounted)
 				break
@@ -122,7 +142,7 @@ func (c *checker) checkOrigin(w *worker, position uint64, held cell) {
 	case sent:
 		c.fail(writesInRealTime, "position %d holds %s, which was sent only after that position or a later one was seen", position, c.describe(held))
 	case sentInTime:
-		c.fail(noStrayCopyRuns, "position %d, first seen at %s, holds %s, but every call for it was told otherwise, or had run already; its positions are %v",
+		c.fail(noStrayCopyRuns, "position %d, first seen at %s, holds %s, but every call for it was told otherwise, had run already, or was sent within the duplicate window; its positions are %v",
 			position, c.formatTime(c.firstSeen(position)), c.describe(held), c.reruns[held.operation()])
 	}
 }

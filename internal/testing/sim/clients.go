@@ -103,7 +103,7 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 		violate(exactlyOnce, "%v is committed, yet it was never sent, or refused each time", op.ID)
 	}
 	oldest := w.oracle.reference.oldest()
-	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon == 0 || r.horizon >= oldest }) {
+	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon >= oldest }) {
 		violate(exactlyOnce, "%v runs with history from %d on, which is past the horizon of every attempt", op.ID, oldest)
 	}
 	runs := !receipt.Duplicate && receipt.Outcome != ledger.IDConflict
@@ -116,7 +116,7 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	}
 }
 
-// write sends a request as a stock client would, with no horizon.
+// write sends a request with the latest horizon that is safe.
 func (w *world) write(p *process, ops ...*operation) *request {
 	return w.writeWith(replica.Write{}, p, ops...)
 }
@@ -125,6 +125,9 @@ func (w *world) write(p *process, ops ...*operation) *request {
 // takes the same steps as in a real process.
 func (w *world) writeWith(write replica.Write, p *process, ops ...*operation) *request {
 	r, oldest := w.begin(p), w.oracle.reference.oldest()
+	if len(ops) > 0 && write.Horizon == 0 {
+		write.Horizon = latestSafeHorizon(p, ops)
+	}
 	r.horizon, write.Count = write.Horizon, len(ops)
 	for _, o := range ops {
 		write.Ops, o.open = o.Append(write.Ops), append(o.open, r)
@@ -142,6 +145,17 @@ func (w *world) writeWith(write replica.Write, p *process, ops ...*operation) *r
 		p.replica.Submit(p.replica.Prepare(write), done)
 	})
 	return r
+}
+
+// latestSafeHorizon returns the latest horizon that a client has reason to name now. A retry may name
+// no more than the start of the duplicate window. Operations that were never sent may name the next position.
+func latestSafeHorizon(p *process, ops []*operation) ledger.Position {
+	settings := p.replica.Store().State().Settings
+	nothingExpires := settings.RetainBytes == 0 && settings.RetainAge == 0
+	if nothingExpires || slices.ContainsFunc(ops, func(o *operation) bool { return len(o.open) > 0 }) {
+		return max(p.replica.Horizon(), 1)
+	}
+	return p.replica.Position() + 1
 }
 
 func refusal(err error) bool {
@@ -364,10 +378,10 @@ func (w *world) load(t *task) {
 	}
 }
 
-// anyHorizon returns no horizon, the last horizon that a client received, or the highest valid
-// horizon.
-func (w *world) anyHorizon(draw int) ledger.Position {
-	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
+// anyHorizon returns the horizon that a replica gives to a stock client's write, the last horizon that
+// a client received, or the highest valid horizon.
+func (w *world) anyHorizon(p *process, draw int) ledger.Position {
+	return [...]ledger.Position{p.replica.Horizon(), w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
 }
 
 // anyTimeout returns no timeout, or one that may be too short for the request.
@@ -385,7 +399,7 @@ func (w *world) anyRequest(p *process) {
 		for i := range ops {
 			ops[i] = w.newOperation()
 		}
-		w.writeWith(replica.Write{Horizon: w.anyHorizon(draw), Tenant: flow.Tenant(draw % 3), Timeout: anyTimeout(draw)}, p, ops...)
+		w.writeWith(replica.Write{Horizon: w.anyHorizon(p, draw), Tenant: flow.Tenant(draw % 3), Timeout: anyTimeout(draw)}, p, ops...)
 	case draw < 80:
 		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
 	case draw < 95:

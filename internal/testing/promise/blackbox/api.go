@@ -60,7 +60,9 @@ func failureOf(err error) *pb.Failure {
 // goAPI is the project's Go client, which batches, retries and fails over by itself.
 type goAPI struct{ *client.Client }
 
-func (goAPI) String() string { return "the Go client" }
+func (goAPI) String() string { return viaGo }
+
+const viaGo = "the Go client"
 
 // parseID returns the zero id, which is invalid, for an empty name.
 func parseID(name string) client.ID {

@@ -52,6 +52,7 @@ func Check(record *Record) *Report {
 		c.checkCall(&c.Calls[i])
 	}
 	c.checkExpiries()
+	c.checkLogEnds()
 	c.checkSilences()
 	c.checkResumption()
 	c.checkReplicas()
@@ -173,7 +174,8 @@ func (c *checker) explainLog() {
 
 // explain returns when the earliest call that may have caused an entry was sent. An answered call
 // explains only the position on its receipt. A call of unknown outcome explains any one position,
-// but no second position. A refused call explains no position.
+// but no second position. A refused call explains no position, and neither does a retry that was
+// sent within the duplicate window.
 func (c *checker) explain(entry Entry, spent map[attempt]bool) time.Duration {
 	c.count(CallsRunOnce)
 	var answered, unknown []attempt
@@ -187,6 +189,7 @@ func (c *checker) explain(entry Entry, spent map[attempt]bool) time.Duration {
 			blame = ExitStatusHolds
 		case a.call.Ending == Refused:
 			blame = RefusalsHold
+		case c.sentWithinWindow(a.call, entry):
 		case a.call.Ending == Unknown && !spent[a]:
 			unknown = append(unknown, a)
 		case a.index < len(a.call.Receipts) && a.call.Receipts[a.index].Position == entry.Position:
@@ -210,6 +213,22 @@ func (c *checker) explain(entry Entry, spent map[attempt]bool) time.Duration {
 	}
 	c.violate(blame, "no call accounts for %+v; its id was sent %d times", entry, len(c.attempts[entry.Op.ID]))
 	return 0
+}
+
+// startAllowance is how long a Go call may take to begin, after the time that is recorded for it.
+const startAllowance = 250 * time.Millisecond
+
+// sentWithinWindow reports whether an entry's id had run before, and was certainly still within
+// the duplicate window when a call was sent. Only the Go client promises that for the call's beginning.
+// Any other caller may have had to connect first, but has sent its request by the time that it gives up.
+func (c *checker) sentWithinWindow(call *Call, entry Entry) bool {
+	sentBy := call.Done
+	if call.Via == viaGo {
+		sentBy = min(sentBy, call.Sent+startAllowance)
+	}
+	positions := c.positions[entry.Op.ID]
+	i, _ := slices.BinarySearch(positions, entry.Position)
+	return i > 0 && !c.mayHaveExpired(positions[i-1], sentBy)
 }
 
 // mayHaveExpired reports whether a position can have been older than the retention at a time.
@@ -240,6 +259,24 @@ func (c *checker) checkExpiries() {
 		c.count(ExpiryIsDue)
 		if oldest > 1 && !c.mayHaveExpired(oldest-1, page.Done) {
 			c.violate(ExpiryIsDue, "at %v, %s had nothing before position %d", page.Done, page.Via, oldest)
+		}
+	}
+}
+
+// checkLogEnds checks that each page of ReadLog is full, or reaches all that was seen before the call.
+func (c *checker) checkLogEnds() {
+	const fullPageBytes, entryBytes = 60 << 10, 64
+	for _, page := range c.Pages {
+		bytes, next := 0, page.From
+		for _, entry := range page.Entries {
+			bytes, next = bytes+entryBytes+len(entry.Op.Memo), entry.Position+1
+		}
+		if !page.Current || bytes >= fullPageBytes || next == 0 {
+			continue
+		}
+		c.count(ReadsAreFresh)
+		if seen := c.lastSeenBefore(page.Sent); next <= seen {
+			c.violate(ReadsAreFresh, "position %d had been seen by %v, and %s then gave a log that ends at %d", seen, page.Sent, page.Via, next-1)
 		}
 	}
 }

@@ -44,12 +44,41 @@ func TestEveryRuleCanFail(t *testing.T) {
 			}
 		})
 	}
+	for name, planted := range wrongAnswers {
+		t.Run(name, func(t *testing.T) {
+			var falsified Record
+			if err := json.Unmarshal(encoded, &falsified); err != nil {
+				t.Fatal(err)
+			}
+			planted.falsify(&falsified)
+			if report := Check(&falsified); !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == planted.rule }) {
+				t.Errorf("the rule did not fire: %+v", report.Violations)
+			}
+		})
+	}
 	t.Run("a position that nobody read is inconclusive", func(t *testing.T) {
 		record.Pages = slices.DeleteFunc(record.Pages, func(p Page) bool { return len(p.Entries) > 0 && p.Entries[0].Position == 1 })
 		if report := Check(record); report.Passed || len(report.Failures) == 0 {
 			t.Errorf("got %+v", report)
 		}
 	})
+}
+
+// wrongAnswers are further ways to break a rule.
+var wrongAnswers = map[string]struct {
+	rule    Rule
+	falsify func(*Record)
+}{
+	"an empty page before the end of the log": {ReadsAreFresh, func(r *Record) {
+		r.Pages = append(r.Pages, Page{From: 2, Current: true, Sent: r.LoadEnded, Done: r.LoadEnded})
+	}},
+	"an attempt runs long after its caller gave up": {CallsRunOnce, func(r *Record) {
+		r.RetainAge = 30 * time.Minute
+		executeADepositAgain(r)
+		late := *lastDeposit(r)
+		late.Ending, late.Receipts = Unknown, nil
+		r.Calls = append(r.Calls, late)
+	}},
 }
 
 var falsifications = map[Rule]func(*Record){

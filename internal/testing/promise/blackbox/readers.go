@@ -66,6 +66,17 @@ func (l *load) tailWithStock(ctx context.Context, c *caller) {
 	}
 }
 
+// pollWithStock follows the log with ReadLog, at any replica.
+func (l *load) pollWithStock(ctx context.Context, c *caller) {
+	for next := uint64(1); ctx.Err() == nil; sleep(ctx, 10*time.Millisecond) {
+		via, sent := pick(c, pick(c, l.stock)), l.now()
+		turn, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+		response, err := unary(turn, via.ReadLog, &pb.ReadLogRequest{From: next})
+		cancel()
+		next = l.noteStockPage(Page{Via: via.name, From: next, Current: err == nil, Sent: sent}, response.GetRecords(), err)
+	}
+}
+
 // readFinalBalances reads each of the fixed accounts from one replica, and returns the position of the last read.
 func (l *load) readFinalBalances(ctx context.Context, slot int) (position uint64, _ error) {
 	for n := 0; n < accountCount; {

@@ -92,8 +92,10 @@ type Call struct {
 // A Page is one response to a reader of the log.
 type Page struct {
 	Via     string
-	Final   bool   // it was read after the last fault, as part of a FinalLog
-	From    uint64 // the position that was asked for; zero asks for the oldest
+	Final   bool          // it was read after the last fault, as part of a FinalLog
+	From    uint64        // the position that was asked for; zero asks for the oldest
+	Current bool          // it is a successful response of ReadLog, so it claims to be current
+	Sent    time.Duration // if it is Current
 	Done    time.Duration
 	Entries []Entry
 	Oldest  uint64 // if From had expired, the oldest position that was retained

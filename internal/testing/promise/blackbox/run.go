@@ -107,6 +107,8 @@ func (e *experiment) run(ctx context.Context) error {
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	reader := e.random.fork()
+	poller := &caller{Rand: rand.New(rand.NewPCG(0, 0)), load: e.load} // a draw from e.random would change each seed's faults
+	readers.Go(func() { e.load.pollWithStock(reading, poller) })
 	readers.Go(func() { e.load.tailWithGo(reading, e.load.goAPIs[0]) })
 	readers.Go(func() { e.load.tailWithStock(reading, reader) })
 
