@@ -83,6 +83,13 @@ func (w *world) checkFrame(packet *packet) {
 				violate(noEarlyVote, "%v has no vote, and appended the %v entry %v", p, e.Kind, e.Point)
 			}
 		}
+	case vsr.LogEnd: // its sender may be a former primary, with entries that it never sent in a Prepare
+		for _, e := range m.Entries {
+			o.entries[e.Hash] = e
+			if e.Kind.SetsRoster() {
+				w.membership.everMembers |= slotSet(e.Roster.Members)
+			}
+		}
 	case vsr.PrepareOK:
 		e := o.entries[m.Durable.Hash]
 		seatsSender := e != nil && seatsNonVoters(e) && e.Roster.Has(p.slot, from.Incarnation)

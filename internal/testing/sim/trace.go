@@ -141,6 +141,8 @@ func (w *world) traceFrame(p *packet, fate string) {
 	case vsr.Prepare:
 		text = fmt.Sprintf("{View:%d Previous:%v Entries:%d Commit:%d Oldest:%d Stream:%d Round:%d}",
 			m.View, m.Previous, len(m.Entries), m.Commit, m.Oldest, m.Stream, m.Round)
+	case vsr.LogEnd:
+		text = fmt.Sprintf("{Head:%v Entries:%d}", m.Head, len(m.Entries))
 	case gateway.Forward:
 		text = fmt.Sprintf("{Batch:%d Serial:%d Count:%d}", m.Batch, m.Serial, m.Count)
 	case replica.Rebuild:
