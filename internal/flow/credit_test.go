@@ -123,6 +123,16 @@ func TestOnlyASpareSlowsWrites(t *testing.T) {
 	}
 }
 
+func TestTheLastSpareSlowsWritesUnlessItIsFarTooSlow(t *testing.T) {
+	for percent, want := range map[int]int{70: 70, 35: 35, 20: 20, 8: 100, 1: 100} {
+		m := newModel(0, 1, 1, float64(percent)/100, 0)
+		m.run(60)
+		if got := m.run(10); slices.Min(got) < want-1 || slices.Max(got) > want+1 {
+			t.Errorf("with the last spare at %d%%, writes go at %v", percent, got)
+		}
+	}
+}
+
 func TestABriefStallOfTheSparesSlowsNothing(t *testing.T) {
 	m := newModel(0, 1, 1, 1, 1)
 	m.offered = 0.5
@@ -191,6 +201,39 @@ func TestLagIsTheTimeToCatchUp(t *testing.T) {
 				t.Errorf("once it has caught up, the meter says %+v", lag)
 			}
 		})
+	}
+}
+
+// The entries of a peak are a thousand times as large as those of the long calm after it.
+func TestABacklogIsMeasuredInTrueBytesHoweverOldItIs(t *testing.T) {
+	const peakEntries, peakEntryBytes, calmEntryBytes = 1000, 100_000, 100
+	meter, now, logBytes := NewLagMeter(1), time.Duration(0), int64(0)
+	for index := range uint64(100 * keptCommits) {
+		now, logBytes = now+tick, logBytes+calmEntryBytes
+		if index < peakEntries {
+			logBytes += peakEntryBytes - calmEntryBytes
+		}
+		meter.ObserveLog(now, index+1, logBytes, logBytes)
+	}
+	for done := int64(1); done < peakEntries; done += 37 {
+		meter.Observe(now, 0, Report{Index: uint64(done), Bytes: done * peakEntryBytes}, 0)
+		got, want := meter.Lag(now, 0).BacklogBytes, logBytes-done*peakEntryBytes
+		if max(got-want, want-got) > want/backlogPrecision || len(meter.commits) > keptCommits {
+			t.Errorf("after entry %d the backlog is %d bytes, and %d marks say %d", done, want, len(meter.commits), got)
+		}
+	}
+}
+
+func TestAFollowerBehindAnInstalledCheckpointIsLagging(t *testing.T) {
+	meter := NewLagMeter(1)
+	meter.ObserveLog(tick, 1, 100, 100)
+	for i := range int64(30) {
+		now := time.Second + time.Duration(i)*100*ms
+		meter.ObserveLog(now, uint64(1e6+i), 200+100*i, 200+100*i)
+		meter.Observe(now, 0, Report{Index: uint64(1000 + i), Bytes: 1e5 * i}, 0)
+	}
+	if lag := meter.Lag(4*time.Second, 0); !lag.Lagging {
+		t.Errorf("the meter says %+v", lag)
 	}
 }
 

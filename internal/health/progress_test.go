@@ -183,25 +183,26 @@ func TestAPrimaryHandsOverOnlyIfItsDiskAloneHasStalled(t *testing.T) {
 func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 	const rate = 1 << 20
 	b := newBench(false)
-	b.run(2*time.Second, func() { b.sample.ForwardedBytes += rate / 100 })
+	load := b.committing(3 * rate) // each gateway's share stays as it was
+	b.run(2*time.Second, func() { load(); b.sample.ForwardedBytes += rate / 100 })
 	b.peers[1].Progress.GatewayLate = true
-	b.run(tick, func() {})
+	b.run(tick, load)
 	b.peers[1].Progress.GatewayLate = false
 	for _, test := range []struct {
 		repliesAfter time.Duration
 		refuses      bool
 	}{{2 * b.tuning.TrialSpan, true}, {b.tuning.TrialSpan / 2, false}} {
 		for b.probes = nil; len(b.probes) == 0; {
-			b.run(tick, func() {})
+			b.run(tick, load)
 		}
-		b.run(test.repliesAfter, func() {})
+		b.run(test.repliesAfter, load)
 		bytes := 0
 		for _, send := range b.probes {
 			reply, _ := NewProgress(newMonitor(), b.tuning).OnProbe(b.now, 0, send.Probe)
 			b.OnProbe(b.now, send.To, reply)
 			bytes += send.Bytes
 		}
-		b.run(tick, func() {})
+		b.run(tick, load)
 		if b.RefusesClients() != test.refuses || float64(bytes) < 1.4*rate*b.tuning.TrialSpan.Seconds() {
 			t.Errorf("after replies to %d bytes in %v, the fault is %q", bytes, test.repliesAfter, b.Fault())
 		}

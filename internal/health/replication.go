@@ -26,6 +26,7 @@ func (m *ReplicationReport) walk(c *wire.Codec) {
 				wire.Number(c, 1, &lag.CatchUp)
 				c.Bool(2, &lag.Lagging)
 				wire.String(c, 3, &lag.Bottleneck, maxNameBytes)
+				c.Bool(4, &lag.Thin)
 			})
 		}
 	})

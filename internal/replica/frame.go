@@ -126,6 +126,9 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		r.fail(fmt.Errorf("a message from replica %d: %w", slot, err))
 		return
 	}
+	if travelsWithEntries(message) {
+		r.health.StreamHeard(r.now, slot)
+	}
 	if m, ok := message.(vsr.Message); ok {
 		// A replica that is about to call the roll must hear the report by the way that the answers will come.
 		if poll, ok := m.(vsr.Poll); ok && back != nil && !poll.CheckDisk && (!from.Voter || !r.peers.Slots.Has(slot)) {
@@ -169,6 +172,18 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	}
 }
 
+// travelsWithEntries reports whether a message shows that its sender's connection for entries works.
+// These are the probes that test that connection, and the messages that can hold those probes up.
+func travelsWithEntries(message any) bool {
+	switch m := message.(type) {
+	case vsr.Prepare, gateway.Forward:
+		return true
+	case health.Probe:
+		return m.Kind != health.ProbeLoad
+	}
+	return false
+}
+
 // belongsElsewhere reports whether a sender is known to keep a different log.
 func (r *Replica) belongsElsewhere(from vsr.Sender) bool {
 	own := r.protocol.Self().Log
@@ -186,9 +201,17 @@ func (r *Replica) dispatch(send vsr.Send) {
 			}
 		}
 	}
-	if vsr.Urgent(send.Message) {
+	if vsr.Urgent(send.Message) || r.overtakesForwards(send.Message) {
 		r.env.SendUrgent(send.To, parts...)
 	} else {
 		r.env.Send(send.To, parts...)
 	}
+}
+
+// overtakesForwards reports whether a message is an acknowledgement that might wait behind this
+// gateway's forwarded writes. Commits may be waiting for the acknowledgement, and those writes for the
+// commits. While writes are answered promptly, the two share a connection, and so often a packet.
+func (r *Replica) overtakesForwards(m vsr.Message) bool {
+	_, acknowledges := m.(vsr.PrepareOK)
+	return acknowledges && r.now < r.forwardsLateUntil
 }

@@ -160,6 +160,8 @@ type Replica struct {
 	viewChanges   int64
 	tickedAt      time.Duration
 
+	forwardsLateUntil time.Duration // until then, forwarded writes may be queued on the way to the primary
+
 	pollReplies     []pollReply                 // for the polls received since the last step
 	nextFrameWarnAt [vsr.MaxSlots]time.Duration // when a peer's malformed frame may next be logged
 	clockSkewed     bool                        // the wall clock disagrees with the cluster's, and that has been logged
@@ -367,6 +369,9 @@ func (r *Replica) Tick() {
 }
 
 func (r *Replica) tickGateway() {
+	if r.gateway.OldestWait(r.now) > r.config.Flow.QueueDelayTarget {
+		r.forwardsLateUntil = r.now + r.config.Flow.BatchLifetime // a batch stays queued after its gateway has given up
+	}
 	var route gateway.Route
 	if r.state.InTouch {
 		r.lastContact = r.now

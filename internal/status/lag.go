@@ -14,6 +14,9 @@ type Lag struct {
 	// for that long if a quorum needed the replica, so it does not count toward [Overview.Spare].
 	Lagging    bool       `json:"lagging,omitempty"`
 	Bottleneck Bottleneck `json:"bottleneck,omitempty"` // set while it is lagging
+	// Thin says that the replica votes, but that its link has lately been too slow for a quorum to
+	// rely on, whatever its backlog. It does not count toward [Overview.Spare] either.
+	Thin bool `json:"thin,omitempty"`
 }
 
 // A Bottleneck is the stage at which entries wait on a replica that lags.
@@ -54,7 +57,7 @@ type Credit struct {
 func (o *Overview) adviseOnLag(witness *Replica) {
 	var lagging []int
 	for _, m := range o.Members {
-		if m.Lagging {
+		if m.Lagging || m.thin {
 			lagging = append(lagging, m.Slot)
 		}
 	}

@@ -75,6 +75,26 @@ func TestAssess(t *testing.T) {
 			r[0].Peers[3].Lag = Lag{CatchUp: time.Minute, Lagging: true, Bottleneck: DiskBottleneck}
 			return r
 		}, 5, 1, "if a quorum needed replica 3"},
+		{"a voter with a thin link is no spare", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[3].Lag.Thin = true
+			return r
+		}, 5, 1, "if a quorum needed replica 3"},
+		{"one link between followers is bad", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[4].BadLinks = []int{2}
+			return r[:1]
+		}, 5, 1, "Replica 2 could not form a quorum with replica 4"},
+		{"only a replica's own report shows its bad links", "PFFFF", func(r []Report) []Report {
+			r[4].Peers[4].BadLinks = []int{2, 3}
+			return r
+		}, 5, 1, "Losing site east would"},
+		{"only the primary reaches a quorum", "PFFFF", func(r []Report) []Report {
+			r[0].Peers[1].BadLinks, r[0].Peers[4].BadLinks = []int{2, 3}, []int{2, 3}
+			return r
+		}, 5, 0, "Stop no other replica"},
+		{"a bad link to a replica that is down is no news", "PFFF-", func(r []Report) []Report {
+			r[0].Peers[1].BadLinks = []int{4}
+			return r
+		}, 4, 1, "No word from replica 4"},
 		{"the spare slows writes", "PFFFF", func(r []Report) []Report {
 			r[0].Credit = Credit{BytesPerSecond: 1 << 20, Slot: 2}
 			return r

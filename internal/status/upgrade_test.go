@@ -50,6 +50,18 @@ func TestAReportWithNoQuorumMakesNothingSafeToStop(t *testing.T) {
 	}
 }
 
+func TestOnlyTheEndsOfABadLinkAreSafeToStop(t *testing.T) {
+	for _, letters := range []string{"PFF", "PFFFF"} {
+		reports := cluster(letters)
+		reports[0].Peers[1].BadLinks = []int{2}
+		for slot, m := range Assess(reports...).Members {
+			if m.SafeToStop != (slot == 1 || slot == 2) {
+				t.Errorf("%s: slot %d is safe to stop: %t (%s)", letters, slot, m.SafeToStop, m.WhyNotStop)
+			}
+		}
+	}
+}
+
 func TestAdviceOnBuilds(t *testing.T) {
 	for _, c := range []struct {
 		version uint32

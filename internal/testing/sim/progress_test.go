@@ -299,3 +299,59 @@ func TestStatusIsNotAvailableWhileNoWriteCommits(t *testing.T) {
 		})
 	}
 }
+
+// A standby never counts, and its crash is no fault.
+func TestStandbysThatAreDownDeposeNoPrimary(t *testing.T) {
+	for _, size := range []struct{ members, standbys int }{{5, 3}, {3, 2}} {
+		t.Run(fmt.Sprintf("%d members and %d standbys", size.members, size.standbys), func(t *testing.T) {
+			cluster := newOverloadCluster(func(p *plan) {
+				sized := steadyPlan(size.members)
+				sized.auditing, sized.settings = 0, p.settings
+				sized.replica = replica.Config{Cluster: "sim", Sites: sized.replica.Sites}
+				sized.addMachines(size.standbys, 0)
+				*p = sized
+			})
+			c := &greyCluster{cluster, cluster.everyone()}
+			c.serve(100, 3*time.Second)
+			for _, m := range c.machines[size.members:] {
+				c.kill(m, killed)
+			}
+			c.serve(100, 10*time.Second)
+			degraded := 0
+			for p := range c.running {
+				if p.replica.Status().Degraded {
+					degraded++
+				}
+			}
+			if changes := c.machines[0].process.replica.Status().Counters.ViewChanges; changes > 0 || degraded > 0 {
+				t.Errorf("the primary changed %d times in 10 s, and %d of %d healthy members are degraded", changes, degraded, size.members)
+			}
+		})
+	}
+}
+
+// Nothing fails here. One replica's clients briefly send more than its link carries.
+func TestAReplicaServesAgainAfterItsClientsHaveFilledItsLink(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	for from := range c.net.links {
+		clear(c.net.links[from][:])
+	}
+	far := c.follower(4).process
+	c.thinLink(c.outOf(far.slot), 1_250_000) // 10 Mbit/s, or about 1,100 of these operations a second
+	c.serve(100, 3*time.Second)
+
+	c.gateways = only(far.slot)
+	c.serve(3000, 4*time.Second)
+	c.gateways = c.everyone()
+
+	calm := c.now
+	for c.now-calm < 15*time.Second && (c.now-calm < 5*time.Second || !far.replica.Ready()) {
+		c.serve(100, time.Second)
+	}
+	s := far.replica.Status()
+	if !s.Ready {
+		t.Fatalf("%v after the surge, %v serves no clients: %q; it has failed %d of %d trials",
+			c.now-calm, far, s.Progress.Fault.Explain(), s.Progress.FailedTrials, s.Progress.Trials)
+	}
+	t.Logf("%v was ready %v after the surge", far, c.now-calm)
+}

@@ -32,9 +32,9 @@ func (w *world) requireSparesBesideLaggards() {
 	w.faultsEnded = true
 	w.plan.memoBytes = pick(w.rand, w.plan.memoBytes, 800)
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots/2), w.everyone()&^only(primary.slot)).each {
-		// At these timeouts, the polls of a replica that pulls would fill a thin link by themselves.
-		if w.chance(0.5) && w.plan.replica.Protocol.WindowBytes >= 1<<20 {
-			w.thinLink(route{w.everyone(), only(slot), protocolClass | bulkClass}, 64<<10)
+		if w.chance(0.6) {
+			on := pick(w.rand, route{w.everyone(), only(slot), protocolClass | bulkClass}, w.into(slot))
+			w.thinLink(on, pick[int64](w.rand, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10))
 		} else {
 			w.note("execution is slow on %d", slot)
 			w.machines[slot].executeRate = pick[int64](w.rand, 1<<10, 4<<10, 16<<10)
@@ -71,18 +71,24 @@ func (w *world) requireSpares(sparePrimary bool, wait func(time.Duration)) (fail
 		w.kill(p.machine, powerLost)
 	}
 
-	// One client at each replica that is left keeps trying a new write.
+	stoppedFor = w.timeUntilAnswered(failoverLimit, func() { wait(tick) })
+	if stoppedFor > failoverLimit {
+		violate(honestStatus, "status said that %d more may fail, and writes have stopped for %v\n  %s", overview.Spare, failoverLimit, w.describeAll())
+	}
+	w.probes["sim: as many fail as status allows"]++
+	return overview.Spare, stoppedFor
+}
+
+// timeUntilAnswered has one client at each replica keep trying a new write, and returns how long the
+// first took to succeed. It gives up once more than limit has passed. step lets a tick pass.
+func (w *world) timeUntilAnswered(limit time.Duration, step func()) time.Duration {
 	var clients []func() bool
 	for _, m := range w.machines {
 		clients = append(clients, w.retryUntilAnswered(m.slot, w.writing(w.newAccount())))
 	}
 	began := w.now
-	for !slices.ContainsFunc(clients, func(answered func() bool) bool { return answered() }) {
-		if w.now-began >= failoverLimit {
-			violate(honestStatus, "status said that %d more may fail, and writes have stopped for %v\n  %s", overview.Spare, failoverLimit, w.describeAll())
-		}
-		wait(tick)
+	for w.now-began <= limit && !slices.ContainsFunc(clients, func(answered func() bool) bool { return answered() }) {
+		step()
 	}
-	w.probes["sim: as many fail as status allows"]++
-	return overview.Spare, w.now - began
+	return w.now - began
 }

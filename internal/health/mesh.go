@@ -1,0 +1,57 @@
+package health
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Connectivity: while a primary works, its followers send each other nothing but beacons. After a
+// failure they need every link among them, on the connection for entries too. So members test those
+// links all the time, and tell each other the results, from which status counts the spares.
+
+// These times follow from the promise that status shows a fault within two seconds.
+const (
+	// pingInterval is the time between two empty probes on a connection for entries.
+	pingInterval = 500 * time.Millisecond
+	// streamSilence is for how long that connection may deliver nothing before it counts as broken.
+	streamSilence = 1500 * time.Millisecond
+)
+
+// Ping is the empty probe that shows whether a connection for entries works. It belongs to no trial.
+var Ping = Probe{Kind: ProbeRequest}
+
+// DuePings returns the members to send a [Ping] now, and notes that they have been sent one.
+// Call it with each round of beacons.
+func (m *Monitor) DuePings(now time.Duration) vsr.SlotSet {
+	return m.otherMembers().Where(func(slot vsr.Slot) bool {
+		p := &m.peers[slot]
+		due := m.Reachable(now, slot) && (now-p.pingedAt >= pingInterval || !p.streamWorks(now))
+		if due {
+			p.pingedAt = now
+		}
+		return due
+	})
+}
+
+// StreamHeard notes that a frame has come from a peer on the connection for entries.
+func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].streamHeardAt = now }
+
+// BadLinks returns the members with which this replica is not known to be able to form a quorum.
+//
+// A link is good if both of the peer's connections deliver, and the usual round trip leaves
+// time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
+// so a link that is too thin for an election shows as a long round trip.
+func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
+	return m.otherMembers().Where(func(slot vsr.Slot) bool {
+		p := &m.peers[slot]
+		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)
+		return !delivers || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
+	})
+}
+
+func (m *Monitor) otherMembers() vsr.SlotSet { return m.membership.Members &^ vsr.SetOf(m.config.Slot) }
+
+func (p *Peer) streamWorks(now time.Duration) bool {
+	return p.streamHeardAt != 0 && now-p.streamHeardAt < streamSilence
+}

@@ -1,0 +1,117 @@
+package status
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// A slotSet has a bit for each slot.
+type slotSet uint16
+
+func only(slot int) slotSet         { return 1 << slot }
+func (s slotSet) has(slot int) bool { return s&only(slot) != 0 }
+func (s slotSet) first() int        { return bits.TrailingZeros16(uint16(s)) }
+
+// markBadLinks notes the links that either end reports as bad. It goes by a replica's own report,
+// and by what the witness last heard from that replica.
+func (o *Overview) markBadLinks(witness *Replica) {
+	mark := func(p Peer) {
+		for _, other := range p.BadLinks {
+			if other >= 0 && other < len(o.Members) {
+				o.Members[p.Slot].badLinks |= only(other)
+				o.Members[other].badLinks |= only(p.Slot)
+			}
+		}
+	}
+	for _, peer := range witness.Peers {
+		mark(peer)
+	}
+	for _, r := range o.Replicas {
+		if r.Replica != nil && o.includes(r.Replica) && r.Slot < len(r.Peers) {
+			mark(r.Peers[r.Slot])
+		}
+	}
+}
+
+// membersWhere returns the slots whose members meet a condition.
+func (o *Overview) membersWhere(holds func(*Member) bool) (slots slotSet) {
+	for slot := range o.Members {
+		if holds(&o.Members[slot]) {
+			slots |= only(slot)
+		}
+	}
+	return slots
+}
+
+// dependable returns the voters that count toward [Overview.Spare].
+func (o *Overview) dependable() slotSet {
+	return o.membersWhere(func(m *Member) bool { return m.dependable })
+}
+
+// tolerated returns how many of some voters may fail, whichever they are, and still leave a quorum
+// that can elect a primary and commit. It returns -1 if the voters hold no such quorum as it is.
+func (o *Overview) tolerated(voters slotSet) int {
+	quorum, found := o.connected(voters, o.Quorum)
+	if !found {
+		return -1
+	}
+	// Only the failure of a voter in that quorum can break it.
+	least := len(o.Members)
+	for ; quorum != 0; quorum &= quorum - 1 {
+		least = min(least, o.tolerated(voters&^only(quorum.first())))
+	}
+	return least + 1
+}
+
+// connected finds a given number of voters of which each has a good link to every other.
+//
+// One voter that reaches the others is not enough. Only the voter with the best log can be
+// elected, and that may be any of them.
+func (o *Overview) connected(voters slotSet, size int) (group slotSet, found bool) {
+	if size <= 0 {
+		return 0, true
+	}
+	for voters != 0 {
+		slot := voters.first()
+		voters &^= only(slot)
+		if rest, found := o.connected(voters&^o.Members[slot].badLinks, size-1); found {
+			return rest | only(slot), true
+		}
+	}
+	return 0, false
+}
+
+// adviseOnBadLinks names the bad links between voters. It begins with the voter that has the most,
+// since the fault is most likely there.
+func (o *Overview) adviseOnBadLinks() {
+	voters := o.membersWhere(func(m *Member) bool { return m.Counts })
+	for {
+		var worst int
+		var others []int
+		for slot, m := range o.Members {
+			if bad := (m.badLinks & voters).slots(); voters.has(slot) && len(bad) > len(others) {
+				worst, others = slot, bad
+			}
+		}
+		if len(others) == 0 {
+			return
+		}
+		o.advise("Replica %d could not form a quorum with %s: the network between them is down, or too slow.", worst, Name(others))
+		voters &^= only(worst)
+	}
+}
+
+func (s slotSet) slots() (slots []int) {
+	for ; s != 0; s &= s - 1 {
+		slots = append(slots, s.first())
+	}
+	return slots
+}
+
+// vitalSites returns the sites without which no quorum of voters that keep up would remain.
+func (o *Overview) vitalSites(sites []string) []string {
+	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool {
+		_, found := o.connected(o.membersWhere(func(m *Member) bool { return m.Counts && !m.Lagging && !m.thin && m.Site != site }), o.Quorum)
+		return found
+	})
+}

@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+)
+
+// These tests take status at its word, in clusters with the default timeouts.
+
+// newThreeSiteCluster returns five replicas in the sites east, east, west, west and south.
+func newThreeSiteCluster() *greyCluster {
+	c := newOverloadCluster(func(p *plan) {
+		five := steadyPlan(5)
+		five.auditing, five.settings = 0, p.settings
+		five.replica = replica.Config{Cluster: "sim", Sites: strings.Fields("east east west west south")}
+		*p = five
+	})
+	return &greyCluster{c, c.everyone()}
+}
+
+// failAndServe cuts the power to as many of some machines as status allows, and requires a brief failover.
+func (c *greyCluster) failAndServe(t *testing.T, wantSpare int, victims ...*machine) {
+	t.Helper()
+	said := c.askStatus()
+	for _, m := range victims[:said.Spare] {
+		c.kill(m, powerLost)
+	}
+	if failed := c.serve(100, 2*failoverLimit); failed > failoverLimit || said.Spare != wantSpare {
+		t.Errorf("status said that %d more may fail, with the advice %q, and writes then failed for %v", said.Spare, said.Advice, failed)
+	}
+}
+
+func TestStatusAllowsNoFailureThatLeavesVotersWhoCannotTalk(t *testing.T) {
+	const west, south = slotSet(0b01100), slotSet(0b10000)
+	for name, fault := range map[string]func(*greyCluster) (end func()){
+		"cut":              func(c *greyCluster) func() { return c.cut(south, west) },
+		"entries are lost": func(c *greyCluster) func() { return c.loseFrames(route{south, west, protocolClass}, 1) },
+		"votes are lost":   func(c *greyCluster) func() { return c.loseFrames(route{west, south, urgentClass}, 1) },
+		"too far for an election": func(c *greyCluster) func() {
+			delay := func(d time.Duration) { c.net.links[4][2].delay, c.net.links[4][3].delay = d, d }
+			delay(500 * time.Millisecond)
+			return func() { delay(0) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newThreeSiteCluster()
+			end := fault(c)
+			c.serve(100, 2*time.Second)
+			if advice := c.askStatus().Advice; !slices.ContainsFunc(advice, func(line string) bool {
+				return strings.Contains(line, "Replica 4 could not form a quorum with replicas 2 and 3")
+			}) {
+				t.Errorf("the advice is %q", advice)
+			}
+			end()
+			c.serve(100, 2*time.Second)
+			if said := c.askStatus(); said.Spare != 2 || len(said.Advice) > 0 {
+				t.Errorf("after the fault, %d more may fail, and the advice is %q", said.Spare, said.Advice)
+			}
+			fault(c)
+			c.serve(100, 2*time.Second)
+			c.failAndServe(t, 1, c.machines[:2]...)
+		})
+	}
+}
+
+func TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop(t *testing.T) {
+	const one, other = slotSet(0b10010), slotSet(0b01100)
+	c := newThreeSiteCluster()
+	c.cut(one, other)
+	c.cut(other, one)
+	c.serve(100, 2*time.Second)
+	if said := c.askStatus(); !said.Available || said.Spare != 0 || said.Members[0].SafeToStop {
+		t.Errorf("status says %+v", said.Members)
+	}
+}
+
+// The follower receives and stores the whole log, and its beacons arrive.
+func TestStatusCountsNoVoterWhoseAcknowledgementsNeverArrive(t *testing.T) {
+	for name, to := range map[string]func(*greyCluster) slotSet{
+		"at the primary": func(c *greyCluster) slotSet { return only(c.primary().slot) },
+		"anywhere":       (*greyCluster).everyone,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newGreyCluster(5, 0)
+			mute := c.follower(4)
+			c.gateways &^= only(mute.slot)
+			c.loseFrames(route{only(mute.slot), to(c), protocolClass}, 1)
+			c.serve(greyLoad, 2*time.Second)
+			c.failAndServe(t, 1, c.follower(1), c.follower(2))
+		})
+	}
+}
+
+// One follower falls behind during a peak. The load then falls, and so does the size of the entries.
+func TestStatusCountsNoFollowerThatIsStillBehindAfterAPeak(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a long backlog")
+	}
+	t.Parallel()
+	c := newGreyCluster(5, 0)
+	for from := range c.net.links {
+		clear(c.net.links[from][:])
+	}
+	slow := c.follower(4)
+	c.thinLink(c.into(slow.slot), 1_250_000) // 10 Mbit/s
+	c.gateways = c.everyone() &^ only(slow.slot)
+	c.serve(100, 3*time.Second)
+	c.serve(10_000, 5*time.Second)
+	c.next = func() *operation { return c.transfer(0) }
+	c.serve(100, 24*time.Second)
+	if lag := c.primary().replica.Status().Peers[slow.slot].Lag; lag.CatchUp < 10*time.Second {
+		t.Errorf("the follower needs about 17 s, and the primary says %+v", lag)
+	}
+	c.failAndServe(t, 1, c.follower(1), c.follower(2))
+}
+
+// A thinSpares is one point of a sweep in which both followers beyond the quorum have thin links.
+type thinSpares struct {
+	way         string
+	kibibytes   int64 // a second
+	load        int   // in percent of what such a link carries
+	primaryDies bool
+}
+
+func thinSparesSweep() (points []thinSpares) {
+	if !*creditSweep {
+		return []thinSpares{
+			{"in", 8, 150, false},
+			{"in", 32, 20, true},
+			{"in", 64, 150, false},
+			{"in", 128, 150, false},
+			{"in", 256, 150, false},
+			{"out", 16, 20, true},
+			{"out", 64, 150, true},
+			{"out", 64, 500, false},
+			{"out", 256, 150, true},
+		}
+	}
+	for _, way := range []string{"in", "out"} {
+		for kibibytes := int64(8); kibibytes <= 512; kibibytes *= 2 {
+			for _, load := range []int{20, 60, 90, 150, 500} {
+				points = append(points, thinSpares{way, kibibytes, load, false}, thinSpares{way, kibibytes, load, true})
+			}
+		}
+	}
+	return points
+}
+
+func TestStatusKeepsItsWordBesideThinLinks(t *testing.T) {
+	for _, point := range thinSparesSweep() {
+		t.Run(fmt.Sprint(point), func(t *testing.T) {
+			t.Parallel()
+			c := newGreyCluster(5, 0)
+			for _, m := range []*machine{c.follower(3), c.follower(4)} {
+				c.thinLink(map[string]route{"in": c.into(m.slot), "out": c.outOf(m.slot)}[point.way], point.kibibytes<<10)
+			}
+			victims := []*machine{c.follower(1), c.follower(2)}
+			if point.primaryDies {
+				victims = []*machine{c.follower(0), c.follower(1)}
+			}
+			rate, owed := int(point.kibibytes<<10)*point.load/100/largeOpBytes, 0
+			offerForATick := func() {
+				for owed += rate; owed >= int(time.Second/tick); owed -= int(time.Second / tick) {
+					if p := c.preferredGateway(c.everyone()); p != nil {
+						c.write(p, c.next())
+					}
+				}
+				c.runFor(tick)
+			}
+			for range 15 * time.Second / tick {
+				offerForATick()
+			}
+			spare := c.askStatus().Spare
+			for _, m := range victims[:spare] {
+				c.kill(m, powerLost)
+			}
+			stopped := c.timeUntilAnswered(time.Minute, offerForATick)
+			t.Logf("%v: %d may fail, which stops writes for %v", point, spare, stopped)
+			if stopped >= failoverLimit {
+				t.Errorf("status said that %d more may fail, and no write was answered for %v\n  %s", spare, stopped, c.describeAll())
+			}
+		})
+	}
+}
+
+// The thin link carries the load of four writes a second, but not a poll from each peer at every tick.
+func TestThreeVotersElectAPrimaryOverAThinLink(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	victims := []*machine{c.follower(0), c.follower(1)}
+	c.thinLink(c.into(c.follower(4).slot), 16<<10)
+	for range 60 {
+		c.write(c.primary(), c.next())
+		c.runFor(250 * time.Millisecond)
+	}
+	for _, m := range victims {
+		c.kill(m, powerLost)
+	}
+	if stopped := c.timeUntilAnswered(failoverLimit, func() { c.runFor(tick) }); stopped >= failoverLimit {
+		t.Errorf("three voters reach each other, and no write was answered for %v\n  %s", stopped, c.describeAll())
+	}
+}
+
+// One member is away, and the load is more than another's link carries.
+func TestTheLastSpareIsKeptWhileAMemberIsAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a long overload")
+	}
+	t.Parallel()
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	away, slow, quick := c.follower(4), c.follower(3), c.follower(2)
+	c.kill(away, powerLost)
+	c.slowDown(slow, "link", 35)
+	c.offer(2*linkCapacity, 35*time.Second)
+
+	spare := c.askStatus().Spare
+	quick.process.pause()
+	c.offer(2*linkCapacity, 500*time.Millisecond)
+	before, began := c.oracle.reference.position(), c.now
+	for c.oracle.reference.position() == before && c.now-began < failoverLimit {
+		c.offer(linkCapacity/10, 100*time.Millisecond)
+	}
+	if stopped := c.now - began; spare != 1 || stopped >= failoverLimit {
+		t.Errorf("status said that %d more may fail, and nothing committed for %v", spare, stopped)
+	}
+}

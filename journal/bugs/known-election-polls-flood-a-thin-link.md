@@ -1,0 +1,16 @@
+# Three running voters never elected a primary if one had a thin link, because their polls filled it
+
+**Status: fixed.**
+
+**How it showed.** The link into one follower carried 16 KiB/s. After two others had failed, the rest sent 49,000 bytes a second of polls and reports into that link, and elected nobody in two minutes.
+
+**Cause.** A voter without a primary polled every 10 ms, however late the reports were. Once the queue was longer than an election timeout, every report answered a poll that had been replaced.
+
+**Fix.** A voter repeats a poll to a peer no sooner than the worst recent round trip of beacons to that peer, which wait in the same queue, and no later than half an election timeout.
+On sound links nothing changes. Two other ways were tried. Backing off by time alone also delays an election after a partition. A window of unanswered polls cannot tell a full link from a cut one.
+
+**Test.** `TestThreeVotersElectAPrimaryOverAThinLink`. Writes resume after 2.9 s.
+
+**Cost.** For 1.6 s after a peer has been slow to answer, an election that needs it may begin up to 0.2 s later.
+
+**What remains.** A link that cannot carry the heartbeats and beacons themselves sustains no primary. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md).

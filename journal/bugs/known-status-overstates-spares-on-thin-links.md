@@ -1,0 +1,28 @@
+# Status said that two replicas may fail, and when they did, no write was answered, because the remaining followers had thin links
+
+**Status: partly fixed.**
+
+**How it showed.** Two followers had links of 64 KiB/s. Status allowed two failures, after which entries committed but no client had an answer for a minute. The seeds had shown this, and
+2e14c85 and 10065e7 had then taken the thin links out of them.
+
+**Causes, and their fixes.**
+
+1. A voter was judged by its backlog alone. Now it does not count while its replies to the stream have been an election timeout late in the last two seconds, and its pace is under
+   `flow.MinSparePace`, 1.5 Mbit/s. A late reply shows that the link is full, so the pace is then the link's capacity. Nor does a voter count that has the fault `gateway`, or
+   [whose round trips are too long for an election](stall-spare-ignores-links-between-followers.md). Writes are no longer slowed for a link that stays so thin.
+2. The primary never expected an entry to take over 0.3 s, so it proposed batches that all committed just after their deadlines. That cap is gone.
+3. A follower's acknowledgements waited behind its own forwarded writes. They now take the urgent connection while those writes are late.
+4. With only a quorum left, the primary blamed its own links, and asked for one trial after another. None could pass, and each put 16 KiB on the link that commits needed. A trial that too few peers could answer is no longer sent.
+5. [Polls filled the link](known-election-polls-flood-a-thin-link.md).
+
+**Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
+The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
+fixes 2, 3 and 5 only. With all five, none of 3,000 did.
+
+**Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
+
+## What remains
+
+Status measures a link by the traffic that it has. A follower sends little, so a thin link *out of* it, or one that drops large packets, does not show until that follower is elected.
+With the default timeouts the sweep found no long stop. With the seeds' timeouts, which are four times shorter, 1 run of 2,500 had one: the only voter that could win had 128 KiB/s for six followers, and kept
+losing its quorum. So the seeds thin no outbound link in this phase. To close the gap, members would have to test the capacity of idle links, with probes that would themselves fill the thinnest.

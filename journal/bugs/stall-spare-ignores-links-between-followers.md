@@ -1,0 +1,22 @@
+# With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes
+
+**Status: fixed.**
+
+**How it showed.** The link between the west and the south was cut, and the primary was in the east. Status gave no advice. When the east was lost,
+the three that remained could not reach each other.
+
+**Cause.** Status counted the voters that the present primary hears. Our tests only ever made followers slow, and never cut links between them before asking.
+
+**Fix.** Each member reports in its beacons the members to which its link is bad (`health.Monitor.BadLinks`). A link is bad if beacons fail in either direction,
+if their usual round trip is too long for an election, or if the connection for entries has delivered nothing for 1.5 s. Followers send each other nothing on that
+connection, so members now exchange an empty probe on it twice a second. "k more may fail" is the largest k for which any k failures leave a quorum whose voters *all* have good links
+to each other (`status/spare.go`). One voter that reaches the other two is not enough, because only the voter with the best log can win. "Safe to stop" and the
+advice about sites use the same rule, and the advice names the bad links.
+
+**Test.** `TestStatusAllowsNoFailureThatLeavesVotersWhoCannotTalk` and `TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop` in the simulator; `TestAssess` and `TestOnlyTheEndsOfABadLinkAreSafeToStop`.
+
+**Cost.** A new field in the beacon, and `bad_links` in status. An older build ignores the field, and answers the probes. After a start, the count of spares rises
+up to 0.3 s later than the count of voters.
+
+**What remains.** The probes are empty, so they do not find a link between followers that is thin, or that drops only large packets: see
+[the page on thin links](known-status-overstates-spares-on-thin-links.md#what-remains).
