@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
 // The product's own limits on the time until writes resume: after anything, and while a quorum of voters remains.
@@ -94,6 +96,9 @@ func (k *checker) collect() {
 		}
 		if c.Kind == spoilt && c.Answer == answered {
 			k.failAt(c.End, "spoilt", "a request that is invalid, or names another log, got a receipt: %+v", *c)
+		}
+		if c.Kind != spoilt && c.Error == pb.Reason_REASON_WRONG_LOG.String() {
+			k.failAt(c.End, "gone-back", "the cluster says that it lacks what a client had seen: %+v", *c)
 		}
 		if c.Error == errMalformed.Error() {
 			k.failAt(c.End, "batch", "the response did not have one result for each operation: %+v", *c)

@@ -125,6 +125,7 @@ func plants() []plant {
 		{"phantom", func(r *Record) { r.Calls[3].Kind, r.Calls[3].Answer = spoilt, refused }},
 		{"refused", func(r *Record) { r.Calls[3].Answer = refused }},
 		{"refused", func(r *Record) { r.Calls[4].Answer = refused }}, // it was read before its retry began
+		{"gone-back", func(r *Record) { r.Calls[8].Error = pb.Reason_REASON_WRONG_LOG.String() }},
 		{"spoilt", func(r *Record) { r.Calls[9].Answer = answered }},
 		{"batch", func(r *Record) { r.Calls[2].Index = 2 }},
 		{"batch", func(r *Record) { r.Calls[8].Answer, r.Calls[8].Error = unknown, errMalformed.Error() }},

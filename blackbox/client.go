@@ -83,6 +83,7 @@ type request struct {
 	invalid  bool          // one further transfer is malformed
 	foreign  bool          // it names another log, which only the batch stream can
 	horizon  bool          // it names the horizon of the latest response, which only the batch stream can
+	after    *uint64       // the highest position that was known before its ids were first sent; only single calls name it
 	limit    uint32        // of the records in a page
 	patience time.Duration // how long the client waits, if not as long as usual
 }
@@ -209,7 +210,7 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 		}
 		return err
 	}
-	var batch pb.SubmitRequest
+	batch := pb.SubmitRequest{After: r.after}
 	for _, op := range r.operations() {
 		batch.Operations = append(batch.Operations, op.message())
 	}
@@ -219,9 +220,11 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 		resp, failure := client.Submit(ctx, &batch)
 		got, err = resp.GetReceipts(), failure
 	} else if open := first.GetOpenAccount(); open != nil {
+		open.After = r.after
 		resp, failure := client.OpenAccount(ctx, open)
 		got, err = []*pb.Receipt{resp.GetReceipt()}, failure
 	} else {
+		first.GetTransfer().After = r.after
 		resp, failure := client.Transfer(ctx, first.GetTransfer())
 		got, err = []*pb.Receipt{resp.GetReceipt()}, failure
 	}

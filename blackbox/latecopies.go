@@ -104,6 +104,7 @@ func (c *cluster) lateRetryByCommand(line *delayLine) {
 // lateCopy sends a copy of one write through a delay line, when the write is of the given age.
 func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int, age time.Duration) {
 	op, _ := c.transfer(0)
+	before := c.highest.Load()
 	commit := func() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.retainAge/10) // so that no attempt leaves after the window
 		defer cancel()
@@ -128,6 +129,12 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 	if call := <-answer; expired {
 		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate,
 			"a copy that left by %s when its id was %v old, and arrived after the id had expired, ran as a new write", via, age)
+	}
+	if expired && (via == viaGRPC || via == viaJSON) {
+		retry := single(write, op)
+		retry.after = &before
+		call := c.attempt(retry, via, c.anywhere())[0]
+		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate, "a retry by %s that named `after`, and left outside the window, ran as a new write", via)
 	}
 }
 

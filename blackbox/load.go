@@ -218,6 +218,8 @@ func (l *load) client(at int, roams bool) {
 			r := single(write, op)
 			if rand.N(6) == 0 {
 				r = l.batch(op, lane, acknowledged)
+			} else if rand.N(3) == 0 {
+				r.after = new(l.highest.Load())
 			}
 			if rand.N(15) == 0 { // the same request, at two replicas at once
 				l.running.Go(func() { l.attempt(r, "", l.anywhere()) })

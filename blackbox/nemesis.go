@@ -505,6 +505,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	"replaced-machines":    (*cluster).replacedMachines,
 	"snapshot-after-swaps": (*cluster).snapshotAfterSwaps,
 	"former-members":       (*cluster).formerMembers,
+	playedApart:            (*cluster).imagesBeforeShrink,
 	"removed-returns":      (*cluster).removedReturns,
 
 	// Readers, late copies and operators' mistakes.
@@ -514,6 +515,9 @@ var episodes = map[string]func(c *cluster, s []int){
 	"three-blank": (*cluster).threeBlank,
 	"other-log":   (*cluster).otherLog,
 }
+
+// playedApart shows an open bug that forks the log, after which no other episode could be judged. So it is played only if -only names it.
+const playedApart = "images-before-shrink"
 
 // lastEpisode is played once, after the load has ended.
 const lastEpisode = "salvage"
@@ -541,7 +545,7 @@ func splitList(list string) []string {
 
 // wanted reports whether the flags allow an episode.
 func wanted(name string) bool {
-	return (*only == "" || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
+	return (*only == "" && name != playedApart || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
 }
 
 // repertoire returns the episodes that are to be played under load.

@@ -95,6 +95,26 @@ func (c *cluster) formerMembers([]int) {
 	c.retire()
 }
 
+// imagesBeforeShrink has one faulty member of three: it is restored whole, together with two standbys, from when all three were members of five.
+func (c *cluster) imagesBeforeShrink(s []int) {
+	c.takeImages()
+	c.resizeTo(3)
+	old := slices.DeleteFunc(slices.Clone(s), func(slot int) bool { return slices.Contains(c.members, slot) })[:2]
+	old = append(old, c.shuffled(c.members)[0])
+	c.split(old, c.others(old...))
+	c.reset()
+	for _, slot := range old {
+		c.forgetful = nil // only the last is a member
+		c.putBack(slot, c.watermarks)
+	}
+	c.start(old...)
+	c.expect(prompt)
+	time.Sleep(forkTime)
+	c.heal()
+	c.resizeTo(5)
+	c.takeImages()
+}
+
 // swapOrder orders the members so that the standbys can replace the first n, in turn, and give no site a majority.
 func (c *cluster) swapOrder(n int) (s []int, ok bool) {
 	for tries := 0; tries < 100 && !ok; tries++ {
