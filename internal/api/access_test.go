@@ -8,14 +8,17 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 // An attempt makes one kind of call over one protocol. It succeeds if the call is authorized.
@@ -175,4 +178,24 @@ func TestARenewedCertificateNeedsNoRestart(t *testing.T) {
 		defer conn.Close()
 		return conn.ConnectionState().PeerCertificates[0].VerifyHostname("renewed.example.com") == nil
 	})
+}
+
+// The request stands for one that arrived just before the replica learned of the revocation.
+func TestOrdersThatBypassTheLogAreCheckedAgainstTheRevocations(t *testing.T) {
+	d := open(t, api.Options{})
+	settings, err := d.replica.Settings(t.Context())
+	d.must(err)
+	next := settings.Successor(1)
+	next.Revoked, err = statemachine.NewRevocations(map[string]time.Time{"admin": time.Now().Add(time.Minute)})
+	d.must(err)
+	d.must(d.replica.Configure(t.Context(), next))
+
+	admin := rpc.NewAdminServiceClient(d.h2(d.credentials("admin")), "https://"+d.address)
+	_, rateErr := admin.SetRebuildMaxRate(t.Context(), connect.NewRequest(&pb.SetRebuildMaxRateRequest{}))
+	_, resumeErr := admin.Resume(t.Context(), connect.NewRequest(&pb.ResumeRequest{Token: "0123"}))
+	for _, err := range []error{rateErr, resumeErr} {
+		if failureIn(err).GetReason() != pb.Reason_REASON_DENIED {
+			t.Errorf("got %v", err)
+		}
+	}
 }

@@ -9,8 +9,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -138,4 +140,57 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 	}
 	d.must(pki.IssueClient(d.certs, "write", pki.RoleWrite))
 	d.must(d.client(d.credentials("write")).Connect(t.Context()))
+}
+
+// A slowClosingListener's connections cannot be closed until release is closed.
+type slowClosingListener struct {
+	net.Listener
+	release chan struct{}
+}
+
+type slowClosingConn struct {
+	net.Conn
+	release chan struct{}
+}
+
+func (l slowClosingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowClosingConn{conn, l.release}, err
+}
+
+func (c slowClosingConn) Close() error {
+	<-c.release
+	return c.Conn.Close()
+}
+
+// The replica's loop enforces revocations. Closing thousands of sockets there would depose a primary.
+func TestEnforcingARevocationDoesNotWaitForSocketsToClose(t *testing.T) {
+	d := open(t, api.Options{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	d.must(err)
+	release := make(chan struct{})
+	releaseOnce := sync.OnceFunc(func() { close(release) })
+	defer releaseOnce()
+	go func() { _ = d.server.Serve(slowClosingListener{listener, release}) }()
+	d.address = listener.Addr().String()
+	theirs := []batchStream{d.bareWith(d.credentials("write")), d.bareWith(d.credentials("write"))}
+
+	var enforced atomic.Bool
+	go func() {
+		d.own.Enforce(pki.Revocations{"write": time.Now().Add(time.Minute)})
+		enforced.Store(true)
+	}()
+	d.eventually("the revocation was enforced", enforced.Load)
+	for _, stream := range theirs {
+		d.must(stream.Send(&pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)}))
+	}
+	releaseOnce()
+	for _, stream := range theirs {
+		if response, err := stream.Receive(); err == nil {
+			t.Errorf("a revoked connection got %v", response)
+		}
+	}
+	if _, ops := d.replica.Seen(); ops != 0 {
+		t.Errorf("%d writes that were sent after the revocation were committed", ops)
+	}
 }

@@ -67,7 +67,7 @@ func (s adminService) GetMembership(ctx context.Context, _ *connect.Request[pb.G
 	}, nil)
 }
 
-// ChangeMembership takes up to two steps, one in the roster and one in the settings. Each step does
+// ChangeMembership takes one step in the roster, and up to two in the settings. Each step does
 // nothing if it is already done, so a request that was interrupted is finished by repeating it.
 func (s adminService) ChangeMembership(ctx context.Context, r *connect.Request[pb.ChangeMembershipRequest]) (*connect.Response[pb.ChangeMembershipResponse], error) {
 	change, err := parseChange(r.Msg)
@@ -80,8 +80,11 @@ func (s adminService) ChangeMembership(ctx context.Context, r *connect.Request[p
 	}
 	leavers := change.Remove
 	change.Remove &= layout.Roster.Slots()
-	if change.Add != 0 {
+	switch {
+	case change.Add != 0:
 		err = s.locateNewcomer(ctx, &layout, change, r.Msg.GetAdd())
+	case leavers != 0:
+		err = s.recordLeavers(ctx, &layout, change, leavers)
 	}
 	if err == nil && !change.DoneIn(layout.Roster) {
 		err = s.commitChange(ctx, change)
@@ -170,6 +173,30 @@ func (s adminService) locateNewcomer(ctx context.Context, layout *replica.Layout
 	}
 	return s.changeSettings(ctx, layout.Settings.Version, describeLocation(slot, location), func(next *statemachine.Settings) error {
 		next.Directory = next.Directory.With(slot, location)
+		return nil
+	})
+}
+
+// recordLeavers refuses to remove a slot that the cluster has never had. A removal that was
+// interrupted also names a slot that the roster lacks. To tell the two apart, recordLeavers puts each
+// leaver into the directory before it leaves the roster. Only a founding slot can be missing there.
+func (s adminService) recordLeavers(ctx context.Context, layout *replica.Layout, change vsr.Change, leavers vsr.SlotSet) error {
+	directory := layout.Settings.Directory.Locations()
+	unrecorded := leavers.Where(func(slot vsr.Slot) bool { return directory[slot] == statemachine.Location{} })
+	if absent := unrecorded &^ layout.Roster.Slots(); absent != 0 {
+		return invalid(fmt.Errorf("the cluster does not have %s: `ledgerlog member list` shows the replicas that it has", status.Name(absent.Ints())))
+	}
+	if unrecorded == 0 || change.DryRun {
+		return nil
+	}
+	change.DryRun = true // a removal that is refused must leave nothing behind
+	if err := s.commitChange(ctx, change); err != nil {
+		return err
+	}
+	return s.changeSettings(ctx, layout.Settings.Version, fmt.Sprintf("prepare to remove %v", unrecorded), func(next *statemachine.Settings) error {
+		for slot := range unrecorded.All {
+			next.Directory = next.Directory.With(slot, layout.Locations[slot])
+		}
 		return nil
 	})
 }

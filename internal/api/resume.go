@@ -23,6 +23,11 @@ func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRe
 		}
 		without |= vsr.SetOf(vsr.Slot(slot))
 	}
+	if r.Msg.GetToken() != "" {
+		if err := checkOrder(ctx, s.backend.LoggedRevocations); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := s.backend.Resume(ctx, without, r.Msg.GetToken())
 	switch wrong, ok := errors.AsType[*vsr.WrongCallerError](err); {
 	case ok:

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
 // A pausedConn runs a function before the client's last flight of the TLS handshake.
@@ -49,5 +50,32 @@ func TestResumedSessionsOfOneCertificateDoNotDisturbEachOther(t *testing.T) {
 	read(nothing)
 	if !read(func() { read(nothing) }) || !read(nothing) {
 		t.Error("a session was not resumed")
+	}
+}
+
+// This is the runbook's way to revoke a key without an outage: renew, hand out, and keep only the latest.
+func TestASessionTicketDoesNotLockOutAHolderWithANewCertificate(t *testing.T) {
+	d := open(t, api.Options{}, withHealthCheck)
+	sessions := tls.NewLRUClientSessionCache(1)
+	connect := func() (resumed bool) {
+		t.Helper()
+		config := d.credentials("read").Clone() // with the files as they are now
+		config.ServerName, config.ClientSessionCache = "replica", sessions
+		web := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+		response, err := web.Get("https://" + d.address + "/livez")
+		d.must(err)
+		defer response.Body.Close()
+		return response.TLS.DidResume
+	}
+	if connect() || !connect() {
+		t.Fatal("only the second connection must resume a session")
+	}
+	old, err := pki.ReadCertificate(d.certs, "read")
+	d.must(err)
+	cutoff := pki.CutoffAfter(old)
+	d.must(pki.IssueClient(d.certs, "read", pki.RoleRead))
+	d.own.Enforce(pki.Revocations{"read": cutoff})
+	if connect() || !connect() {
+		t.Error("the new certificate must begin a new session")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/zeebo/xxh3"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -108,10 +110,34 @@ func (s adminService) changeSettings(ctx context.Context, base uint64, descripti
 	if err := edit(&next); err != nil {
 		return err
 	}
-	if err := s.backend.Configure(ctx, next); err != nil {
+	if err := s.configure(ctx, next); err != nil {
 		return changeError(err)
 	}
 	s.options.Logger.Info("changed the settings", "change", description, "settings_version", next.Version)
+	return nil
+}
+
+// configure commits a change of settings. As in commitChange, a refusal that may be only for lack
+// of an answer is tried again for a short while.
+func (s adminService) configure(ctx context.Context, next statemachine.Settings) error {
+	err := s.backend.Configure(ctx, next)
+	for attempt := 1; errors.Is(err, replica.ErrRevokesQuorum) && attempt < changeAttempts; attempt++ {
+		time.Sleep(changePause)
+		err = s.backend.Configure(ctx, next)
+	}
+	return err
+}
+
+// checkOrder returns an RPC error unless a list can be read, and does not revoke the caller's
+// certificate. It is for orders that do not pass through the log.
+func checkOrder(ctx context.Context, readList func(context.Context) (statemachine.Revocations, error)) error {
+	revoked, err := readList(ctx)
+	if err != nil {
+		return rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica does not yet know which certificates are revoked: try again shortly"))
+	}
+	if err := checkCaller(ctx, revoked); err != nil {
+		return rpcError(failf(pb.Reason_REASON_DENIED, "%v", err))
+	}
 	return nil
 }
 
@@ -128,6 +154,8 @@ func changeError(err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, replica.ErrRevokesQuorum):
+		return invalid(err)
 	case errors.Is(err, statemachine.ErrSettingsConflict):
 		return rpcError(failf(pb.Reason_REASON_SETTINGS_CONFLICT, "%v", err))
 	}

@@ -13,6 +13,9 @@ var (
 	ErrNoSpace    = errors.New("the cluster's disks are nearly full, so it takes no new writes; an operator must lower retention or add space")
 )
 
+// ErrRevokesQuorum is the primary's refusal of a change of settings that revokes a replica which it cannot do without.
+var ErrRevokesQuorum = errors.New("the other replicas that vote and keep up would not be a quorum, and the cluster would stop: bring another back first")
+
 // These are the causes of [ErrOverloaded]. They are built in advance, since a refusal must be cheap.
 var (
 	errOverShare    = overloaded("this certificate has its fair share of writes in progress")

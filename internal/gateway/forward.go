@@ -143,8 +143,15 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 	default:
 		b.inFlight = false
 		g.remove(i)
-		g.fail(b, refusals[m.Verdict])
+		g.fail(b, m.refusal())
 	}
+}
+
+func (m *Result) refusal() error {
+	if m.RevokesQuorum {
+		return ErrRevokesQuorum
+	}
+	return refusals[m.Verdict]
 }
 
 // refusals gives the error for each verdict that ends a batch.

@@ -49,6 +49,9 @@ type Result struct {
 	Verdict  Verdict
 	Horizon  ledger.Position  // the horizon that the primary recommends
 	Receipts []ledger.Receipt // one for each operation, if they committed
+	// RevokesQuorum says that a change of settings was refused as [ErrRevokesQuorum]. The verdict
+	// is then Late, which a build that lacks this field also takes for a refusal.
+	RevokesQuorum bool
 }
 
 func (a *Attempt) walk(c *wire.Codec, field int) {
@@ -95,6 +98,7 @@ func (m *Result) Walk(c *wire.Codec) {
 	wire.Bounded(c, 2, &m.Verdict, Late)
 	wire.Number(c, 3, &m.Horizon)
 	wire.Bounded(c, 4, &count, c.Len()/minReceiptBytes)
+	c.Bool(5, &m.RevokesQuorum)
 	c.End()
 	if c.Decoding() && c.Len() > 0 {
 		m.Receipts = make([]ledger.Receipt, count)

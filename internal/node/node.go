@@ -85,6 +85,7 @@ func Start(config Config) (*Node, error) {
 	if config.Replica.Logger == nil {
 		config.Replica.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.Replica.Certificates = certificates{config.Credentials}
 
 	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
 	n.wall = config.Wall

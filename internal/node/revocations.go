@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -37,9 +38,18 @@ func (r *revoker) follow(store *statemachine.Machine) {
 
 // CurrentRevocations runs [replica.Replica.CurrentRevocations] on the loop.
 func (n *Node) CurrentRevocations(ctx context.Context) (statemachine.Revocations, error) {
+	return n.readRevocations(ctx, n.replica.CurrentRevocations)
+}
+
+// LoggedRevocations runs [replica.Replica.LoggedRevocations] on the loop.
+func (n *Node) LoggedRevocations(ctx context.Context) (statemachine.Revocations, error) {
+	return n.readRevocations(ctx, n.replica.LoggedRevocations)
+}
+
+func (n *Node) readRevocations(ctx context.Context, get func() (statemachine.Revocations, error)) (statemachine.Revocations, error) {
 	read := make(chan statemachine.Revocations, 1)
 	err := n.await(ctx, func(done func(error)) {
-		list, err := n.replica.CurrentRevocations()
+		list, err := get()
 		read <- list
 		done(err)
 	})
@@ -47,4 +57,20 @@ func (n *Node) CurrentRevocations(ctx context.Context) (statemachine.Revocations
 		return statemachine.Revocations{}, err
 	}
 	return <-read, nil
+}
+
+// certificates implements [replica.Certificates] by the certificates of the open connections.
+type certificates struct{ credentials *pki.Credentials }
+
+func (c certificates) Spared(list statemachine.Revocations) vsr.SlotSet {
+	spared := c.credentials.SparedReplicas(list.Cutoffs())
+	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool { return slices.Contains(spared, int(slot)) })
+}
+
+func (certificates) Named(before, after statemachine.Revocations) vsr.SlotSet {
+	was, is := before.Cutoffs(), after.Cutoffs()
+	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool {
+		name := pki.ReplicaName(int(slot))
+		return is[name].After(was[name])
+	})
 }

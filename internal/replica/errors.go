@@ -13,6 +13,9 @@ var (
 	ErrNoSpace    = gateway.ErrNoSpace
 )
 
+// ErrRevokesQuorum is the refusal of a change of settings that would revoke a replica which the quorum needs.
+var ErrRevokesQuorum = gateway.ErrRevokesQuorum
+
 // ErrBacklog is the kind of [ErrOverloaded] for a request that could not be queued for the loop.
 var ErrBacklog = gateway.ErrBacklog
 

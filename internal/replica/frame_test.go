@@ -62,6 +62,7 @@ func sampleMessages() []any {
 	attempt := gateway.Attempt{GatewayID: 1, Batch: 2, Serial: 3}
 	return []any{
 		gateway.Forward{Attempt: attempt, To: 4, View: 5, Horizon: 6, TimeLeft: 7, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
+		gateway.Result{Attempt: attempt, Verdict: gateway.Late, RevokesQuorum: true},
 		gateway.Result{Attempt: attempt, Verdict: gateway.Committed, Horizon: 4, Receipts: []ledger.Receipt{
 			{Position: 9, Time: 100, Outcome: ledger.Applied},
 			{Position: 2, Time: 40, Outcome: ledger.IDConflict, Duplicate: true},

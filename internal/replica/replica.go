@@ -90,6 +90,9 @@ type Config struct {
 	Logger *slog.Logger      // may be nil
 	Probe  func(name string) // told when a rare branch is reached; may be nil
 
+	// Certificates, if set, says which replicas a list of revocations would cut off.
+	Certificates Certificates
+
 	// WatermarkFS and WatermarkName say where the watermark is kept. That must be on another
 	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
 	WatermarkFS   vfs.FS
@@ -211,7 +214,7 @@ func Open(config Config, env Env) (_ *Replica, err error) {
 	began = max(began, r.now-r.tuning.Election)
 	r.protocol = vsr.New(vsr.Config{
 		Slot: config.Slot, Founding: config.founding(), Tuning: config.Protocol, Rand: config.Rand, Probe: r.probe,
-		KeepsWatermark: config.WatermarkFS != nil, Versions: config.Release.Versions(),
+		Revoked: r.revokedSlots, KeepsWatermark: config.WatermarkFS != nil, Versions: config.Release.Versions(),
 	}, disk, began)
 	r.state = r.protocol.State()
 	r.machineState = r.machine.State()

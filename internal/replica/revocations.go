@@ -70,3 +70,54 @@ func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
 	}
 	return list, nil
 }
+
+// LoggedRevocations returns the newest list in this replica's log, committed or not. It is for a
+// cluster that has no primary, where the best log holds every revocation but may not show that the
+// latest has committed. It returns [ErrNotReady] while the replica is replaying its log.
+func (r *Replica) LoggedRevocations() (statemachine.Revocations, error) {
+	if r.applied() < r.state.Commit.Index && !r.executor.stalled() {
+		return statemachine.Revocations{}, ErrNotReady
+	}
+	return r.loggedSettings().Revoked, nil
+}
+
+// loggedSettings returns the settings as they will be once the whole log has been executed.
+func (s *shared) loggedSettings() statemachine.Settings {
+	settings := s.machineState.Settings
+	for _, e := range s.protocol.EntriesOfKind(vsr.KindSettings, s.applied()) {
+		if next, err := statemachine.DecodeSettings(e.Body); err == nil && next.Version == settings.Version+1 {
+			settings = next
+		}
+	}
+	return settings
+}
+
+// Certificates tells a replica how a list of revocations bears on the replicas' certificates.
+type Certificates interface {
+	// Spared returns the replicas that are known to use a certificate which a list does not revoke.
+	Spared(list statemachine.Revocations) vsr.SlotSet
+	// Named returns the replicas for which one list has a later cutoff than another.
+	Named(before, after statemachine.Revocations) vsr.SlotSet
+}
+
+// revokedSlots returns the replicas that are not known to be spared by the newest list in the log.
+func (s *shared) revokedSlots() vsr.SlotSet {
+	if s.config.Certificates == nil {
+		return 0
+	}
+	return vsr.FirstSlots(vsr.MaxSlots) &^ s.config.Certificates.Spared(s.loggedSettings().Revoked)
+}
+
+// revokesQuorum reports whether a change of settings revokes a member that this primary cannot do without.
+//
+// A member that an earlier change revoked may have answered a moment ago. So the members that
+// remain are judged by their certificates, against the whole new list.
+func (s *shared) revokesQuorum(body []byte) bool {
+	next, err := statemachine.DecodeSettings(body)
+	current := s.loggedSettings()
+	if s.config.Certificates == nil || err != nil || next.Version != current.Version+1 {
+		return false // a change that does not build on the latest settings has no effect
+	}
+	named := s.config.Certificates.Named(current.Revoked, next.Revoked) & s.state.Membership.Counted()
+	return named != 0 && !s.protocol.QuorumAmong(s.config.Certificates.Spared(next.Revoked)&^named)
+}

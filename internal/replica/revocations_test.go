@@ -2,11 +2,13 @@ package replica
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestACorruptSettingsVersionIsAwaitedOnlyAsFarAsItsSenderHadExecuted(t *testing.T) {
@@ -51,4 +53,95 @@ func TestAReplicaThatIsNotServingTrustsItsListOnlyWhileAServingPeerHasTheSame(t 
 	expect("after a serving peer has shown the same list", nil)
 	r.now += r.tuning.Election
 	expect("after its peers have fallen silent", ErrNotReady)
+}
+
+// oldCertificates stands for replicas that each have a certificate from before any cutoff. A list
+// names a replica by the digit of its slot.
+type oldCertificates struct{}
+
+func (c oldCertificates) Spared(list statemachine.Revocations) vsr.SlotSet {
+	return vsr.FirstSlots(vsr.MaxSlots) &^ c.Named(statemachine.Revocations{}, list)
+}
+
+func (oldCertificates) Named(before, after statemachine.Revocations) vsr.SlotSet {
+	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool {
+		name := strconv.Itoa(int(slot))
+		return after.Cutoffs()[name].After(before.Cutoffs()[name])
+	})
+}
+
+func newClusterWithCertificates(t *testing.T) *cluster {
+	c := newCluster(t, evenDistances)
+	for _, m := range c.machines {
+		m.replica.config.Certificates = oldCertificates{}
+	}
+	return c
+}
+
+// revoke asks this machine to revoke a slot, and returns the answer. No connection is cut, so the
+// revoked replica goes on answering, as a real one does for a moment.
+func (m *machine) revoke(slot vsr.Slot) error {
+	answer := errors.New("there was no answer")
+	m.after(0, func() {
+		next := m.replica.machineState.Settings.Successor(statemachine.ChangeID(slot + 1))
+		cutoffs := next.Revoked.Cutoffs()
+		cutoffs[strconv.Itoa(int(slot))] = time.Unix(1, 0)
+		next.Revoked, _ = statemachine.NewRevocations(cutoffs)
+		m.replica.Configure(next, func(err error) { answer = err })
+	})
+	m.c.runFor(200 * ms)
+	return answer
+}
+
+func TestThePrimaryCountsNoReplicaThatAnEarlierChangeRevoked(t *testing.T) {
+	for _, order := range [][3]vsr.Slot{{4, 3, 2}, {0, 4, 3}, {4, 3, 0}} {
+		c := newClusterWithCertificates(t)
+		for i, want := range []error{nil, nil, ErrRevokesQuorum} {
+			if err := c.machines[1].revoke(order[i]); !errors.Is(err, want) {
+				t.Errorf("revoking %v: slot %d got %v, want %v", order, order[i], err, want)
+			}
+		}
+	}
+}
+
+// Replica 1 is asked. What it hears of the others plays no part.
+func TestThePrimaryRefusesToRevokeAVoterThatItNeeds(t *testing.T) {
+	c := newClusterWithCertificates(t)
+	c.machines[3].distance, c.machines[4].distance = time.Hour, time.Hour
+	c.runFor(2 * time.Second)
+	if err := c.machines[1].revoke(2); !errors.Is(err, ErrRevokesQuorum) {
+		t.Errorf("revoking a voter that is needed got %v", err)
+	}
+	if err := c.machines[1].revoke(3); err != nil {
+		t.Errorf("revoking a replica that is down got %v", err)
+	}
+}
+
+func TestAChangeOfMembersDoesNotRelyOnRevokedReplicas(t *testing.T) {
+	c := newClusterWithCertificates(t)
+	primary := c.primary()
+	if err := errors.Join(primary.revoke(3), primary.revoke(4)); err != nil {
+		t.Fatal(err)
+	}
+	var answer error
+	primary.after(0, func() {
+		change := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Demote: vsr.SetOf(1) | vsr.SetOf(2)}
+		primary.replica.ChangeMembership(change, func(err error) { answer = err })
+	})
+	c.runFor(time.Second)
+	if refusal, _ := errors.AsType[vsr.Refusal](answer); refusal.Reason != vsr.NoQuorum {
+		t.Errorf("got %v", answer)
+	}
+}
+
+// After a power cut, the best log may end in a revocation that it does not show to have committed.
+func TestTheLoggedRevocationsIncludeOneThatIsNotKnownToHaveCommitted(t *testing.T) {
+	c := newCluster(t, evenDistances)
+	primary := c.primary()
+	primary.distance = time.Hour
+	_ = primary.revoke(4) // it gets no answer
+	list, err := primary.replica.LoggedRevocations()
+	if executed := primary.replica.machineState.Settings.Revoked; err != nil || len(list.Cutoffs()) != 1 || len(executed.Cutoffs()) != 0 {
+		t.Errorf("got %v, %v; the executed list is %v", list.Cutoffs(), err, executed.Cutoffs())
+	}
 }

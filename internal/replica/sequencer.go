@@ -80,7 +80,11 @@ func (s *sequencer) recordIfNew(a gateway.Attempt) bool {
 }
 
 func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts []ledger.Receipt) {
-	m := gateway.Result{Attempt: p.Attempt, Verdict: verdict, Horizon: s.gateway.LocalHorizon(), Receipts: receipts}
+	s.sendResult(p, gateway.Result{Verdict: verdict, Receipts: receipts})
+}
+
+func (s *sequencer) sendResult(p forwardedBatch, m gateway.Result) {
+	m.Attempt, m.Horizon = p.Attempt, s.gateway.LocalHorizon()
 	if p.origin == s.config.Slot {
 		s.gateway.OnResult(s.now, &s.state, m)
 		return
@@ -114,7 +118,7 @@ func (s *sequencer) step(diverged bool) {
 	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
 	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
 	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
-		if !s.checkSpace() || !s.proposeEntry() {
+		if !s.checkSpace() || !s.refuseRevocationOfQuorum() && !s.proposeEntry() {
 			return
 		}
 		s.refuseLate()
@@ -131,12 +135,24 @@ func (s *sequencer) mayPropose() bool {
 func (s *sequencer) room() int { return s.flowControl.credit.Room(s.now, s.pipeline.bytes) }
 
 // refuseFirst takes the oldest batch off the queue, and refuses it.
-func (s *sequencer) refuseFirst(verdict gateway.Verdict) {
+func (s *sequencer) refuseFirst(verdict gateway.Verdict) { s.answer(s.takeFirst(), verdict, nil) }
+
+func (s *sequencer) takeFirst() forwardedBatch {
 	p := s.queue[0]
 	s.queue[0] = forwardedBatch{}
 	s.queue = s.queue[1:]
 	s.queuedBytes -= len(p.Body)
-	s.answer(p, verdict, nil)
+	return p
+}
+
+// refuseRevocationOfQuorum refuses the oldest batch if it is a change of settings that would cut
+// off the quorum, and reports whether it did. Without a quorum, nobody could undo that change.
+func (s *sequencer) refuseRevocationOfQuorum() bool {
+	if s.queue[0].Kind != vsr.KindSettings || !s.revokesQuorum(s.queue[0].Body) {
+		return false
+	}
+	s.sendResult(s.takeFirst(), gateway.Result{Verdict: gateway.Late, RevokesQuorum: true})
+	return true
 }
 
 // checkSpace refuses the oldest batches while disks lack room for them, and reports whether the
@@ -170,6 +186,9 @@ func (s *sequencer) proposeEntry() bool {
 		if !retained && s.machine.DueToExpire(p.Horizon) {
 			s.queuedBytes -= len(p.Body)
 			stale = append(stale, p)
+			if kind == vsr.KindSettings {
+				break // the next change of settings has not been checked yet
+			}
 			continue
 		}
 		if !retained {

@@ -72,3 +72,15 @@ func TestAClientFollowsTheClusterToNewMachines(t *testing.T) {
 		t.Errorf("the membership is %+v", membership)
 	}
 }
+
+func TestRemovingASlotThatTheClusterLacksRevokesNothing(t *testing.T) {
+	c := found(t)
+	membership, err := c.client.Membership(c.Context())
+	c.must(err)
+	if err := c.client.ChangeMembership(c.Context(), membership, client.MembershipChange{Remove: []int{5}}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+	if settings, err := c.client.Settings(c.Context()); err != nil || settings.Version != membership.SettingsVersion {
+		t.Errorf("the settings are now %+v, %v", settings, err)
+	}
+}

@@ -114,3 +114,32 @@ func TestARestartedReplicaTakesNoOrdersFromARevokedAdmin(t *testing.T) {
 	admin := c.watcher(c.holding(c.config.Certs, "admin"))
 	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 1}`, "^400 .*too low")
 }
+
+// A script revokes the keys of two replicas, one right after the other.
+func TestRevokingReplicasInARowKeepsAQuorum(t *testing.T) {
+	c := found(t)
+	primary := max(c.client.Status(t.Context())[0].Status.Primary, 0)
+	first, second := (primary+1)%3, (primary+2)%3
+	admin, err := client.New(client.Options{
+		Addresses: []string{c.config.Replicas[primary].Client}, TLS: c.holding(c.config.Certs, "admin"), Timeout: 2 * time.Minute,
+	})
+	c.must(err)
+	defer admin.Close()
+	cutoff := time.Now()
+	revoke := func(slot int) error {
+		_, err := admin.Revoke(t.Context(), client.Revocation{Name: pki.ReplicaName(slot), Cutoff: cutoff})
+		return err
+	}
+
+	// On a slow machine the other follower may not be keeping up at first.
+	for deadline := time.Now().Add(2 * time.Minute); revoke(first) != nil; {
+		if time.Now().After(deadline) {
+			t.Fatal("the first revocation was never accepted")
+		}
+	}
+	if err := revoke(second); err == nil || !strings.Contains(err.Error(), "the cluster would stop") {
+		t.Fatalf("the second revocation got %v", err)
+	}
+	_, err = admin.OpenAccount(t.Context(), client.NewID(), "EUR", 0)
+	c.must(err)
+}

@@ -17,7 +17,7 @@ With both fixes, 480 generated scripts passed. They crossed six changes with eve
 ## Noticed by reading, and left
 
 - A removal of a slot that the cluster does not have succeeds, and revokes that slot's certificates. That is how an interrupted removal is finished. But it also revokes a
-  certificate that was made for a `member add` that has not finished.
+  certificate that was made for a `member add` that has not finished. [That has since been fixed](../bugs/operator-remove-of-absent-slot-revokes.md).
 - The Go client checks the log's id on its stream, but not on calls to the admin service. So an admin call could reach another log at a learned address, if that log has the same
   cluster name and authority. The same was already true of the addresses that the client is given.
 

@@ -26,6 +26,11 @@ func (r *Replica) CurrentRevocations(context.Context) (statemachine.Revocations,
 	return r.Log.currentSettings().Revoked, nil
 }
 
+// LoggedRevocations implements api.Backend.
+func (r *Replica) LoggedRevocations(ctx context.Context) (statemachine.Revocations, error) {
+	return r.CurrentRevocations(ctx)
+}
+
 // Configure implements api.Backend.
 func (r *Replica) Configure(_ context.Context, next statemachine.Settings) error {
 	r.mu.Lock()

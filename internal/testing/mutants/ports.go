@@ -14,6 +14,9 @@ func init() {
 		{name: "strangers-get-every-stream", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"api/anonymous.go", `options.Meter = true,`, `options.Meter = false,`},
 		}},
+		{name: "responses-are-not-charged", tests: []string{"./internal/api", "-run=HTTPHandlersStayWithinTheQuota"}, patches: []patch{
+			{"api/response.go", `adjust(w.memory, cap(w.unsent)-had)`, `_ = had`},
+		}},
 		{name: "streams-are-not-charged", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"h2/conn.go", `c.heldBytes+c.output.capacity()-freeBytes`, `c.output.capacity()-freeBytes`},
 		}},
@@ -31,6 +34,12 @@ func init() {
 		}},
 		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=UntrustedKey"}, patches: []patch{
 			{"pki/chain.go", `issuer.Verify(options); err == nil`, `issuer.Verify(options); err == nil || true`},
+		}},
+		{name: "revoked-replicas-count-toward-the-quorum", tests: []string{"./internal/replica", "-run=EarlierChangeRevoked"}, patches: []patch{
+			{"replica/revocations.go", `Spared(next.Revoked)&^named`, `Spared(statemachine.Revocations{})&^named`},
+		}},
+		{name: "members-change-relies-on-revoked-replicas", tests: []string{"./internal/replica", "-run=RelyOnRevoked"}, patches: []patch{
+			{"vsr/change.go", ` &^ r.revoked()`, ``},
 		}},
 		{name: "known-addresses-share-places", tests: []string{"./internal/preauth"}, patches: []patch{
 			{"preauth/preauth.go", `c.pool = &l.known`, `c.pool = &l.unknown`},
