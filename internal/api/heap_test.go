@@ -52,6 +52,17 @@ func TestAbandonedHealthChecksLeaveNothingBehind(t *testing.T) {
 	d.eventually("the connections were freed", func() bool { return liveHeap()-before < connections*bytesEach })
 }
 
+func TestAStrangerGetsOneStream(t *testing.T) {
+	d := open(t, api.Options{}, withHealthCheck)
+	c := d.beginHealthCheck()
+	defer c.close()
+	second := c.post("/livez", "text/plain")
+	d.must(c.WriteData(second, true, nil))
+	if answer := c.await(http2.FrameRSTStream, http2.FrameHeaders).Header(); answer.Type != http2.FrameRSTStream || answer.StreamID != second {
+		t.Errorf("got %v", answer)
+	}
+}
+
 // The limit on anonymous connections counts sockets, so no work may go on after a socket has closed.
 func TestAnInvalidFrameLeavesNoGoroutineBehind(t *testing.T) {
 	const strangers, connectionsEach, allowed = 8, 250, 1024

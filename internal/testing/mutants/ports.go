@@ -11,7 +11,7 @@ import (
 // The simulator has no sockets, so these mutants name the tests that must catch them.
 func init() {
 	mutants = append(mutants, []mutant{
-		{name: "strangers-get-every-stream", tests: []string{"./internal/api", "-run=CanMakeTheServerHold"}, patches: []patch{
+		{name: "strangers-get-every-stream", tests: []string{"./internal/api", "-run=CanMakeTheServerHold|StrangerGetsOneStream"}, patches: []patch{
 			{"api/anonymous.go", `options.Meter = true,`, `options.Meter = false,`},
 		}},
 		{name: "responses-are-not-charged", tests: []string{"./internal/api", "-run=HTTPHandlersStayWithinTheQuota"}, patches: []patch{
