@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -147,7 +148,8 @@ func (q *batcher) cancel(ref callRef, cause error) {
 // explain adds to cause the reason why a queued batch was still waiting, if that is known.
 func (q *batcher) explain(b *batch, cause error) error {
 	reason := q.balancer.LastError()
-	if b.inFlight || reason == nil {
+	// A wrong log is worth telling even if one more attempt happens to be under way.
+	if reason == nil || b.inFlight && !errors.Is(reason, ErrWrongLog) {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", cause, reason)

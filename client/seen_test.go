@@ -77,3 +77,16 @@ func TestWhatTailHasShownProtectsWritesToo(t *testing.T) {
 		w.wantFailure(err, client.ErrRefused, client.ErrWrongLog)
 	})
 }
+
+// The deadline may fall during an attempt, so the call may end as refused or as unknown.
+func TestAForkIsNamedAtTheDeadlineIfTheRealClusterIsUnreachable(t *testing.T) {
+	inWorld(t, []float64{100, 100}, func(w *world) {
+		c := paidThrice(w)
+		w.machines[0].kill()
+		w.forkAt(w.machines[1], 0)
+		for range 10 {
+			_, err := c.Transfer(w.within(3*time.Second), payment())
+			w.wantFailure(err, client.ErrWrongLog)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -81,8 +82,11 @@ func eachStockClient(t *testing.T, test func(d *harness, c rpc.LedgerServiceClie
 	}
 }
 
+// longMemo makes a request far larger than anything else that a client sends.
+var longMemo = &pb.TransferRequest_Memo{Memo: strings.Repeat("m", 1000)}
+
 func (d *harness) pay(c rpc.LedgerServiceClient, id string, after uint64) error {
-	_, err := c.Transfer(d.Context(), connect.NewRequest(&pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1, After: &after}))
+	_, err := c.Transfer(d.Context(), connect.NewRequest(&pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1, Note: longMemo, After: &after}))
 	return err
 }
 
@@ -102,7 +106,7 @@ func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 		path.hold(true)
 		late := make(chan error)
 		go func() { late <- d.pay(c, "w", 0) }()
-		d.eventually("the retry is sent", func() bool { return path.hold(true) > 50 })
+		d.eventually("the retry is sent", func() bool { return path.hold(true) > len(longMemo.Memo) })
 		d.replica.Log.Expire(1)
 		path.hold(false)
 		if err := <-late; err == nil || d.replica.Log.Position(ledger.ID{'w'}) != 1 {

@@ -65,6 +65,11 @@ func (b *Balancer) Learned() (addresses []string) {
 	return addresses
 }
 
+// KnowsOthersThan reports whether the cluster may have a replica at some address besides these.
+func (b *Balancer) KnowsOthersThan(addresses []string) bool {
+	return slices.ContainsFunc(b.replicas, func(r *replica) bool { return !r.retired && !slices.Contains(addresses, r.address) })
+}
+
 // isRetired reports whether a replica has left the cluster. It takes the lock.
 func (b *Balancer) isRetired(r *replica) bool {
 	b.mu.Lock()
