@@ -1,6 +1,6 @@
 # A client went on writing to a cluster that lacked what the client had already seen
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** Former members restarted an old log under the same log id. Clients of the real cluster failed over to them, and spent the same money again.
 
