@@ -277,6 +277,7 @@ func (r *Replica) Close() error {
 		r.reader.abandon(func(*read) bool { return true })
 		r.agent.Close()
 		r.watermark.writeLast()
+		errs = append(errs, r.beginSetAside())
 	}
 	if r.log != nil {
 		errs = append(errs, r.log.Close())

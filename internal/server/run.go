@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // The bounds of the exponential backoff before a replica opens a full disk again.
@@ -21,6 +23,7 @@ const (
 // A full disk is not such a fault. Another program can fill the disk at any moment, and a failed
 // write leaves the replica's files in an unknown state. So the replica closes them and starts
 // again, as after a crash. It can then use the space that its ballast file holds.
+// A replica also starts again after [vsr.ErrReplaced], and then sets its data aside.
 func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
@@ -30,14 +33,18 @@ func Run(ctx context.Context, o Options) error {
 		life, end := context.WithCancel(ctx)
 		err := serve(life, o)
 		end()
-		if !vfs.IsNoSpace(err) {
+		replaced := errors.Is(err, vsr.ErrReplaced)
+		if !replaced && !vfs.IsNoSpace(err) {
 			return err
 		}
 		if time.Since(began) > lastSpaceWait {
 			wait = firstSpaceWait
 		}
-		o.Logger.Error("the disk is full: free some space on it, and keep this directory; the replica will start again by itself",
-			"dir", o.Dir, "retry_in", wait, "error", err)
+		message := "the disk is full: free some space on it, and keep this directory; the replica will start again by itself"
+		if replaced {
+			message = "the cluster has replaced this replica's history: keep this directory; the replica will set its data aside and start again"
+		}
+		o.Logger.Error(message, "dir", o.Dir, "retry_in", wait, "error", err)
 		select {
 		case <-ctx.Done():
 			return nil

@@ -460,11 +460,16 @@ func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
 		applyAll(t, s, e)
 	}
 
+	checkpointed := uint64(s.State().Checkpoint.Last)
+	if !s.store.Index().Ahead(checkpointed + 48) {
+		t.Fatal("the index is not ahead")
+	}
+
 	var refills int
 	options.Probe = func(name string) { refills += strings.Count(name, "indexed again") }
 	s = open(t, fs.Clone(), options)
-	if !s.store.Index().Covers(1, uint64(s.State().Position+49)) {
-		t.Fatal("the index is not ahead")
+	if index := s.store.Index(); !index.Covers(1, checkpointed) || index.Ahead(checkpointed) {
+		t.Fatal("the restart did not cut the index at the checkpoint")
 	}
 	for _, e := range entries {
 		applyAll(t, s, e)

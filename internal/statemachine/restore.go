@@ -141,11 +141,13 @@ func (m *Machine) Install(c storage.Checkpoint) error {
 	}
 	var restored replicatedState
 	load := func(copied *storage.OpenCheckpoint) (err error) {
-		restored, err = m.load(copied)
-		return err
+		if restored, err = m.load(copied); err != nil {
+			return err
+		}
+		return m.checkContinuedBy(&snapshot{history: restored.history.Snapshot()})
 	}
 	return m.store.Install(c, load, func() {
 		m.replaceState(restored)
-		m.prefetch.dropBefore(c.Base.Index + 1)
+		m.prefetch.dropBefore(^vsr.Index(0)) // every search so far was of the old history
 	})
 }

@@ -86,8 +86,5 @@ func (s *Store) RollBack(restore func(*OpenCheckpoint) error) error {
 	s.checkpoints.unconfirmed, s.checkpoints.confirmed = nil, nil
 	s.checkpoints.needsGC = true
 	s.mu.Unlock()
-	if index := s.Index(); index != nil {
-		return index.Truncate(uint64(s.history.Load().End()))
-	}
-	return nil
+	return s.forgetRolledBack()
 }

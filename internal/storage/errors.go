@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 var (
@@ -42,3 +43,8 @@ func AsDamage(err error) error {
 func IsFatal(err error) bool {
 	return err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBusy)
 }
+
+// ErrReplaced reports that the cluster has gone on without history that this disk holds as committed, which
+// only a cold start that lost writes can cause. The disk may have the only copy of those writes, so the store
+// has changed nothing.
+var ErrReplaced = vsr.ErrReplaced

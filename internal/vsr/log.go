@@ -140,6 +140,9 @@ func (w *logTail) append(e *Entry) {
 // in the hope of getting a better one, which is how the paper's state transfer loses writes.
 func (w *logTail) merge(entries []*Entry) bool {
 	for _, e := range entries {
+		if w.contradicts(e.Point) {
+			return false
+		}
 		if e.Index <= w.committed.Index || w.has(e.Point) {
 			continue
 		}

@@ -55,13 +55,14 @@ func (s *section) fields() []*int64 {
 }
 
 // headerPeriods returns how many periods of a timeline fit in the header, after its other fields.
-func headerPeriods(blockBytes int) int { return (blockBytes - 112) / 24 }
+func headerPeriods(blockBytes int) int { return (blockBytes - 120) / 24 }
 
 // encodeHeader fills a block with the run's header, but does not set the block's checksum.
 func (r *run) encodeHeader(block []byte) {
 	clear(block)
 	b := binary.LittleEndian.AppendUint64(block[:0], r.seed)
 	b = binary.LittleEndian.AppendUint64(b, r.writtenEnd)
+	b = binary.LittleEndian.AppendUint64(b, r.ownEnd)
 	b = binary.LittleEndian.AppendUint64(b, uint64(r.parity))
 	for c := range r.sections {
 		for _, field := range r.sections[c].fields() {
@@ -79,7 +80,7 @@ func (r *run) encodeHeader(block []byte) {
 func (r *run) decodeHeader(block []byte) error {
 	in := wire.NewReader(block)
 	r.seed = in.Uint64()
-	r.writtenEnd = in.Uint64()
+	r.writtenEnd, r.ownEnd = in.Uint64(), in.Uint64()
 	in.Require(r.span.end <= r.writtenEnd && r.writtenEnd-r.span.first <= r.partition.maxSpan())
 	r.parity = parityLayout(in.Uint64())
 	in.Require(r.parity.valid())

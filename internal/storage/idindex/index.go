@@ -275,10 +275,20 @@ func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 // ScanSegment is [Index.AddSegment] for a segment that is read in parts. The function scan must
 // call take with consecutive parts, which hold count ids in all.
 func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
+	return x.scan(first, count, false, scan)
+}
+
+// ScanCopy is [Index.ScanSegment] for a segment of a peer's checkpoint, which is not part of this
+// replica's own history yet. The runs remember the difference, for [Index.ForgetOwn].
+func (x *Index) ScanCopy(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
+	return x.scan(first, count, true, scan)
+}
+
+func (x *Index) scan(first uint64, count int, copied bool, scan func(take func(ids [][16]byte)) error) error {
 	if count == 0 || x.onDisk(span{first, first + uint64(count)}) {
 		return nil
 	}
-	segment := idList{first: first, keys: x.scratch.borrow(count)[:0]}
+	segment := idList{first: first, keys: x.scratch.borrow(count)[:0], copied: copied}
 	defer x.scratch.giveBack(segment.keys)
 	if err := scan(func(ids [][16]byte) { segment.append(x.disk.seed, ids) }); err != nil {
 		return err

@@ -21,7 +21,7 @@ const (
 	directory         = "index"
 	nameFormat        = "%016x-%016x-%02x-%x" + runSuffix // first, end, partition, sequence
 	runSuffix         = ".run"
-	formatVersion     = 5
+	formatVersion     = 6
 	checksumBytes     = 4
 	offsetBitsInEntry = 32 // see page
 )
@@ -70,6 +70,7 @@ type run struct {
 	sequence   uint64        // the file's number
 	namedEnd   atomic.Uint64 // the end of the span in the file's name
 	writtenEnd uint64        // the end of the span when the file was written
+	ownEnd     uint64        // every id from this position on came from [Index.ScanCopy]
 	seed       uint64        // the seed with which the ids were hashed
 	blockBytes int
 	parity     parityLayout

@@ -82,7 +82,7 @@ var mutants = []mutant{
 		{"statemachine/state.go", "\ts.hashSchedule()\n", ""},
 	}},
 	{name: "rollback-keeps-the-index", tests: []string{"./internal/statemachine", "-run", "RollBack"}, patches: []patch{
-		{"storage/confirm.go", `index := s.Index(); index != nil {`, `index := s.Index(); false {`},
+		{"storage/index_history.go", `index := s.Index(); index != nil {`, `index := s.Index(); false {`},
 	}},
 	{name: "unconfirmed-ordinals-are-used", tests: []string{"./internal/statemachine", "-run", "OnlyConfirmed"}, patches: []patch{
 		{"statemachine/gateway.go", `if m.options.AwaitConfirmation {`, `if false {`},

@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+)
+
+// The id index says which positions it covers, but not which history those positions belonged to. An
+// index that outlived its history would call committed ids absent, and their retries would be paid again.
+// So the store keeps this invariant. Every id in the index comes from one of three sources:
+//
+//   - the segments of the newest committed checkpoint, which two replicas have computed;
+//   - what the present Appender has added after that checkpoint;
+//   - the segments of the latest target of an install.
+//
+// This file has a function for each event that ends a source: the start of a process, a new target, an
+// install, and a rollback. Each removes the ids whose segments the new history does not list by hash, and
+// does so durably before that history is adopted. A committed checkpoint is never replaced by one that
+// contradicts it: see [ErrReplaced].
+
+// forgetEarlierProcess runs when the index has been opened, on a history that ends at a checkpoint. No peer
+// has confirmed what an earlier process executed after that checkpoint.
+func (s *Store) forgetEarlierProcess(index *idindex.Index, end Position) error {
+	if _, target := s.newestAndTarget(); target != nil {
+		return index.ForgetOwn(uint64(end))
+	}
+	return index.Truncate(uint64(end))
+}
+
+// setTarget makes a checkpoint the target of the install. The caller holds s.writing.
+func (s *Store) setTarget(next *OpenCheckpoint) error {
+	if from, differs := next.firstUnlisted(s.lastTarget); differs {
+		s.indexing.Lock() // until the target has changed, so that no more is indexed of the last target
+		defer s.indexing.Unlock()
+		if err := s.Index().TruncateRuns(uint64(from)); err != nil {
+			return err
+		}
+	}
+	if err := checkpoint.Mark(s.fs, next.marker(true)); err != nil {
+		return err
+	}
+	s.lastTarget = next.Contents.Segments
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.checkpoints.target = next
+	return nil
+}
+
+// forgetUnshared removes the ids that a checkpoint, which is about to be installed, is not known to
+// share. The caller holds s.writing, and s.indexing for writing.
+func (s *Store) forgetUnshared(next *OpenCheckpoint) error {
+	if from, differs := next.firstUnlisted(s.lastTarget); differs {
+		if err := s.Index().TruncateRuns(uint64(from)); err != nil {
+			return err
+		}
+	}
+	h := s.history.Load()
+	written := h.Written()
+	from, differs := next.firstUnlisted(written)
+	switch {
+	case differs:
+	case len(written) > 0:
+		from = written[len(written)-1].End() // later records have no hash to compare
+	default:
+		from = h.Oldest()
+	}
+	return s.Index().ForgetOwn(uint64(max(from, next.Contents.Oldest)))
+}
+
+// forgetRolledBack removes the ids after the checkpoint to which history has just returned.
+func (s *Store) forgetRolledBack() error {
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	if index := s.Index(); index != nil {
+		return index.Truncate(uint64(s.history.Load().End()))
+	}
+	return nil
+}
+
+// firstUnlisted returns the start of the first of some segments that c has neither listed nor expired.
+func (c *OpenCheckpoint) firstUnlisted(segments []checkpoint.Segment) (from Position, found bool) {
+	i := slices.IndexFunc(segments, func(each checkpoint.Segment) bool {
+		return !c.expired(each.End()) && c.segmentStarts[each.Ref.Hash] != each.First
+	})
+	if i < 0 {
+		return 0, false
+	}
+	return segments[i].First, true
+}
