@@ -29,7 +29,7 @@ func TestOnlyAFileThatNobodyCanReadIsTruncated(t *testing.T) {
 			}
 		}
 		new(pacedDeleter).truncateGradually(deletedFile{file, size})
-		left, err := osFile{file}.Size()
+		left, err := osFile{File: file}.Size()
 		if want := leases && name == "nobody"; err != nil || (left < size) != want {
 			t.Errorf("kept by %s, the file has %d bytes left (%v)", name, left, err)
 		}

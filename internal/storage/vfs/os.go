@@ -53,7 +53,7 @@ func (fs osFS) open(name string, flags int, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return osFile{File: file, countsLinks: links(file) > 0}, nil
 }
 
 func (fs osFS) Remove(name string) error { return fs.deleter.remove(fs.path(name)) }
@@ -121,7 +121,21 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	countsLinks bool // some network file systems say that no file has any
+}
+
+func (f osFile) Deleted() bool { return f.countsLinks && links(f.File) == 0 }
+
+// links returns how many names a file has, or -1 if that is unknown.
+func links(file *os.File) int {
+	info, err := file.Stat()
+	if err != nil {
+		return -1
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink)
+}
 
 // pieceBytes bounds one read or write system call. Every other user of the disk, perhaps another
 // replica's log, has to wait for the whole call.

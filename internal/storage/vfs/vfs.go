@@ -49,6 +49,9 @@ type File interface {
 	Sync() error
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Deleted reports whether the file is known to have lost its name. Writes and syncs of such a
+	// file succeed, but nothing of it survives the process.
+	Deleted() bool
 }
 
 // A Mode says how a file will be used.

@@ -222,7 +222,7 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	if _, err := file.WriteAt(blocks, start); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
+	if err := syncNamed(file); err != nil {
 		return err
 	}
 	l.offset += int64(size)

@@ -162,6 +162,13 @@ func (f *file) Size() (int64, error) {
 	return int64(len(f.node.data)), nil
 }
 
+// Deleted is not counted as a call, because it cannot fail.
+func (f *file) Deleted() bool {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	return f.node.removed
+}
+
 func (f *file) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()

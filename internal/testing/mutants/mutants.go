@@ -59,7 +59,7 @@ var mutants = []mutant{
 		{"vsr/rollcall.go", `r.sendDurably(from.Slot, RollAnswer`, `r.send(from.Slot, RollAnswer`},
 	}},
 	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.syncedHardState.EverSeated {`, `if true {`}}},
-	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := file.Sync(); err != nil {`, `if err := error(nil); err != nil {`}}},
+	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := syncNamed(file); err != nil {`, `if err := error(nil); err != nil {`}}},
 	{name: "blobs-are-not-synced", patches: []patch{{"storage/blob/store.go", `errors.Join(file.Sync(), file.Close())`, `file.Close()`}}},
 
 	// Corrupt memory.
