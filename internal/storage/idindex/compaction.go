@@ -143,7 +143,8 @@ func (x *Index) advanceCompactions(count, steps int) (err error) {
 		}
 	})
 	for i := count - 1; i >= 0; i-- {
-		if errs[i] != nil && !x.dropIfDamaged(bg.compactions[i].failedInput(), errs[i]) {
+		failed := errs[i] != nil && !errors.Is(errs[i], errDiscarded)
+		if failed && !x.dropIfDamaged(bg.compactions[i].failedInput(), errs[i]) {
 			err = errors.Join(err, errs[i])
 		}
 		if done[i] || errs[i] != nil {

@@ -56,6 +56,7 @@ type search struct {
 	found      []candidate       // the piece's candidates from memtables
 	reads      []read            // disk reads still to do, which may be from several pieces
 	checks     int               // the piece's contribution to Stats.FilterChecks
+	corrupt    bool              // the piece has met a flipped bit
 	pages      [maxReaders]page  // a buffer for each concurrent reader
 }
 
@@ -74,6 +75,9 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	for start := 0; start < len(ids); start += pieceIDs {
 		s.prepare(x.disk.seed, ids, start)
 		complete := x.searchMemory(s, within)
+		if s.corrupt {
+			x.noteCorruptMemory()
+		}
 		for _, c := range s.found {
 			if within.contains(c.position) {
 				visit(start+c.index, c.position)
@@ -117,7 +121,7 @@ func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 	s.start = start
 	s.keys = s.keys[:0]
 	s.found = s.found[:0]
-	s.checks = 0
+	s.checks, s.corrupt = 0, false
 	for c := range s.lookups {
 		s.lookups[c] = s.lookups[c][:0]
 	}
@@ -143,7 +147,7 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	}
 	for _, t := range x.memtables {
 		if t.span().overlaps(within) {
-			s.found = t.find(s.keys, s.found)
+			t.find(s)
 		}
 	}
 	earlier := len(s.reads)
@@ -196,7 +200,8 @@ func (s *search) passing(sf *sharedFilter) []lookup {
 		return s.lookups[random]
 	}
 	s.checks += len(s.lookups[random])
-	s.matches = sf.keepMatches(s.matches[:0], s.lookups[random])
+	matches, corrupt := sf.keepMatches(s.matches[:0], s.lookups[random])
+	s.matches, s.corrupt = matches, s.corrupt || corrupt
 	return s.matches
 }
 
@@ -242,7 +247,9 @@ func (s *search) queueChecks(r *run, c class, lookups []lookup) {
 func (s *search) runQueuedChecks(c class) {
 	passed := s.pending
 	for number := 0; number < maxFilters && len(passed) > 0; number++ {
-		passed = keepMatchingChecks(passed, c, number)
+		var corrupt bool
+		passed, corrupt = keepMatchingChecks(passed, c, number)
+		s.corrupt = s.corrupt || corrupt
 	}
 	for _, p := range passed {
 		s.reads = append(s.reads, read{run: p.run, index: s.start + p.index, key: s.keys[p.index], end: p.run.span.end})

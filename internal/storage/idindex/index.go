@@ -46,6 +46,8 @@ type Index struct {
 	full     atomic.Bool // the write stall that Full reports
 	counters counters
 
+	corruptMemory atomic.Bool // a flipped bit has been reported
+
 	lost    atomic.Pointer[span]    // the positions of lost runs, until scrubSuspects has finished
 	backlog atomic.Pointer[Backlog] // what Work last found, or nil
 
@@ -302,6 +304,9 @@ func (x *Index) scan(first uint64, count int, copied bool, scan func(take func(i
 	b, err := x.buildFromList(&segment)
 	for done := false; !done && err == nil; {
 		done, err = x.advance(b)
+	}
+	if errors.Is(err, errDiscarded) {
+		return nil // the segment is still not covered, so the caller will add it again
 	}
 	return err
 }

@@ -1,10 +1,14 @@
 package idindex
 
-import "sync/atomic"
+import (
+	"math/bits"
+	"sync/atomic"
+)
 
 const (
 	offsetBits         = 21 // the bits of a slot that hold an offset into the list
 	offsetMask         = 1<<offsetBits - 1
+	slotParityBit      = 30 // see failsafe.go
 	minMemtableIDs     = 16
 	maxMemtableIDs     = 1 << offsetBits
 	memtableGrowth     = 4  // the factor from one memtable's capacity to the next
@@ -13,7 +17,7 @@ const (
 
 // A memtable holds the newest ids in memory. It is a list of keys in order of position, indexed by
 // a hash table with linear probing that is at most half full. A slot has four bytes: a tag from the
-// hash, and an offset into the list. So a miss seldom reads more than one cache line.
+// hash, a parity bit, and an offset into the list. So a miss seldom reads more than one cache line.
 //
 // One goroutine adds to a memtable. Others may call span and find at the same time.
 type memtable struct {
@@ -54,7 +58,7 @@ func (t *memtable) home(k key) int { return int(k.bucket(int64(len(t.slots)))) }
 
 // tagOf returns a key's tag, in the top bits of a slot. The tag uses bits of the hash that home
 // does not use. It is never zero, because zero marks an empty slot.
-func tagOf(k key) uint32 { return uint32(k>>16)<<offsetBits | 1<<31 }
+func tagOf(k key) uint32 { return uint32(k>>16)<<offsetBits&^(1<<slotParityBit) | 1<<31 }
 
 // add appends as many of the ids as fit, and returns how many that was.
 func (t *memtable) add(seed uint64, ids [][16]byte) int {
@@ -70,29 +74,48 @@ func (t *memtable) add(seed uint64, ids [][16]byte) int {
 		for t.slots[slot] != 0 {
 			slot = (slot + 1) & mask
 		}
-		atomic.StoreUint32(&t.slots[slot], tagOf(k)|uint32(offset))
+		word := tagOf(k) | uint32(offset)
+		atomic.StoreUint32(&t.slots[slot], word|uint32(odd(uint64(word)))<<slotParityBit)
 	}
 	t.count.Store(int64(len(t.keys)))
 	return len(t.keys) - start
 }
 
-// find appends each key's candidates to found, and returns the result.
-func (t *memtable) find(keys []key, found []candidate) []candidate {
-	for _, k := range keys {
+// find appends the candidates for a search's keys to s.found.
+func (t *memtable) find(s *search) {
+	for _, k := range s.keys {
 		prefetch(&t.slots[t.home(k)])
 	}
 	mask := len(t.slots) - 1
-	for i, k := range keys {
+	for i, k := range s.keys {
 		tag := tagOf(k)
 		for slot := t.home(k); ; slot = (slot + 1) & mask {
 			word := atomic.LoadUint32(&t.slots[slot])
 			if word == 0 {
 				break
 			}
-			if offset := word ^ tag; offset <= offsetMask && t.all[offset] == k {
-				found = append(found, candidate{i, t.first + uint64(offset)})
+			if odd(uint64(word)) != 0 {
+				t.scan(s, i)
+				break
+			}
+			if offset := word&^(1<<slotParityBit) ^ tag; offset <= offsetMask {
+				t.compare(s, i, int64(offset))
 			}
 		}
 	}
-	return found
+}
+
+// scan is find for one key, without the hash table, which is corrupt.
+func (t *memtable) scan(s *search, i int) {
+	s.corrupt = true
+	for offset := range t.count.Load() {
+		t.compare(s, i, offset)
+	}
+}
+
+// compare makes the key at an offset a candidate for s.keys[i], if the two differ in at most one bit.
+func (t *memtable) compare(s *search, i int, offset int64) {
+	if bits.OnesCount64(uint64(t.all[offset]^s.keys[i])) <= 1 {
+		s.found = append(s.found, candidate{i, t.first + uint64(offset)})
+	}
 }

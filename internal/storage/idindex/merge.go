@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // sliceIDBits makes a slice hold up to about 4,096 ids, so that it is sorted within the processor's
@@ -93,6 +95,7 @@ func (m *merger) sort(entries []entry, fixedBits uint) []entry {
 // A cursor is a source that reads one section of a run, or one partition of that section.
 type cursor struct {
 	run       *run
+	class     class
 	positions span  // entries at other positions are skipped
 	firstHash key   // entries before this hash are skipped
 	err       error // why the run could not be read
@@ -103,13 +106,16 @@ type cursor struct {
 	buffer    []byte
 	unread    []byte // pages in buffer that have not been consumed
 	consumed  int    // entries of the first unread page that have been consumed
+
+	bufferHash uint64 // of buffer, as it was read
+	sum        uint64 // of the checksums of the entries that have been given up
 }
 
 // cursor returns a cursor over the entries of a class that are in a partition and a span.
 func (r *run) cursor(c class, p partition, positions span, stepBytes int) *cursor {
 	first, lastHash := r.firstPage(c), p.firstHash()|^key(0)>>p.prefixBits()
 	return &cursor{
-		run: r, positions: positions, firstHash: p.firstHash(), stepBytes: stepBytes,
+		run: r, class: c, positions: positions, firstHash: p.firstHash(), stepBytes: stepBytes,
 		next: first + r.home(c, p.firstHash()), likelyEnd: first + r.home(c, lastHash) + 2, end: first + r.sections[c].pages,
 	}
 }
@@ -132,6 +138,7 @@ func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 			}
 			if e.hash >= firstHash && positions.contains(e.position) {
 				entries = append(entries, e)
+				c.sum += e.checksum(c.class)
 			}
 		}
 		c.unread, c.consumed = c.unread[len(p):], 0
@@ -139,7 +146,18 @@ func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 	return entries, nil
 }
 
+// verifyBuffer checks that the pages have not changed since they were read. A paced compaction holds them for long.
+func (c *cursor) verifyBuffer() error {
+	if c.buffer != nil && xxh3.Hash(c.buffer) != c.bufferHash {
+		return errCorruptBuffer
+	}
+	return nil
+}
+
 func (c *cursor) readAhead() error {
+	if err := c.verifyBuffer(); err != nil {
+		return err
+	}
 	blockBytes := int64(c.run.blockBytes)
 	blocks := min(int64(c.stepBytes)/blockBytes, max(c.likelyEnd-c.next, 1), c.end-c.next)
 	if c.buffer == nil {
@@ -147,5 +165,7 @@ func (c *cursor) readAhead() error {
 	}
 	c.unread = c.buffer[:blocks*blockBytes]
 	c.next += blocks
-	return c.run.readData(c.unread, c.next-blocks)
+	err := c.run.readData(c.unread, c.next-blocks)
+	c.bufferHash = xxh3.Hash(c.buffer)
+	return err
 }

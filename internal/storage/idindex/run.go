@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"math"
 	"sort"
 	"sync"
@@ -44,6 +45,26 @@ func (d *disk) mode() vfs.Mode {
 		return vfs.Direct
 	}
 	return vfs.Cached
+}
+
+// create creates a file. The index is only a hint, so even its directory may have been deleted.
+func (d *disk) create(name string) (vfs.File, error) {
+	file, err := d.fs.Create(name, d.mode())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if err := d.fs.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	return d.fs.Create(name, d.mode())
+}
+
+// unlessGone returns nil for an error which says that a file is gone. Such a file claims no position.
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // A run is a sorted run, or SST file: an immutable file that indexes one span of positions, either

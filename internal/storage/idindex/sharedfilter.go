@@ -60,8 +60,8 @@ func (x *Index) freeSharedFilters() (keptBytes int64) {
 	return keptBytes
 }
 
-// addConcurrently adds entries while searches may be reading the filter. An atomic write stalls
-// until its word is in the cache, so the words of each group are prefetched first.
+// addConcurrently adds entries while searches may be reading the filter. Only Work writes it.
+// An atomic write stalls until its word is in the cache, so the words of each group are prefetched first.
 func (sf *sharedFilter) addConcurrently(entries []entry) {
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
 	var indexes, masks [groupSize]uint64
@@ -71,28 +71,33 @@ func (sf *sharedFilter) addConcurrently(entries []entry) {
 			prefetch(&words[indexes[i]])
 		}
 		for i := range group {
-			atomic.OrUint64(&words[indexes[i]], masks[i])
+			word := &words[indexes[i]]
+			atomic.StoreUint64(word, withBits(*word, masks[i]))
 		}
 	}
 }
 
 // keepMatches appends to passed the lookups that the filter cannot rule out. It overlaps its cache
-// misses as [keepMatchingChecks] does.
-func (sf *sharedFilter) keepMatches(passed, lookups []lookup) []lookup {
+// misses, and reports a corrupt word, as [keepMatchingChecks] does.
+func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corrupt bool) {
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
-	var indexes, masks [groupSize]uint64
+	var indexes, masks, loaded [groupSize]uint64
 	for group := range slices.Chunk(lookups, groupSize) {
 		for i := range group {
 			indexes[i], masks[i] = shape.locate(group[i].hash)
 		}
 		for i := range group {
-			masks[i] &^= atomic.LoadUint64(&words[indexes[i]])
+			loaded[i] = atomic.LoadUint64(&words[indexes[i]])
+		}
+		for i := range group {
+			masks[i] = missingBits(loaded[i], masks[i])
 		}
 		for matches := zeros(masks[:len(group)]); matches != 0; matches &= matches - 1 {
-			passed = append(passed, group[bits.TrailingZeros64(matches)])
+			i := bits.TrailingZeros64(matches)
+			passed, corrupt = append(passed, group[i]), corrupt || odd(loaded[i]) != 0
 		}
 	}
-	return passed
+	return passed, corrupt
 }
 
 // sharedPassRate returns the fraction of new random ids that get past the run's shared filter.

@@ -78,5 +78,5 @@ func (x *Index) forgetDurably(s span) error {
 		}
 	}
 	x.changed.Store(true)
-	return x.disk.fs.SyncDir(directory)
+	return unlessGone(x.disk.fs.SyncDir(directory))
 }

@@ -1,0 +1,94 @@
+package idindex
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+)
+
+// smallBlocks returns the options of an index whose structures are small enough to flip every bit of them.
+func smallBlocks() Options {
+	return Options{BlockBytes: 256, StepBytes: 256, Repairs: repair.NewRecorder(slog.New(slog.DiscardHandler))}
+}
+
+func TestNoFlippedBitInMemoryHidesAnID(t *testing.T) {
+	for name, memory := range map[string]func(*Index) []byte{
+		"filter":        func(x *Index) []byte { return x.runs.lists[unpartitioned][0].sections[random].filters[0].bytes },
+		"shared filter": func(x *Index) []byte { return x.runs.lists[unpartitioned][0].shared.bytes },
+		"memtable":      func(x *Index) []byte { return x.memtables[0].memory.bytes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, ids := smallBlocks(), randomIDs(newRand(), 24)
+			x := open(t, memfs.New(), options)
+			feed(t, x, 1, ids[:12], 12)
+			x.Add(13, ids[12:])
+			bytes := memory(x)
+			for bit := 0; bit < 8*len(bytes) && !t.Failed(); bit++ {
+				bytes[bit/8] ^= 1 << (bit % 8)
+				check(t, findAll(t, x, 1, ids))
+				bytes[bit/8] ^= 1 << (bit % 8)
+			}
+			if options.Repairs.Counts().Repairs != 1 {
+				t.Errorf("the operator was told %d times", options.Repairs.Counts().Repairs)
+			}
+		})
+	}
+}
+
+func TestAFlippedBitInAMemtableReachesNoFile(t *testing.T) {
+	ids := mixedIDs(newRand(), 12)
+	for bit := range 64 {
+		x := open(t, memfs.New(), smallBlocks())
+		x.Add(1, ids)
+		x.memtables[0].keys[7] ^= 1 << bit
+		x.Seal()
+		finishWork(t, x)
+		check(t, x.AddSegment(1, ids)) // as the store does for a gap
+		check(t, findAll(t, x, 1, ids))
+	}
+}
+
+func TestAFlippedBitInACompactionReachesNoFile(t *testing.T) {
+	for name, flip := range map[string]func(*merger){
+		"sorted entry": func(m *merger) { m.ready[len(m.ready)-1].position ^= 1 },
+		"input page":   func(m *merger) { m.sources[0].(*cursor).unread[len(m.sources[0].(*cursor).unread)-200] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options, ids := smallBlocks(), randomIDs(newRand(), 10_000)
+			options.StepBytes = 4096
+			x := open(t, memfs.New(), options)
+			check(t, x.AddSegment(1, ids))
+			in := input{x.runs.lists[unpartitioned][0], through(1, 10_000)}
+			plan := &compactionPlan{inputs: []input{in}, ids: expectedIDs([]input{in}, unpartitioned)}
+			plan.output = x.layOut(in.positions, unpartitioned, plan.ids)
+			check(t, x.startCompaction(plan))
+			check(t, x.advanceCompactions(1, 1))
+			flip(&x.background.compactions[0].mergers[random])
+			check(t, x.advanceCompactions(1, 1000))
+			check(t, findAll(t, x, 1, ids))
+			if len(x.background.compactions) != 0 || options.Repairs.Counts().Repairs != 1 {
+				t.Errorf("the compaction goes on, or was not reported: %+v", options.Repairs.Counts())
+			}
+		})
+	}
+}
+
+func TestTheIndexOutlivesTheDeletionOfItsFiles(t *testing.T) {
+	root := t.TempDir()
+	fs, err := vfs.OS(root)
+	check(t, err)
+	options, ids := smallBlocks(), randomIDs(newRand(), 6000)
+	options.SplitIDs, options.StepBytes = 1000, 1<<16
+	x := open(t, fs, options)
+	feed(t, x, 1, ids[:3000], 1000)
+	check(t, os.RemoveAll(filepath.Join(root, directory)))
+	check(t, x.Truncate(1500))
+	x.Expire(3001)
+	feed(t, x, 3001, ids[3000:], 1000)
+	check(t, findAll(t, x, 3001, ids[3000:]))
+}
