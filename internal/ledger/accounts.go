@@ -25,6 +25,7 @@ type attributes struct {
 	id        ID
 	overdraft int64
 	currency  Currency
+	check     uint32 // of the other fields; see checkword.go
 }
 
 type balancePage [pageAccounts]int64
@@ -41,7 +42,7 @@ type Directory struct {
 func (d Directory) Len() int { return d.count }
 
 // ID returns the id of an account whose ordinal is from 1 to Len.
-func (d Directory) ID(o Ordinal) ID { return d.attributes(o).id }
+func (d Directory) ID(o Ordinal) ID { return d.checked(o).id }
 
 func (d *Directory) attributes(o Ordinal) *attributes {
 	page, row := o.locate()
@@ -58,6 +59,7 @@ func (d *Directory) attributes(o Ordinal) *attributes {
 type Accounts struct {
 	directory     Directory
 	balances      []*balancePage
+	checks        []*checkPage
 	shared        []bool         // for each page of balances, whether a snapshot may be reading it
 	snapshots     []*Snapshot    // not yet seen to be released, oldest first
 	spare         []*balancePage // free pages, for copies
@@ -65,6 +67,7 @@ type Accounts struct {
 
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]
+	checkArena      arena[checkPage]
 }
 
 // NewAccounts returns an empty ledger.
@@ -86,12 +89,16 @@ func (a *Accounts) Get(id ID) *Account {
 // Balance returns the balance of an account that exists.
 func (a *Accounts) Balance(o Ordinal) int64 {
 	page, row := o.locate()
-	return a.balances[page][row]
+	balance := a.balances[page][row]
+	if a.checks[page][row] != balanceCheck(balance) {
+		a.directory.table.corrupt.Store(true)
+	}
+	return balance
 }
 
 func (a *Accounts) find(id *ID) Ordinal {
 	d := &a.directory
-	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.attributes(o).id == *id })
+	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.checked(o).id == *id })
 }
 
 // writable returns the address of a balance, after copying its page if a snapshot shares the page.
@@ -111,6 +118,7 @@ func (a *Accounts) add(t attributes) {
 	if a.directory.count%pageAccounts == 0 {
 		a.directory.pages = append(a.directory.pages, a.attributesArena.next())
 		a.balances = append(a.balances, a.balanceArena.next())
+		a.checks = append(a.checks, a.checkArena.next())
 		a.shared = append(a.shared, false)
 		// After a snapshot, nearly every page is copied within a moment, and page faults on that
 		// much new memory would stall execution. So each page comes with a pre-faulted spare.
@@ -120,8 +128,9 @@ func (a *Accounts) add(t attributes) {
 	}
 	a.directory.count++
 	o := Ordinal(a.directory.count)
+	t.check = t.checkWord()
 	*a.directory.attributes(o) = t
-	*a.writable(o) = 0
+	a.setBalance(o, 0)
 	a.attributesSum += t.checksum(o)
 }
 

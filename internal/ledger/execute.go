@@ -10,7 +10,7 @@ import (
 // Execution, the replay of a bookmark and an offline verification all end in Apply.
 
 const (
-	// DefaultMaxAccounts is the default limit on accounts. That many take 6.6 GB of memory.
+	// DefaultMaxAccounts is the default limit on accounts. That many take 6.8 GB of memory.
 	DefaultMaxAccounts = 100_000_000
 	// NoAccountLimit is a limit on accounts that is never reached.
 	NoAccountLimit = math.MaxInt64
@@ -93,8 +93,8 @@ func (a *Accounts) Apply(e Effects) {
 		table.insert(table.hash(&op.ID), Ordinal(a.directory.count), func(Ordinal) bool { return false })
 	}
 	if e.amount != 0 {
-		*a.writable(e.parties.Debit) -= e.amount
-		*a.writable(e.parties.Credit) += e.amount
+		a.addToBalance(e.parties.Debit, -e.amount)
+		a.addToBalance(e.parties.Credit, e.amount)
 	}
 }
 

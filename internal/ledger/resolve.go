@@ -17,8 +17,8 @@ type Resolved struct {
 
 // resolve reads the attributes of two accounts that exist, and reports whether they have one currency.
 func (d *Directory) resolve(p Parties) (Resolved, bool) {
-	debit := d.attributes(p.Debit)
-	return Resolved{p, debit.overdraft}, debit.currency == d.attributes(p.Credit).currency
+	debit := d.checked(p.Debit)
+	return Resolved{p, debit.overdraft}, debit.currency == d.checked(p.Credit).currency
 }
 
 // Resolve sets resolved[i] for each transfer between two accounts of one currency that are in this
@@ -94,7 +94,7 @@ func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	touched := int64(0)
 	for i := range ops {
 		if accounts := &resolved[i]; accounts.Known() {
-			touched += a.Balance(accounts.Debit) + a.Balance(accounts.Credit)
+			touched += a.touch(accounts.Debit) + a.touch(accounts.Credit)
 		} else if table := a.directory.table; ops[i].Kind == OpenAccount {
 			touched += int64(table.first(table.hash(&ops[i].ID)))
 		}
@@ -105,8 +105,14 @@ func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 // warmRecord is Warm for one record that is about to be redone.
 func (a *Accounts) warmRecord(r *StoredRecord) {
 	if a.has(r.Parties) {
-		runtime.KeepAlive(a.Balance(r.Parties.Debit) + a.Balance(r.Parties.Credit))
+		runtime.KeepAlive(a.touch(r.Parties.Debit) + a.touch(r.Parties.Credit))
 	} else if table := a.directory.table; r.Op.Kind == OpenAccount {
 		runtime.KeepAlive(table.first(table.hash(&r.Op.ID)))
 	}
+}
+
+// touch loads an account's balance and its check word. No branch depends on them, so many loads can overlap.
+func (a *Accounts) touch(o Ordinal) int64 {
+	page, row := o.locate()
+	return a.balances[page][row] + int64(a.checks[page][row])
 }

@@ -22,6 +22,7 @@ func NewRestorer(count int) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
 	a.attributesArena.preallocate(pages)
 	a.balanceArena.preallocate(2 * pages) // half for the copies that a snapshot causes
+	a.checkArena.preallocate(pages)
 	a.directory.table.preallocate(count)
 	return &Restorer{accounts: a}
 }
@@ -49,7 +50,7 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 	rows := wire.NewReader(encoded)
 	for ; count > 0 && rows.Len() > 0 && r.balanced < r.accounts.directory.count; count-- {
 		r.balanced++
-		*r.accounts.writable(Ordinal(r.balanced)) = rows.Varint()
+		r.accounts.setBalance(Ordinal(r.balanced), rows.Varint())
 	}
 	rows.Require(count == 0)
 	if err := rows.Finish(); err != nil {

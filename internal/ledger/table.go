@@ -22,6 +22,9 @@ type table struct {
 	shards [shardCount]atomic.Pointer[shard]
 	counts [shardCount]int    // of the cells that each shard has in use
 	sums   [shardCount]uint64 // of each shard's cells; see [checksum]
+
+	corrupt atomic.Bool           // see [Directory.Corruption]
+	strays  atomic.Pointer[stray] // see [table.keepStrays]
 }
 
 func newTable() *table {
@@ -41,12 +44,14 @@ const shardCount = 256
 // is a power of two, and a shard is never full.
 type shard []atomic.Uint64
 
-// A cell has a tag in its high 32 bits and an ordinal in its low 32. Zero means empty.
+// A cell has a tag in its high 31 bits, then a parity bit, and an ordinal in its low 32. Zero means empty.
 type cell uint64
+
+const tagShift = cellParityBit + 1
 
 func (s cell) ordinal() Ordinal { return Ordinal(s) }
 
-func (s cell) matches(hash uint64) bool { return (uint64(s)^hash)>>32 == 0 }
+func (s cell) matches(hash uint64) bool { return (uint64(s)^hash)>>tagShift == 0 }
 
 func (s shard) home(hash uint64) int { return int(hash >> 32 * uint64(len(s)) >> 32) }
 
@@ -59,11 +64,22 @@ func (t *table) first(hash uint64) cell {
 // find returns the first ordinal that has hash's tag and for which accept is true, or zero.
 func (t *table) find(hash uint64, accept func(Ordinal) bool) Ordinal {
 	s := *t.shards[hash%shardCount].Load()
-	for i := s.home(hash); ; i = (i + 1) & (len(s) - 1) {
-		if found := cell(s[i].Load()); found == 0 || found.matches(hash) && accept(found.ordinal()) {
+	home := s.home(hash)
+	for i := home; i < home+len(s); i++ { // a flipped bit may have filled the last empty cell
+		found := cell(s[i&(len(s)-1)].Load())
+		if found == 0 {
+			break
+		}
+		if !found.intact() {
+			t.suspect(found, hash)
+		} else if found.matches(hash) && accept(found.ordinal()) {
 			return found.ordinal()
 		}
 	}
+	for each := t.strays.Load(); each != nil; each = each.next {
+		t.suspect(each.cell, hash)
+	}
+	return 0
 }
 
 // insert adds an ordinal. If same is true for an existing ordinal with hash's tag, insert adds
@@ -73,13 +89,14 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	s := *t.shards[i].Load()
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
 	if (t.counts[i]+1)*4*shardCount > len(s)*(2*shardCount+i) {
+		t.keepStrays(s)
 		s = s.doubled()
 		t.shards[i].Store(new(s))
 	}
 	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
 		switch found := cell(s[at].Load()); {
 		case found == 0:
-			value := hash>>32<<32 | uint64(ordinal)
+			value := uint64(newCell(hash, ordinal))
 			s[at].Store(value)
 			t.counts[i]++
 			t.sums[i] += value

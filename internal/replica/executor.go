@@ -228,7 +228,7 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 		x.progressedAt = x.now
 		x.flowControl.onExecuted(e)
 	}
-	if x.divergence.unresolved() {
+	if x.divergence.unresolved() || stored.Corruption != nil {
 		x.sequencer.dropThrough(x.applied()) // the receipts may be wrong; the gateways will ask the next primary
 	} else {
 		for i, receipts := range done.receipts {

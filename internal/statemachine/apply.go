@@ -19,6 +19,8 @@ import (
 // If done is short and the error is nil, execution waits for Flush or Compact. With
 // [storage.ErrDamaged] it waits for a repair. In both cases entries[done] has had no effect, and
 // must be passed again.
+//
+// The receipts may be given to a client only if [State.Corruption] is nil after the call.
 func (m *Machine) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]ledger.Receipt, err error) {
 	for done < len(entries) && entries[done].Index <= m.state.applied.Index {
 		done++
@@ -154,8 +156,8 @@ func (m *Machine) executeGroup() (count int) {
 		s.settings = settings
 		if checkpointed {
 			s.beginCheckpoint()
-		} else if m.bookmarkWanted.Swap(false) {
-			s.beginBookmark()
+		} else if m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {
+			s.beginBookmark() // a restart trusts the outcomes up to a bookmark
 		}
 	}
 	m.indexNewest()

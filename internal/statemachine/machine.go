@@ -131,7 +131,7 @@ func (m *Machine) State() State {
 		CompactDue:      m.store.CompactDue(&snap.history),
 		IndexBacklog:    m.store.IndexBacklog(),
 		Damaged:         m.store.DamagedCount(),
-		Corruption:      snap.history.Corruption().Err(),
+		Corruption:      snap.corruption(),
 	}
 	if snap.unloaded != nil {
 		state.Accounts = int64(snap.unloaded.Rows())

@@ -20,6 +20,9 @@ func (m *Machine) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position,
 	for i, id := range ids {
 		accounts[i] = m.state.accounts.Get(id)
 	}
+	if m.snapshot.Load().corruption() != nil {
+		return nil, 0, storage.ErrDamaged
+	}
 	return accounts, m.Last(), nil
 }
 
@@ -40,7 +43,9 @@ func (m *Machine) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, er
 		err := m.search(memory, snap, snap.history.Oldest(), keys, func(i int, record *ledger.StoredRecord) {
 			found[i] = new(record.Record)
 		})
-		if err == nil {
+		if err == nil && snap.corruption() != nil {
+			return nil, 0, storage.ErrDamaged
+		} else if err == nil {
 			return found, snap.history.Last(), nil
 		}
 		if !m.expiredSince(snap, err) {

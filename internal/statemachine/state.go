@@ -47,6 +47,14 @@ type snapshot struct {
 	entryBytes     int64
 }
 
+// corruption returns an error if any check of this state's memory has failed so far. An answer that was read
+// from the state is sound only if this is nil afterwards.
+func (s *snapshot) corruption() error {
+	recorded := s.history.Corruption()
+	recorded.Report(s.accounts.Corruption())
+	return recorded.Err()
+}
+
 // publish shows the current state to readers, and to the store's background work.
 func (m *Machine) publish() {
 	s := &m.state

@@ -95,11 +95,11 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 		*pointer[uint64](row(field(accounts, "balances"), one)) ^= in.chooseBit(target, random)
 	case Money:
 		amount := 1 + random.Int64N(1<<40)
-		*pointer[int64](row(field(accounts, "balances"), one)) -= amount
-		*pointer[int64](row(field(accounts, "balances"), other)) += amount
+		miscalculate(accounts, one, -amount)
+		miscalculate(accounts, other, amount)
 	case Terms:
 		terms := row(field(accounts, "directory", "pages"), one)
-		term := terms.Field(random.IntN(terms.NumField()))
+		term := field(terms, []string{"id", "overdraft", "currency"}[random.IntN(3)])
 		return flipOne(unsafe.Slice(pointer[byte](term), term.Type().Size()), random)
 	case Table:
 		// Flip a bit of the ordinal. The entry's tag differs from run to run, so flipping a bit of
@@ -113,6 +113,14 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 		return fmt.Errorf("there is no target %q; choose from %q", target, Targets)
 	}
 	return nil
+}
+
+// miscalculate changes a balance and its check word together, as a wrong computation would.
+func miscalculate(accounts reflect.Value, o ledger.Ordinal, amount int64) {
+	balance := pointer[int64](row(field(accounts, "balances"), o))
+	changed := *balance ^ (*balance + amount)
+	*balance += amount
+	*pointer[uint16](row(field(accounts, "checks"), o)) ^= uint16(changed ^ changed>>16 ^ changed>>32 ^ changed>>48)
 }
 
 func flipOne(bytes []byte, random *rand.Rand) error {

@@ -29,7 +29,8 @@ func (p *process) flipInMachine(path string, bit int) {
 		v = reflect.Indirect(v).FieldByName(name)
 	}
 	*(*uint64)(v.Addr().UnsafePointer()) ^= 1 << bit
-	p.corruption = memoryCorruption{undetected: true, wrong: true}
+	p.corruption = memoryCorruption{undetected: true, wrong: true, excusable: true}
+	p.disk.everExcusable = true
 	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
 }
 
@@ -38,6 +39,31 @@ func (p *process) runHungJob(lane work.Lane) {
 	jobs := p.lanes[lane].jobs
 	result := jobs[0]()
 	jobs[0] = func() func() { return result }
+}
+
+// The oracle checks every answer. Two accounts are all there is, so the fault is in one of them.
+func TestAFlippedBitInAnAccountGivesNoWrongAnswer(t *testing.T) {
+	for _, target := range []string{"balance", "terms", "table"} {
+		for _, first := range []string{"read", "write"} {
+			t.Run(target+"/"+first, func(t *testing.T) {
+				s := &script{t: t}
+				s.playLines("cluster 5")
+				primary, ids := s.process("0"), []ledger.ID{s.newID(), s.newID()}
+				finish := func(r *request) { s.runUntil(10*election, func() bool { return r.ended }) }
+				var transfers []*operation
+				for i, id := range ids { // with no overdraft
+					finish(s.write(primary, s.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}})))
+					transfers = append(transfers, s.clients.operation(ledger.Op{Kind: ledger.Transfer, ID: s.newID(), Debit: id, Credit: ids[1-i], Amount: int64(1 + i)}))
+				}
+				s.playLines("wait 3", "corrupt 0 "+target)
+				if first == "read" {
+					finish(s.read(primary, replica.Query{Accounts: ids}))
+				}
+				finish(s.write(primary, transfers...))
+				s.playLines("expect reached diverged replica is repaired", "heal")
+			})
+		}
+	}
 }
 
 func TestLookupThatSpansARepairIsRefused(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 
 // A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
-// From the fault until its detection, the process may answer wrongly, and the oracle allows that.
+// A flipped bit in an account, a record or the state hash excuses no answer. After a fault that only peers
+// can detect, the process may answer wrongly until they do, and the oracle allows that.
 // The oracle allows nothing else: no replica may commit a wrong checkpoint, no other replica's
 // state may become wrong, and the process must detect the fault before it commits a later
 // checkpoint.
 type memoryCorruption struct {
 	undetected bool
+	excusable  bool // no check in the process itself can find the fault before an answer leaves
 	// wrong says that the state may be wrong. It stays true after detection, until the state is
 	// rolled back.
 	wrong bool
@@ -29,7 +31,7 @@ type memoryCorruption struct {
 	foundWithoutCheckpoint bool
 
 	wasPrimary bool          // the process has been primary, and may still have proposals to answer
-	foundAt    time.Duration // when the last fault was found
+	foundAt    time.Duration // when the last excusable fault was found
 }
 
 // corruptMemory changes one part of a replica's state. It often wipes a disk soon afterwards, so
@@ -60,6 +62,8 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	w.note("%v's memory is corrupted: %s", p, target)
 	w.probes["sim: memory is corrupted"]++
 	c.undetected, c.wrong, c.after = true, true, store.State().Applied.Index
+	c.excusable = target == memfault.Money || target == memfault.Schedule
+	p.disk.everExcusable = p.disk.everExcusable || c.excusable
 	c.foundWithoutCheckpoint = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
 	if target == memfault.Record {
 		c.after = 0 // the bytes may be on the disk already, or be about to expire
@@ -72,7 +76,7 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 func (p *process) inheritCorruption() {
 	state := p.replica.Store().State()
 	if p.disk.memoryEverCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
-		p.corruption = memoryCorruption{undetected: true, wrong: true}
+		p.corruption = memoryCorruption{undetected: true, wrong: true, excusable: p.disk.everExcusable}
 	}
 }
 
@@ -82,7 +86,10 @@ func (p *process) followCorruption(probe string) {
 	c, w := &p.corruption, p.w
 	switch probe {
 	case "replica finds that it has diverged":
-		c.undetected, c.foundAt = false, w.now
+		c.undetected = false
+		if c.excusable {
+			c.foundAt = w.now
+		}
 	case "replica is outvoted":
 		if !c.wrong {
 			violate(order, "%v was outvoted, and its state is right", p)
@@ -92,7 +99,7 @@ func (p *process) followCorruption(probe string) {
 			violate(soundness, "%v is in a dispute, and no memory was ever corrupted", p)
 		}
 	case "store: rolled back", "store: installed a checkpoint":
-		if c.undetected {
+		if c.undetected && c.excusable {
 			c.foundAt = w.now
 		}
 		c.undetected, c.wrong, c.after = false, false, 0
@@ -111,7 +118,7 @@ func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 // noteCorruptPrimary remembers when a receipt may last have come from a wrong state.
 func (w *world) noteCorruptPrimary(p *process) {
 	p.corruption.wasPrimary = p.corruption.wasPrimary || p.state.Leading
-	if p.corruption.undetected && p.corruption.wasPrimary {
+	if p.corruption.undetected && p.corruption.excusable && p.corruption.wasPrimary {
 		w.corruptPrimaryAt = w.now + 1
 	}
 }
@@ -120,10 +127,10 @@ func (w *world) noteCorruptPrimary(p *process) {
 // produces the receipts.
 func (w *world) excusedWrite(r *request) bool { return r.excused() || r.began < w.corruptPrimaryAt }
 
-// excused reports whether a request was under way while its replica had an undetected fault.
+// excused reports whether a request was under way while its replica had an undetected, excusable fault.
 func (r *request) excused() bool {
 	c := &r.at.corruption
-	return c.undetected || c.foundAt != 0 && r.began <= c.foundAt
+	return c.undetected && c.excusable || c.foundAt != 0 && r.began <= c.foundAt
 }
 
 // checkNotDiverged is called when a process has answered a read.

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+)
+
+// A [checksum] covers all accounts, and so only a pass over all of them can check it. An answer can't wait
+// for that. So each account also has check words, which are verified whenever it is read: one for its attributes,
+// one for its balance, and a parity bit in its cell of the table. Each finds any one flipped bit.
+//
+// A read that fails its check still returns a value, and sets a flag that stays set. Whoever answers a client
+// must call [Directory.Corruption] after the reads, and before the answer leaves.
+
+var errCheckWord = errors.New("an account in memory fails its check word")
+
+// Corruption returns an error if any read of these accounts has failed its check.
+func (d Directory) Corruption() error {
+	if d.table != nil && d.table.corrupt.Load() {
+		return errCheckWord
+	}
+	return nil
+}
+
+func (t *attributes) checkWord() uint32 {
+	word := binary.LittleEndian.Uint64(t.id[:8]) ^ binary.LittleEndian.Uint64(t.id[8:]) ^ uint64(t.overdraft)
+	return uint32(word) ^ uint32(word>>32) ^ uint32(t.currency[0]) ^ uint32(t.currency[1])<<8 ^ uint32(t.currency[2])<<16
+}
+
+// checked returns an account's attributes, after it has verified them.
+func (d *Directory) checked(o Ordinal) *attributes {
+	t := d.attributes(o)
+	if t.check != t.checkWord() {
+		d.table.corrupt.Store(true)
+	}
+	return t
+}
+
+// A checkPage has the check words of a page of balances. Snapshots don't read it, so it is never copied.
+type checkPage [pageAccounts]uint16
+
+// balanceCheck returns the check word of a balance. It is linear under exclusive or.
+func balanceCheck(balance int64) uint16 {
+	return uint16(balance ^ balance>>16 ^ balance>>32 ^ balance>>48)
+}
+
+// addToBalance changes a balance. It changes the check word by the difference, so a balance that was corrupt
+// still fails its check.
+func (a *Accounts) addToBalance(o Ordinal, amount int64) {
+	page, row := o.locate()
+	balance := a.writable(o)
+	a.checks[page][row] ^= balanceCheck(*balance ^ (*balance + amount))
+	*balance += amount
+}
+
+// setBalance gives an account its first balance.
+func (a *Accounts) setBalance(o Ordinal, balance int64) {
+	page, row := o.locate()
+	*a.writable(o), a.checks[page][row] = balance, balanceCheck(balance)
+}
+
+// cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.
+const cellParityBit = 32
+
+func newCell(hash uint64, o Ordinal) cell {
+	c := hash>>tagShift<<tagShift | uint64(o)
+	return cell(c | uint64(bits.OnesCount64(c)&1)<<cellParityBit)
+}
+
+func (s cell) intact() bool { return bits.OnesCount64(uint64(s))&1 == 0 }
+
+// suspect reports corruption if a cell that is not intact may be the one that a search wants. Other searches
+// are not affected. Which of those pass the cell depends on the secret seed, and a simulation must not.
+func (t *table) suspect(corrupt cell, hash uint64) {
+	if bits.OnesCount64((uint64(corrupt)^hash)>>tagShift) <= 1 {
+		t.corrupt.Store(true)
+	}
+}
+
+// keepStrays lists the corrupt cells of a shard that is about to double. A wrong tag would move a cell to
+// where the search for its account does not pass.
+func (t *table) keepStrays(s shard) {
+	for i := range s {
+		if c := cell(s[i].Load()); !c.intact() {
+			t.strays.Store(&stray{c, t.strays.Load()})
+		}
+	}
+}
+
+// A stray is an element of an immutable list of corrupt cells.
+type stray struct {
+	cell cell
+	next *stray
+}
