@@ -17,7 +17,7 @@ import (
 
 type setVerb struct {
 	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. A retry is recognised only while its first operation is kept."`
-	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 66 bytes of every replica's memory."`
+	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
 	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 

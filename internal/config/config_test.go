@@ -79,6 +79,9 @@ func TestAnErrorComesWithItsKeyAndRemedy(t *testing.T) {
 		edit("max_rate", "min_rate = \"1GB\"\nmax_rate"):       {"rebuild.min_rate", "lower it"},
 		minimal + "[clients]\nplaintext = 'yes'":               {"clients.plaintext", `"anywhere"`},
 		minimal + "[protocol]\nelection = '4s'\nvacate = '1s'": {"protocol.vacate", "not more than protocol.election"},
+		minimal + "[storage]\nindex_memory = 16":               {"storage.index_memory", "too small"},
+		minimal + "[storage]\nmemory = 256":                    {"storage.memory", "too small"},
+		minimal + "[storage]\nwal_file_size = 32":              {"storage.wal_file_size", "too small"},
 	} {
 		_, err := Parse([]byte(text))
 		for _, words := range want {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -63,6 +64,20 @@ func TestAFlippedBitInAnAccountGivesNoWrongAnswer(t *testing.T) {
 				s.playLines("expect reached diverged replica is repaired", "heal")
 			})
 		}
+	}
+}
+
+// Check words cover the accounts, but not the few words of settings and counters, nor a wrong computation.
+func TestAFlippedBitInASettingGivesNoWrongReceipt(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1")
+	primary := s.process("0")
+	primary.flipInMachine("settings.MaxAccounts", 0)
+	r := s.write(primary, s.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: s.newID(), Currency: ledger.Currency{'E', 'U', 'R'}}))
+	s.runUntil(10*election, func() bool { return r.ended })
+	if r.ended && r.err == nil && r.receipts[0].Outcome != ledger.Applied {
+		t.Errorf("the receipt says %q, and the ledger has opened the account", r.receipts[0].Outcome)
 	}
 }
 
