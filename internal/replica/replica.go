@@ -488,5 +488,8 @@ func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(b
 // Store returns the state machine, whose read methods may be called from any goroutine.
 func (r *Replica) Store() *statemachine.Machine { return r.machine }
 
+// Installing reports whether a job to install a checkpoint is queued or running.
+func (r *Replica) Installing() bool { return r.executor.installing }
+
 // Protocol returns the protocol's state, for inspection.
 func (r *Replica) Protocol() *vsr.Replica { return r.protocol }

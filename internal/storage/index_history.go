@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -24,14 +25,19 @@ import (
 // has confirmed what an earlier process executed after that checkpoint.
 func (s *Store) forgetEarlierProcess(index *idindex.Index, end Position) error {
 	if _, target := s.newestAndTarget(); target != nil {
-		return index.ForgetOwn(uint64(end))
+		return errors.Join(index.ForgetOwn(uint64(end)), index.TruncateRuns(uint64(max(end, target.Contents.End()))))
 	}
 	return index.Truncate(uint64(end))
 }
 
 // setTarget makes a checkpoint the target of the install. The caller holds s.writing.
 func (s *Store) setTarget(next *OpenCheckpoint) error {
-	if from, differs := next.firstUnlisted(s.lastTarget); differs {
+	sources := next.Contents.Segments
+	if from, differs := next.firstUnlisted(s.lastTarget); differs && from >= next.Contents.End() {
+		// The last target was only longer, so its ids can stay.
+		later := slices.IndexFunc(s.lastTarget, func(each checkpoint.Segment) bool { return each.First == from })
+		sources = slices.Concat(sources, s.lastTarget[later:])
+	} else if differs {
 		s.indexing.Lock() // until the target has changed, so that no more is indexed of the last target
 		defer s.indexing.Unlock()
 		if err := s.Index().TruncateRuns(uint64(from)); err != nil {
@@ -41,7 +47,7 @@ func (s *Store) setTarget(next *OpenCheckpoint) error {
 	if err := checkpoint.Mark(s.fs, next.marker(true)); err != nil {
 		return err
 	}
-	s.lastTarget = next.Contents.Segments
+	s.lastTarget = sources
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.checkpoints.target = next

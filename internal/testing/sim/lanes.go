@@ -78,7 +78,26 @@ func (p *process) work(which work.Lane) {
 // The simulator runs only one thing at a time, so the job would wait for ever. If the simulator
 // hangs, this function is missing a case.
 func (p *process) wouldBlock(which work.Lane) bool {
-	return p.coroutines.locked && p.takesLock(which) || which == work.Apply && p.lanes[work.Prefetch].cancel != nil
+	return p.coroutines.locked && p.takesLock(which) || which == work.Apply && p.suspended(work.Prefetch) || p.waitsForIndex(which)
+}
+
+func (p *process) suspended(which work.Lane) bool { return p.lanes[which].cancel != nil }
+
+// waitsForIndex covers the store's lock on indexing. An install or a rollback excludes the jobs that index segments.
+func (p *process) waitsForIndex(which work.Lane) bool {
+	switch which {
+	case work.Apply:
+		return (p.suspended(work.Compact) || p.suspended(work.Index)) && p.replacesHistory()
+	case work.Compact, work.Index:
+		return p.suspended(work.Apply) && p.replacesHistory()
+	default:
+		return false
+	}
+}
+
+// replacesHistory reports whether a job on the Apply lane may be an install or a rollback.
+func (p *process) replacesHistory() bool {
+	return p.replica.Installing() || p.replica.Status().Diverged
 }
 
 func (p *process) mayInterleave(which work.Lane) bool {
