@@ -47,7 +47,8 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 				bytes[bit/8] ^= 1 << (bit % 8)
 			}
 		}
-		if read(); a.directory.Corruption() != nil {
+		read()
+		if a.directory.Corruption() != nil {
 			t.Errorf("a %s of sound memory fails its check", use)
 		}
 	}
