@@ -19,27 +19,38 @@ import (
 // A fakeAdmin accepts changes, and never reports a status.
 type fakeAdmin struct {
 	rpc.UnimplementedAdminServiceHandler
-	onStatus func() // called when it is asked for its status
-	resumes  atomic.Int32
-	lose     int32 // how many answers to Resume are lost; the token is spent after that
+	// interrupt is called when the fake is asked for its status, once it is armed. Not every request
+	// for a status may interrupt, because the client makes one before each call.
+	interrupt func()
+	armed     atomic.Bool // a change has been accepted, or armOnRead is set and the membership has been read
+	armOnRead bool
+	resumes   atomic.Int32
+	lose      int32 // how many answers to Resume are lost; the token is spent after that
 }
 
 func (f *fakeAdmin) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
-	f.onStatus()
+	if f.armed.Load() {
+		f.interrupt()
+	}
 	return nil, errors.New("no status")
 }
 
-func (*fakeAdmin) GetMembership(context.Context, *connect.Request[pb.GetMembershipRequest]) (*connect.Response[pb.GetMembershipResponse], error) {
+func (f *fakeAdmin) GetMembership(context.Context, *connect.Request[pb.GetMembershipRequest]) (*connect.Response[pb.GetMembershipResponse], error) {
+	if f.armOnRead {
+		f.armed.Store(true)
+	}
 	return connect.NewResponse(&pb.GetMembershipResponse{ClusterVersion: 1}), nil
 }
 
-func (*fakeAdmin) ChangeMembership(context.Context, *connect.Request[pb.ChangeMembershipRequest]) (*connect.Response[pb.ChangeMembershipResponse], error) {
+func (f *fakeAdmin) ChangeMembership(context.Context, *connect.Request[pb.ChangeMembershipRequest]) (*connect.Response[pb.ChangeMembershipResponse], error) {
+	f.armed.Store(true)
 	return connect.NewResponse(&pb.ChangeMembershipResponse{}), nil
 }
 
 func (f *fakeAdmin) Resume(context.Context, *connect.Request[pb.ResumeRequest]) (*connect.Response[pb.ResumeResponse], error) {
 	switch calls := f.resumes.Add(1); {
 	case f.lose == 0:
+		f.armed.Store(true)
 		return connect.NewResponse(&pb.ResumeResponse{}), nil
 	case calls <= f.lose:
 		return nil, errors.New("the answer is lost")
@@ -50,10 +61,10 @@ func (f *fakeAdmin) Resume(context.Context, *connect.Request[pb.ResumeRequest]) 
 	return nil, refusal
 }
 
-// serve returns the fake's address, and a context that is interrupted when the fake is asked for its status.
+// serve returns the fake's address, and a context that the fake interrupts.
 func (f *fakeAdmin) serve(t *testing.T) (target, context.Context) {
 	ctx, interrupt := context.WithCancel(t.Context())
-	f.onStatus = interrupt
+	f.interrupt = interrupt
 	mux := http.NewServeMux()
 	mux.Handle(rpc.NewAdminServiceHandler(f))
 	server := httptest.NewServer(mux)
@@ -82,7 +93,7 @@ func TestAnAdditionWhoseWaitIsInterruptedIsNeverCalledFailed(t *testing.T) {
 }
 
 func TestFinalizeFailsIfItIsInterruptedOrNoReplicaReportsItsBuild(t *testing.T) {
-	cluster, interrupted := new(fakeAdmin).serve(t)
+	cluster, interrupted := (&fakeAdmin{armOnRead: true}).serve(t)
 	for _, ctx := range []context.Context{interrupted, t.Context()} {
 		for _, allowAbsent := range []bool{false, true} {
 			if (&finalizeVerb{AllowAbsent: allowAbsent, changeFlags: changeFlags{target: cluster}}).Run(ctx) == nil {
