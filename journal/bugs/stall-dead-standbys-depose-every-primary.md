@@ -8,6 +8,6 @@
 
 **Fix.** `linkCheck.update` judges the primary by its links to members only.
 
-**Test.** `TestStandbysThatAreDownDeposeNoPrimary`.
+**Test.** `TestDeadStandbysDeposeNoPrimary`.
 
 **Cost.** None.

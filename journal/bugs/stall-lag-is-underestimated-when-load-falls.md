@@ -10,6 +10,6 @@ The meter's tests used entries of one size.
 **Fix.** Old marks are thinned out and not dropped, so that any backlog is known to within a sixteenth. The same mistake was possible on a replica that had installed a checkpoint, whose
 index jumps over entries of unknown size. The meter now starts again there. A follower that is behind the first mark is taken to need at least the time since that mark.
 
-**Test.** `TestStatusCountsNoFollowerThatIsStillBehindAfterAPeak` in the simulator; `TestABacklogIsMeasuredInTrueBytesHoweverOldItIs` and `TestAFollowerBehindAnInstalledCheckpointIsLagging`.
+**Test.** `TestAFollowerThatIsStillBehindAfterAPeakIsNoSpare` in the simulator; `TestABacklogIsMeasuredInTrueBytesHoweverOldItIs` and `TestAFollowerBehindAnInstalledCheckpointIsLagging`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** Each failed trial halves the rate of the next, down to 1.5 times what the present load would need: the gateway's share of it, or for the fault `links` all of it.
 So the fault ends with its cause, and stays while the link is too thin for the load. An idle cluster does not ease the fault `links`, because any link would then pass.
 
-**Test.** `TestAReplicaServesAgainAfterItsClientsHaveFilledItsLink`.
+**Test.** `TestAReplicaServesAgainAfterASurgeHasFilledItsLink`.
 
 **Cost.** If one site's clients keep sending more than its link carries, its replica may take them back and send them away again, at most about every 12 s.
 

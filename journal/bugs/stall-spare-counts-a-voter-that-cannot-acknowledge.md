@@ -9,6 +9,6 @@
 **Fix.** [Every member tests that connection with every other](stall-spare-ignores-links-between-followers.md). That also covers a connection between two followers,
 which is needed only after the primary has failed, and of which the primary knows nothing.
 
-**Test.** `TestStatusCountsNoVoterWhoseAcknowledgementsNeverArrive`, and the case "entries are lost" of `TestStatusAllowsNoFailureThatLeavesVotersWhoCannotTalk`.
+**Test.** `TestAVoterWhoseAcknowledgementsNeverArriveIsNoSpare`, and the case "entries are lost" of `TestStatusReliesOnNoVotersWhoCannotTalk`.
 
 **Cost.** Two empty probes a second to each member, and their replies.

@@ -13,7 +13,7 @@ connection, so members now exchange an empty probe on it twice a second. "k more
 to each other (`status/spare.go`). One voter that reaches the other two is not enough, because only the voter with the best log can win. "Safe to stop" and the
 advice about sites use the same rule, and the advice names the bad links.
 
-**Test.** `TestStatusAllowsNoFailureThatLeavesVotersWhoCannotTalk` and `TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop` in the simulator; `TestAssess` and `TestOnlyTheEndsOfABadLinkAreSafeToStop`.
+**Test.** `TestStatusReliesOnNoVotersWhoCannotTalk` and `TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop` in the simulator; `TestAssess` and `TestOnlyTheEndsOfABadLinkAreSafeToStop`.
 
 **Cost.** A new field in the beacon, and `bad_links` in status. An older build ignores the field, and answers the probes. After a start, the count of spares rises
 up to 0.3 s later than the count of voters.

@@ -301,7 +301,7 @@ func TestStatusIsNotAvailableWhileNoWriteCommits(t *testing.T) {
 }
 
 // A standby never counts, and its crash is no fault.
-func TestStandbysThatAreDownDeposeNoPrimary(t *testing.T) {
+func TestDeadStandbysDeposeNoPrimary(t *testing.T) {
 	for _, size := range []struct{ members, standbys int }{{5, 3}, {3, 2}} {
 		t.Run(fmt.Sprintf("%d members and %d standbys", size.members, size.standbys), func(t *testing.T) {
 			cluster := newOverloadCluster(func(p *plan) {
@@ -331,7 +331,7 @@ func TestStandbysThatAreDownDeposeNoPrimary(t *testing.T) {
 }
 
 // Nothing fails here. One replica's clients briefly send more than its link carries.
-func TestAReplicaServesAgainAfterItsClientsHaveFilledItsLink(t *testing.T) {
+func TestAReplicaServesAgainAfterASurgeHasFilledItsLink(t *testing.T) {
 	c := newGreyCluster(5, 0)
 	for from := range c.net.links {
 		clear(c.net.links[from][:])

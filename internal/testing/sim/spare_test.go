@@ -36,7 +36,7 @@ func (c *greyCluster) failAndServe(t *testing.T, wantSpare int, victims ...*mach
 	}
 }
 
-func TestStatusAllowsNoFailureThatLeavesVotersWhoCannotTalk(t *testing.T) {
+func TestStatusReliesOnNoVotersWhoCannotTalk(t *testing.T) {
 	const west, south = slotSet(0b01100), slotSet(0b10000)
 	for name, fault := range map[string]func(*greyCluster) (end func()){
 		"cut":              func(c *greyCluster) func() { return c.cut(south, west) },
@@ -82,7 +82,7 @@ func TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop(t *testing.T) {
 }
 
 // The follower receives and stores the whole log, and its beacons arrive.
-func TestStatusCountsNoVoterWhoseAcknowledgementsNeverArrive(t *testing.T) {
+func TestAVoterWhoseAcknowledgementsNeverArriveIsNoSpare(t *testing.T) {
 	for name, to := range map[string]func(*greyCluster) slotSet{
 		"at the primary": func(c *greyCluster) slotSet { return only(c.primary().slot) },
 		"anywhere":       (*greyCluster).everyone,
@@ -100,7 +100,7 @@ func TestStatusCountsNoVoterWhoseAcknowledgementsNeverArrive(t *testing.T) {
 }
 
 // One follower falls behind during a peak. The load then falls, and so does the size of the entries.
-func TestStatusCountsNoFollowerThatIsStillBehindAfterAPeak(t *testing.T) {
+func TestAFollowerThatIsStillBehindAfterAPeakIsNoSpare(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates a long backlog")
 	}
