@@ -1,6 +1,6 @@
 # Three running voters never elected a primary if one had a thin link, because their polls filled it
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** The link into one follower carried 16 KiB/s. After two others had failed, the rest sent 49,000 bytes a second of polls and reports into that link, and elected nobody in two minutes.
 
@@ -13,4 +13,6 @@ On sound links nothing changes. Two other ways were tried. Backing off by time a
 
 **Cost.** For 1.6 s after a peer has been slow to answer, an election that needs it may begin up to 0.2 s later.
 
-**What remains.** A link that cannot carry the heartbeats and beacons themselves sustains no primary. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md).
+**What remains.** A link that heartbeats and beacons nearly fill keeps no primary for long. On real processes at 150 kbit/s, where framing adds to every message, primaries are now elected and lose their quorum
+again: two runs had gaps of 5 and 10 s. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md). The next thing to try is to send fewer heartbeats and beacons on a link that is late.
+`TestThreeVotersKeepAPrimaryOverAVeryThinLink` shows it at 8 KiB/s, and is expected to fail.

@@ -17,7 +17,7 @@
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
-fixes 2, 3 and 5 only. With all five, none of 3,000 did.
+fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
 
@@ -25,4 +25,8 @@ fixes 2, 3 and 5 only. With all five, none of 3,000 did.
 
 Status measures a link by the traffic that it has. A follower sends little, so a thin link *out of* it, or one that drops large packets, does not show until that follower is elected.
 With the default timeouts the sweep found no long stop. With the seeds' timeouts, which are four times shorter, 1 run of 2,500 had one: the only voter that could win had 128 KiB/s for six followers, and kept
-losing its quorum. So the seeds thin no outbound link in this phase. To close the gap, members would have to test the capacity of idle links, with probes that would themselves fill the thinnest.
+losing its quorum. So the seeds thin no outbound link in this phase.
+
+To close the gap, members would have to test idle links with large probes. Those would themselves fill the thinnest links. And where large packets are dropped, one would block the connection that
+carries a follower's acknowledgements, and so break a voter that works. The connection for bulk data may be the place for them; that has not been tried.
+`TestStatusReliesOnNoLinkThatDropsLargeFrames` shows the gap, and is expected to fail.

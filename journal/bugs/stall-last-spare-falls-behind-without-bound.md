@@ -10,6 +10,7 @@
 if its pace is under an eighth of the rate at which writes went before they were limited, or under 1.5 Mbit/s. Without those bounds, a nearly dead replica could all but stop a sound quorum.
 
 **Test.** `TestTheLastSpareIsKeptWhileAMemberIsAway` in the simulator, where the stop falls from 74 s to under 2 s; `TestTheLastSpareSlowsWritesUnlessItIsFarTooSlow`.
+The lab's scenario passed once, but on a machine so busy that the load did not fill the link, which proves little.
 
 **Cost.** While one member is away, which for a rebuild may be hours, writes go no faster than the slowest of the other four. In the test that is 35% of what the other three could commit.
 `max_follower_lag = 0` turns this off.

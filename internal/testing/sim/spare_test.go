@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // These tests take status at its word, in clusters with the default timeouts.
@@ -192,10 +193,12 @@ func TestStatusKeepsItsWordBesideThinLinks(t *testing.T) {
 }
 
 // The thin link carries the load of four writes a second, but not a poll from each peer at every tick.
-func TestThreeVotersElectAPrimaryOverAThinLink(t *testing.T) {
+func TestThreeVotersElectAPrimaryOverAThinLink(t *testing.T) { requireElectionOverThinLink(t, 16<<10) }
+
+func requireElectionOverThinLink(t *testing.T, bytesPerSecond int64) {
 	c := newGreyCluster(5, 0)
 	victims := []*machine{c.follower(0), c.follower(1)}
-	c.thinLink(c.into(c.follower(4).slot), 16<<10)
+	c.thinLink(c.into(c.follower(4).slot), bytesPerSecond)
 	for range 60 {
 		c.write(c.primary(), c.next())
 		c.runFor(250 * time.Millisecond)
@@ -230,4 +233,20 @@ func TestTheLastSpareIsKeptWhileAMemberIsAway(t *testing.T) {
 	if stopped := c.now - began; spare != 1 || stopped >= failoverLimit {
 		t.Errorf("status said that %d more may fail, and nothing committed for %v", spare, stopped)
 	}
+}
+
+// Beacons and empty probes pass, and followers send each other nothing larger until the primary fails.
+func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	const followers = slotSet(0b11100)
+	c := newThreeSiteCluster()
+	c.blockLargeFrames(route{followers, followers, allClasses}, 1000)
+	c.serve(100, 5*time.Second)
+	c.failAndServe(t, 0, c.machines[:2]...)
+}
+
+// Heartbeats and beacons alone fill this link.
+func TestThreeVotersKeepAPrimaryOverAVeryThinLink(t *testing.T) {
+	knownbug.Open(t, "known-election-polls-flood-a-thin-link")
+	requireElectionOverThinLink(t, 8<<10)
 }
