@@ -34,7 +34,9 @@ Everything else goes to the same handlers as before. So the shortcut has no erro
 
 The conformance suite h2spec fails 16 of its cases. In 14 the client sends an invalid frame, such as one for a closed stream, and the server ignores or tolerates it where the
 standard asks for an error. Nothing sits behind this server that could read such a frame differently. One case sends more headers than we allow, and one
-sends a wrong preface, which gets an error in HTTP/1. curl, grpc-go and Go's own client work with the server.
+sends a wrong preface, which gets an error in HTTP/1. A later run
+found that one of those failures [could commit a part of a batch](bugs/ports-truncated-body-commits.md), which is fixed. With the suite's latest release, 16 of 145 cases then failed. We read each again: none
+lets a partial request through, or holds any memory. curl, grpc-go and Go's own client work with the server.
 
 Our first version let the reading goroutine write acknowledgements itself. A test with large bodies in both directions hung after a few runs: the
 client would not read until its own write had finished. The reader now never writes, and the memory quota bounds the acknowledgements that pile up.

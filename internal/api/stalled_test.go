@@ -27,7 +27,7 @@ import (
 const shortTimeout = 50 * time.Millisecond
 
 // A protobuf message that is cut between two fields is valid, so only the declared length shows the loss.
-func TestABodyShorterThanItsContentLengthCommitsNothing(t *testing.T) {
+func TestATruncatedBodyCommitsNothing(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
 	transfer := func(id string) *pb.Operation {
 		return &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: &pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1}}}
@@ -66,7 +66,7 @@ func TestARequestThatStallsIsRefusedWithAReasonToRetry(t *testing.T) {
 	}
 }
 
-func TestATailThatIsNotReadIsEnded(t *testing.T) {
+func TestAnUnreadTailIsEnded(t *testing.T) {
 	d := open(t, api.Options{}, func(s *api.Server) { s.ShortenTimeouts(time.Minute, shortTimeout) })
 	d.replica.Log.Commit(transfers(10, ledger.MaxMemoBytes))
 	c := d.rawHTTP2(d.credentials("read"), streamWindow(100))
@@ -78,7 +78,7 @@ func TestATailThatIsNotReadIsEnded(t *testing.T) {
 
 // The client keeps to every limit that the server announces, and sends as Node's HTTP/2 does: first the
 // messages of all its calls, then an empty last frame for each, and no DATA while the connection's window is zero.
-func TestABurstOfSmallCallsOnOneConnectionIsAnswered(t *testing.T) {
+func TestSmallCallsCannotExhaustTheConnectionsWindow(t *testing.T) {
 	const calls = 1000
 	d := open(t, api.Options{}, func(s *api.Server) { s.ShortenTimeouts(time.Hour, time.Hour) })
 	c := d.rawHTTP2(d.credentials("write"))
@@ -127,16 +127,16 @@ func TestABurstOfSmallCallsOnOneConnectionIsAnswered(t *testing.T) {
 	}
 }
 
-type panicCounter struct{ atomic.Int64 }
+type loggedPanics struct{ atomic.Int64 }
 
-func (c *panicCounter) Write(p []byte) (int, error) {
+func (c *loggedPanics) Write(p []byte) (int, error) {
 	c.Add(int64(bytes.Count(p, []byte("panicked"))))
 	return len(p), nil
 }
 
 // The refusal waits for a window, so its write fails when the call is cancelled.
-func TestCancellingARefusedStreamingCallCausesNoPanic(t *testing.T) {
-	var panics panicCounter
+func TestACancelledRefusalCausesNoPanic(t *testing.T) {
+	var panics loggedPanics
 	d := open(t, api.Options{Logger: slog.New(slog.NewTextHandler(&panics, nil))})
 	c := d.rawHTTP2(d.credentials("read"), streamWindow(0))
 	defer c.close()

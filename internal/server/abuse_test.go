@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -49,5 +50,29 @@ func TestTheProfilingPortBoundsItsConnections(t *testing.T) {
 	idle[0].SetDeadline(time.Now().Add(5 * time.Second)) // before the server's own timeout
 	if _, err := io.Copy(io.Discard, idle[0]); err != nil {
 		t.Errorf("the oldest connection was not closed: %v", err)
+	}
+}
+
+// The limit counts sockets, so no work may go on after a socket has closed.
+func TestAnUnsentBodyLeavesNoGoroutineBehindOnTheProfilingPort(t *testing.T) {
+	const connections = 1000
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go serveProfiles(listener, slog.New(slog.DiscardHandler))
+	before := runtime.NumGoroutine()
+	for range connections {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(conn, "POST /nowhere HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\n")
+		_, _ = conn.Read(make([]byte, 1))
+		conn.Close()
+	}
+	if left := runtime.NumGoroutine() - before; left > connections/5 {
+		t.Errorf("%d goroutines are running, and no connection is open", left)
 	}
 }

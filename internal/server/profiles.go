@@ -27,10 +27,21 @@ func serveProfiles(listener net.Listener, logger *slog.Logger) {
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	logger.Info("serving profiles", "url", fmt.Sprintf("http://%v/debug/pprof/", listener.Addr()))
 	limiter := preauth.New(preauth.Limits{Connections: maxProfileConnections, Lifetime: maxProfileDuration}, logger)
-	server := &http.Server{Handler: limitConcurrency(mux, maxProfilesAtOnce), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: refuseBodies(limitConcurrency(mux, maxProfilesAtOnce)), ReadHeaderTimeout: 10 * time.Second}
 	if err := server.Serve(limiter.Listener(listener)); !errors.Is(err, net.ErrClosed) {
 		logger.Warn("no longer serving profiles", "error", err)
 	}
+}
+
+// refuseBodies drops the connection of a request that has a body, which no profile needs. After an
+// unread body, net/http would sleep for half a second, even once the socket had left the limiter.
+func refuseBodies(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // limitConcurrency refuses a request while this many others are being served.

@@ -91,7 +91,7 @@ func TestABlankReplicaTakesNoOrders(t *testing.T) {
 	admin.call("SetRebuildMaxRate", `{"bytesPerSecond": 100000}`, "^503 .*which certificates are revoked")
 }
 
-func TestARestartedReplicaTakesNoOrdersFromARevokedAdmin(t *testing.T) {
+func TestAReplicaWithAnOldListTakesNoOrders(t *testing.T) {
 	c := found(t)
 	c.must(pki.IssueClient(c.config.Certs, "leaked", pki.RoleAdmin))
 	cert, err := pki.ReadCertificate(c.config.Certs, "leaked")
@@ -116,7 +116,7 @@ func TestARestartedReplicaTakesNoOrdersFromARevokedAdmin(t *testing.T) {
 }
 
 // A script revokes the keys of two replicas, one right after the other.
-func TestRevokingReplicasInARowKeepsAQuorum(t *testing.T) {
+func TestASecondRevocationCannotTakeTheQuorum(t *testing.T) {
 	c := found(t)
 	primary := max(c.client.Status(t.Context())[0].Status.Primary, 0)
 	first, second := (primary+1)%3, (primary+2)%3

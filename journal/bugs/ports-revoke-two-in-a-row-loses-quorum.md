@@ -10,7 +10,7 @@
 is not named by this change, and uses a certificate that the *whole* new list spares. So nothing depends on how soon an earlier revocation has closed its connections.
 A change of members had the same gap, since it counted a replica that had just been revoked. It now leaves out those that the newest list in the log may revoke.
 
-**Tests.** `TestRevokingReplicasInARowKeepsAQuorum` in `internal/server`. `TestThePrimaryCountsNoReplicaThatAnEarlierChangeRevoked` and `TestAChangeOfMembersDoesNotRelyOnRevokedReplicas` in `internal/replica`.
+**Tests.** `TestASecondRevocationCannotTakeTheQuorum` in `internal/server`. `TestThePrimaryCountsNoReplicaThatAnEarlierChangeRevoked` and `TestAChangeOfMembersDoesNotRelyOnRevokedReplicas` in `internal/replica`.
 
 **Cost.** The primary's answer to a gateway has one more field, which an older build ignores: that build reports the refusal as overload. A primary of an older build makes no check, so finish an upgrade before revoking a replica.
 A refusal takes about 0.7 s, because it is tried again in case a follower's answer is on its way.

@@ -9,6 +9,6 @@ Node sends each call's end in a later frame, and sends nothing while the window 
 
 **Fix.** The connection's credit for those bytes is returned at once, since they are charged to the memory quota anyway. Such a call must now also arrive within 10 s, like any other.
 
-**Tests.** `TestABurstOfSmallCallsOnOneConnectionIsAnswered` in `internal/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/h2`.
+**Tests.** `TestSmallCallsCannotExhaustTheConnectionsWindow` in `internal/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/h2`.
 
 **Cost.** One timer for each small call, which we have not measured.

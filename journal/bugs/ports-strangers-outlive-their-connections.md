@@ -9,6 +9,9 @@
 **Fix.** [Package `h2` serves these connections](ports-strangers-leak-memory-for-five-minutes.md), and ends all work when the socket closes. We did not count the waiting connections
 against the limit instead, because a flood could then have kept honest health checks waiting.
 
-**Test.** `TestAnInvalidFrameLeavesNoGoroutineBehind` in `internal/api`.
+The profiling port had the same fault in HTTP/1, where `net/http` sleeps for half a second after an unread body. That port now drops a request that has a body.
+
+**Tests.** `TestAnInvalidFrameLeavesNoGoroutineBehind` in `internal/api`, and `TestAnUnsentBodyLeavesNoGoroutineBehindOnTheProfilingPort` in `internal/server`.
+A test in `internal/transport` measures the real heap during and after each attack on the peer port, and found nothing.
 
 **Cost.** None beyond that of the other fix.
