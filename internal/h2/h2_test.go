@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -429,7 +430,7 @@ func FuzzFrames(f *testing.F) {
 				id, flag, size := uint32(script[1]%8), script[2], int(script[3])
 				switch script[0] % 8 {
 				case 0:
-					p.post(id, []string{"/echo", "/"}[flag%2])
+					p.post(id, []string{"/echo", "/"}[flag%2], []string{"content-length", strconv.Itoa(size)}[:flag&2]...)
 				case 1:
 					p.send(id, flag%2 == 1, strings.Repeat("x", size*size/4))
 				case 2:

@@ -13,8 +13,12 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/config"
 )
 
 // A watcher looks at replica 0, with some certificate or none.
@@ -59,6 +63,18 @@ func (w watcher) expectHealth(service string, want grpchealth.Status) {
 	got, err := grpchealth.NewClient(w.http, w.url(), connect.WithGRPC()).Check(w.Context(), &grpchealth.CheckRequest{Service: service})
 	if err != nil || got.Status != want {
 		w.Errorf("the health of %q is %+v, %v; want %v", service, got, err, want)
+	}
+}
+
+// Kubernetes probes in this way: with grpc-go, in plain text, and on a new connection each time.
+func TestAStockGRPCProbeNeedsNoCertificate(t *testing.T) {
+	c := foundWith(t, func(cluster *config.Cluster) { cluster.Clients.Plaintext = config.PlaintextNever })
+	conn, err := grpc.NewClient(c.config.Replicas[0].Client, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	c.must(err)
+	defer conn.Close()
+	answer, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: "liveness"}, grpc.WaitForReady(true))
+	if answer.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+		t.Errorf("got %v, %v", answer, err)
 	}
 }
 
