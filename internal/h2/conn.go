@@ -117,7 +117,8 @@ type Conn struct {
 
 	output      outputBuffer
 	flushing    bool      // some goroutine is writing output to the socket
-	writable    sync.Cond // signalled when a response body that had to wait may be able to go on, or a flush ends
+	writable    sync.Cond // signalled when a response body that had to wait may be able to go on
+	flushed     sync.Cond // signalled when flushing ends, for the reader
 	encoder     *hpack.Encoder
 	headerBlock bytes.Buffer // the encoder's output
 
@@ -137,7 +138,7 @@ func NewConn(socket net.Conn, options Options) *Conn {
 		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes, receiveWindow: receiveWindowBytes,
 	}
 	c.sentStamp, c.echoedStamp = options.Stamp, options.Stamp
-	c.writable.L = &c.mu
+	c.writable.L, c.flushed.L = &c.mu, &c.mu
 	c.encoder = hpack.NewEncoder(&c.headerBlock)
 	c.framer = http2.NewFramer(&c.output, c.input)
 	c.framer.SetReuseFrames()
@@ -260,7 +261,7 @@ func (c *Conn) flush() {
 		}
 	}
 	c.flushing = false
-	c.writable.Broadcast()
+	c.flushed.Signal()
 	if c.goingAway && len(c.streams) == 0 && c.linger == nil && c.err == nil {
 		c.linger = time.AfterFunc(lingerTime, c.options.Close)
 	}

@@ -423,6 +423,7 @@ func TestLargeExchangesWithAStockClient(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0, 1, 0, 0, 1, 1, 1, 5, 0, 3, 1, 0, 2, 3, 0, 0})
 	f.Add([]byte{4, 0, 0, 0, 0, 1, 0, 0, 1, 1, 1, 200, 3, 1, 0, 9, 5, 1, 3, 0, 6, 0, 0, 40})
+	f.Add([]byte{4, 0, 0, 0, 0, 1, 0, 0, 1, 1, 1, 200, 7, 0, 0, 0, 6, 0, 0, 40}) // a response waits for its window during a shutdown
 	f.Fuzz(func(t *testing.T, script []byte) {
 		withPeer(t, countBody, func(p *peer) {
 			p.AllowIllegalWrites = true

@@ -66,7 +66,7 @@ func (c *Conn) onError(err error) {
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.goAway(http2.ErrCode(code))
 		for c.flushing { // otherwise the socket could close before GOAWAY is written
-			c.writable.Wait()
+			c.flushed.Wait()
 		}
 		c.flush()
 	}
