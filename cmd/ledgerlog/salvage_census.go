@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -22,25 +24,33 @@ import (
 // A census finds out, before a salvage, which of the other replicas are running and what they hold.
 //
 // Every slot must be accounted for in one of three ways: its replica answers, its machine says that
-// nothing listens at its address, or the operator names it. Any other error proves nothing. The slots
+// nothing listens at its addresses, or the operator names it. Any other error proves nothing. The slots
 // and their addresses come from the cluster file, from the salvaged disk, and from the replicas that answer.
+//
+// The peer address counts too. A firewall between the replicas' machines may well reject connections
+// to the client port, but it must let them through to the peer port.
 type census struct {
 	options   client.Options
 	cluster   string                 // the cluster's name
 	own       vsr.Slot               // the slot whose directory is being salvaged
 	without   []int                  // the slots that the operator says are not running
 	slots     vsr.SlotSet            // the slots to account for
-	addresses map[string]vsr.SlotSet // the addresses to ask, each with the slots that may be there
+	addresses map[string]vsr.SlotSet // the client addresses to ask, each with the slots that may be there
+	peers     map[string]vsr.SlotSet // the peer addresses to dial, each with the slots that may be there
 
 	// These are the results of the latest round.
 	running  []*status.Replica
-	failures map[string]error // by address
+	failures map[string]error // by client address
+	dials    map[string]error // by peer address; nil if the connection was accepted
 	answered vsr.SlotSet
 	heard    vsr.SlotSet // the slots that a running replica is in touch with
 }
 
 func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*census, error) {
-	c := &census{cluster: label.Cluster, own: label.Slot, without: v.Without, slots: plan.End.Roster.Slots(), addresses: map[string]vsr.SlotSet{}}
+	c := &census{
+		cluster: label.Cluster, own: label.Slot, without: v.Without, slots: plan.End.Roster.Slots(),
+		addresses: map[string]vsr.SlotSet{}, peers: map[string]vsr.SlotSet{},
+	}
 	if v.Config != "" || len(v.Address) == 0 {
 		file, err := findCluster(v.Config)
 		if err != nil {
@@ -50,11 +60,11 @@ func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*censu
 			return nil, fmt.Errorf("%s belongs to cluster %q, but the cluster file describes %q: check --config", v.Dir, label.Cluster, file.Name)
 		}
 		for slot, r := range file.Replicas {
-			c.expect(slot, r.Client)
+			c.expect(slot, r.Client, r.Peer)
 		}
 	}
 	for slot, location := range plan.Locations {
-		c.expect(slot, location.Client)
+		c.expect(slot, location.Client, location.Peer)
 	}
 	var err error
 	c.options, err = v.options(pki.RoleRead)
@@ -65,11 +75,14 @@ func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*censu
 	return c, err
 }
 
-// expect adds an address at which a slot's replica may be running.
-func (c *census) expect(slot int, address string) {
-	if address != "" {
+// expect adds the addresses at which a slot's replica may be running.
+func (c *census) expect(slot int, clientAddress, peerAddress string) {
+	if clientAddress != "" {
 		c.slots |= vsr.SetOf(vsr.Slot(slot))
-		c.addresses[address] |= vsr.SetOf(vsr.Slot(slot))
+		c.addresses[clientAddress] |= vsr.SetOf(vsr.Slot(slot))
+	}
+	if peerAddress != "" {
+		c.peers[peerAddress] |= vsr.SetOf(vsr.Slot(slot))
 	}
 }
 
@@ -77,12 +90,12 @@ func (c *census) expect(slot int, address string) {
 // if ctx ends: the errors of an interrupted round say nothing about the replicas.
 func (c *census) take(ctx context.Context, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
-		asked := len(c.addresses)
+		asked := len(c.addresses) + len(c.peers)
 		c.askAll(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return errInterrupted
-		case len(c.addresses) > asked:
+		case len(c.addresses)+len(c.peers) > asked:
 		case c.denial() != nil || c.checkComplete() == nil || time.Now().After(deadline):
 			return nil
 		}
@@ -96,11 +109,28 @@ func (c *census) askAll(ctx context.Context) {
 	for i, address := range addresses {
 		group.Go(func() { reports[i] = c.ask(ctx, address) })
 	}
+	peers := slices.Sorted(maps.Keys(c.peers))
+	dials := make([]error, len(peers))
+	for i, address := range peers {
+		group.Go(func() { dials[i] = dialOnce(ctx, address) })
+	}
 	group.Wait()
-	c.running, c.failures, c.answered, c.heard = nil, map[string]error{}, 0, 0
+	c.running, c.failures, c.dials, c.answered, c.heard = nil, map[string]error{}, map[string]error{}, 0, 0
+	for i, address := range peers {
+		c.dials[address] = dials[i]
+	}
 	for _, report := range reports {
 		c.record(report)
 	}
+}
+
+// dialOnce makes a connection and closes it. It waits as long as a request for a status does.
+func dialOnce(ctx context.Context, address string) error {
+	conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	return err
 }
 
 func (c *census) ask(ctx context.Context, address string) client.Report {
@@ -129,7 +159,7 @@ func (c *census) record(report client.Report) {
 	for _, peer := range r.Peers {
 		if !peer.Absent {
 			c.slots |= vsr.SetOf(vsr.Slot(peer.Slot))
-			c.expect(peer.Slot, peer.ClientAddress)
+			c.expect(peer.Slot, peer.ClientAddress, peer.PeerAddress)
 		}
 		if peer.Reachable {
 			c.heard |= vsr.SetOf(vsr.Slot(peer.Slot))
@@ -158,7 +188,21 @@ func (c *census) whyMayRun(slot vsr.Slot) string {
 			return err.Error()
 		}
 	}
-	return why
+	return cmp.Or(why, c.whyPeerPortMayListen(slot))
+}
+
+// whyPeerPortMayListen is the part of [census.whyMayRun] that goes by the peer addresses.
+func (c *census) whyPeerPortMayListen(slot vsr.Slot) string {
+	for _, address := range slices.Sorted(maps.Keys(c.peers)) {
+		switch err := c.dials[address]; {
+		case !c.peers[address].Has(slot) || errors.Is(err, syscall.ECONNREFUSED):
+		case err == nil:
+			return "its client address refuses connections, but its peer address " + address + " accepts them"
+		default:
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 // denial returns an error if a replica and this command have refused each other's certificates.

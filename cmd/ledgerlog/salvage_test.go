@@ -119,3 +119,28 @@ func TestAStandbysDiskDoesNotMakeASalvageNeedless(t *testing.T) {
 		t.Error("three members have history, and yet a salvage is allowed")
 	}
 }
+
+func TestSalvageRefusesAUserWhoseFilesTheReplicaCouldNotRead(t *testing.T) {
+	dir := stoppedReplica(t)
+	must(t, checkOwner(dir, os.Geteuid()))
+	if checkOwner(dir, os.Geteuid()+1) == nil {
+		t.Error("another user may salvage")
+	}
+	if os.Lchown(filepath.Join(dir, "LABEL"), os.Geteuid()+1, -1) != nil {
+		return // only root can give a file away
+	}
+	if err := salvageOf(dir).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "run this command as that user") {
+		t.Errorf("salvage gives %v", err)
+	}
+}
+
+func TestASalvageThatNamesItsLogCanBeRunAgain(t *testing.T) {
+	verb := salvageOf(stoppedReplica(t))
+	verb.LogID = vsr.LogID{1}.String()
+	must(t, verb.Run(t.Context()))
+	must(t, verb.Run(t.Context()))
+	verb.LogID = vsr.LogID{2}.String()
+	if verb.Run(t.Context()) == nil {
+		t.Error("a salvage of another log succeeds")
+	}
+}

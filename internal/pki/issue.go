@@ -110,7 +110,7 @@ type authority struct {
 
 func loadAuthority(dir string) (authority, error) {
 	stem := filepath.Join(dir, authorityName)
-	root, err := tls.LoadX509KeyPair(stem+certSuffix, stem+keySuffix)
+	root, err := loadMatchingPair(stem)
 	if err != nil {
 		return authority{}, fmt.Errorf("signing needs the directory that holds the cluster's ca.crt and ca.key: %w", err)
 	}
@@ -118,6 +118,26 @@ func loadAuthority(dir string) (authority, error) {
 		return authority{}, fmt.Errorf("%s%s was not made by `ledgerlog certs`; sign with the tool that made it", stem, certSuffix)
 	}
 	return authority{dir: dir, cluster: root.Leaf.Subject.Organization[0], root: &root}, nil
+}
+
+// loadMatchingPair loads a key, and the certificate that belongs to it. While an authority is being
+// replaced, ca.crt holds the certificates of both the old and the new authority.
+func loadMatchingPair(stem string) (pair tls.Certificate, err error) {
+	certificates, err := os.ReadFile(stem + certSuffix)
+	if err != nil {
+		return pair, err
+	}
+	key, err := os.ReadFile(stem + keySuffix)
+	if err != nil {
+		return pair, err
+	}
+	for {
+		pair, err = tls.X509KeyPair(certificates, key) // tries only the first certificate
+		_, certificates = pem.Decode(certificates)
+		if next, _ := pem.Decode(certificates); err == nil || next == nil {
+			return pair, err
+		}
+	}
 }
 
 func (a authority) issueClient(name string, role Role) error {

@@ -17,3 +17,6 @@ The command also refuses a directory of another cluster than the cluster file's,
 
 **What remains.** The disk of a stopped replica cannot be compared. The plan says so, and the operator is told to keep that disk.
 A firewall that rejects connections looks like a stopped replica, unless some replica that answers is in touch with that one.
+
+**Review.** An independent review found that [a firewall could pass for a stopped replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md).
+It also found that a salvage with `--log-id` refused to be run again once it had stored the new id. It now accepts the old id too (`TestASalvageThatNamesItsLogCanBeRunAgain`).

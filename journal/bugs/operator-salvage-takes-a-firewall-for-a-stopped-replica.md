@@ -1,0 +1,16 @@
+# Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving
+
+**Status: fixed.**
+
+**How it showed.** An independent review stopped one replica of three, and salvaged its directory from where the other two's client addresses refused connections.
+`salvage` called both "not running", and went on. The replicas' machines need only each other's peer ports, so such a firewall is ordinary.
+
+**Cause.** A refused connection to the client address counted as proof that the replica was not running.
+
+**Fix.** Every peer address that is known for the slot must refuse the connection too. If one accepts it, or is silent, the operator must name the slot with `--without`.
+
+**Test.** `cmd/ledgerlog/testdata/salvage-firewall.txtar`.
+
+**Cost.** A proxy that holds a stopped replica's peer port open makes `--without` necessary.
+
+**What remains.** From a machine that is rejected at both ports, a running replica still looks stopped, unless some replica that answers is in touch with it.
