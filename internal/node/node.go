@@ -32,14 +32,15 @@ var ErrHungDisk = errors.New("stopped without waiting any longer for the disk, w
 
 // Config says which replica to run, and how it reaches its peers.
 type Config struct {
-	Replica      replica.Config                                              // Start sets its Rand
+	Replica      replica.Config                                              // Start sets its Rand and AskPeers
 	ClusterFile  statemachine.Directory                                      // the replicas' locations, as the cluster file lists them
 	DialPeer     func(ctx context.Context, address string) (net.Conn, error) // nil means TCP
 	PeerListener net.Listener
 	Credentials  *pki.Credentials
 	Wall         func() time.Time // the wall clock; nil means the system's
 
-	CongestionControl string // see [transport.Config]
+	CongestionControl string        // see [transport.Config]
+	AskPeersTimeout   time.Duration // for tests; zero means defaultAskPeersTimeout
 }
 
 // A Node is a running replica. Its methods are safe for concurrent use.
@@ -97,6 +98,7 @@ func Start(config Config) (*Node, error) {
 	for lane := range n.lanes {
 		n.lanes[lane] = newQueue[work.Job]()
 	}
+	config.Replica.AskPeers = config.askPeers
 	var err error
 	if n.replica, err = replica.Open(config.Replica, env{n}); err != nil {
 		return nil, err

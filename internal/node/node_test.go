@@ -23,12 +23,13 @@ import (
 
 // A cluster is three nodes with real goroutines and sockets, on disks in memory.
 type cluster struct {
-	t         *testing.T
-	certs     string
-	addresses []string
-	disks     []*memfs.FS
-	nodes     []*node.Node
-	stall     time.Duration // for nodes yet to start; zero is the default
+	t               *testing.T
+	certs           string
+	addresses       []string
+	disks           []*memfs.FS
+	nodes           []*node.Node
+	stall           time.Duration // for nodes yet to start; zero is the default
+	askPeersTimeout time.Duration // likewise
 }
 
 func check(t *testing.T, err error) {
@@ -75,7 +76,7 @@ func (c *cluster) start(slot int, disk vfs.FS, listener net.Listener) *node.Node
 			Cluster: "test", Slot: vsr.Slot(slot), Sites: []string{"a", "a", "b"}, FS: disk,
 			Protocol: vsr.Tuning{Taken: time.Second, Stall: c.stall},
 		},
-		ClusterFile: c.file(), PeerListener: listener, Credentials: credentials,
+		ClusterFile: c.file(), PeerListener: listener, Credentials: credentials, AskPeersTimeout: c.askPeersTimeout,
 	})
 	check(c.t, err)
 	c.t.Cleanup(func() { _ = n.Shutdown(c.t.Context()) })
@@ -194,6 +195,7 @@ func TestDiskOfAnotherLogIsRefused(t *testing.T) {
 	c, other := newCluster(t), newCluster(t)
 	other.open(2, 1)
 	check(t, other.nodes[2].Shutdown(context.Background()))
+	c.askPeersTimeout = tooShortToAsk
 	c.restart(2, other.disks[2])
 	c.eventually("the stranger to stop", func() bool { return c.nodes[2].Err() != nil })
 	if err := c.nodes[2].Err(); !errors.Is(err, vsr.ErrWrongLog) {

@@ -2,7 +2,10 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +21,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
+// tooShortToAsk makes a node open its directory with no answer from its peers.
+const tooShortToAsk = -1
+
 // replaceLast stops the last node, and starts another on a disk and a watermark, which may be nil.
 func (c *cluster) replaceLast(disk *memfs.FS, watermark vfs.FS) (*node.Node, error) {
 	check(c.t, c.nodes[2].Shutdown(context.Background()))
@@ -28,7 +34,7 @@ func (c *cluster) replaceLast(disk *memfs.FS, watermark vfs.FS) (*node.Node, err
 			Cluster: "test", Slot: 2, Sites: []string{"a", "a", "b"}, FS: disk,
 			WatermarkFS: watermark, WatermarkName: "mark", Protocol: vsr.Tuning{Watermark: time.Hour},
 		},
-		ClusterFile: c.file(), PeerListener: c.listen(c.addresses[2]), Credentials: credentials,
+		ClusterFile: c.file(), PeerListener: c.listen(c.addresses[2]), Credentials: credentials, AskPeersTimeout: c.askPeersTimeout,
 	})
 	if err == nil {
 		c.nodes[2] = n
@@ -49,25 +55,35 @@ func (c *cluster) vouchForLast() (watermark *memfs.FS) {
 	return watermark
 }
 
-func logFiles(t *testing.T, disk vfs.FS) map[string]string {
-	names, err := disk.List("wal")
-	check(t, err)
-	files := map[string]string{}
-	for _, name := range names {
-		data, err := vfs.ReadFile(disk, "wal/"+name)
+// filesUnder returns the contents of every file in a directory and below it.
+func filesUnder(t *testing.T, disk vfs.FS, name string) map[string]string {
+	names, err := disk.List(name)
+	if err != nil {
+		data, err := vfs.ReadFile(disk, name)
 		check(t, err)
-		files[name] = string(data)
+		return map[string]string{name: string(data)}
+	}
+	files := map[string]string{}
+	for _, base := range names {
+		maps.Copy(files, filesUnder(t, disk, path.Join(name, base)))
 	}
 	return files
 }
 
-// startOnDiskOfAnotherLog checks that the last node refuses such a disk, and leaves its log as it was.
-func (c *cluster) startOnDiskOfAnotherLog(watermark vfs.FS) {
-	other := newCluster(c.t)
+// diskOfAnotherLog returns a stopped replica's disk that is vouched for. 200 accounts make a checkpoint.
+func diskOfAnotherLog(t *testing.T, accounts uint64) *memfs.FS {
+	other := newCluster(t)
 	other.vouchForLast()
-	check(c.t, other.nodes[2].Shutdown(context.Background()))
-	disk := other.disks[2]
-	before := logFiles(c.t, disk)
+	for account := range accounts {
+		other.open(2, account+1)
+	}
+	check(t, other.nodes[2].Shutdown(context.Background()))
+	return other.disks[2]
+}
+
+// startOnDiskOfAnotherLog checks that the last node refuses such a disk, and leaves it as it was.
+func (c *cluster) startOnDiskOfAnotherLog(disk *memfs.FS, watermark vfs.FS) {
+	before := filesUnder(c.t, disk, ".")
 	n, err := c.replaceLast(disk, watermark)
 	if err == nil {
 		c.eventually("the stranger to stop", func() bool { return n.Err() != nil })
@@ -76,17 +92,46 @@ func (c *cluster) startOnDiskOfAnotherLog(watermark vfs.FS) {
 	if !strings.Contains(err.Error(), "belongs to a different log") {
 		c.t.Errorf("stopped with %v", err)
 	}
-	if !maps.Equal(before, logFiles(c.t, disk)) {
-		c.t.Error("the directory was changed")
+	if after := filesUnder(c.t, disk, "."); !maps.Equal(before, after) {
+		c.t.Errorf("the directory was changed; it had %v, and has %v", slices.Sorted(maps.Keys(before)), slices.Sorted(maps.Keys(after)))
 	}
 }
 
 func TestAWatermarkKeepsADiskOfAnotherLogUnchanged(t *testing.T) {
 	c := newCluster(t)
-	c.startOnDiskOfAnotherLog(c.vouchForLast())
+	watermark := c.vouchForLast()
+	c.askPeersTimeout = tooShortToAsk
+	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), watermark)
 }
 
 func TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark(t *testing.T) {
+	for _, accounts := range []uint64{0, 50, 200} {
+		t.Run(fmt.Sprint(accounts, " accounts"), func(t *testing.T) {
+			disk, c := diskOfAnotherLog(t, accounts), newCluster(t)
+			c.askPeersTimeout = time.Minute
+			c.startOnDiskOfAnotherLog(disk, nil)
+		})
+	}
+}
+
+func TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
 	knownbug.Open(t, "operator-wrong-directory-is-changed")
-	newCluster(t).startOnDiskOfAnotherLog(nil)
+	c := newCluster(t)
+	c.askPeersTimeout = tooShortToAsk
+	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), nil)
+}
+
+func TestAStartDoesNotAwaitAPeerWhoseAnswerCannotMatter(t *testing.T) {
+	c := newCluster(t)
+	c.vouchForLast() // so that its disk holds a commit
+	check(t, c.nodes[1].Shutdown(context.Background()))
+	frozen := c.listen(c.addresses[1])
+	defer frozen.Close()
+	c.askPeersTimeout = time.Hour
+	began := time.Now()
+	_, err := c.replaceLast(c.disks[2], nil)
+	check(t, err)
+	if took := time.Since(began); took > 9*time.Second { // a handshake gives up after 10 s
+		t.Errorf("the start took %v", took)
+	}
 }

@@ -49,11 +49,12 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 // that checkpoint, which keeps the disk busy. If the store ends up at another entry, it scans again.
 func (r *Replica) openStore(mark *vsr.Watermark) (scan *wal.ScanResult, err error) {
 	var scanned vsr.Base
+	check := logCheck{shared: &r.shared, mark: mark}
 	options := r.config.Store
 	options.Probe, options.AwaitConfirmation = r.probe, true
 	options.OnCheckpointChosen = func(base vsr.Base) error {
 		scanned, scan = base, wal.Scan(r.config.FS, base)
-		return errors.Join(scan.Err(), checkSameLog(scan, mark))
+		return errors.Join(scan.Err(), check.run(scan))
 	}
 	r.machine, err = r.config.Release.Open(r.config.FS, options)
 	if scan != nil && (err != nil || r.machine.State().Applied != scanned) {
@@ -62,23 +63,9 @@ func (r *Replica) openStore(mark *vsr.Watermark) (scan *wal.ScanResult, err erro
 	}
 	if scan == nil && err == nil {
 		scan = wal.Scan(r.config.FS, r.machine.State().Applied)
-		if err = checkSameLog(scan, mark); err != nil {
+		if err = check.run(scan); err != nil {
 			scan.Discard()
 		}
 	}
 	return scan, err
-}
-
-// checkSameLog refuses, before anything is written, a directory that a watermark of another log has
-// vouched for. A disk is vouched for only once the watermark names the disk's log, so this directory
-// and this watermark do not belong together.
-func checkSameLog(scan *wal.ScanResult, mark *vsr.Watermark) error {
-	if mark == nil || scan.Err() != nil {
-		return nil
-	}
-	if disk := scan.Disk(); disk.Vouched && disk.Base.Index > 0 && disk.Base.Roster.Log != mark.Log {
-		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
-			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, mark.Log)
-	}
-	return nil
 }

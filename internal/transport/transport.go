@@ -117,6 +117,30 @@ type peer struct {
 
 // New starts listening and dialling. It does not wait for any peer.
 func New(config Config) (*Transport, error) {
+	t, err := newIdle(context.Background(), config)
+	if err != nil {
+		return nil, err
+	}
+	for slot := range vsr.Slot(len(t.peers)) {
+		if slot == config.Self {
+			continue
+		}
+		p := &peer{slot: slot, accepted: connectionSet{limit: maxAcceptedPerPeer}}
+		t.peers[slot] = p
+		if int(slot) < len(config.Addresses) {
+			p.addresses.set(config.Addresses[slot : slot+1])
+		}
+		for class := range numClasses {
+			p.redial[class] = make(chan struct{}, 1)
+			t.running.Go(func() { t.keepDialled(p, class) })
+		}
+	}
+	t.running.Go(t.listen)
+	return t, nil
+}
+
+// newIdle returns a transport that has no peers and does not listen. It stops when ctx ends.
+func newIdle(ctx context.Context, config Config) (*Transport, error) {
 	if id := config.Credentials.Identity(); id.Role != pki.RoleReplica || id.Slot != int(config.Self) {
 		return nil, fmt.Errorf("this is slot %d, but its certificate is that of %v; give it %s.crt and its key",
 			config.Self, id, pki.ReplicaName(int(config.Self)))
@@ -138,22 +162,7 @@ func New(config Config) (*Transport, error) {
 		log:             throttledLog{logger: config.Logger},
 		unauthenticated: preauth.New(preauth.Limits{Connections: maxUnauthenticated, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
 	}
-	t.ctx, t.stop = context.WithCancel(context.Background())
-	for slot := range vsr.Slot(len(t.peers)) {
-		if slot == config.Self {
-			continue
-		}
-		p := &peer{slot: slot, accepted: connectionSet{limit: maxAcceptedPerPeer}}
-		t.peers[slot] = p
-		if int(slot) < len(config.Addresses) {
-			p.addresses.set(config.Addresses[slot : slot+1])
-		}
-		for class := range numClasses {
-			p.redial[class] = make(chan struct{}, 1)
-			t.running.Go(func() { t.keepDialled(p, class) })
-		}
-	}
-	t.running.Go(t.listen)
+	t.ctx, t.stop = context.WithCancel(ctx)
 	return t, nil
 }
 

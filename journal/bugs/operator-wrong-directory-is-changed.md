@@ -6,12 +6,19 @@
 
 **Cause.** The label does not name the log, and a replica opens its disk before it can hear its peers.
 
-**Fix.** A disk is vouched for only once its watermark names its log. So if a vouched disk meets a watermark of another log, the two do not belong together,
-and the replica refuses to start before it writes anything (`checkSameLog` in `internal/replica/open.go`).
+**Fix.** Two checks come before the first write (`internal/replica/same_log.go`).
 
-**Test.** `TestAWatermarkKeepsADiskOfAnotherLogUnchanged` in `internal/node`.
+- A disk is vouched for only once its watermark names its log. So if a vouched disk meets a watermark of another log, the two do not belong together.
+- Otherwise the replica asks the other members which log they run, and refuses the directory if a quorum of them vote in another. It stops waiting as soon as
+  no such quorum is possible, and after one second at most. The question is an ordinary poll, so the wire format is unchanged.
 
-**Cost.** If a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside.
+**Test.** `TestAWatermarkKeepsADiskOfAnotherLogUnchanged` and `TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark` in `internal/node`. Both compare every file.
 
-**What remains.** If the machine has no watermark, or the directory was not vouched for, only the peers can tell. The replica then still opens the log for writing first. It loses no entry.
-`TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark` shows that, and is expected to fail. A whole fix must poll the peers before it opens the disk, and go on without their answer at a cold start.
+**Cost.** If a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside. A start on a directory that holds
+a log takes four more round trips, and up to a second if most peers are silent or are starting at the same moment.
+
+**Review.** An independent review added the second check.
+
+**What remains.** A replica must start when its peers do not answer, or no cluster could restart after a power cut. If they answer only later, and no watermark has exposed
+the directory, the replica has opened the log for writing by the time that it exits. It loses no entry. `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` shows that,
+and is expected to fail. A whole fix must run the protocol on a read-only store until a peer of the same log is heard. That has not been tried.

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A logCheck refuses a directory of another log before anything is written to it. The directory's
+// label does not name the log, so the check goes by the watermark and by the peers. It only spares
+// the directory: the protocol keeps the logs apart whether or not the check has noticed.
+type logCheck struct {
+	*shared
+	mark  *vsr.Watermark // nil if there is none
+	asked bool           // the peers have been asked
+}
+
+// run checks the log that a scan has found.
+func (c *logCheck) run(scan *wal.ScanResult) error {
+	if scan.Err() != nil || scan.Disk().Base.Index == 0 {
+		return nil //nolint:nilerr // opening the log reports the scan's error
+	}
+	disk := scan.Disk()
+	// A disk is vouched for only once the watermark names the disk's log.
+	if c.mark != nil && disk.Vouched && disk.Base.Roster.Log != c.mark.Log {
+		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
+			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, c.mark.Log)
+	}
+	if c.config.AskPeers == nil || c.asked {
+		return nil
+	}
+	c.asked = true
+	return c.askPeers(&disk.Base.Roster)
+}
+
+// askPeers fails if a quorum of the roster's members vote in another log. It stops waiting as soon
+// as too few members are left to make such a quorum.
+func (c *logCheck) askPeers(roster *vsr.Roster) error {
+	membership := vsr.Membership{Members: roster.Members}
+	awaited := roster.Members &^ vsr.SetOf(c.config.Slot)
+	var foreignVoters vsr.SlotSet
+	for slot, reply := range c.config.AskPeers(awaited, c.strangersPoll()...) {
+		awaited &^= vsr.SetOf(slot)
+		from, _, err := DecodeFrame(slot, reply)
+		if err == nil && from.Voter && from.Log != roster.Log {
+			foreignVoters |= vsr.SetOf(slot)
+		}
+		if membership.HasQuorum(foreignVoters) {
+			return fmt.Errorf("%w: it holds log %s, and they run log %s; nothing was changed; "+
+				"keep this directory, which may hold the only copy of its log, and find out which log is the right one", vsr.ErrWrongLog, roster.Log, from.Log)
+		}
+		if !membership.HasQuorum(foreignVoters | awaited) {
+			break
+		}
+	}
+	return nil
+}
+
+// strangersPoll returns a poll from a log that nobody holds. A peer answers such a poll with its own
+// identity, and does not take the poll as a claim to the slot.
+func (c *logCheck) strangersPoll() [][]byte {
+	from := vsr.Sender{Slot: c.config.Slot, Incarnation: 1, Log: vsr.LogID{1}, Versions: c.config.Release.Versions()}
+	// The holdover clock of a new process has not been set yet, and so equals its monotonic clock.
+	now := c.env.Now()
+	reading := clock.Reading{Monotonic: now, Wall: c.env.Wall().UnixNano(), Holdover: int64(now)}
+	return vsr.Encode(timedFrame(protocolChannel, from, reading).Encoded(), vsr.Poll{Nonce: 1})
+}
