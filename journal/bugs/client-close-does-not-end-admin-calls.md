@@ -11,3 +11,5 @@
 **Test.** `TestCloseEndsAnAdminCallBeforeItsChangeIsSent` in `client`.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail without the fix.

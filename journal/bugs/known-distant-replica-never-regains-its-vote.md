@@ -13,3 +13,6 @@ follower that had joined was evicted again while it was more than a window behin
 
 **Cost.** A primary with a small `window` may hold up to 64 MiB of log while a follower is behind. Nothing changes at the default window, which is
 that size.
+
+**Review.** An independent review ran the wide sweep (`-credit-sweep`) once. At all 72 points the replica voted within the limit of 30 s. The slowest took 25.1 s,
+at 300 ms and on a link that was 80% full. By reading, a pin holds at most 64 MiB, or one window if that is more, plus one second of log.

@@ -13,3 +13,5 @@ when its device answers. If its directory hangs, the replica keeps no watermark 
 **Test.** `TestAReplicaStartsAlthoughItsWatermarkHangs` in `internal/server`.
 
 **Cost.** A device that takes over five seconds leaves the disk unvouched for that start, so it cannot expose an old image then.
+
+**Review.** An independent review saw the test fail without the fix. The case of a directory that hangs has no test.

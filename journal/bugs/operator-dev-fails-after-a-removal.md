@@ -11,3 +11,5 @@
 **Test.** `cmd/ledgerlog/testdata/dev-after-removal.txtar`.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail without the fix.

@@ -12,3 +12,6 @@ longer leaves a change in doubt.
 **Test.** `TestAnAdminCallGetsPastPausedReplicas` in `client`.
 
 **Cost.** An admin call takes one more round trip, and up to 0.1 s more in its first round if a replica is silent.
+
+**Review.** An independent review saw the test fail without the fix. The new request for a status had set off the interrupts in `cmd/ledgerlog/exit_test.go` too early,
+so those tests now interrupt a command only at the step that they are about.

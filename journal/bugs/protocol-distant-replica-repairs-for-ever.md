@@ -12,3 +12,5 @@ longer. The seeds' distances are too short for that.
 **Test.** `TestADistantReplicaGivesUpOnAnExpiredSegment` in the simulator, at 100 and 120 ms.
 
 **Cost.** None.
+
+**Review.** It held in [an independent review](stall-hung-donor-blocks-a-rebuild.md).

@@ -15,3 +15,6 @@ Suspects no longer keep a blob from counting as stuck.
 second.
 
 **Cost.** A replica may copy a checkpoint where one lagging peer could still have served the log.
+
+**Review.** An independent review ran 480 random rebuilds with and without this change, with loss, distance, bad donors, two receivers, and up to 25 checkpoints a second.
+About as many ended within a minute (386 with it, 385 without), and the total time was within 1%. The target was replaced 11% more often.
