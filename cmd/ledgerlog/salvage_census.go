@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -39,11 +40,11 @@ type census struct {
 	peers     map[string]vsr.SlotSet // the peer addresses to dial, each with the slots that may be there
 
 	// These are the results of the latest round.
-	running  []*status.Replica
-	failures map[string]error // by client address
-	dials    map[string]error // by peer address; nil if the connection was accepted
-	answered vsr.SlotSet
-	heard    vsr.SlotSet // the slots that a running replica is in touch with
+	running   []*status.Replica
+	failures  map[string]error     // by client address
+	mayListen [vsr.MaxSlots]string // by silent slot, why a replica may be listening at its peer address
+	answered  vsr.SlotSet
+	heard     vsr.SlotSet // the slots that a running replica is in touch with
 }
 
 func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*census, error) {
@@ -90,12 +91,13 @@ func (c *census) expect(slot int, clientAddress, peerAddress string) {
 // if ctx ends: the errors of an interrupted round say nothing about the replicas.
 func (c *census) take(ctx context.Context, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
-		asked := len(c.addresses) + len(c.peers)
+		asked := len(c.addresses)
 		c.askAll(ctx)
+		c.dialPeers(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return errInterrupted
-		case len(c.addresses)+len(c.peers) > asked:
+		case len(c.addresses) > asked:
 		case c.denial() != nil || c.checkComplete() == nil || time.Now().After(deadline):
 			return nil
 		}
@@ -109,28 +111,47 @@ func (c *census) askAll(ctx context.Context) {
 	for i, address := range addresses {
 		group.Go(func() { reports[i] = c.ask(ctx, address) })
 	}
-	peers := slices.Sorted(maps.Keys(c.peers))
-	dials := make([]error, len(peers))
-	for i, address := range peers {
-		group.Go(func() { dials[i] = dialOnce(ctx, address) })
-	}
 	group.Wait()
-	c.running, c.failures, c.dials, c.answered, c.heard = nil, map[string]error{}, map[string]error{}, 0, 0
-	for i, address := range peers {
-		c.dials[address] = dials[i]
-	}
+	c.running, c.failures, c.answered, c.heard = nil, map[string]error{}, 0, 0
 	for _, report := range reports {
 		c.record(report)
 	}
 }
 
-// dialOnce makes a connection and closes it. It waits as long as a request for a status does.
-func dialOnce(ctx context.Context, address string) error {
+// dialPeers tries the peer addresses of the slots that have not answered.
+func (c *census) dialPeers(ctx context.Context) {
+	addresses := slices.DeleteFunc(slices.Sorted(maps.Keys(c.peers)), func(address string) bool { return c.peers[address]&c.silent() == 0 })
+	reasons := make([]string, len(addresses))
+	var group sync.WaitGroup
+	for i, address := range addresses {
+		group.Go(func() { reasons[i] = whyMayListen(ctx, address) })
+	}
+	group.Wait()
+	c.mayListen = [vsr.MaxSlots]string{}
+	for i, address := range addresses {
+		for slot := range c.peers[address].All {
+			c.mayListen[slot] = cmp.Or(c.mayListen[slot], reasons[i])
+		}
+	}
+}
+
+// whyMayListen returns why a replica may be listening at a peer address, or "" if the connection is
+// refused. A proxy with nothing behind it refuses by closing the connection at once, whereas a
+// replica waits ten seconds for a handshake.
+func whyMayListen(ctx context.Context, address string) string {
 	conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
 	if err == nil {
-		conn.Close()
+		defer conn.Close()
+		_ = conn.SetReadDeadline(time.Now().Add(time.Second))
+		_, err = conn.Read(make([]byte, 1))
 	}
-	return err
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET), errors.Is(err, io.EOF):
+		return ""
+	case conn != nil:
+		return "its client address refuses connections, but its peer address " + address + " accepts them"
+	}
+	return err.Error()
 }
 
 func (c *census) ask(ctx context.Context, address string) client.Report {
@@ -188,21 +209,7 @@ func (c *census) whyMayRun(slot vsr.Slot) string {
 			return err.Error()
 		}
 	}
-	return cmp.Or(why, c.whyPeerPortMayListen(slot))
-}
-
-// whyPeerPortMayListen is the part of [census.whyMayRun] that goes by the peer addresses.
-func (c *census) whyPeerPortMayListen(slot vsr.Slot) string {
-	for _, address := range slices.Sorted(maps.Keys(c.peers)) {
-		switch err := c.dials[address]; {
-		case !c.peers[address].Has(slot) || errors.Is(err, syscall.ECONNREFUSED):
-		case err == nil:
-			return "its client address refuses connections, but its peer address " + address + " accepts them"
-		default:
-			return err.Error()
-		}
-	}
-	return ""
+	return cmp.Or(why, c.mayListen[slot])
 }
 
 // denial returns an error if a replica and this command have refused each other's certificates.

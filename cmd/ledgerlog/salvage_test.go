@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -142,5 +143,26 @@ func TestASalvageThatNamesItsLogCanBeRunAgain(t *testing.T) {
 	verb.LogID = vsr.LogID{2}.String()
 	if verb.Run(t.Context()) == nil {
 		t.Error("a salvage of another log succeeds")
+	}
+}
+
+func TestAProxyWithNoReplicaBehindItCountsAsARefusal(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	address := listener.Addr().String()
+	if whyMayListen(t.Context(), address) == "" {
+		t.Error("a port that holds the connection counts as a refusal")
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	// A census too tries again until its time is up.
+	for deadline := time.Now().Add(time.Minute); whyMayListen(t.Context(), address) != ""; {
+		if time.Now().After(deadline) {
+			t.Fatal("a port that closes the connection does not count as a refusal")
+		}
 	}
 }

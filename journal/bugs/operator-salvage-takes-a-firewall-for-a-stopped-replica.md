@@ -7,10 +7,11 @@
 
 **Cause.** A refused connection to the client address counted as proof that the replica was not running.
 
-**Fix.** Every peer address that is known for the slot must refuse the connection too. If one accepts it, or is silent, the operator must name the slot with `--without`.
+**Fix.** Every peer address that is known for the slot must refuse the connection too, or close it within a second, as a proxy with nothing behind it does.
+If one holds the connection, or is silent, the operator must name the slot with `--without`.
 
-**Test.** `cmd/ledgerlog/testdata/salvage-firewall.txtar`.
+**Test.** `cmd/ledgerlog/testdata/salvage-firewall.txtar`, and `TestAProxyWithNoReplicaBehindItCountsAsARefusal`.
 
-**Cost.** A proxy that holds a stopped replica's peer port open makes `--without` necessary.
+**Cost.** A proxy that holds connections open for a stopped replica makes `--without` necessary.
 
 **What remains.** From a machine that is rejected at both ports, a running replica still looks stopped, unless some replica that answers is in touch with it.
