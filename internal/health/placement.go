@@ -30,9 +30,18 @@ func (m *Monitor) sound(now time.Duration, slot vsr.Slot) bool {
 	return m.eligible(now, slot) && m.peers[slot].Progress.Fault == status.NoFault
 }
 
-// nearer reports whether a peer is clearly nearer to a quorum than this replica is.
-func (m *Monitor) nearer(now time.Duration, slot vsr.Slot) bool {
-	return clearlyNearer(m.peers[slot].QuorumRTT, m.quorumDistance(now))
+// betterPlaced reports whether a peer is clearly nearer to a quorum than this replica is, and has
+// no more bad links to other members.
+func (m *Monitor) betterPlaced(now time.Duration, slot vsr.Slot) bool {
+	peer := &m.peers[slot]
+	return clearlyNearer(peer.QuorumRTT, m.quorumDistance(now)) && peer.BadLinks.Len() <= m.BadLinks(now).Len()
+}
+
+// reachesMore reports whether a peer has fewer bad links to members than this replica has links that
+// are down. A link that is merely slow does not count against this replica, since any primary's may be full.
+func (m *Monitor) reachesMore(now time.Duration, slot vsr.Slot) bool {
+	down := m.otherMembers().Where(func(other vsr.Slot) bool { return !m.exchangesBeacons(now, other) })
+	return !down.Has(slot) && m.peers[slot].BadLinks.Len() < down.Len()
 }
 
 // BestSuccessor returns the sound follower that is nearest to a quorum, or this replica's

@@ -18,6 +18,8 @@ const (
 	DiskHasStalled  Reason = "its disk lags the others'"
 	// Every commit waits for the primary's round trip to a quorum.
 	FartherFromQuorum Reason = "another replica is nearer to a quorum"
+	// A member that the primary cannot reach serves no clients, and cannot get its vote back after a restart.
+	MissesMembers Reason = "another replica reaches members that it cannot"
 )
 
 const (
@@ -43,6 +45,7 @@ type succession struct {
 	view      vsr.View
 	decided   bool // the handover has begun
 	misplaced verdict
+	missing   verdict       // some follower reaches members that this primary does not
 	slowSince time.Duration // when the verdict on execution began; zero while there is none
 
 	request   TrialRequest // the trial that is awaited; zero if there is none
@@ -71,7 +74,8 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 		return "", 0
 	}
 	reason := p.reasonToHandOver(now, elapsed)
-	if reason != "" && reason != FartherFromQuorum && p.cutOffFromQuorum(now) {
+	slow := reason != "" && reason != FartherFromQuorum && reason != MissesMembers
+	if slow && p.cutOffFromQuorum(now) {
 		return p.decide(now, reason), p.peers.config.Slot // no trial can be arranged, so no successor is named
 	}
 	if s.request.Number == 0 {
@@ -125,8 +129,10 @@ func (p *Progress) cutOffFromQuorum(now time.Duration) bool {
 func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 	s := &p.succession
 	best := p.peers.BestSuccessor(now)
-	misplaced := best != p.peers.config.Slot && p.peers.nearer(now, best)
+	misplaced := best != p.peers.config.Slot && p.peers.betterPlaced(now, best)
 	s.misplaced.update(misplaced, elapsed, misplacedFactor*p.tuning.Patience)
+	missing := p.peers.otherMembers().Where(func(slot vsr.Slot) bool { return p.maySucceed(now, slot, MissesMembers) }) != 0
+	s.missing.update(missing, elapsed, misplacedFactor*p.tuning.Patience)
 	s.slowSince = cmp.Or(s.slowSince, now)
 	if !p.execution.verdict.holds {
 		s.slowSince = 0
@@ -140,6 +146,8 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 		return ExecutionIsSlow
 	case p.links.verdict.holds && p.links.lateNow:
 		return LinksAreSlow
+	case s.missing.holds && missing:
+		return MissesMembers
 	case s.misplaced.holds && misplaced:
 		return FartherFromQuorum
 	}
@@ -210,6 +218,8 @@ func (p *Progress) maySucceed(now time.Duration, slot vsr.Slot, reason Reason) b
 	case LinksAreSlow:
 		// A follower's link may have seemed slow only because this primary is at its other end.
 		return fault != status.SlowDisk && fault != status.SlowExecution
+	case MissesMembers:
+		return fault == status.NoFault && p.peers.reachesMore(now, slot)
 	case DiskHasStalled:
 		return fault == status.NoFault
 	case ExecutionIsSlow:
@@ -219,7 +229,7 @@ func (p *Progress) maySucceed(now time.Duration, slot vsr.Slot, reason Reason) b
 		flushed := !peer.Backlogged || now-p.succession.slowSince > 3*p.tuning.Patience
 		return fault == status.NoFault && !peer.Progress.ExecutionLate && flushed
 	}
-	return fault == status.NoFault && p.peers.nearer(now, slot)
+	return fault == status.NoFault && p.peers.betterPlaced(now, slot)
 }
 
 // triedBefore orders candidates: those that failed longest ago, then those without a fault, and

@@ -11,8 +11,11 @@ both seats, and later died. Two voters were left, and a roll call awaited the de
 only toward the primary, its voter has no reason to poll, so heartbeats tell it that it is not heard, and it polls then. A voter that nobody can reach says so in its polls,
 and loses its seat as before. The specification allows a vacancy at any time, so it needs no change.
 
-**Test.** The script `lonely-primary`, with links that fail in both directions and in one.
+A member that the primary cannot reach also serves no clients, and cannot get its vote back after a restart. So after about three seconds the primary hands over to a follower with fewer bad links,
+if there is one (`internal/health/succession.go`). It never moves nearer to a quorum at the price of more bad links.
 
-**Cost.** Three new fields in messages, which an older build ignores. A voter that some replica hears is awaited in a cold start.
+**Test.** The scripts `lonely-primary`, with links that fail in both directions and in one, and `primary-misses-members`.
 
-**What remains.** While the links are down, the two followers serve no clients.
+**Cost.** Three new fields in messages, which an older build ignores. A voter that some replica hears is awaited in a cold start. A broken link to the primary causes one handover.
+
+**What remains.** A restarted replica must itself reach a quorum of other voters. So while the link between two sites of two replicas is down, one that restarts there waits for that link.

@@ -6,7 +6,7 @@ func init() {
 	const agreed = `return roster.counts(from.voterID()) && from.Versions.Supports(c.Version)`
 	const answer = "\tif !r.seatable(from.Versions) {\n"
 	const labelFirst = `if err := r.label.write(version); err != nil {`
-	seatsAnyAnswer := []patch{{"vsr/rollcall.go", `counted[slot] = peerReport{}`, `_ = slot`}}
+	seatsAnyAnswer := []patch{{"vsr/rollcall.go", `r.unseatable(&willing) | `, ``}}
 	protocol := []string{"./internal/vsr", "-run=TestTraces/3[24]-"}
 
 	mutants = append(mutants, []mutant{

@@ -135,7 +135,7 @@ func (w *world) badWatermark(t *task, m *machine) {
 func (w *world) oldMachine(t *task, m *machine) {
 	m.images = append(m.images, w.image(m))
 	t.sleep(w.faultDuration())
-	if w.mayForget(m.slot) && m == w.machines[m.slot] {
+	if w.mayForget(m.slot) && m == w.machines[m.slot] && len(m.images) > 0 { // a removal erases the images
 		w.restoreMachine(m, pick(w.rand, m.images...))
 		w.restartLater(t, m.slot)
 	}

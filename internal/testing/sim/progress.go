@@ -112,7 +112,12 @@ func (w *world) requireGreyPrimaryReplaced() {
 	if primary := w.primary(); primary != nil {
 		core := w.some(w.members().size()/2+1, w.members()&^only(primary.slot))
 		w.greyFault(primary.machine)
-		w.requireProgressDespite(core, w.losesSeat(core))
+		// A grey primary must not cost a sound voter its seat. But it may swap a standby in for one.
+		w.requireProgressDespite(core, func() bool {
+			return slices.ContainsFunc(vsr.SlotSet(core).Ints(), func(slot int) bool {
+				return w.seated(vsr.Slot(slot)) && !w.quorumByOwnLog(vsr.Slot(slot), core)
+			})
+		})
 	}
 }
 

@@ -26,6 +26,7 @@
 //	oracle*.go, reference.go   checks that need global knowledge
 //	spare.go                   the check that as many replicas may fail as status says
 //	heal.go                    the end of the faults, and the checks of liveness (P5)
+//	outage.go                  the check of progress while at most f replicas stay faulty
 //	progress.go                the checks of progress and of status under grey faults
 //
 // The scripts in testdata run particular sequences of events in the same simulator.
@@ -145,6 +146,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.05) || w.standbys() != 0 && w.chance(0.3) {
 		w.runOldMachines()
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.chance(0.2) {
+		w.requireProgressWithinBudget()
 		w.heal()
 		w.requireRecovery()
 	}

@@ -62,6 +62,7 @@ func TestSeeds(t *testing.T) {
 		"operator resumes the cluster", "sim: writes resume without a machine",
 		"standby is swapped in", "sim: cluster grows", "sim: cluster shrinks", "sim: removed machine is erased", "removed replica stops",
 		"sim: fault strikes during a change of membership", "standby that was elected hands over", "primary hands over before it is demoted",
+		"sim: writes commit while faults last", "end of a better log is copied", "voter that the primary does not hear polls",
 		"sim: a sound quorum carries the load despite the others", "sim: status reports a stall despite a primary",
 		"replica is slow: links", "replica is slow: gateway", "replica is slow: execution", "replica is slow: disk", "slow replica recovers",
 		"sim: upgrade commits", "sim: fault strikes during an upgrade", "sim: upgrade commits during a rebuild", "sim: entry of a new kind commits",
