@@ -18,6 +18,20 @@ const (
 	streamSilence = 1500 * time.Millisecond
 )
 
+// A path that drops large packets passes beacons and pings. Finding such a path takes bandwidth, so it is done less often.
+const (
+	// largeFrameBytes does not fit in an Ethernet packet.
+	largeFrameBytes   = 1500
+	largePingInterval = 10 * time.Second
+	largeSilence      = largePingInterval + largeRetryInterval
+	// largeRetryInterval applies instead while the peer reports the link as bad.
+	largeRetryInterval = 2 * time.Second
+)
+
+// LargePing shows whether a path carries full packets. It travels with bulk data, because a packet
+// that is always dropped blocks its connection, and the other connections may still be of use.
+var LargePing = Probe{Kind: ProbeLoad, Bytes: largeFrameBytes}
+
 // Ping is the empty probe that shows whether a connection for entries works. It belongs to no trial.
 var Ping = Probe{Kind: ProbeRequest}
 
@@ -34,19 +48,43 @@ func (m *Monitor) DuePings(now time.Duration) vsr.SlotSet {
 	})
 }
 
+// DueLargePings is like [Monitor.DuePings], for a [LargePing] to some of the members.
+func (m *Monitor) DueLargePings(now time.Duration, among vsr.SlotSet) vsr.SlotSet {
+	return (m.otherMembers() & among).Where(func(slot vsr.Slot) bool {
+		p := &m.peers[slot]
+		interval := largePingInterval
+		if p.BadLinks.Has(m.config.Slot) {
+			interval = largeRetryInterval
+		}
+		due := m.exchangesBeacons(now, slot) && (p.largePingedAt == 0 || now-p.largePingedAt >= interval)
+		if due {
+			p.largePingedAt = now
+		}
+		return due
+	})
+}
+
+// FrameHeard notes that a frame of some size has come from a peer, on any connection.
+func (m *Monitor) FrameHeard(now time.Duration, from vsr.Slot, bytes int) {
+	if bytes >= largeFrameBytes {
+		m.peers[from].largeHeardUntil = now + largeSilence
+	}
+}
+
 // StreamHeard notes that a frame has come from a peer on the connection for entries.
 func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].streamHeardAt = now }
 
 // BadLinks returns the members with which this replica is not known to be able to form a quorum.
 //
-// A link is good if both of the peer's connections deliver, and the usual round trip leaves
+// A link is good if the peer's connections deliver, full packets too, and the usual round trip leaves
 // time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
 // so a link that is too thin for an election shows as a long round trip.
 func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
 	return m.otherMembers().Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)
-		return !delivers || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
+		dropsLarge := p.SendsLargePings && now >= p.largeHeardUntil
+		return !delivers || dropsLarge || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
 	})
 }
 

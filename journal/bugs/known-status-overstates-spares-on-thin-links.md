@@ -23,10 +23,10 @@ fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count include
 
 ## What remains
 
-Status measures a link by the traffic that it has. A follower sends little, so a thin link *out of* it, or one that drops large packets, does not show until that follower is elected.
+Status measures a link by the traffic that it has. A follower sends little, so a thin link *out of* it, or between two followers, does not show until that follower is elected.
 With the default timeouts the sweep found no long stop. With the seeds' timeouts, which are four times shorter, 1 run of 2,500 had one: the only voter that could win had 128 KiB/s for six followers, and kept
 losing its quorum. So the seeds thin no outbound link in this phase.
 
-To close the gap, members would have to test idle links with large probes. Those would themselves fill the thinnest links. And where large packets are dropped, one would block the connection that
-carries a follower's acknowledgements, and so break a voter that works. The connection for bulk data may be the place for them; that has not been tried.
-`TestStatusReliesOnNoLinkThatDropsLargeFrames` shows the gap, and is expected to fail.
+To close the gap, members would have to test the capacity of idle links. That was tried in a small way: even 1,500 bytes to each member every two seconds made
+[the election over a link of 16 KiB/s](known-election-polls-flood-a-thin-link.md) take over five seconds.
+`TestStatusReliesOnNoThinLinkBetweenFollowers` shows the gap, and is expected to fail.

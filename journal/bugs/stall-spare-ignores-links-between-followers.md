@@ -9,14 +9,15 @@ the three that remained could not reach each other.
 
 **Fix.** Each member reports in its beacons the members to which its link is bad (`health.Monitor.BadLinks`). A link is bad if beacons fail in either direction,
 if their usual round trip is too long for an election, or if the connection for entries has delivered nothing for 1.5 s. Followers send each other nothing on that
-connection, so members now exchange an empty probe on it twice a second. "k more may fail" is the largest k for which any k failures leave a quorum whose voters *all* have good links
+connection, so members now exchange an empty probe on it twice a second. Every 10 s they also send 1,500 bytes with the bulk data, to find a path that drops full packets.
+"k more may fail" is the largest k for which any k failures leave a quorum whose voters *all* have good links
 to each other (`status/spare.go`). One voter that reaches the other two is not enough, because only the voter with the best log can win. "Safe to stop" and the
 advice about sites use the same rule, and the advice names the bad links.
 
-**Test.** `TestStatusReliesOnNoVotersWhoCannotTalk` and `TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop` in the simulator; `TestAssess` and `TestOnlyTheEndsOfABadLinkAreSafeToStop`.
+**Test.** `TestStatusReliesOnNoLinkThatDropsLargeFrames`, `TestStatusReliesOnNoVotersWhoCannotTalk` and `TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop` in the simulator; `TestAssess` and `TestOnlyTheEndsOfABadLinkAreSafeToStop`.
 
-**Cost.** A new field in the beacon, and `bad_links` in status. An older build ignores the field, and answers the probes. After a start, the count of spares rises
-up to 0.3 s later than the count of voters.
+**Cost.** Two new fields in the beacon, and `bad_links` in status. An older build ignores the fields, and answers the probes. After a start, the count of spares rises
+about 0.3 s later than the count of voters, or 2 s later if the first large probe is lost.
 
-**What remains.** The probes are empty, so they do not find a link between followers that is thin, or that drops only large packets: see
+**What remains.** A path that begins to drop full packets takes up to 12 s to show, and one that drops only jumbo frames does not show. Nor do the probes find a link between followers that is merely thin: see
 [the page on thin links](known-status-overstates-spares-on-thin-links.md#what-remains).

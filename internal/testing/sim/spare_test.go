@@ -206,7 +206,9 @@ func requireElectionOverThinLink(t *testing.T, bytesPerSecond int64) {
 	for _, m := range victims {
 		c.kill(m, powerLost)
 	}
-	if stopped := c.timeUntilAnswered(failoverLimit, func() { c.runFor(tick) }); stopped >= failoverLimit {
+	stopped := c.timeUntilAnswered(failoverLimit, func() { c.runFor(tick) })
+	t.Logf("writes stopped for %v", stopped)
+	if stopped >= failoverLimit {
 		t.Errorf("three voters reach each other, and no write was answered for %v\n  %s", stopped, c.describeAll())
 	}
 }
@@ -237,11 +239,22 @@ func TestTheLastSpareIsKeptWhileAMemberIsAway(t *testing.T) {
 
 // Beacons and empty probes pass, and followers send each other nothing larger until the primary fails.
 func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
 	const followers = slotSet(0b11100)
 	c := newThreeSiteCluster()
 	c.blockLargeFrames(route{followers, followers, allClasses}, 1000)
-	c.serve(100, 5*time.Second)
+	c.serve(100, 13*time.Second)
+	c.failAndServe(t, 0, c.machines[:2]...)
+}
+
+// The links between these followers carry their beacons, and a fifth of the load.
+func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	const followers = slotSet(0b11100)
+	c := newThreeSiteCluster()
+	for slot := range followers.each {
+		c.thinLink(route{only(slot), followers, allClasses}, 40<<10)
+	}
+	c.serve(100, 13*time.Second)
 	c.failAndServe(t, 0, c.machines[:2]...)
 }
 
