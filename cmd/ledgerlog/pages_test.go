@@ -47,6 +47,9 @@ func scriptOf(t *testing.T, page string) string {
 			switch {
 			case command == "ledgerlog dev":
 				script.WriteString("exec ledgerlog dev &dev&\nawait '5 of 5 replicas vote' ledgerlog status\n")
+			case command == "ledgerlog status": // it counts no spare until the replicas have tested their links
+				first, _, _ := strings.Cut(output, "\n")
+				fmt.Fprintf(&script, "await '%s' %s\n", regexp.QuoteMeta(first), command)
 			case strings.Contains(output, "ledgerlog: error:"):
 				fmt.Fprintln(&script, "! exec", command)
 			default:
