@@ -44,7 +44,10 @@ func (m *Machine) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]
 		} else if err != nil {
 			return done, out, err
 		}
-		count := m.executeGroup()
+		count, err := m.executeGroup()
+		if err != nil {
+			return done, out, err
+		}
 		done += count
 		if receipts {
 			out = m.group.appendReceipts(out, count)
@@ -133,10 +136,14 @@ func receiptForUsedID(op, first *ledger.Op, receipt ledger.Receipt) ledger.Recei
 
 // executeGroup executes the prepared entries, and returns how many. It stops after a checkpoint,
 // which may have expired the records that made later operations of the group duplicates.
-func (m *Machine) executeGroup() (count int) {
+func (m *Machine) executeGroup() (count int, err error) {
 	m.executing.Lock()
 	defer m.executing.Unlock()
 	g, s := &m.group, &m.state
+	if s.scheduleCheck != s.scheduleCheckWord() {
+		s.history.Corruption().Report(errors.New("the settings or counters in memory fail their check word"))
+		return 0, storage.ErrDamaged
+	}
 	for checkpointed := false; count < len(g.entries) && !checkpointed; count++ {
 		e := &g.entries[count]
 		for i := e.from; i < e.to; i++ {
@@ -164,7 +171,7 @@ func (m *Machine) executeGroup() (count int) {
 	s.history.StageWrites(s.chunkBytes())
 	m.publish()
 	s.history.Submit()
-	return count
+	return count, nil
 }
 
 // executeOp gives the group's operation i its receipt, and executes the operation if it is new.

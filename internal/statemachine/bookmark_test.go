@@ -223,6 +223,7 @@ func TestABookmarkOfCorruptSettingsIsPassedOver(t *testing.T) {
 	s := open(t, fs, tiny)
 	applyAll(t, s, entries[:2]...)
 	s.state.settings.CheckpointBytes ^= 1 << 45
+	s.publish() // as a wrong computation would, this gives the settings a matching check word
 	s.Bookmark()
 	applyAll(t, s, entries[2])
 	settle(t, s)

@@ -31,6 +31,8 @@ type replicatedState struct {
 	lastCheckpoint vsr.Index     // the entry of the latest checkpoint
 	checkpointAge  time.Duration // the log's age at that entry
 	entryBytes     int64         // of the entries since, as advance counts them
+
+	scheduleCheck uint64 // the check word of the schedule, as of the last publish
 }
 
 // A snapshot is the state after one entry, without the balances. It never changes, so a reader can
@@ -58,6 +60,7 @@ func (s *snapshot) corruption() error {
 // publish shows the current state to readers, and to the store's background work.
 func (m *Machine) publish() {
 	s := &m.state
+	s.scheduleCheck = s.scheduleCheckWord()
 	snap := &snapshot{
 		applied: s.applied, hash: uint64(s.hash), settings: s.settings, accounts: s.accounts.Directory(), unloaded: s.unloaded,
 		history: s.history.Snapshot(), lastCheckpoint: s.lastCheckpoint, entryBytes: s.entryBytes,
@@ -99,17 +102,30 @@ func (s *replicatedState) advance(e *vsr.Entry, shortOps int) {
 // fall and history expires. The comparison of checkpoints can't guard these numbers: a replica
 // whose checkpoints fall on other entries, or on none, has nothing to compare.
 func (s *replicatedState) hashSchedule() {
-	settings := &s.settings
-	if settings.Version == 0 {
+	if s.settings.Version == 0 {
 		return // these are the release's defaults, and did not come from the log
 	}
-	for _, word := range [...]int64{
+	for _, word := range s.schedule() {
+		s.hash.add(uint64(word))
+	}
+}
+
+func (s *replicatedState) schedule() [10]int64 {
+	settings := &s.settings
+	return [...]int64{
 		s.entryBytes, int64(s.checkpointAge), s.history.SealedBytes(),
 		settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes,
 		settings.RetainBytes, int64(settings.RetainAge), settings.MaxAccounts, int64(settings.Version),
-	} {
-		s.hash.add(uint64(word))
 	}
+}
+
+// scheduleCheckWord finds a flipped bit in the schedule before any entry is executed by it. Peers would
+// find it only afterwards, and meanwhile a primary could misjudge which ids are still retained.
+func (s *replicatedState) scheduleCheckWord() (check uint64) {
+	for _, word := range s.schedule() {
+		check ^= uint64(word)
+	}
+	return check
 }
 
 // checkpointDue reports whether a checkpoint falls on the entry just executed.

@@ -8,7 +8,9 @@
 
 **The fix.** Each account has check words for its attributes and its balance, and its cell in the table has a parity bit (`internal/ledger/checkword.go`). Every read verifies them.
 After a failure no receipt, balance or look-up leaves the replica, no bookmark is written, and the usual repair begins. [The id index](storage-index-flip-hides-payment.md) has checks of its own.
-The simulator no longer excuses any answer after a flipped bit in a balance, an account's attributes, the table, a record or the state hash.
+The numeric settings and the counters that schedule checkpoints share one more check word, which is verified before entries are executed. The simulator asked for that one:
+a primary with a flipped checkpoint interval kept history that its peers had expired, and so let an operation run past its horizon.
+The simulator no longer excuses any answer after a flipped bit.
 
 **The tests** are `TestAFlippedBitInAnAccountGivesNoWrongAnswer` in the simulator, and `TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse` in `internal/ledger`.
 
@@ -19,7 +21,7 @@ The simulator no longer excuses any answer after a flipped bit in a balance, an 
 | `BenchmarkTransfer`, ten million accounts, uniform and Zipf; five runs | 320 and 246 ns | 341 and 295 ns |
 | `BenchmarkApply`, batches of 100 random ids: execution, and prefetch; three runs | 276 and 492 ns | 322 and 580 ns |
 
-**What remains.** The settings, the counters that schedule checkpoints and the working buffers have no check of their own, and no check word can find a wrong computation.
-Peers find those errors, but only after an answer may have left. `TestAFlippedBitInASettingGivesNoWrongReceipt` shows that, and is expected to fail.
-The simulator still excuses answers after its faults `money` and `schedule`. To close this, a receipt would have to wait until a second replica has reported the same state hash, and
+**What remains.** Working buffers and small structures, such as the list of segments, have no check of their own, and no check word can find a wrong computation.
+Peers find those errors, but only after an answer may have left. `TestAWrongComputationGivesNoWrongReceipt` shows that, and is expected to fail.
+The simulator still excuses answers after its fault `money`, which stands for a wrong computation. To close this, a receipt would have to wait until a second replica has reported the same state hash, and
 a balance would have to be read at two replicas. That costs every write another round trip, and has not been tried.

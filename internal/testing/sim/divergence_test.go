@@ -23,9 +23,11 @@ func (s *script) playLines(lines ...string) {
 	}
 }
 
-// flipInMachine flips one bit of a number in the store's state machine, and tells the oracle.
+// flipInMachine flips one bit of a number in the store's state machine, and tells the oracle. It changes the
+// check word to match, as a wrong computation would, so only peers can find the fault.
 func (p *process) flipInMachine(path string, bit int) {
 	v := reflect.ValueOf(p.replica.Store()).Elem().FieldByName("state")
+	*(*uint64)(v.FieldByName("scheduleCheck").Addr().UnsafePointer()) ^= 1 << bit
 	for name := range strings.SplitSeq(path, ".") {
 		v = reflect.Indirect(v).FieldByName(name)
 	}
@@ -67,8 +69,14 @@ func TestAFlippedBitInAnAccountGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
-// Check words cover the accounts, but not the few words of settings and counters, nor a wrong computation.
-func TestAFlippedBitInASettingGivesNoWrongReceipt(t *testing.T) {
+func TestAFlippedBitInTheScheduleIsFoundBeforeAnEntryIsExecuted(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1", "hold marks Beacon all -> 1", "corrupt 1 schedule", "write x at 0",
+		"expect reached replica finds that it has diverged", "lift marks", "heal")
+}
+
+// No check word can find a value that was already wrong when the check word was computed.
+func TestAWrongComputationGivesNoWrongReceipt(t *testing.T) {
 	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1")

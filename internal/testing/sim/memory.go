@@ -10,7 +10,7 @@ import (
 
 // A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
-// A flipped bit in an account, a record or the state hash excuses no answer. After a fault that only peers
+// A flipped bit excuses no answer. After a wrong computation, which only peers
 // can detect, the process may answer wrongly until they do, and the oracle allows that.
 // The oracle allows nothing else: no replica may commit a wrong checkpoint, no other replica's
 // state may become wrong, and the process must detect the fault before it commits a later
@@ -62,7 +62,7 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	w.note("%v's memory is corrupted: %s", p, target)
 	w.probes["sim: memory is corrupted"]++
 	c.undetected, c.wrong, c.after = true, true, store.State().Applied.Index
-	c.excusable = target == memfault.Money || target == memfault.Schedule
+	c.excusable = target == memfault.Money
 	p.disk.everExcusable = p.disk.everExcusable || c.excusable
 	c.foundWithoutCheckpoint = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
 	if target == memfault.Record {
