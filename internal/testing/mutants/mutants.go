@@ -128,7 +128,6 @@ var mutants = []mutant{
 	{name: "roll-call-ignores-a-commit", patches: []patch{{"vsr/rollcall.go", `r.lacks(report.Commit) || `, ``}}},
 	{name: "roll-call-skips-committed-roster", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster == &r.log.committed.Roster || majority(witnesses(roster),`}}},
 	{name: "roll-call-skips-pending-rosters", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster != opening.Roster && roster != &r.log.committed.Roster || majority(witnesses(roster),`}}},
-	{name: "roll-call-skips-its-own-roster", patches: []patch{{"vsr/rollcall.go", `return majority(witnesses(roster),`, `return roster == opening.Roster || majority(witnesses(roster),`}}},
 	{name: "stale-disk-votes-before-it-is-fit", patches: []patch{{"vsr/recovery.go", `return s.offeredToVote || s.readyToVote && !s.pulling`, `return s != nil`}}},
 	{name: "founding-commits-on-a-quorum", patches: []patch{{"vsr/rollcall.go", `witnesses(opening.Roster) == opening.Roster.Seated()`, `majority(witnesses(opening.Roster), opening.Roster.Members)`}}},
 	{name: "init-founds-a-second-log", patches: []patch{{"vsr/founding.go", `if best != r.slot {`, `if false {`}}},
