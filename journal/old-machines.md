@@ -9,7 +9,7 @@ So enough out-of-date disks agreed among themselves, and started a second cluste
 
 [The protocol](../docs/protocol.md#old-machines) has the argument, and `internal/vsr/trust.go` the code.
 
-1. A call that no operator has ordered needs all but f of the known slots. Standbys count, and so do the slots in the answerers' cluster files.
+1. A call that no operator has ordered needs all but f of the known slots, by the smallest membership that its log lists. Standbys count, and so do the slots in the answerers' cluster files.
 2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history.
 3. An opening entry needs a majority of real holders among the members of each listed roster.
 4. A blank disk reports its watermark, and a log that lacks the watermark's commit cannot call the roll.

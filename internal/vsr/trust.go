@@ -8,16 +8,18 @@ import "slices"
 // real one. docs/protocol.md, "Old machines", gives the argument and its limit.
 
 // fewAreSilent reports whether at most f slots are silent, whether they are listed or not. Any
-// f+1 slots may be a quorum of later members, of which this log knows nothing.
+// f+1 slots may be a quorum of later members, of which this log knows nothing. A growth that
+// may never have committed does not raise f.
 func (r *Replica) fewAreSilent(reports *peerReports) bool {
-	return r.silentKnown(reports).Len() <= r.Membership().Faults()
+	silent := r.silentKnown(reports).Len()
+	return r.log.everyListedRoster(func(roster *Roster) bool { return silent <= roster.Members.Len()/2 })
 }
 
 // silentKnown returns the known slots that have not answered.
 func (r *Replica) silentKnown(reports *peerReports) SlotSet {
 	// The call goes only to the log's slots. Any other slot is heard through the polls.
 	recent := r.recentReports()
-	harmless := recent.where(func(report peerReport) bool { return report.received() && !report.InTouch })
+	harmless := recent.where(func(report peerReport) bool { return report.received() && !report.InTouch && !r.showsBetterLog(report) })
 	return r.knownSlots(reports) &^ reports.where(peerReport.received) &^ (harmless &^ r.Membership().Slots())
 }
 

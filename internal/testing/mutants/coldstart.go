@@ -29,6 +29,7 @@ func init() {
 
 		{name: "any-standbys-may-be-silent", patches: []patch{{"vsr/rollcall.go", `r.fewAreSilent(reports) && `, ``}}},
 		{name: "wait-outlasts-any-silence", patches: []patch{{"vsr/coldstart.go", ` || !short.ordered && !r.fewAreSilent(reports)`, ``}}},
+		{name: "pending-growth-allows-silence", patches: []patch{{"vsr/trust.go", `silent <= roster.Members.Len()/2`, `silent <= r.Membership().Faults()`}}},
 		{name: "replaced-disk-has-history", patches: []patch{{"vsr/trust.go", `!report.Disk.sameOrigin(roster.Disks[slot])`, `false`}}},
 		{name: "copied-disk-has-history", patches: []patch{{"vsr/trust.go", `return report.Vouched && `, `return false && `}}},
 		{name: "stand-in-holds-the-entry", patches: []patch{{"vsr/rollcall.go", `majority(holders, roster.Members)`, `holders != 0`}}},
