@@ -32,8 +32,8 @@ func init() {
 
 		// Who may be seated.
 		{name: "seat-ignores-a-pending-version", patches: []patch{{"vsr/version.go", `build.Supports(r.log.latestRoster().Version)`, `build.Supports(r.log.committed.Roster.Version)`}}},
-		{name: "roll-call-seats-an-old-build", patches: append(seatsAnyAnswer, patch{"vsr/rollcall.go", answer, "if false {\n"})},
-		{name: "roll-call-counts-an-old-build-as-blank", patches: append(seatsAnyAnswer, patch{
+		{name: "roll-call-seats-an-old-build", tests: protocol, patches: append(seatsAnyAnswer, patch{"vsr/rollcall.go", answer, "if false {\n"})},
+		{name: "roll-call-counts-an-old-build-as-blank", tests: protocol, patches: append(seatsAnyAnswer, patch{
 			"vsr/rollcall.go", answer, "if !r.seatable(from.Versions) { m.History, m.Vouched = false, false }\nif false {\n",
 		})},
 
