@@ -115,6 +115,7 @@ func (c *cluster) salvage() {
 	c.expectNoSalvage(dir, "while the cluster runs", "--accept-data-loss")
 
 	c.kill(c.all()...)
+	c.unlisten() // salvage rightly takes an open peer port for a running replica
 	for _, slot := range c.others(survivor) {
 		c.eraseDisk(slot)
 	}
@@ -125,6 +126,7 @@ func (c *cluster) salvage() {
 
 	code, text := c.command(context.Background(), "salvage", dir, "--accept-data-loss", "--timeout", "1s")
 	c.observe("salvage", 0, code, "the exit code of salvage: %s", text)
+	must(c.listen())
 	c.reset()
 	c.mend()
 	c.start(c.all()...)
