@@ -297,6 +297,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Six tests were made strict again, and the limits that others had stepped around are now in the documents. **Current.**
 - [The quick promise check was inconclusive after the new flow control, index and membership](checks/quick-check-after-flow-control.md).
   No promise was broken once the machine had disk space, but one scenario no longer fills its disks. **Current.**
+- [The outside checker, before and during the first fixes](checks/outside-checks-during-the-fixes.md).
+  After the fixes, only the run that aims at an open bug lost a write. Three other rules still fail. **Current.**
 
 ## Adding an entry
 
