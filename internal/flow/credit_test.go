@@ -109,12 +109,13 @@ func TestWritesSettleAtTheSparesPaceAndLag(t *testing.T) {
 
 func TestOnlyASpareSlowsWrites(t *testing.T) {
 	for name, m := range map[string]*model{
-		"no bound":               newModel(NoLagBound, 1, 1, 0.1, 0.1),
-		"one of three":           newModel(0, 1, 0.1),
-		"one of five":            newModel(0, 1, 1, 1, 0.1),
-		"two of seven":           newModel(0, 1, 1, 1, 1, 0.1, 0.1),
-		"two that are stalled":   newModel(0, 1, 1, 0, 0),
-		"one beside one stalled": newModel(0, 1, 1, 0.1, 0),
+		"no bound":                     newModel(NoLagBound, 1, 1, 0.1, 0.1),
+		"one of three":                 newModel(0, 1, 0.1),
+		"one of three, not far behind": newModel(0, 1, 0.5),
+		"one of five":                  newModel(0, 1, 1, 1, 0.1),
+		"two of seven":                 newModel(0, 1, 1, 1, 1, 0.1, 0.1),
+		"two that are stalled":         newModel(0, 1, 1, 0, 0),
+		"one beside one stalled":       newModel(0, 1, 1, 0.1, 0),
 	} {
 		m.run(4)
 		if got := m.run(20); slices.Min(got) < 99 {

@@ -11,7 +11,7 @@ func init() {
 		{name: "spares-need-no-links", tests: sim("VotersWhoCannotTalk"), patches: []patch{{"status/spare.go", `voters&^o.Members[slot].badLinks`, `voters`}}},
 		{name: "last-spare-is-not-kept", tests: sim("LastSpareIsKept"), patches: []patch{{"flow/credit.go", `if last && `, `if last || `}}},
 		{name: "lag-is-a-delay", tests: []string{"./internal/flow"}, patches: []patch{{"flow/lag.go", `if delay > judgeAfter {`, `if false {`}}},
-		{name: "slowest-voter-sets-the-pace", tests: sim("OneSlowFollower"), patches: []patch{{"flow/credit.go", `quorum == 2;`, `false;`}}},
+		{name: "slowest-voter-sets-the-pace", tests: []string{"./internal/flow"}, patches: []patch{{"flow/credit.go", `quorum == 2;`, `false;`}}},
 		{name: "non-voter-has-a-fixed-window", tests: sim("DistantNonVoter"), patches: []patch{{"vsr/flight.go", `f.trip.growthBytes+`, ``}}},
 		{name: "primary-evicts-what-a-pull-leaves", tests: sim("DistantReplica"), patches: []patch{{"vsr/flight.go", `return r.lead.pin.index`, ``}}},
 		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}}},
