@@ -9,7 +9,7 @@ writes are being slowed. Status errs on the safe side.
 ways.
 
 **Fix.** The controller's gain is now half of what it was, which steadies the milder points. With disks or processors at 35% on five replicas, and other random
-choices of gateway, 5 runs of 12 had missed the test's limits, and now none of 18 does. The slower points remain. The next thing to try is to steer by the estimate that status uses.
+choices of gateway, 5 runs of 12 had missed the test's limits, and now none of 18 does. The sweep as a whole is no better: about eleven of its points still fail. The next thing to try is to steer by the estimate that status uses.
 
 **Test.** `TestSlowSparesSetASteadyPaceAndStaySpares` and `TestSlowSparesAreNotWaitedForInVain` in the simulator, which is expected to fail:
 `scripts/known-bugs -v known-slow-spares-swing-and-stop-counting`.

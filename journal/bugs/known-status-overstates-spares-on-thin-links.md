@@ -8,7 +8,7 @@
 **Causes, and their fixes.**
 
 1. A voter was judged by its backlog alone. Now it does not count while its replies to the stream have been an election timeout late in the last two seconds, and its pace is under
-   `flow.MinSparePace`, 1.5 Mbit/s. A late reply shows that the link is full, so the pace is then the link's capacity. Nor does a voter count that has the fault `gateway`, or
+   `flow.MinSparePace`, 1.3 Mbit/s. A late reply shows that the link is full, so the pace is then the link's capacity. Nor does a voter count that has the fault `gateway`, or
    [whose round trips are too long for an election](stall-spare-ignores-links-between-followers.md). Writes are no longer slowed for a link that stays so thin.
 2. The primary never expected an entry to take over 0.3 s, so it proposed batches that all committed just after their deadlines. That cap is gone.
 3. A follower's acknowledgements waited behind its own forwarded writes. They now take the urgent connection while those writes are late.
@@ -20,6 +20,7 @@ The seeds again thin the links into followers to between 8 and 128 KiB/s, whatev
 fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
+Under overload, spares whose pace is very near 1.3 Mbit/s may be waited for and given up by turns, so that the rate of writes swings.
 
 ## What remains
 

@@ -7,7 +7,7 @@
 **Cause.** "The slowest voter is never the spare" was applied to the voters that were working. With one of five away, the only spare is also the slowest.
 
 **Fix.** `Credit.spareLimit` holds the last spare too, except in a cluster of three. A voter that is too slow to be worth that counts as faulty, and status shows it as lagging. It is too slow
-if its pace is under an eighth of the rate at which writes went before they were limited, or under 1.5 Mbit/s. Without those bounds, a nearly dead replica could all but stop a sound quorum.
+if its pace is under an eighth of the rate at which writes went before they were limited, or under 1.3 Mbit/s. Without those bounds, a nearly dead replica could all but stop a sound quorum.
 
 **Test.** `TestTheLastSpareIsKeptWhileAMemberIsAway` in the simulator, where the stop falls from 74 s to under 2 s; `TestTheLastSpareSlowsWritesUnlessItIsFarTooSlow`.
 The lab's scenario passed once, but on a machine so busy that the load did not fill the link, which proves little.
