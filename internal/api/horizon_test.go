@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
@@ -85,8 +87,8 @@ func eachStockClient(t *testing.T, test func(d *harness, c rpc.LedgerServiceClie
 // longMemo makes a request far larger than anything else that a client sends.
 var longMemo = &pb.TransferRequest_Memo{Memo: strings.Repeat("m", 1000)}
 
-func (d *harness) pay(c rpc.LedgerServiceClient, id string, after uint64) error {
-	_, err := c.Transfer(d.Context(), connect.NewRequest(&pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1, Note: longMemo, After: &after}))
+func (d *harness) pay(c rpc.LedgerServiceClient, id string, after *uint64) error {
+	_, err := c.Transfer(d.Context(), connect.NewRequest(&pb.TransferRequest{Id: id, Debit: "a", Credit: "b", Amount: 1, Note: longMemo, After: after}))
 	return err
 }
 
@@ -102,10 +104,10 @@ func (d *harness) wantReason(err error, want pb.Reason) {
 
 func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 	eachStockClient(t, func(d *harness, c rpc.LedgerServiceClient, path *slowPath) {
-		d.must(d.pay(c, "w", 0))
+		d.must(d.pay(c, "w", nil))
 		path.hold(true)
 		late := make(chan error)
-		go func() { late <- d.pay(c, "w", 0) }()
+		go func() { late <- d.pay(c, "w", nil) }()
 		d.eventually("the retry is sent", func() bool { return path.hold(true) > len(longMemo.Memo) })
 		d.replica.Log.Expire(1)
 		path.hold(false)
@@ -117,14 +119,14 @@ func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 
 func TestAConnectionThatOutlivesTheWindowStillTakesWrites(t *testing.T) {
 	eachStockClient(t, func(d *harness, c rpc.LedgerServiceClient, _ *slowPath) {
-		d.must(d.pay(c, "w", 0))
+		d.must(d.pay(c, "w", nil))
 		d.replica.Log.AdvanceHorizon(1)
 		d.eventually("writes name the new horizon", func() bool {
-			d.must(d.pay(c, client.NewID().String(), 0))
+			d.must(d.pay(c, client.NewID().String(), nil))
 			return d.replica.LastWrite().Horizon == 2
 		})
 		d.replica.Log.Expire(1)
-		d.must(d.pay(c, "x", 0))
+		d.must(d.pay(c, "x", nil))
 	})
 }
 
@@ -151,12 +153,12 @@ func TestAStreamThatNamesNoHorizonEndsWhenItsOwnHasExpired(t *testing.T) {
 // A proxy that holds a request and then connects makes that request look new.
 func TestAfterProtectsACallThatAProxyHasHeld(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
-	d.must(d.pay(d.grpc(nil), "first", 0))
-	d.must(d.pay(d.grpc(nil), "w", 1))
+	d.must(d.pay(d.grpc(nil), "first", nil))
+	d.must(d.pay(d.grpc(nil), "w", new(uint64(1))))
 	d.replica.Log.Expire(1)
-	d.must(d.pay(d.grpc(nil), "w", 1))
+	d.must(d.pay(d.grpc(nil), "w", new(uint64(1))))
 	d.replica.Log.Expire(2)
-	d.wantReason(d.pay(d.grpc(nil), "w", 1), pb.Reason_REASON_STALE)
+	d.wantReason(d.pay(d.grpc(nil), "w", new(uint64(1))), pb.Reason_REASON_STALE)
 
 	transfer := &pb.Operation_Transfer{Transfer: &pb.TransferRequest{Id: "w", Debit: "a", Credit: "b", Amount: 1}}
 	_, err := d.grpc(nil).Submit(t.Context(), connect.NewRequest(&pb.SubmitRequest{Operations: []*pb.Operation{{Kind: transfer}}, After: new(uint64(1))}))
@@ -165,8 +167,8 @@ func TestAfterProtectsACallThatAProxyHasHeld(t *testing.T) {
 
 func TestAfterKeepsAWriteOutOfAClusterThatWentBack(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
-	d.must(d.pay(d.grpc(nil), "first", 0))
-	d.wantReason(d.pay(d.grpc(nil), "w", 2), pb.Reason_REASON_WRONG_LOG)
+	d.must(d.pay(d.grpc(nil), "first", nil))
+	d.wantReason(d.pay(d.grpc(nil), "w", new(uint64(2))), pb.Reason_REASON_WRONG_LOG)
 	if at := d.replica.Log.Position(ledger.ID{'w'}); at != 0 {
 		t.Errorf("the write committed at position %d", at)
 	}
@@ -179,6 +181,65 @@ func (lateReplica) HorizonAndPosition() (horizon, last ledger.Position) { return
 
 func TestAReplicaThatIsOnlyLateAcceptsAfter(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true, Backend: lateReplica{&apitest.Replica{Log: apitest.NewLog(1)}}})
-	d.must(d.pay(d.grpc(nil), "first", 0))
-	d.must(d.pay(d.grpc(nil), "w", 1))
+	d.must(d.pay(d.grpc(nil), "first", nil))
+	d.must(d.pay(d.grpc(nil), "w", new(uint64(1))))
 }
+
+// A client of an empty log has seen position 0.
+func TestAfterZeroProtectsACall(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.must(d.pay(d.grpc(nil), "w", new(uint64(0))))
+	d.replica.Log.Expire(1)
+	d.wantReason(d.pay(d.grpc(nil), "w", new(uint64(0))), pb.Reason_REASON_STALE)
+}
+
+func TestOnlyAHorizonThatTheReplicaChoseIsRenewable(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	want := func(caller string, limit ledger.Position) {
+		if got := d.replica.LastWrite().RenewUpTo; got != limit {
+			t.Errorf("the horizon of %s may be renewed up to %d, want %d", caller, got, limit)
+		}
+	}
+	d.must(d.pay(d.grpc(nil), "w", nil))
+	want("a single call", math.MaxUint64)
+	d.must(d.pay(d.grpc(nil), "x", new(uint64(1))))
+	want("a call with after", 2)
+	for named, limit := range []ledger.Position{math.MaxUint64, 0} {
+		d.ask(d.bare(), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0), Horizon: uint64(named)})
+		want("a stream's write", limit)
+	}
+}
+
+// A write waits for a read index if the replica is behind its "after". Its caller may have left by then.
+func TestAbandonedWritesThatWaitForTheirAfterStayWithinTheQuota(t *testing.T) {
+	const calls, quotaBytes = 100, 16 << 20
+	reads := make(chan struct{}, calls)
+	d := open(t, api.Options{Plaintext: true, MaxHeldBytes: quotaBytes, Backend: unansweredReads{&apitest.Replica{Log: apitest.NewLog(1)}, reads}})
+	request := &pb.SubmitRequest{After: new(uint64(math.MaxUint64))}
+	for range 500 {
+		transfer := &pb.TransferRequest{Id: "w", Debit: "a", Credit: "b", Amount: 1, Note: longMemo}
+		request.Operations = append(request.Operations, &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: transfer}})
+	}
+	c, before := d.grpc(nil), liveHeap()
+	for range calls {
+		ctx, leave := context.WithCancel(t.Context())
+		go func() {
+			select {
+			case <-reads:
+				leave()
+			case <-ctx.Done():
+			}
+		}()
+		_, _ = c.Submit(ctx, connect.NewRequest(request))
+		leave()
+	}
+	d.eventually("the heap is within the quota", func() bool { return liveHeap()-before < quotaBytes+8<<20 })
+}
+
+// unansweredReads is a replica that reports each read, and never answers it.
+type unansweredReads struct {
+	*apitest.Replica
+	reads chan<- struct{}
+}
+
+func (r unansweredReads) Read(replica.Query, func(replica.Answer, error)) { r.reads <- struct{}{} }

@@ -17,20 +17,24 @@ import (
 // can tell. But a client that has used the real cluster can. So a request may say what its caller
 // has seen of the log, and is served only if this cluster's log holds that.
 
-// maxSeenChecks bounds the checks that are reading history at once.
-const maxSeenChecks = 8
+const (
+	// maxSeenChecks bounds the checks that are reading history at once.
+	maxSeenChecks = 8
+	// seenCost is charged to the quota for the goroutine that makes a check.
+	seenCost = 8 << 10
+)
 
 var errWentBack = errors.New("this cluster's log has gone back, so it may have been restarted from old disks: tell an operator")
 
 // submit is [Backend.Submit] for a caller that has seen something of the log, unless seen is nil.
-func (s *Server) submit(seen *pb.Seen, w replica.Write, done func([]ledger.Receipt, error)) {
+func (s *Server) submit(t *tenant, seen *pb.Seen, w replica.Write, done func([]ledger.Receipt, error)) {
 	if s.plainlyHolds(seen) {
 		s.backend.Submit(w, done)
 		return
 	}
 	go func(w replica.Write) {
 		var err error
-		if w.Timeout, err = s.checkSeenWithin(w.Timeout, seen, w.Tenant); err != nil {
+		if w.Timeout, err = s.checkSeenWithin(w.Timeout, seen, t, len(w.Ops)); err != nil {
 			done(nil, err)
 			return
 		}
@@ -39,14 +43,14 @@ func (s *Server) submit(seen *pb.Seen, w replica.Write, done func([]ledger.Recei
 }
 
 // read is [Backend.Read] for a caller that has seen something of the log, unless seen is nil.
-func (s *Server) read(seen *pb.Seen, query replica.Query, done func(replica.Answer, error)) {
+func (s *Server) read(t *tenant, seen *pb.Seen, query replica.Query, done func(replica.Answer, error)) {
 	if s.plainlyHolds(seen) {
 		s.backend.Read(query, done)
 		return
 	}
 	go func(query replica.Query) {
 		var err error
-		if query.Timeout, err = s.checkSeenWithin(query.Timeout, seen, query.Tenant); err != nil {
+		if query.Timeout, err = s.checkSeenWithin(query.Timeout, seen, t, len(ledger.ID{})*(len(query.Accounts)+len(query.Operations))); err != nil {
 			done(replica.Answer{}, err)
 			return
 		}
@@ -66,13 +70,32 @@ func (s *Server) hasExecuted(position uint64) bool {
 
 // checkSeenWithin runs checkSeen for a request with a timeout, which may be zero, and returns what is
 // left of that timeout. Every error is a refusal.
-func (s *Server) checkSeenWithin(timeout time.Duration, seen *pb.Seen, tenant flow.Tenant) (left time.Duration, err error) {
+//
+// The check may outlast the request's connection, so it has a reservation of its own for the request's bytes.
+func (s *Server) checkSeenWithin(timeout time.Duration, seen *pb.Seen, t *tenant, bytes int) (left time.Duration, err error) {
 	began := time.Now()
-	err = s.checkSeen(s.closed, seen, tenant)
+	ctx, cancel := context.WithCancelCause(s.closed)
+	defer cancel(nil)
+	memory := s.quota.open(t.name, checkCloser(cancel))
+	defer memory.close()
+	if !memory.Take(seenCost + bytes) {
+		return 0, errCheckEvicted
+	}
+	err = s.checkSeen(ctx, seen, t.id)
 	if err != nil && !errors.Is(err, errWentBack) && !errors.Is(err, replica.ErrOverloaded) {
 		return 0, fmt.Errorf("%w: cannot check what the caller has seen: %w", replica.ErrNotReady, err)
 	}
 	return timeLeft(began, timeout), err
+}
+
+var errCheckEvicted = replica.OverloadedHereError{Refusal: fmt.Errorf("%w: too many requests wait for this replica to catch up: use another", replica.ErrOverloaded)}
+
+// A checkCloser ends a check when the quota evicts its reservation.
+type checkCloser context.CancelCauseFunc
+
+func (cancel checkCloser) Close() error {
+	cancel(errCheckEvicted)
+	return nil
 }
 
 // checkSeen returns errWentBack if the cluster's log lacks what a caller has seen.

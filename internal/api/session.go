@@ -2,8 +2,8 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +23,6 @@ const (
 	accountCost  = 128                     // for each account that is read
 	recordCost   = 256 + ledger.MaxOpBytes // for each operation that is looked up
 	pageCost     = 4 * packedPageBytes     // for a page of the log
-	seenCost     = 8 << 10                 // for the goroutine that checks what the caller has seen
 	// waitingCost is charged to the quota while the session's window is full. The reader then
 	// holds one more request, and HTTP/2 buffers further data behind it.
 	waitingCost = maxMessageBytes + 1<<20
@@ -123,8 +122,11 @@ func (s *session) handle(request *pb.StreamRequest) {
 		switch r.verb {
 		case pb.Verb_VERB_PING:
 		case pb.Verb_VERB_SUBMIT:
-			horizon := cmp.Or(ledger.Position(request.GetHorizon()), s.horizon)
-			r.failure = s.submit(r.tag, seen, replica.Write{Ops: payload, Horizon: horizon, Tenant: tenant, Timeout: timeout})
+			w := replica.Write{Ops: payload, Horizon: ledger.Position(request.GetHorizon()), Tenant: tenant, Timeout: timeout}
+			if w.Horizon == 0 {
+				w.Horizon, w.RenewUpTo = s.horizon, math.MaxUint64
+			}
+			r.failure = s.submit(r.tag, seen, w)
 		case pb.Verb_VERB_PROBE:
 			s.commit(r.tag, nil, replica.Write{Tenant: tenant}) // an empty write, by which a client tests that this replica can commit
 		case pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
@@ -173,9 +175,9 @@ func (s *session) submit(tag uint64, seen *pb.Seen, w replica.Write) *pb.Failure
 }
 
 func (s *session) commit(tag uint64, seen *pb.Seen, w replica.Write) {
-	if cost := requestCost + costOfSeen(seen) + len(w.Ops); s.charge(cost) {
+	if cost := requestCost + len(w.Ops); s.charge(cost) {
 		arrivedAt, timeout := time.Now(), w.Timeout
-		s.server.submit(seen, w, func(receipts []ledger.Receipt, err error) {
+		s.server.submit(s.memory.tenant, seen, w, func(receipts []ledger.Receipt, err error) {
 			s.postPaced(reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, receipts: receipts, err: err}, arrivedAt, timeout)
 		})
 	}
@@ -196,20 +198,13 @@ func (s *session) read(tag uint64, seen *pb.Seen, verb pb.Verb, payload []byte, 
 		query, each = replica.Query{Operations: ids}, recordCost
 	}
 	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
-	if cost := requestCost + costOfSeen(seen) + count*each; s.charge(cost) {
+	if cost := requestCost + count*each; s.charge(cost) {
 		arrivedAt := time.Now()
-		s.server.read(seen, query, func(answer replica.Answer, err error) {
+		s.server.read(s.memory.tenant, seen, query, func(answer replica.Answer, err error) {
 			s.postPaced(reply{tag: tag, verb: verb, cost: cost, answer: &answer, err: err}, arrivedAt, timeout)
 		})
 	}
 	return nil
-}
-
-func costOfSeen(seen *pb.Seen) int {
-	if seen == nil {
-		return 0
-	}
-	return seenCost
 }
 
 func (s *session) readLog(tag uint64, seen *pb.Seen, payload []byte, follow bool) *pb.Failure {

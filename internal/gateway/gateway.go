@@ -93,7 +93,9 @@ type Write struct {
 	// The write runs only while all history from Horizon on is retained. If Horizon is zero, the
 	// gateway chooses it. That covers delays from this replica on, but not delays on the way here.
 	Horizon ledger.Position
-	Tenant  flow.Tenant
+	// RenewUpTo lets the replica move Horizon this far, past history in which it finds none of the ids.
+	RenewUpTo ledger.Position
+	Tenant    flow.Tenant
 	// Timeout is how long the caller will still wait. Zero means [flow.Tuning.BatchLifetime].
 	Timeout time.Duration
 }

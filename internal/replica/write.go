@@ -16,6 +16,9 @@ type Write = gateway.Write
 // be old retries, and puts all operations in the log's short form. It reads only memory, and may
 // be called from any goroutine.
 func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
+	if w.RenewUpTo > w.Horizon {
+		w.Horizon = min(r.machine.RenewHorizon(w.Horizon, w.Ops), w.RenewUpTo)
+	}
 	possible := r.machine.PossibleDuplicates(w.Ops)
 	w.Ops = r.machine.Shorten(w.Ops)
 	return gateway.PreparedWrite{Write: w, ArrivedAt: r.env.Now(), PossibleDuplicates: possible}

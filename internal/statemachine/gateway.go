@@ -25,10 +25,7 @@ func (m *Machine) PossibleDuplicates(ops []byte) (possible []PossibleDuplicate) 
 	}
 	buffer := idBuffers.Get().(*[][16]byte)
 	defer idBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
-	for _, op := range ledger.Split(ops) {
-		*buffer = append(*buffer, ledger.IDOf(op))
-	}
+	*buffer = appendIDs((*buffer)[:0], ops)
 	indexes := index.PossiblyOnDisk(*buffer)
 	if len(indexes) == 0 {
 		return nil
@@ -41,6 +38,32 @@ func (m *Machine) PossibleDuplicates(ops []byte) (possible []PossibleDuplicate) 
 		}
 	}
 	return possible
+}
+
+func appendIDs(ids [][16]byte, ops []byte) [][16]byte {
+	for _, op := range ledger.Split(ops) {
+		ids = append(ids, ledger.IDOf(op))
+	}
+	return ids
+}
+
+// RenewHorizon returns a horizon that protects a valid batch as well as the given one, and that may last
+// much longer. If history from the horizon on is all here, and has none of the batch's ids, then any
+// other copy of those operations runs after that history. RenewHorizon looks only at memory.
+func (m *Machine) RenewHorizon(horizon ledger.Position, ops []byte) ledger.Position {
+	snap, index := m.snapshot.Load(), m.store.Index()
+	nothingExpires := snap.settings.RetainBytes == 0 && snap.settings.RetainAge == 0
+	oldest, last := snap.history.Oldest(), snap.history.Last()
+	if nothingExpires || index == nil || horizon < oldest || horizon > last {
+		return horizon
+	}
+	buffer := idBuffers.Get().(*[][16]byte)
+	defer idBuffers.Put(buffer)
+	*buffer = appendIDs((*buffer)[:0], ops)
+	if !index.SurelyLacks(uint64(oldest), uint64(last), *buffer) {
+		return horizon
+	}
+	return last + 1
 }
 
 // ConfirmAccounts says that another replica has opened the same first count accounts. Shorten uses

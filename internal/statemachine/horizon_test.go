@@ -29,3 +29,33 @@ func TestTheHorizonCoversTheWindowAndOutlastsADelay(t *testing.T) {
 		t.Error("nothing expired")
 	}
 }
+
+func TestAHorizonIsRenewedOnlyPastHistoryThatLacksTheIDs(t *testing.T) {
+	forgetful := small
+	forgetful.RetainBytes = 2 << 10
+	s := open(t, memfs.New(), tiny)
+	applyAll(t, s, payments(&chain{}, forgetful, 200)...)
+	oldest, last := s.State().Oldest, s.Last()
+	if oldest < 10 {
+		t.Fatalf("history begins at %d", oldest)
+	}
+	batch := func(ids ...uint64) (ops []byte) {
+		for _, id := range ids {
+			ops = new(transfer(id, 0, 1)).Append(ops)
+		}
+		return ops
+	}
+	renewed := 0
+	for at := ledger.Position(1); at <= last; at++ {
+		used, unused := uint64(at)-1, uint64(last+at)
+		if horizon := min(at, oldest); s.RenewHorizon(horizon, batch(unused, used)) != horizon {
+			t.Errorf("horizon %d is renewed for a retry of position %d", horizon, at)
+		}
+		if s.RenewHorizon(oldest, batch(unused)) == last+1 {
+			renewed++
+		}
+	}
+	if renewed < int(last)/2 { // a filter's false positive keeps the horizon
+		t.Errorf("the horizon is renewed for %d of %d new ids", renewed, last)
+	}
+}

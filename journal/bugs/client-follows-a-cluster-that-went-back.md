@@ -16,5 +16,7 @@ A stock client sets `after`: see [the API](../../docs/api.md#a-cluster-that-has-
 **Cost.** The first requests after a failover read one record, and wait for a read index if the new replica is behind the client. So does one request for each page, if a client both tails and writes, and
 so may a write with `after`. If an operator resumes a cluster that has lost writes, the clients that saw those writes refuse it until they are restarted. `StreamRequest` has a new field, `seen`.
 
+**Review.** An independent review restored every disk of a real cluster from a copy. The client refused it, also once it had grown longer, and accepted sound restarts.
+
 **What remains.** A client cannot refuse on evidence that it does not have. A new client, and each run of the command line, accepts any cluster with the right log id. Once the record has expired, and for
 `after`, only the position is compared.

@@ -17,6 +17,14 @@ The three calls also have a new optional field, `after`, which protects the whol
 have been idle for the grace period. A call that is delayed for longer than the grace, or that reaches a replica which lags by that much, is refused as `STALE`. A batch stream
 that names no horizon is ended once in each grace period.
 
+**Review.** An independent review found two faults in `after`, and both are fixed.
+
+- A value of zero, which a client of an empty log has, counted as absent, and protected nothing. `TestAfterZeroProtectsACall` shows it.
+- A write that waited for the replica to reach its `after` was charged to no quota once its caller had left. So short deadlines at a late replica held memory without limit.
+  The wait now has a reservation of its own. `TestAbandonedWritesThatWaitForTheirAfterStayWithinTheQuota` shows it.
+
+On real processes with a window of 4 s, idle and busy grpc-go and Node connections had no failure. One of 2,101 calls on HTTP/1 crossed the closing of its idle connection, and got no answer.
+
 **What no replica can fix.** Take two runs. In the first, a proxy holds an attempt until its id has expired, and then connects and sends it. In the second, the application uses the expired id
 for a new payment with the same terms. The replicas receive the same bytes at the same times, and have deleted all trace of the id. So they must treat both alike, and to refuse
 both they would have to remember every id for ever, which is what `retain_age` and `retain_size` turn off. A caller behind such a proxy must set `after`.

@@ -21,5 +21,8 @@ is 64 MiB of history at most. In `hostile/late-copies-by-size`, where it is shor
 as unknown. Both figures are single runs on a busy machine. A replica knows no horizons from before its process started, so it refuses a quiet client's call that is older than that,
 if any history has expired. `StreamResponse` has a new field, `past_horizons`.
 
+**Review.** An independent review found that the fix [refused new writes on a sound cluster](client-new-writes-refused-as-stale.md). The Go client's rules held.
+A call that outlasts the grace must not run, since nothing shows that its id is new. It ends as unknown, and not as refused, if an attempt got no answer.
+
 **What remains.** The age of a past horizon is measured by the replica's monotonic clock, and the age of the call by the client's. A quiet client's protection is
 shortened by any error in their rates. With a replica of an earlier build, the client behaves as before.

@@ -115,6 +115,27 @@ func (x *Index) PossiblyOnDisk(ids [][16]byte) (indexes []int) {
 	return slices.Compact(indexes)
 }
 
+// SurelyLacks reports whether memory alone shows that none of the ids is at a position from first to
+// last. It does no I/O, and may run concurrently with Close.
+func (x *Index) SurelyLacks(first, last uint64, ids [][16]byte) bool {
+	within := through(first, last)
+	s := searches.Get().(*search)
+	defer searches.Put(s)
+	lacks := true
+	for start := 0; lacks && start < len(ids); start += pieceIDs {
+		s.prepare(x.disk.seed, ids, start)
+		x.mu.RLock()
+		lacks = first >= x.expired && x.covers(within)
+		if lacks {
+			x.checkMemory(s, within)
+		}
+		x.mu.RUnlock()
+		lacks = lacks && len(s.found) == 0 && len(s.reads) == 0 && !s.corrupt
+	}
+	s.reads = slices.Delete(s.reads, 0, len(s.reads))
+	return lacks
+}
+
 // prepare resets the search for the piece that begins at ids[start].
 func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 	ids = ids[start:min(start+pieceIDs, len(ids))]
@@ -145,19 +166,24 @@ func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	if !x.covers(within) {
 		return false
 	}
-	for _, t := range x.memtables {
-		if t.span().overlaps(within) {
-			t.find(s)
-		}
-	}
 	earlier := len(s.reads)
-	s.checkRuns(&x.runs, within)
+	x.checkMemory(s, within)
 	for _, r := range s.reads[earlier:] {
 		r.run.readers.Add(1)
 	}
 	x.counters.finds.Add(int64(len(s.keys)))
 	x.counters.checks.Add(int64(s.checks))
 	return true
+}
+
+// checkMemory appends to s.found from the memtables, and to s.reads from the runs' filters. The caller holds x.mu.
+func (x *Index) checkMemory(s *search, within span) {
+	for _, t := range x.memtables {
+		if t.span().overlaps(within) {
+			t.find(s)
+		}
+	}
+	s.checkRuns(&x.runs, within)
 }
 
 // checkRuns checks the piece's lookups against the runs' filters, and appends to s.reads.

@@ -141,6 +141,8 @@ var mutants = []mutant{
 	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue = append(s.queue, p)`, `s.gateway.RenewHorizon(); p.Horizon = s.gateway.LocalHorizon(); s.queue = append(s.queue, p)`}}},
 	{name: "clients-horizon-is-ignored", patches: []patch{{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`}}},
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
+	{name: "renewal-ignores-the-ids", patches: []patch{{"statemachine/gateway.go", `if !index.SurelyLacks(`, `if false && !index.SurelyLacks(`}}},
+	{name: "renewal-skips-expired-history", tests: []string{"./internal/statemachine", "-run=RenewedOnly"}, patches: []patch{{"statemachine/gateway.go", ` || horizon < oldest`, ``}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
 	{name: "precheck-trusts-stale-history", patches: []patch{{"gateway/precheck.go", ` && position >= q.horizon`, ``}}},
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},

@@ -34,14 +34,15 @@ type operation struct {
 
 // A request is one attempt at one process.
 type request struct {
-	at       *process
-	began    time.Duration
-	horizon  ledger.Position
-	ended    bool
-	settled  bool // the receipts have been checked, so this attempt cannot explain a later execution
-	err      error
-	receipts []ledger.Receipt
-	answer   replica.Answer
+	at        *process
+	began     time.Duration
+	horizon   ledger.Position
+	renewable bool // the replica chose the horizon, and may move it
+	ended     bool
+	settled   bool // the receipts have been checked, so this attempt cannot explain a later execution
+	err       error
+	receipts  []ledger.Receipt
+	answer    replica.Answer
 }
 
 var errDied = errors.New("the replica died")
@@ -103,7 +104,11 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 		violate(exactlyOnce, "%v is committed, yet it was never sent, or refused each time", op.ID)
 	}
 	oldest := w.oracle.reference.oldest()
-	if !slices.ContainsFunc(o.open, func(r *request) bool { return r.horizon >= oldest }) {
+	// A renewable horizon may have expired, provided that the id is nowhere in the history that went with it.
+	mayRun := func(r *request) bool {
+		return r.horizon >= oldest || r.renewable && w.oracle.reference.lookup(op.ID, r.horizon, oldest-1) == nil
+	}
+	if !slices.ContainsFunc(o.open, mayRun) {
 		violate(exactlyOnce, "%v runs with history from %d on, which is past the horizon of every attempt", op.ID, oldest)
 	}
 	runs := !receipt.Duplicate && receipt.Outcome != ledger.IDConflict
@@ -116,7 +121,7 @@ func (w *world) committed(op ledger.Op, receipt ledger.Receipt) {
 	}
 }
 
-// write sends a request with the latest horizon that is safe.
+// write sends a request as a stock client would, with no horizon.
 func (w *world) write(p *process, ops ...*operation) *request {
 	return w.writeWith(replica.Write{}, p, ops...)
 }
@@ -126,9 +131,9 @@ func (w *world) write(p *process, ops ...*operation) *request {
 func (w *world) writeWith(write replica.Write, p *process, ops ...*operation) *request {
 	r, oldest := w.begin(p), w.oracle.reference.oldest()
 	if len(ops) > 0 && write.Horizon == 0 {
-		write.Horizon = latestSafeHorizon(p, ops)
+		write.Horizon, write.RenewUpTo = max(p.replica.Horizon(), 1), math.MaxUint64 // as package api does
 	}
-	r.horizon, write.Count = write.Horizon, len(ops)
+	r.horizon, r.renewable, write.Count = write.Horizon, write.RenewUpTo > 0, len(ops)
 	for _, o := range ops {
 		write.Ops, o.open = o.Append(write.Ops), append(o.open, r)
 	}
@@ -145,17 +150,6 @@ func (w *world) writeWith(write replica.Write, p *process, ops ...*operation) *r
 		p.replica.Submit(p.replica.Prepare(write), done)
 	})
 	return r
-}
-
-// latestSafeHorizon returns the latest horizon that a client has reason to name now. A retry may name
-// no more than the start of the duplicate window. Operations that were never sent may name the next position.
-func latestSafeHorizon(p *process, ops []*operation) ledger.Position {
-	settings := p.replica.Store().State().Settings
-	nothingExpires := settings.RetainBytes == 0 && settings.RetainAge == 0
-	if nothingExpires || slices.ContainsFunc(ops, func(o *operation) bool { return len(o.open) > 0 }) {
-		return max(p.replica.Horizon(), 1)
-	}
-	return p.replica.Position() + 1
 }
 
 func refusal(err error) bool {
@@ -378,10 +372,10 @@ func (w *world) load(t *task) {
 	}
 }
 
-// anyHorizon returns the horizon that a replica gives to a stock client's write, the last horizon that
-// a client received, or the highest valid horizon.
-func (w *world) anyHorizon(p *process, draw int) ledger.Position {
-	return [...]ledger.Position{p.replica.Horizon(), w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
+// anyHorizon returns no horizon, the last horizon that a client received, or the highest valid
+// horizon.
+func (w *world) anyHorizon(draw int) ledger.Position {
+	return [...]ledger.Position{0, w.clients.horizon, w.clients.horizon, w.oracle.reference.oldest()}[draw%4]
 }
 
 // anyTimeout returns no timeout, or one that may be too short for the request.
@@ -399,7 +393,7 @@ func (w *world) anyRequest(p *process) {
 		for i := range ops {
 			ops[i] = w.newOperation()
 		}
-		w.writeWith(replica.Write{Horizon: w.anyHorizon(p, draw), Tenant: flow.Tenant(draw % 3), Timeout: anyTimeout(draw)}, p, ops...)
+		w.writeWith(replica.Write{Horizon: w.anyHorizon(draw), Tenant: flow.Tenant(draw % 3), Timeout: anyTimeout(draw)}, p, ops...)
 	case draw < 80:
 		w.read(p, replica.Query{Accounts: []ledger.ID{pick(w.rand, c.accounts...), pick(w.rand, c.accounts...)}})
 	case draw < 95:
