@@ -47,7 +47,12 @@ Each was run against bb8dd17.
 
 `gone-back` tests a field that bb8dd17 lacks. It fired in `images-before-shrink`.
 
-## A fault of the checker
+## Faults of the checker
 
-From 27b0e9a on, `salvage` refuses while a replica's peer port accepts connections. The checker's proxy accepted them for replicas that were dead, so the refusal was right.
+At 27b0e9a, `salvage` refused while a replica's peer port accepted connections. The checker's proxy accepted them for replicas that were dead, so the refusal was right.
 The proxy now closes its ports for the salvage, and the rule is unchanged. Short runs with seeds 9131 to 9133 then passed at 27b0e9a, and bb8dd17 still failed.
+
+At 4573598, seeds 9134, 9135 and 9137 played nine episodes each, of forks, cold starts and salvage, with 88,084 writes. Nothing was lost, but `time` failed in all three, from within four seconds of each other, and `retention` in one.
+The checker takes the time of day once, and then uses a monotonic clock. The machine's time of day had moved against that clock: one record shows a step of 22 s, which also explains the history that seemed
+to expire at 23 s. The machine's uptime and time of day had drifted apart by over a minute in that hour. So these three runs say nothing about those two rules, and they were not repeated.
+The checker should record such steps.
