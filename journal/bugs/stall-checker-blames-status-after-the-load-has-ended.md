@@ -12,4 +12,7 @@ A simpler rule, that writes must still be failing at the end, would have missed 
 
 **Tests.** "An overload ends with refusals" in `TestAcceptsStallsThatBreakNoPromise`, and "available, until the clients have given up" in `TestRejectsMutatedHistories`.
 
+**Review.** An independent review found that the excuse was too wide. It also covered a cluster that went on refusing writes, if only this replica's own failures had stopped.
+It now holds only if clients send no write after that second. "Available, while other replicas refuse" in `TestRejectsMutatedHistories` failed before.
+
 **Cost.** None.

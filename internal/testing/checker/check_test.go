@@ -460,7 +460,8 @@ var mutations = map[string]struct {
 	}},
 	"P5: two slow links stop the others":              {[]rule{quorumCarriesLoad}, func(s *fixture) { stallWhileSlowed(s, 0, 1) }},
 	"P5: a stalled cluster is available":              {[]rule{availableMeansCommits}, func(s *fixture) { stallWithStatus(s, 6*time.Second, true) }},
-	"P5: available, until the clients have given up":  {[]rule{availableMeansCommits}, func(s *fixture) { failsAndIdles(s, 2*time.Second) }},
+	"P5: available, until the clients have given up":  {[]rule{availableMeansCommits}, func(s *fixture) { endsWithRefusals(s, 2*time.Second) }},
+	"P5: available, while other replicas refuse":      {[]rule{availableMeansCommits}, func(s *fixture) { failsAtFirst(s, 50*time.Millisecond) }},
 	"P5: status counts a replica that can't stand in": {[]rule{sparesAreReal}, func(s *fixture) { stallAfterStatus(s, 2) }},
 	"P5: a rebuild never ends": {[]rule{replicasReturn}, func(s *fixture) {
 		s.during(at(100), at(110), recording.Wiped, recording.Up, 4)

@@ -39,19 +39,26 @@ func stallWithStatus(s *fixture, availableFor time.Duration, failsWrites bool) {
 	}
 }
 
-// failsAndIdles is a long time without a receipt, in which replica 1 says "available". It fails writes only at first.
-func failsAndIdles(s *fixture, failsFor time.Duration) {
+// failsAtFirst is a long time without a receipt, in which replica 1 says "available". It fails writes only at first.
+func failsAtFirst(s *fixture, failsFor time.Duration) {
 	stallWithStatus(s, time.Minute, true)
 	for i := range s.samples {
 		s.samples[i].FailedWrites = min(s.samples[i].FailedWrites, int64(failsFor)/callGap)
 	}
 }
 
+// endsWithRefusals is failsAtFirst, but the clients stop sending too.
+func endsWithRefusals(s *fixture, failsFor time.Duration) {
+	before := len(s.calls)
+	failsAtFirst(s, failsFor)
+	s.calls = s.calls[:before+int(int64(failsFor)/callGap)]
+}
+
 func TestAcceptsStallsThatBreakNoPromise(t *testing.T) {
 	for name, add := range map[string]func(*fixture){
 		"most links are slow":            func(s *fixture) { stallWhileSlowed(s, 0, 1, 2) },
 		"status notices in time":         func(s *fixture) { stallWithStatus(s, 4*time.Second, true) },
-		"an overload ends with refusals": func(s *fixture) { failsAndIdles(s, 50*time.Millisecond) },
+		"an overload ends with refusals": func(s *fixture) { endsWithRefusals(s, 50*time.Millisecond) },
 		"no write reaches the replica":   func(s *fixture) { stallWithStatus(s, time.Minute, false) },
 	} {
 		s := newFixture(fixtureCalls)
