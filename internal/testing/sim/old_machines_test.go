@@ -58,3 +58,42 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 		})
 	}
 }
+
+// Three sound members come back after a power cut. Two members and a standby stay down. The three see what they
+// see in TestOldDisksAwaitAStandbyThatMayHaveBecomeAMember, so the two tests cannot both pass.
+func TestASilentStandbyDoesNotBlockAShortColdStart(t *testing.T) {
+	knownbug.Open(t, "protocol-silent-standbys-block-a-short-cold-start")
+	s := &script{t: t}
+	s.playAll(powerCutWithAStandby + `
+		start 2,3,4
+		expect leader 2,3,4`)
+}
+
+func TestOldDisksAwaitAStandbyThatMayHaveBecomeAMember(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(`cluster 5 standbys=1 short-wait impatient
+		await vouched all
+		wait 2
+		image 2,3
+		power-cut 4
+		await members 0,1,2,3,5
+		write w at 0
+		isolate 2,3,4
+		restore-machine 2,3
+		start 2,3,4
+		never leader 2,3,4
+		heal`)
+}
+
+func TestAShortColdStartGoesOnOnceTheStandbyAnswers(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(powerCutWithAStandby + `
+		start 2,3,4,5
+		expect leader 2,3,4
+		heal`)
+}
+
+const powerCutWithAStandby = `cluster 5 standbys=1 short-wait
+	await vouched all
+	write w at 0
+	power-cut all`
