@@ -15,6 +15,8 @@ Some conventions hold throughout:
 - The lab's five replicas are in three sites: east, which has the primary; west, which is near; and a far site with one replica.
 - Seven hexadecimal digits name a commit.
 
+[The bugs](bugs/README.md) have a page each, and an index of their own.
+
 ## The protocol
 
 - [Votes belong to incarnations, which the log seats in a roster](votes-belong-to-incarnations.md).

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -243,3 +244,16 @@ type unansweredReads struct {
 }
 
 func (r unansweredReads) Read(replica.Query, func(replica.Answer, error)) { r.reads <- struct{}{} }
+
+// A proxy holds an attempt until its id has expired, and only then connects and sends it.
+func TestASingleCallThatAProxyHeldUntilItsIDExpiredDoesNotRun(t *testing.T) {
+	knownbug.Open(t, "client-late-single-call-pays-twice")
+	eachStockClient(t, func(d *harness, proxy rpc.LedgerServiceClient, _ *slowPath) {
+		first := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{'w'}, Debit: ledger.ID{'a'}, Credit: ledger.ID{'b'}, Amount: 1}
+		d.replica.Log.Commit(first.Append(nil))
+		d.replica.Log.Expire(1)
+		if err := d.pay(proxy, "w", nil); err == nil {
+			d.Errorf("the attempt ran again, at position %d", d.replica.Log.Position(first.ID))
+		}
+	})
+}

@@ -1,6 +1,6 @@
 # A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** A stock client got no answer in half a second, sent the same transfer to another replica, and had its receipt. The first attempt arrived after the window, and ran as new.
 
@@ -28,4 +28,4 @@ On real processes with a window of 4 s, idle and busy grpc-go and Node connectio
 **What no replica can fix.** Take two runs. In the first, a proxy holds an attempt until its id has expired, and then connects and sends it. In the second, the application uses the expired id
 for a new payment with the same terms. The replicas receive the same bytes at the same times, and have deleted all trace of the id. So they must treat both alike, and to refuse
 both they would have to remember every id for ever, which is what `retain_age` and `retain_size` turn off. A caller behind such a proxy must set `after`.
-[The guarantees](../../docs/guarantees.md#the-duplicate-window) list the cases.
+[The guarantees](../../docs/guarantees.md#the-duplicate-window) list the cases. `TestASingleCallThatAProxyHeldUntilItsIDExpiredDoesNotRun` shows one, and is expected to fail.

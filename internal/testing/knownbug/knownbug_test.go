@@ -1,0 +1,58 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	repository = os.DirFS("../../..")
+	status     = regexp.MustCompile(`\A# .*\n\n\*\*Status: (fixed|partly fixed|open)\.\*\*`)
+)
+
+// An open bug has a marked test and is among the README's known issues. A fixed bug has no mark.
+func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
+	marks, err := Find(repository)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
+	index := read(t, "journal/bugs/README.md")
+	pages, _ := fs.Glob(repository, "journal/bugs/*-*.md")
+	for _, mark := range marks {
+		if !slices.Contains(pages, "journal/bugs/"+mark.Bug+".md") {
+			t.Errorf("%s in %s is marked with %s, which has no page", mark.Run, mark.Dir, mark.Bug)
+		}
+	}
+	for _, page := range pages {
+		bug := strings.TrimSuffix(path.Base(page), ".md")
+		marked := slices.ContainsFunc(marks, func(m Mark) bool { return m.Bug == bug })
+		match := status.FindStringSubmatch(read(t, page))
+		switch {
+		case match == nil:
+			t.Errorf("%s needs a line such as **Status: open.** under its title", page)
+		case !strings.Contains(index, "("+bug+".md) | "+match[1]+" |"):
+			t.Errorf("journal/bugs/README.md does not list %s as %s", bug, match[1])
+		case match[1] == "fixed" && marked:
+			t.Errorf("%s is fixed, but a test is still marked with it", bug)
+		case match[1] == "open" && !marked:
+			t.Errorf("%s is open, but no test is marked with it", bug)
+		case match[1] != "fixed" && !strings.Contains(knownIssues, page):
+			t.Errorf("the README's known issues do not link to %s", page)
+		}
+	}
+}
+
+func read(t *testing.T, name string) string {
+	t.Helper()
+	text, err := fs.ReadFile(repository, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}

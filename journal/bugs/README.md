@@ -1,0 +1,166 @@
+# The bugs
+
+Independent reviews of commit bb8dd17 found these bugs, and checks of the fixes found those in the last table. Each page says how the bug showed, its cause, its fix,
+the test that shows it, and what the fix cost. [The README](../../README.md#known-issues) tells users what is still broken.
+
+A bug that is not fixed has a test that is [marked as expected to fail](../../internal/testing/knownbug), or links to a bug that has. `go test` skips those tests, and `scripts/known-bugs` runs them.
+`go test ./internal/testing/knownbug` checks that the marks, the pages, this index and the README agree.
+
+## Lost writes, forks, and commands that destroy data
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [protocol-former-members-restart-old-cluster](protocol-former-members-restart-old-cluster.md) | fixed | After three swaps, the former members and two faulty members restarted the old cluster, and the same money was spent twice |
+| [protocol-one-snapshot-forks-after-a-swap](protocol-one-snapshot-forks-after-a-swap.md) | fixed | With `cold_start_wait`, one member's snapshot and two former members forked the log |
+| [protocol-snapshots-from-before-growth-fork](protocol-snapshots-from-before-growth-fork.md) | partly fixed | With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own |
+| [protocol-replaced-machines-restart-old-log](protocol-replaced-machines-restart-old-log.md) | fixed | Machines that had been replaced restarted the log without its acknowledged writes |
+| [protocol-blank-stand-in-loses-write](protocol-blank-stand-in-loses-write.md) | fixed | A blank stand-in counted as a holder of a change of members, and a later cold start lost writes |
+| [operator-init-founds-over-history](operator-init-founds-over-history.md) | fixed | `init` founded an empty ledger beside running replicas that held the old one |
+| [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another |
+| [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files |
+| [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them |
+| [operator-salvage-takes-denial-for-silence](operator-salvage-takes-denial-for-silence.md) | fixed | `salvage` took a refused certificate for a replica that is not running, and forked a healthy cluster |
+| [operator-interrupt-disables-salvage-checks](operator-interrupt-disables-salvage-checks.md) | fixed | Ctrl-C switched off the checks of `salvage`, and the salvage went ahead |
+| [operator-salvage-overlooks-added-replica](operator-salvage-overlooks-added-replica.md) | fixed | `salvage` did not ask a standby that the cluster file lacked, and dropped a payment which that standby held |
+| [operator-salvage-accepts-missing-log](operator-salvage-accepts-missing-log.md) | fixed | `salvage` accepted a directory with no write-ahead log, and `verify` passed one with no log files |
+| [storage-verify-passes-corrupt-table](storage-verify-passes-corrupt-table.md) | fixed | `verify` passed a directory with a corrupt table of chunk hashes, and a salvage from it never ended |
+| [operator-capitalised-key-skips-unit-check](operator-capitalised-key-skips-unit-check.md) | fixed | A capitalised key in the cluster file bypassed the checks on numbers |
+| [storage-retention-by-age-unconfirmed](storage-retention-by-age-unconfirmed.md) | fixed | While the log's time stood still, a first limit on age deleted history with no confirmation |
+| [operator-older-build-is-called-safe-to-stop](operator-older-build-is-called-safe-to-stop.md) | fixed | `--safe-to-stop` allowed every step of an upgrade that cannot work, and the error advised wiping each disk |
+| [operator-wrong-directory-is-changed](operator-wrong-directory-is-changed.md) | partly fixed | A directory of another log was refused only after its write-ahead log and hard state had been rewritten |
+
+## Wrong answers
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice |
+| [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good |
+| [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it |
+| [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired |
+| [client-zero-id-pays-twice](client-zero-id-pays-twice.md) | fixed | `ledgerlog transfer` took an id of zeros for no id, so repeating the command paid again |
+| [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records |
+| [client-readlog-lacks-acknowledged-write](client-readlog-lacks-acknowledged-write.md) | fixed | `ReadLog` returned a log that lacked writes which had been acknowledged before the call |
+| [client-salvage-overstates-shared-position](client-salvage-overstates-shared-position.md) | fixed | After a salvage, readers were told that the two logs agree through a position at which they differ |
+| [client-tail-leaves-log-id-empty](client-tail-leaves-log-id-empty.md) | fixed | `Client.LogID` could be empty while `Tail` was delivering records |
+| [storage-index-flip-hides-payment](storage-index-flip-hides-payment.md) | fixed | After one flipped bit in the id index's memory, a look-up called a committed transfer absent, for good and with no alert |
+| [protocol-flipped-bit-gives-wrong-receipt](protocol-flipped-bit-gives-wrong-receipt.md) | partly fixed | After one flipped bit in the primary's memory, a client was told that a declined payment had been applied |
+| [ports-truncated-body-commits](ports-truncated-body-commits.md) | fixed | Over HTTP/2, the first part of a truncated batch committed |
+| [client-memo-bytes-replaced](client-memo-bytes-replaced.md) | fixed | `ledgerlog transfer --memo` replaced bytes that were not UTF-8 |
+| [ports-stalled-upload-is-called-invalid](ports-stalled-upload-is-called-invalid.md) | fixed | A valid transfer whose body was delayed for ten seconds was refused as `INVALID` |
+| [client-unknown-exit-without-id](client-unknown-exit-without-id.md) | fixed | A command that could not print its receipt said to retry with the same id, and did not name the id |
+| [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change |
+| [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica |
+| [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes |
+| [stall-lag-is-underestimated-when-load-falls](stall-lag-is-underestimated-when-load-falls.md) | fixed | After a peak, status counted a follower that was 17 s behind as a spare |
+| [stall-spare-counts-a-voter-that-cannot-acknowledge](stall-spare-counts-a-voter-that-cannot-acknowledge.md) | fixed | Status counted a follower as a spare although none of its acknowledgements reached the primary |
+| [known-status-overstates-spares-on-thin-links](known-status-overstates-spares-on-thin-links.md) | partly fixed | Status said that two replicas may fail, and when they did, no write was answered, because the remaining followers had thin links |
+| [ports-largest-retention-breaks-status](ports-largest-retention-breaks-status.md) | fixed | After a retention age of over 292 years was set, `status` said that no replica answered |
+
+## Security
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [ports-strangers-leak-memory-for-five-minutes](ports-strangers-leak-memory-for-five-minutes.md) | fixed | Each HTTP/2 health check that a stranger abandoned stayed in memory for five minutes |
+| [ports-revoked-admin-stalls-rebuild](ports-revoked-admin-stalls-rebuild.md) | fixed | A restarted replica obeyed an admin certificate that had been revoked while it was down |
+| [ports-grpc-web-trailers-escape-quota](ports-grpc-web-trailers-escape-quota.md) | fixed | Unread gRPC-Web trailers pinned megabytes each, outside the memory quota |
+| [ports-strangers-outlive-their-connections](ports-strangers-outlive-their-connections.md) | fixed | A stranger's HTTP/2 connection that sent an invalid frame kept its goroutines for a second after it had closed |
+| [ports-metrics-escape-quota](ports-metrics-escape-quota.md) | fixed | Unread answers of `/metrics` were not charged to the memory quota |
+| [ports-cancelled-refusal-panics](ports-cancelled-refusal-panics.md) | fixed | Cancelling a refused call in Connect's streaming protocol panicked its handler, and each panic was logged |
+| [ports-unread-tail-is-never-disconnected](ports-unread-tail-is-never-disconnected.md) | fixed | A `Tail` whose client had stopped reading was never ended |
+| [ports-revoke-two-in-a-row-loses-quorum](ports-revoke-two-in-a-row-loses-quorum.md) | fixed | Revoking two replicas in quick succession took away the quorum, so that nobody could unrevoke |
+| [ports-revoke-behind-a-cut-link-loses-quorum](ports-revoke-behind-a-cut-link-loses-quorum.md) | fixed | A voter that the quorum needed was revoked, because the replica that was asked could not hear that voter |
+| [operator-remove-of-absent-slot-revokes](operator-remove-of-absent-slot-revokes.md) | fixed | `member remove` of a slot that the cluster did not have succeeded, and revoked that slot's certificate |
+| [ports-resumption-locks-out-renewed-holder](ports-resumption-locks-out-renewed-holder.md) | fixed | After a revocation, a client that resumed TLS sessions was locked out although it had its new certificate |
+| [ports-revoking-many-connections-deposes-primary](ports-revoking-many-connections-deposes-primary.md) | fixed | Revoking a certificate with thousands of connections paused all writes, and deposed a healthy primary |
+
+## Stalls
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [protocol-one-faulty-primary-stalls-for-ever](protocol-one-faulty-primary-stalls-for-ever.md) | fixed | A primary that could not reach two healthy followers took their seats, and when it died, four healthy replicas stalled for ever |
+| [protocol-failed-candidate-blocks-recovery](protocol-failed-candidate-blocks-recovery.md) | fixed | One voter whose election had failed kept a restarted replica from beginning its recovery |
+| [default-needless-roll-call-stalls-four](default-needless-roll-call-stalls-four.md) | fixed | After an outage, one restarted replica took every voter's seat with a needless roll call, and one bad disk then stalled four healthy replicas |
+| [known-one-broken-link-blocks-cold-start](known-one-broken-link-blocks-cold-start.md) | fixed | One broken link between two members kept the cluster from restarting after a power cut |
+| [known-standby-blocks-cold-start](known-standby-blocks-cold-start.md) | fixed | A standby with the best log and one broken link kept five healthy members from restarting after a power cut |
+| [default-new-primary-restarts-vacate](default-new-primary-restarts-vacate.md) | fixed | Each change of primary started the minute of `vacate` again, so a dead machine kept its seat and blocked a cold start |
+| [known-half-vacated-seat-stalls-three-voters](known-half-vacated-seat-stalls-three-voters.md) | open | Three running voters elect no primary, if two replicas fail just as the third one's seat is being vacated |
+| [known-election-polls-flood-a-thin-link](known-election-polls-flood-a-thin-link.md) | partly fixed | Three running voters never elected a primary if one had a thin link, because their polls filled it |
+| [known-hung-watermark-blocks-cold-start](known-hung-watermark-blocks-cold-start.md) | fixed | If the device of one replica's watermark hangs, that replica never starts and logs nothing about it, so the whole cluster stays down after a power cut |
+| [protocol-resume-awaits-an-outsider](protocol-resume-awaits-an-outsider.md) | fixed | `resume` never restarted the cluster while a machine ran that was in the cluster file but not in the cluster |
+| [stall-hung-donor-blocks-a-rebuild](stall-hung-donor-blocks-a-rebuild.md) | fixed | While one replica's disk is hung or very slow, another replica's rebuild asks only that replica for its next entry, and never ends |
+| [protocol-distant-replica-repairs-for-ever](protocol-distant-replica-repairs-for-ever.md) | fixed | A distant replica that needs an expired segment asks its peers for it for ever, and never copies a checkpoint or votes again |
+| [known-full-replica-never-votes-again](known-full-replica-never-votes-again.md) | open | A replica whose disk was full never votes again after retention is lowered, although it votes at once if its directory is emptied |
+| [known-distant-replica-never-regains-its-vote](known-distant-replica-never-regains-its-vote.md) | fixed | With a small `window`, a replica that was away for 2 s never regains its vote under load, although it kept up as a voter |
+| [operator-demote-leaves-lagging-quorum](operator-demote-leaves-lagging-quorum.md) | fixed | `member demote` was accepted although the remaining members lagged, and writes stopped until they had caught up |
+| [protocol-new-primary-promotes-lagging-standby](protocol-new-primary-promotes-lagging-standby.md) | fixed | Just after an election, the primary promoted a standby that was seconds behind |
+| [protocol-short-vacate-swaps-for-ever](protocol-short-vacate-swaps-for-ever.md) | fixed | With a `vacate` shorter than `heartbeat`, a healthy cluster swapped a member for its standby at every heartbeat |
+| [storage-tiny-index-memory-stalls](storage-tiny-index-memory-stalls.md) | fixed | `index_memory = 16` was accepted as 16 bytes, and the cluster stalled |
+| [storage-lost-index-file-stops-replica](storage-lost-index-file-stops-replica.md) | fixed | A replica exited if a file of its id index was deleted while it ran |
+
+## Overload and slow links
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | open | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops |
+| [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever |
+| [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute |
+| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | open | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
+| [stall-dead-standbys-depose-every-primary](stall-dead-standbys-depose-every-primary.md) | fixed | While three standbys were down, every primary was deposed after one second |
+| [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | open | A replica whose inbound link is very thin keeps calling itself ready, and takes writes that it cannot answer, for up to half a minute, although four replicas are sound |
+| [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | open | A primary whose own links to two followers are thin stays primary, and holds the whole cluster to that rate, although any other member could carry the load |
+| [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | open | At twelve points of the grey sweep, writes still fail 5.5 to 9 s after a primary's link has degraded, and six of those points passed when the sweep was last recorded |
+| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | open | After every replica's link has been slow, writes go on failing for 10 s once a quorum of seven is sound again, because only one candidate is tried every 3 s |
+| [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | open | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
+| [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | open | Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again |
+| [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
+| [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | open | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
+| [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | open | On links that reorder frames, the primary silently drops each forwarded write that a later one has overtaken, so a sound quorum does not carry the load |
+| [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | open | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 |
+
+## Clients and commands
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [ports-small-calls-deadlock-http2-window](ports-small-calls-deadlock-http2-window.md) | fixed | A burst of small gRPC calls from a Node client deadlocked its HTTP/2 connection |
+| [client-slow-link-livelock](client-slow-link-livelock.md) | open | On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits |
+| [client-slow-retry-is-resent-for-ever](client-slow-retry-is-resent-for-ever.md) | open | The Go client never gets the answer to a batch of old retries that takes a replica one second, because it moves to the next replica after 0.6 s and starts again |
+| [client-sticks-behind-a-load-balancer](client-sticks-behind-a-load-balancer.md) | open | A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work |
+| [client-one-hung-read-stops-every-tail](client-one-hung-read-stops-every-tail.md) | fixed | One hung read of history stopped every `Tail` at that replica |
+| [client-tail-ignores-new-addresses](client-tail-ignores-new-addresses.md) | fixed | `Tail` dialled only the addresses that the client was first given |
+| [client-denied-tail-hangs-after-a-removal](client-denied-tail-hangs-after-a-removal.md) | fixed | A `Tail` that every replica denied hung for ever if one of its addresses was dead |
+| [client-tail-command-never-ends](client-tail-command-never-ends.md) | fixed | `ledgerlog tail` without `--follow` never ended if all of history had expired |
+| [operator-two-paused-replicas-block-admin-calls](operator-two-paused-replicas-block-admin-calls.md) | fixed | When the first two replicas in the cluster file are paused, `member`, `certs revoke`, `set` and `resume` all time out, although three replicas are sound |
+| [operator-one-bad-certificate-blocks-admin-calls](operator-one-bad-certificate-blocks-admin-calls.md) | fixed | One replica whose TLS handshake fails makes every admin command fail, although the other replicas would accept it |
+| [client-idle-client-does-not-fail-over](client-idle-client-does-not-fail-over.md) | fixed | A Go client that had been idle for longer than the duplicate window did not fail over |
+| [client-clock-step-breaks-deadlines](client-clock-step-breaks-deadlines.md) | fixed | After the application's clock has been set back, a running Go client refuses for ever every call whose deadline is a time of day and is nearer than that step |
+| [client-close-does-not-end-admin-calls](client-close-does-not-end-admin-calls.md) | fixed | `Client.Close` does not end admin calls: a change of settings that had not been sent goes on, and commits seconds after `Close` has returned |
+| [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | open | On disks that take 2 ms for a read, an idle replica holds a full batch of old retries for 3.5 s, finishes every look-up, and then refuses the batch as overloaded, every time |
+| [client-undecodable-request-looks-unknown](client-undecodable-request-looks-unknown.md) | fixed | A write that could not be decoded looked as if it might have committed |
+| [client-typescript-example-never-exits](client-typescript-example-never-exits.md) | fixed | With its first replica frozen, the TypeScript example pays through another replica, prints its result, and then never exits |
+| [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | open | A removed replica that is started again, or that was down when it was removed, runs for ever and never exits with status 4 |
+| [operator-standby-disk-misleads-advice](operator-standby-disk-misleads-advice.md) | fixed | With a standby among the survivors, `status` and `salvage` each sent the operator to a command that refuses |
+| [operator-runbook-steps-fail-as-written](operator-runbook-steps-fail-as-written.md) | fixed | Three procedures in the runbooks fail when they are followed as written |
+| [promise-verify-fails-during-a-copy](promise-verify-fails-during-a-copy.md) | fixed | `verify` reported missing files for an undamaged replica that was stopped during a copy |
+| [operator-dev-fails-after-a-removal](operator-dev-fails-after-a-removal.md) | fixed | After a `member remove`, `ledgerlog dev` never says "Ready" again, and two minutes after each start it stops the healthy cluster and exits with 1 |
+
+## Checks that were wrong
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [default-simulator-excuses-stalls](default-simulator-excuses-stalls.md) | fixed | The simulator's seeds excused, or never reached, the stalls of healthy replicas |
+| [stall-checker-blames-status-after-the-load-has-ended](stall-checker-blames-status-after-the-load-has-ended.md) | fixed | The lab's checker said that status lied, when an overload ended with refusals and the cluster was then idle |
+| [stall-three-scenarios-cannot-conclude](stall-three-scenarios-cannot-conclude.md) | fixed | Three scenarios ended as inconclusive through faults of their own, so the promise check could never pass |
+| [stall-lab-stock-clients-never-leave-their-site](stall-lab-stock-clients-never-leave-their-site.md) | fixed | After a wipe, the lab's stock gRPC clients alternated between their site's two replicas, and never tried the other three |
+
+## Found while fixing the others
+
+| Bug | Status | What went wrong |
+|---|---|---|
+| [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice |
+| [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
+| [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
+| [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
+| [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
+| [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
+| [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
+| [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
