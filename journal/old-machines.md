@@ -10,10 +10,10 @@ So enough out-of-date disks agreed among themselves, and started a second cluste
 [The protocol](../docs/protocol.md#old-machines) has the argument, and `internal/vsr/trust.go` the code.
 
 1. A call that no operator has ordered needs all but f of the known slots, by the smallest membership that its log lists. Standbys count, and so do the slots in the answerers' cluster files.
-2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history.
+2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history, and is not seated by a roll call.
 3. An opening entry needs a majority of real holders among the members of each listed roster.
 4. A blank disk reports its watermark, and a log that lacks the watermark's commit cannot call the roll.
-5. The primary refuses to add a replica or to shrink while a member is down, and to add one to three members with `cold_start_wait`, unless it is given `--allow-old-disks`.
+5. The primary refuses to add a replica or to shrink while a member is down, or with `cold_start_wait`, unless it is given `--allow-old-disks`.
 
 ## Why our tests missed it
 
@@ -25,12 +25,11 @@ The model's watermark exposed every disk that came back, and the simulator resto
 - **Await every standby.** Then one dead standby would block every cold start.
 - **Count a replaced disk as silent.** An image from before a wipe looks the same, so one faulty member would stall a cold start for ever.
 - **One id that changes at each start.** A crash between a seat's entry and the write of the id would make a sound disk look replaced. So half of the id lasts as long as the disk's history.
-- **Refuse every addition and every shrinking under `cold_start_wait`.** That would put the rest of [the open case](bugs/protocol-a-quorum-of-old-disks-forks.md) behind the override, but would not remove it.
-  Every routine move of a healthy replica would then need the override, and a replaced machine needs no command at all.
 
 ## The cost
 
 - **Availability.** A cold start with more than f silent machines, standbys included, needs `ledgerlog resume`. With `cold_start_wait`, two dead members and a dead standby used to resume by themselves.
   That state is exactly what the answerers see in [a fork](bugs/protocol-one-snapshot-forks-after-a-swap.md), so both cannot be had. A slot that a cluster file names and that never runs counts as silent too.
+- **Operations.** With `cold_start_wait`, even a routine move of a healthy replica needs `--allow-old-disks`.
 - **Protocol.** `Report` has two more fields, and `ChangeRequest` one. An earlier build ignores them, and is as safe as it was. No format changes: the disk's id uses fields that were there.
   A disk from an earlier build gets its id at its next start.

@@ -36,24 +36,42 @@ func (r *Replica) knownSlots(reports *peerReports) SlotSet {
 // historyQuorums reports whether every roster that the log lists has a quorum of members whose
 // disks have history, and have not been replaced.
 func (r *Replica) historyQuorums(reports *peerReports) bool {
-	return r.log.everyListedRoster(func(roster *Roster) bool {
-		counts := func(slot Slot) bool { return reports[slot].History && !r.replacedIn(roster, reports[slot]) }
-		return majority(roster.Members.Where(counts), roster.Members)
-	})
+	counted := reports.where(r.hasOwnHistory)
+	return r.log.everyListedRoster(func(roster *Roster) bool { return majority(counted, roster.Members) })
 }
 
-// replacedIn reports whether a roster seats another disk in the slot of a report's sender. The
-// sender's disk then lacks whatever that other disk acknowledged, just as a blank disk does.
-func (r *Replica) replacedIn(roster *Roster, report peerReport) bool {
-	slot := report.from.Slot
-	if roster.Disks[slot] == 0 || report.Disk == 0 {
-		return false // the seat is vacant, or an earlier build gave one of the disks no id
+// seatedByCall returns the answerers that a roll call's entry seats. A replaced disk is left out, like a blank
+// one: its successor may return without the entry. Only an operator's call can be so short of disks as to need it.
+func (r *Replica) seatedByCall(answers *peerReports) SlotSet {
+	if !r.historyQuorums(answers) {
+		return answers.where(func(report peerReport) bool { return report.History })
 	}
-	if !report.Disk.sameOrigin(roster.Disks[slot]) {
+	return answers.where(r.hasOwnHistory)
+}
+
+func (r *Replica) hasOwnHistory(report peerReport) bool { return report.History && !r.replaced(report) }
+
+// replaced reports whether a listed roster seats another disk in the slot of a report's sender. The
+// sender's disk then lacks whatever that other disk acknowledged, just as a blank disk does.
+func (r *Replica) replaced(report peerReport) bool {
+	slot := report.from.Slot
+	// The seat may be vacant, or an earlier build may have given one of the disks no id.
+	unknown := func(roster *Roster) bool { return roster.Disks[slot] == 0 || report.Disk == 0 }
+	if r.log.everyListedRoster(unknown) {
+		return false
+	}
+	if !r.log.everyListedRoster(func(roster *Roster) bool { return unknown(roster) || report.Disk.sameOrigin(roster.Disks[slot]) }) {
 		return true
 	}
 	// A disk keeps its whole id while it is vouched for. So if no seat names it, a copy has taken its place.
 	return report.Vouched && r.log.everyListedRoster(func(other *Roster) bool { return other.Disks[slot] != report.Disk })
+}
+
+// hearsOfLaterPrimary reports whether a peer that has a working primary knows of a commit which this log
+// lacks. Such a peer would ignore a call, and so counts as silent, but it proves that the log is out of date.
+func (r *Replica) hearsOfLaterPrimary() bool {
+	recent := r.recentReports()
+	return recent.where(func(report peerReport) bool { return report.InTouch && r.lacks(report.Commit) }) != 0
 }
 
 // lacksWatermark reports whether a report's watermark names a commit that this replica's log lacks.
@@ -68,13 +86,16 @@ func (r *Replica) checkOldDisks(c Change) Refusal {
 	if c.AllowOldDisks || c.Add == 0 && c.Demote.Len() <= c.Promote.Len() {
 		return Refusal{}
 	}
-	members := r.log.latestRoster().Members
-	// Snapshots of two machines would be a vouched quorum, although five members must tolerate them.
-	if c.Add != 0 && members.Len() == 3 && r.tuning.ColdStart > 0 {
+	// Snapshots of a majority would be a vouched quorum, although at most f of them need still be members.
+	if r.tuning.ColdStart > 0 {
 		return Refusal{Reason: OldSnapshots}
 	}
 	// A member that is down keeps a log without the change for as long as its disk exists.
-	down := members.Where(func(slot Slot) bool { return slot != r.slot && r.silent(&r.lead.followers[slot]) })
+	down := r.log.latestRoster().Members.Where(func(slot Slot) bool {
+		f := &r.lead.followers[slot]
+		unheard := f.versions == Versions{} // a new primary only assumes that its followers are alive
+		return slot != r.slot && (unheard || r.silent(f))
+	})
 	if down != 0 {
 		return Refusal{WouldMiss, down}
 	}

@@ -29,7 +29,7 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 			cluster 5 short-wait
 			await vouched all
 			image 2,3,4
-			change at 0 demote=3,4
+			change at 0 demote=3,4 old-disks
 			write w at 0
 			isolate 2,3,4
 			restore-machine 2,3,4
@@ -48,6 +48,37 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 			switch-machine 2
 			start 2,3,4
 			never leader 2,3,4`,
+		"images from before two swaps and a shrinking, with the default settings": `
+			cluster 5 standbys=2
+			wait 2
+			image 0,1,2
+			change at 0 promote=5 demote=4
+			change at 0 promote=6 demote=3
+			change at 0 demote=1,2
+			write w at 0
+			isolate 5,6
+			wipe 3,4 over-budget
+			restore 0,1,2 over-budget
+			start 0,1,2,3,4
+			never leader 0,1,2,3,4`,
+		"replaced machines, one of them in a vacant seat": `
+			cluster 5 impatient
+			replace-machine 4
+			start 4
+			await votes all
+			power-cut 3,4
+			await roster 0,1,2
+			wait 2
+			power-cut all
+			replace-machine 1,2
+			start all
+			await votes all
+			write w at 0
+			switch-machine 1,2,4
+			wipe 0 over-budget
+			isolate 3
+			start 0,1,2,4
+			never leader 0,1,2,4`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &script{t: t}

@@ -88,6 +88,7 @@ func (w *world) checkFrame(packet *packet) {
 			o.entries[e.Hash] = e
 			if e.Kind.SetsRoster() {
 				w.membership.everMembers |= slotSet(e.Roster.Members)
+				w.checkSeatedBuilds(e)
 			}
 		}
 	case vsr.PrepareOK:
