@@ -14,7 +14,7 @@ func init() {
 		{name: "old-members-decide-alone", patches: []patch{{"vsr/quorum.go", joint, `return majority(slots, m.Outgoing) || m.Outgoing == 0 && majority(slots, m.Members)`}}},
 		{name: "standby-counts", patches: []patch{{"vsr/quorum.go", `2*(slots&members).Len()`, `2*slots.Len()`}}},
 		{name: "standby-counts-among-histories", patches: []patch{
-			{"vsr/trust.go", `majority(roster.Members.Where(counts), roster.Members)`, `roster.Slots().Where(counts).Len() > roster.Members.Len()/2`},
+			{"vsr/trust.go", `majority(counted, roster.Members)`, `(roster.Slots() & counted).Len() > roster.Members.Len()/2`},
 		}},
 		{name: "new-members-confirm-a-read", patches: []patch{
 			{"vsr/read.go", confirmed, confirmed + confirmers + "if majority(confirmers, r.Membership().Members) { return true }\n"},
