@@ -73,6 +73,12 @@ func (x *executor) idle() bool { return x.jobs == 0 && !x.readingLog && !x.insta
 // stalled reports whether committed entries have waited for an election timeout without progress.
 func (x *executor) stalled() bool { return x.now-x.progressedAt > x.tuning.Election }
 
+// replaying reports whether committed entries remain, and execution will get through them without help, however slowly.
+func (x *executor) replaying() bool {
+	working := !x.idle() && !x.blocked
+	return x.applied() < x.state.Commit.Index && (working || !x.stalled())
+}
+
 // prefetch lets the store do the slow half of execution while entries are being replicated. It
 // takes the entries that will be executed next, and not those that have just arrived. Otherwise a
 // replica that had fallen behind would also be the slowest.

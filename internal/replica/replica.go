@@ -161,6 +161,7 @@ type Replica struct {
 	logAge        logAge
 	revocationLag revocationLag
 	servingList   servingList
+	rateOrder     rateOrder
 	seatedAt      vsr.Index     // the commit index when this incarnation began to vote
 	lastContact   time.Duration // when a working primary was last heard, or when the process started
 	lastView      vsr.View      // the last view in which a primary was heard
@@ -353,6 +354,7 @@ func (r *Replica) Tick() {
 	r.space.tick()
 	r.outlook.tick(r.space.report.RoomBytes())
 	r.indexReport.tick(&r.shared)
+	r.tickRateOrder()
 	// The rebuild reads the worst commit latency since the last tick, which the gateway's tick then resets.
 	r.agent.Tick(r.now, r.local())
 	sample := r.sampleProgress()
@@ -485,9 +487,6 @@ func (r *Replica) Stopped() bool {
 	clientsWait := !r.gateway.Idle() || len(r.reader.waiting) > 0
 	return r.stopping && !clusterWaits && !clientsWait
 }
-
-// SetRebuildMaxRate limits bulk copying at this end; zero lifts the limit.
-func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) { r.agent.SetMaxRate(bytesPerSecond) }
 
 // Store returns the state machine, whose read methods may be called from any goroutine.
 func (r *Replica) Store() *statemachine.Machine { return r.machine }

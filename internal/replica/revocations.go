@@ -75,7 +75,7 @@ func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
 // cluster that has no primary, where the best log holds every revocation but may not show that the
 // latest has committed. It returns [ErrNotReady] while the replica is replaying its log.
 func (r *Replica) LoggedRevocations() (statemachine.Revocations, error) {
-	if r.applied() < r.state.Commit.Index && !r.executor.stalled() {
+	if r.executor.replaying() {
 		return statemachine.Revocations{}, ErrNotReady
 	}
 	return r.loggedSettings().Revoked, nil

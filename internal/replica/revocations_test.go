@@ -145,3 +145,24 @@ func TestTheLoggedRevocationsIncludeOneThatIsNotKnownToHaveCommitted(t *testing.
 		t.Errorf("got %v, %v; the executed list is %v", list.Cutoffs(), err, executed.Cutoffs())
 	}
 }
+
+// The entries that wait to be replayed may be only on the disk, and one of them may be a revocation.
+func TestASlowReplayHasNoLoggedRevocationsYet(t *testing.T) {
+	r := newCluster(t, evenDistances).machines[1].replica
+	r.state.Commit.Index = r.applied() + 1
+	r.now += 2 * r.tuning.Election // opening the directory, or the first read of the log, took this long
+	expect := func(when string, want error) {
+		t.Helper()
+		if _, err := r.LoggedRevocations(); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
+		}
+	}
+	r.executor.readingLog = true
+	expect("while the log is being read", ErrNotReady)
+	r.executor.readingLog, r.executor.jobs = false, 1
+	expect("while entries are being executed", ErrNotReady)
+	r.executor.blocked = true
+	expect("while execution needs a repair, which needs a primary", nil)
+	r.executor.blocked, r.executor.jobs = false, 0
+	expect("while execution cannot start", nil)
+}
