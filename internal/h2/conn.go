@@ -90,7 +90,7 @@ type Options struct {
 	// OneRequest refuses every request after the first, and closes the connection once that one is answered.
 	OneRequest     bool
 	MaxHeaderBytes int
-	// ArrivalTimeout is how long a request may gather its body for the shortcut. The request then
+	// ArrivalTimeout is how long a small request may gather its body. The request then
 	// goes to the handler, whose reads of the body fail.
 	ArrivalTimeout time.Duration
 	// WriteTimeout is how long a client may leave output unread before it is disconnected.

@@ -451,3 +451,20 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+// If an answer overtakes the request's body, curl 7.88 loses the answer or waits for ever.
+func TestASmallRequestIsRefusedOnlyOnceItsBodyHasArrived(t *testing.T) {
+	withPeer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, func(p *peer) {
+		p.post(1, "/", "content-length", "2")
+		p.expect()
+		p.send(1, true, "{}")
+		p.expect("1 :status=403 end")
+
+		p.post(3, "/", "content-length", "2")
+		time.Sleep(arrivalTimeout)
+		p.expect("3 :status=403 end", "3 reset NO_ERROR")
+
+		p.post(5, "/", "content-length", strconv.Itoa(MaxShortcutBytes+1))
+		p.expect("5 :status=403 end", "5 reset NO_ERROR")
+	})
+}

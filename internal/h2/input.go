@@ -139,7 +139,10 @@ func (c *Conn) onHeaders(f *http2.MetaHeadersFrame) error {
 		c.reset(id, http2.ErrCodeProtocol)
 		s.finish()
 	case !f.StreamEnded() && c.options.Shortcut != nil && c.options.Shortcut.Wants(s):
+		s.forShortcut = true
 		s.startGathering()
+	case !f.StreamEnded() && s.declaredBytes >= 0 && s.declaredBytes <= MaxShortcutBytes:
+		s.startGathering() // some versions of curl lose a refusal that overtakes the request's body
 	default:
 		s.requestEnded = f.StreamEnded()
 		s.startHandler()
