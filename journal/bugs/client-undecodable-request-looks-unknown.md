@@ -14,3 +14,5 @@ a bad timeout and compression, in all three protocols. `Tail` gives the same rea
 **Cost.** A unary call that is compressed, or has no message or several, now gets the code `invalid_argument`, where it got `unimplemented`.
 
 **What remains.** An unknown path, a wrong HTTP method and an unknown content type still get plain HTTP errors: 404, 405 and 415.
+
+**Review.** It held in an independent review, which tried expired and malformed timeouts, unknown encodings and surplus bytes in all three protocols. No expired call was called invalid.

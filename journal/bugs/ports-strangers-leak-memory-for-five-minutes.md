@@ -13,3 +13,5 @@ Turning the idle timer off would have left [a second timer](ports-strangers-outl
 **Tests.** `TestAbandonedHealthChecksLeaveNothingBehind`, and `TestNoAttackLeavesMemoryBehindItsConnections`, which measures the real heap after each of the lab's attacks. Both are in `internal/api`.
 
 **Cost.** Strangers now reach our own HTTP/2 server. A panic while it reads their frames is recovered, and closes only that connection.
+
+**Review.** An independent review found that health checks by curl and by Node's grpc-js still work, but that [curl lost refusals](ports-curl-loses-an-early-refusal.md).
