@@ -13,4 +13,13 @@ The server sends them after the handler has returned, or after each message of a
 
 **Test.** `TestUnreadWebTrailersStayWithinTheQuota` in `internal/api` compares the real heap with what is charged.
 
-**Cost.** One more copy of each response that passes through the RPC library, which we have not measured. Small unary gRPC calls and the Go client's batch stream do not pass through it.
+**Cost.** One more copy of each response that passes through the RPC library. Small unary gRPC calls and the Go client's batch stream do not pass through it.
+We ran `BenchmarkProtocols` before and after, in turn, on an overloaded machine. These are medians of five runs, in processor time for a transfer at both ends together:
+
+| | Before | After |
+|---|---|---|
+| gRPC stream, single transfers | 97 µs; repeated, 115 µs | 112 µs; repeated, 111 µs |
+| gRPC stream, batches of 500 | 0.80 µs | 0.85 µs |
+| Unary gRPC, batches of 500 | 4.8 µs | 4.7 µs |
+
+Runs of one build differed by 10 to 50%, so these figures could hide a cost of about 15%.

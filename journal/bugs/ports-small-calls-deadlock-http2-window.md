@@ -11,6 +11,7 @@ Node sends each call's end in a later frame, and sends nothing while the window 
 
 **Tests.** `TestSmallCallsCannotExhaustTheConnectionsWindow` in `internal/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/h2`.
 
-**Cost.** One timer for each small call, which we have not measured.
+**Cost.** One timer for each small call. In `BenchmarkProtocols`, on an overloaded machine, a unary call took 169 µs of processor time before and 180 µs after, and then 204 µs for both when we repeated the comparison.
+These are medians of five runs, for both ends together. The runs varied by more than the difference.
 
 **Review.** It held in an independent review, in which Node's grpc-js sent 2,000 calls of 1 KiB at once on one connection, five times.
