@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"reflect"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -53,9 +55,17 @@ func TestACorruptSettingsVersionDoesNotPinOldRevocations(t *testing.T) {
 	execute(appendEntry(vsr.Entry{Kind: vsr.KindFounding, Roster: &vsr.Roster{Log: vsr.LogID{1}}}, settings.Encode()))
 	settings = store.State().Settings
 	execute(revoke("first"))
-	version := reflect.ValueOf(store).Elem().FieldByName("state").FieldByName("settings").FieldByName("Version")
-	*(*uint64)(version.Addr().UnsafePointer()) ^= 1 << 40
-	execute(appendEntry(vsr.Entry{Kind: vsr.KindOperations}, nil))
+	// The bit flips just after the machine has checked its settings, so the machine publishes the corrupt version.
+	machine := reflect.ValueOf(store).Elem()
+	published := machine.FieldByName("snapshot")
+	published = reflect.NewAt(published.Type(), published.Addr().UnsafePointer()).MethodByName("Load").Call(nil)[0].Elem()
+	for _, state := range []reflect.Value{machine.FieldByName("state"), published} {
+		*(*uint64)(state.FieldByName("settings").FieldByName("Version").Addr().UnsafePointer()) ^= 1 << 40
+	}
+	r.follow(store)
+	if _, _, err := store.Apply([]*vsr.Entry{appendEntry(vsr.Entry{Kind: vsr.KindOperations}, nil)}, false); !errors.Is(err, storage.ErrDamaged) {
+		t.Fatalf("the next entry got %v", err)
+	}
 
 	check(store.RollBack())
 	execute(log[0])
