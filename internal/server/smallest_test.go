@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"sort"
 	"testing"
@@ -84,7 +85,12 @@ func (c *cluster) openAccounts(count int) {
 	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Minute)
 	defer cancel()
 	for range count {
-		_, err := c.client.OpenAccount(ctx, client.NewID(), "EUR", 0)
+		id := client.NewID()
+		_, err := c.client.OpenAccount(ctx, id, "EUR", 0)
+		// A call that outlasts the smallest duplicate window is refused, and its error says to send a new id again.
+		for errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrStale) && ctx.Err() == nil {
+			_, err = c.client.OpenAccount(ctx, id, "EUR", 0)
+		}
 		c.must(err)
 	}
 }
