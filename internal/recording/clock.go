@@ -26,6 +26,12 @@ var (
 // Now returns the recording's clock, in Unix nanoseconds. This clock never steps.
 func Now() int64 { return started.UnixNano() + drift.Load() + int64(time.Since(started)) }
 
+// wallOffset returns how far the machine's time of day is ahead of [Now].
+func wallOffset() time.Duration {
+	now := time.Now()
+	return time.Duration(now.UnixNano()-started.UnixNano()-drift.Load()) - now.Sub(started)
+}
+
 // ClockAnchor returns what another process on this machine needs to share [Now].
 func ClockAnchor() Anchor { return Anchor(started.UnixNano() + drift.Load() - uptime) }
 

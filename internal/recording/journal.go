@@ -54,6 +54,9 @@ const (
 	Joined EventKind = "joined"
 
 	ClockSet EventKind = "clock" // from now on Slot's wall clock is wrong by at most Offset
+	// ClockStepped says that the journal's own machine has had its time of day stepped, as after a pause
+	// of a virtual machine. From now on that time is ahead of [Now] by Offset. The journal records this by itself.
+	ClockStepped EventKind = "clock stepped"
 )
 
 // An Event is a fault that was injected into the cluster, or the end of a fault. Before the first
@@ -109,6 +112,10 @@ type Journal struct {
 	mutex sync.Mutex
 	file  *os.File
 	out   *bufio.Writer // remembers its first error, for Close
+
+	wallOffset    func() time.Duration // measures how far the time of day is ahead of [Now]
+	notedOffset   time.Duration        // the last such offset that has been recorded
+	lastCheckedAt int64                // when it was last measured
 }
 
 // Create starts a recording in dir, which must not already hold a recording.
@@ -130,7 +137,7 @@ func Create(dir string, meta Meta) (*Journal, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	j := &Journal{file: file, out: bufio.NewWriter(file)}
+	j := &Journal{file: file, out: bufio.NewWriter(file), wallOffset: wallOffset, lastCheckedAt: Now()}
 	j.write(journalLine{Machine: machine()})
 	return j, nil
 }
@@ -153,12 +160,25 @@ func (j *Journal) write(line journalLine) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	_ = json.NewEncoder(j.out).Encode(line) // Close reports the error
+	j.noteClockStep()
+}
+
+// noteClockStep records a step of the time of day, at the earliest moment at which it can have happened.
+func (j *Journal) noteClockStep() {
+	const leastStep = time.Second // a smaller one is within the checker's tolerance
+	now := Now()
+	if offset := j.wallOffset(); (offset - j.notedOffset).Abs() >= leastStep {
+		j.notedOffset = offset
+		_ = json.NewEncoder(j.out).Encode(journalLine{Event: &Event{Time: j.lastCheckedAt, Kind: ClockStepped, Offset: offset}})
+	}
+	j.lastCheckedAt = now
 }
 
 // Close reports whether everything was written.
 func (j *Journal) Close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	j.noteClockStep()
 	return errors.Join(j.out.Flush(), j.file.Close())
 }
 
@@ -167,6 +187,8 @@ type JournalContents struct {
 	Machine string // whose clock stamped the events and samples
 	Events  []Event
 	Samples []Sample
+	// ClockSteps are the events of kind ClockStepped. They are not among Events, because they are no fault, and excuse no stall.
+	ClockSteps []Event
 }
 
 func readJournal(in io.Reader, replicas int) (JournalContents, error) {
@@ -180,6 +202,8 @@ func readJournal(in io.Reader, replicas int) (JournalContents, error) {
 			return c, fmt.Errorf("%s: %w", journalFile, err)
 		}
 		switch e, s := line.Event, line.Sample; {
+		case e != nil && e.Kind == ClockStepped:
+			c.ClockSteps = append(c.ClockSteps, *e)
 		case e != nil && validEvent(e):
 			c.Events = append(c.Events, *e)
 		case s != nil && slot(s.Slot):

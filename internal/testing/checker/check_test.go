@@ -120,6 +120,10 @@ func setClocks(s *fixture, from, to int64, offset time.Duration, slots ...int) {
 	}
 }
 
+func stepMachineClock(s *fixture, at int64, offset time.Duration) {
+	s.events = append(s.events, recording.Event{Time: at, Kind: recording.ClockStepped, Offset: offset})
+}
+
 // misdate moves one record's time, wherever it was seen.
 func misdate(s *fixture, by time.Duration) {
 	position := s.find(isNew).Position
@@ -209,6 +213,10 @@ func TestAcceptsSoundHistories(t *testing.T) {
 		},
 		"an id expires between two attempts of a batch": func(s *fixture) { batch(s, true, 1, 0)[1].Duplicate = true },
 		"an id runs again at its full age":              func(s *fixture) { rerunAt(s, 4*time.Second, 4*time.Second) },
+		"the machine's time of day was stepped, and receipts follow it": func(s *fixture) {
+			stepMachineClock(s, at(0), 20*time.Second)
+			misdate(s, 20*time.Second)
+		},
 		"most clocks were ahead, and receipts stay so": func(s *fixture) {
 			setClocks(s, at(10), at(20), time.Hour, 0, 1, 2)
 			misdate(s, time.Hour-time.Minute)
@@ -390,6 +398,14 @@ var mutations = map[string]struct {
 	"P2: a final balance is a cent out": {[]rule{balancesMatch}, func(s *fixture) { s.ending.Holdings[17].Balance-- }},
 	"P2: a replica's state diverges":    {[]rule{statesAgree}, func(s *fixture) { s.samples[3].Hash = "other" }},
 
+	"P2: a receipt is dated further ahead than the machine's clock was stepped": {[]rule{receiptsAreDated}, func(s *fixture) {
+		stepMachineClock(s, at(0), 20*time.Second)
+		misdate(s, 25*time.Second)
+	}},
+	"P2: a receipt is dated ahead before the machine's clock was stepped": {[]rule{receiptsAreDated}, func(s *fixture) {
+		stepMachineClock(s, at(fixtureCalls)+int64(time.Minute), 20*time.Second)
+		misdate(s, 20*time.Second)
+	}},
 	"P2: two clocks date a receipt ahead": {[]rule{receiptsAreDated}, func(s *fixture) {
 		setClocks(s, at(0), at(fixtureCalls), time.Hour, 0, 1)
 		misdate(s, time.Hour)

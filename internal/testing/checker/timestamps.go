@@ -37,6 +37,17 @@ func (c *checker) findClockErrors() (found []clockError) {
 	return found
 }
 
+// clockSteps returns how far the machine's own time of day had been behind and ahead of the witnesses'
+// clock, at most, up to a moment. Such a step moves the clocks of all the replicas on that machine.
+func (c *checker) clockSteps(until int64) (behind, ahead int64) {
+	for _, e := range c.journal.ClockSteps {
+		if e.Time <= until {
+			behind, ahead = max(behind, -int64(e.Offset)), max(ahead, int64(e.Offset))
+		}
+	}
+	return behind, ahead
+}
+
 // checkTimestamp checks the timestamp on the receipt of a call that ran its operation.
 func (c *checker) checkTimestamp(w *worker, call *recording.Call) {
 	tolerance := int64(timeTolerance + c.meta.Skew)
@@ -50,8 +61,9 @@ func (c *checker) checkTimestamp(w *worker, call *recording.Call) {
 			earliest = min(earliest, call.Sent+int64(e.offset))
 		}
 	}
+	behind, ahead := c.clockSteps(call.Done + tolerance)
 	w.checked[receiptsAreDated]++
-	if call.Time < earliest-tolerance || call.Time > latest+tolerance {
+	if call.Time < earliest-behind-tolerance || call.Time > latest+ahead+tolerance {
 		c.fail(receiptsAreDated, "%s was sent at %s and answered at %s, with a receipt dated %s",
 			c.name(call.Subject), c.formatTime(call.Sent), c.formatTime(call.Done), time.Unix(0, call.Time).UTC().Format(time.RFC3339Nano))
 	}
