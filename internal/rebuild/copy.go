@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -32,8 +33,7 @@ func (r *Receiver) advanceCopy() {
 		r.startCopyIfNeeded()
 	case r.shouldAbandonCopy():
 		r.host.Probe("rebuild: the log overtook a copy")
-		r.endCopy()
-		r.host.Go(work.Receive, func() func() { r.store.AbortInstall(); return nil })
+		r.abandonCopy()
 	default:
 		r.updateHeldBlobs()
 		r.nextCopyStep()
@@ -257,6 +257,10 @@ func (r *Receiver) announceNeeds() {
 
 // startPlanning has the store read the target's manifest, on the Receive lane.
 func (r *Receiver) startPlanning() {
+	if err := checkViews(r.copy.target, r.local.Commit, r.local.CommitView); err != nil {
+		r.refuseBranch(err)
+		return
+	}
 	r.copy.enter(planning)
 	target, earlier := r.copy.target, r.copy.plan.Segments
 	r.host.Go(work.Receive, func() func() {
@@ -300,6 +304,10 @@ func (r *Receiver) holdsAll(refs []blob.Ref) bool {
 // onCopyError handles an error from planning, indexing or installing. If a copied blob is
 // corrupt or missing, the copy plans the same target again, and fetches whatever is then missing.
 func (r *Receiver) onCopyError(err error) {
+	if errors.Is(err, storage.ErrReplaced) {
+		r.refuseBranch(err)
+		return
+	}
 	if !isDamage(err) {
 		r.host.Fail(err)
 		return

@@ -28,7 +28,8 @@ const (
 // copyTransitions lists the phases that may follow each phase, and when.
 //
 // A copy "changes target" when a newer checkpoint appears, or when the target can no longer be
-// had. It is "abandoned" when the log has overtaken it, or when no peer has anything to copy.
+// had. It is "abandoned" when the log has overtaken it, when no peer has anything to copy,
+// or when the target is on another branch of the log.
 var copyTransitions = [...][]copyPhase{
 	idle: {
 		fetchingManifest, // only a checkpoint can help this replica

@@ -21,8 +21,10 @@ type Host interface {
 	// Pace sets how fast bulk messages leave for a peer. Zero is no limit.
 	Pace(to vsr.Slot, bytesPerSecond int64)
 	// Learn takes consecutive committed entries that continue or overlap Local.Commit.
-	// Every later Local.Commit must include those entries.
-	Learn(committed []*vsr.Entry)
+	// Every later Local.Commit must include those entries, unless Learn returns [storage.ErrReplaced].
+	Learn(committed []*vsr.Entry) error
+	// Contradicted says that a donor's history is another branch of the log than this replica's.
+	Contradicted(donor vsr.Slot, cause error)
 	// CaughtUp says that the donors had no more entries, so the primary may push from here on.
 	CaughtUp()
 	// Install installs a checkpoint whose blobs are all on the disk, and moves the log to it.
@@ -78,6 +80,7 @@ type Local struct {
 	// Membership is the cluster as the replica's log shows it.
 	Membership vsr.Membership
 	Commit     vsr.Index // the last entry that the replica holds and knows to be committed
+	CommitView vsr.View  // that entry's view
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index

@@ -84,14 +84,14 @@ func (l *logPull) advance(now time.Duration, local *Local, stagedAfter vsr.Index
 		l.staging.push(next)
 	}
 	if !l.awaitsInstall(local) {
-		reachedEnd := l.deliver(local)
+		reachedEnd := l.deliver(now, local)
 		l.reportIfCaughtUp(now, local, reachedEnd)
 	}
 }
 
 // deliver gives the host the entries that are ready. It reports whether they reach the
 // end of what the donors had when the entries were requested.
-func (l *logPull) deliver(local *Local) (reachedEnd bool) {
+func (l *logPull) deliver(now time.Duration, local *Local) (reachedEnd bool) {
 	// After an install, the host may take a moment to move its log. Until then Commit is below learned.
 	for bytes := 0; local.HasRoom && local.Commit >= l.learned(local) && bytes < maxLearnBytes; {
 		next := l.staging.pop()
@@ -102,7 +102,11 @@ func (l *logPull) deliver(local *Local) (reachedEnd bool) {
 			break // there is a gap, so the next advance restarts the pull
 		}
 		if next.last > local.Commit {
-			l.host.Learn(next.entries)
+			if err := l.host.Learn(next.entries); err != nil {
+				l.peers.exclude(now, l.peers.find(next.donor))
+				l.host.Contradicted(next.donor, err)
+				return false // this leaves a gap too
+			}
 			local.Commit = next.last
 		}
 		bytes += next.bytes
@@ -143,7 +147,7 @@ func (l *logPull) onEntries(now time.Duration, p *peer, m logReply) {
 		return
 	}
 	if len(entries) > 0 && entries[0].Index == m.First {
-		l.ranges.fill(entries)
+		l.ranges.fill(p.slot, entries)
 		return
 	}
 	if err != nil || len(entries) > 0 {

@@ -169,7 +169,7 @@ func (q *rangeQueue) unassign(first vsr.Index, donor vsr.Slot) {
 }
 
 // fill stores a donor's entries, which are consecutive, in the range that they start.
-func (q *rangeQueue) fill(entries []*vsr.Entry) {
+func (q *rangeQueue) fill(donor vsr.Slot, entries []*vsr.Entry) {
 	i := q.findMissing(entries[0].Index)
 	if i < 0 {
 		return
@@ -177,7 +177,7 @@ func (q *rangeQueue) fill(entries []*vsr.Entry) {
 	r := &q.list[i]
 	r.entries = entries[:min(len(entries), int(r.last-r.first+1))]
 	r.bytes = sizeOf(r.entries)
-	r.arrived = true
+	r.donor, r.arrived = donor, true
 
 	meanBytes := r.bytes / len(r.entries)
 	q.entryBytes += (meanBytes - q.entryBytes) / 2

@@ -35,6 +35,7 @@ type stagingQueue struct {
 // A stagedRange is one range of entries in a stagingQueue.
 type stagedRange struct {
 	first, last vsr.Index
+	donor       vsr.Slot
 	bytes       int          // the entries' encoded size
 	endsLog     bool         // as in entryRange
 	entries     []*vsr.Entry // nil while the range is only in the spill file
@@ -64,7 +65,7 @@ func (q *stagingQueue) hasRoom(awaitsInstall bool, unwrittenBytes int) bool {
 
 // push adds a range whose entries have come. If memory is full, the range goes to the spill file.
 func (q *stagingQueue) push(r entryRange) {
-	staged := &stagedRange{first: r.first, last: r.last, bytes: r.bytes, endsLog: r.endsLog}
+	staged := &stagedRange{first: r.first, last: r.last, donor: r.donor, bytes: r.bytes, endsLog: r.endsLog}
 	q.list = append(q.list, staged)
 	if q.memoryBytes < q.maxMemoryBytes {
 		staged.entries = r.entries

@@ -331,14 +331,17 @@ func (n *node) Checkpoint()                  { n.probes["asked for a checkpoint"
 func (n *node) Fail(err error)               { n.Fatal(err) }
 func (n *node) Probe(name string)            { n.probes[name]++ }
 
-func (n *node) Learn(committed []*vsr.Entry) {
+func (n *node) Learn(committed []*vsr.Entry) error {
 	for _, e := range committed {
 		if e.Index > n.commit+1 || e.Hash != n.entries[e.Index-1].Hash {
 			n.Fatalf("slot %d at %d was given the wrong entry %v", n.slot, n.commit, e.Point)
 		}
 		n.commit = max(n.commit, e.Index)
 	}
+	return nil
 }
+
+func (n *node) Contradicted(_ vsr.Slot, cause error) { n.Fatal(cause) }
 
 // CaughtUp ends the pull if the node is within 50 entries of the head, which stands for what the primary keeps in memory.
 func (n *node) CaughtUp() { n.behind = n.behind && n.commit+50 < n.head() }

@@ -90,11 +90,18 @@ func (h rebuildHost) Go(lane work.Lane, job work.Job) {
 	}
 }
 
-func (h rebuildHost) Pace(to vsr.Slot, rate int64) { h.r.env.Pace(to, rate) }
-func (h rebuildHost) Learn(committed []*vsr.Entry) { h.r.protocol.Learn(committed) }
-func (h rebuildHost) CaughtUp()                    { h.r.protocol.CaughtUp() }
-func (h rebuildHost) Fail(err error)               { h.r.fail(err) }
-func (h rebuildHost) Probe(name string)            { h.r.probe(name) }
+func (h rebuildHost) Pace(to vsr.Slot, rate int64)       { h.r.env.Pace(to, rate) }
+func (h rebuildHost) Learn(committed []*vsr.Entry) error { return h.r.protocol.Learn(committed) }
+func (h rebuildHost) CaughtUp()                          { h.r.protocol.CaughtUp() }
+func (h rebuildHost) Fail(err error)                     { h.r.fail(err) }
+func (h rebuildHost) Probe(name string)                  { h.r.probe(name) }
+
+func (h rebuildHost) Contradicted(donor vsr.Slot, cause error) {
+	h.r.probe("donor is on another branch of the log")
+	h.r.logger.Error("a peer's committed history is another branch of the log than this replica's, so a cold start has lost writes; keep both data directories; "+
+		"if the cluster has no primary, stop the replicas that the cold start went on without", "peer", donor)
+	h.r.protocol.Contradicted(donor, cause)
+}
 
 func (h rebuildHost) Checkpoint() { h.r.askForCheckpoint() }
 
@@ -111,7 +118,8 @@ func (h rebuildHost) frame(parts [][]byte) [][]byte {
 func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
-		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, ReadableThrough: s.ReadableThrough, Leading: s.Leading,
+		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, CommitView: s.Commit.View,
+		ReadableThrough: s.ReadableThrough, Leading: s.Leading,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,

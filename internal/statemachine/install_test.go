@@ -2,7 +2,9 @@ package statemachine
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -134,6 +136,28 @@ func TestNoIDOfAnotherHistoryOutlivesAnInstall(t *testing.T) {
 				step(f)
 			}
 			check(t, f.install())
+			f.requireNoSecondPayment()
+		})
+	}
+}
+
+// The replica copies from a donor on a lost branch, while it follows the cluster's log through the same positions.
+func TestNoIDOfACopiedBranchHidesTheReplicasOwn(t *testing.T) {
+	for _, paidBefore := range []uint64{0, 50, 200} {
+		t.Run(fmt.Sprint(paidBefore, " payments before the copy"), func(t *testing.T) {
+			f := newFork(t)
+			f.theirs.head.Age += time.Second
+			f.pay(f.peer, &f.theirs, 2000, 300)
+			applyAll(t, f.peer, f.theirs.next(vsr.KindCheckpoint, nil))
+
+			f.pay(f.own, &f.ours, 100, paidBefore)
+			applyAll(t, f.own, f.ours.next(vsr.KindCheckpoint, nil))
+			check(t, f.copyFrom(f.peer))
+			f.own.AbortInstall()
+			f.pay(f.own, &f.ours, 100+paidBefore, 200-paidBefore)
+			applyAll(t, f.own, f.ours.next(vsr.KindCheckpoint, nil))
+			f.confirm()
+			f.theirs = f.ours
 			f.requireNoSecondPayment()
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
 // The id index says which positions it covers, but not which history those positions belonged to. An
@@ -28,6 +29,16 @@ func (s *Store) forgetEarlierProcess(index *idindex.Index, end Position) error {
 		return errors.Join(index.ForgetOwn(uint64(end)), index.TruncateRuns(uint64(max(end, target.Contents.End()))))
 	}
 	return index.Truncate(uint64(end))
+}
+
+// differsAt reports whether h has some of the positions of a target's segment, but not that segment. The
+// segment must not be indexed before the install: the target may be on another branch of the log, and its ids would
+// replace those of h. The other order is safe, since execution retires any run that covers the positions it takes.
+func (h *History) differsAt(theirs segment.Span) bool {
+	if theirs.First >= h.End() || theirs.End() <= h.Oldest() {
+		return false
+	}
+	return theirs.First < h.Oldest() || theirs.First >= h.OpenStart() || h.segmentAt(theirs.First).Span != theirs
 }
 
 // setTarget makes a checkpoint the target of the install. The caller holds s.writing.

@@ -218,7 +218,9 @@ func (c *cluster) committedOn(n *node) []*Entry {
 func (c *cluster) pull(n, donor *node) {
 	entries := c.committedOn(donor)
 	c.input(n, func(r *Replica) {
-		r.Learn(entries[min(int(r.State().Commit.Index), len(entries)):])
+		if err := r.Learn(entries[min(int(r.State().Commit.Index), len(entries)):]); err != nil {
+			c.t.Fatal(err)
+		}
 		r.CaughtUp()
 	})
 }

@@ -3,15 +3,33 @@ package vsr
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A committed entry is never replaced while the fault budget holds. But a short call can go on from an old
 // image, and so lose committed entries. The log has then forked, and a replica that returns with those entries
 // can never join the cluster's log. This file only detects that. The replica stops, and its host sets the disk's
 // data aside, so to the protocol the outcome is a wipe of a disk that the cluster had already gone on without.
+//
+// A contradiction does not show which side is the cluster's. The lost branch may be the longer, may have the later
+// view, and may even have a primary that has yet to resign. A flipped bit in a primary's memory contradicts every
+// follower at once. So a replica that its primary contradicts only stops acknowledging. It gives way once the
+// primary has kept its office for longer than is possible without a quorum, which is then a quorum of other replicas.
 
 // ErrReplaced reports that this disk holds committed entries which the cluster's log lacks.
 var ErrReplaced = errors.New("the cluster has lost writes that this disk holds as committed")
+
+// contradictionTimeouts is for how many election timeouts a primary must outlast a contradiction.
+// A primary without a quorum resigns after one.
+const contradictionTimeouts = 3
+
+// A contradiction is evidence that the primary's committed history lacks some of this replica's.
+type contradiction struct {
+	cause error // matches ErrReplaced; nil if there is no evidence
+	// These say since when the primary has been heard, as a voter and without a break, despite the evidence.
+	since     time.Duration // on this replica's clock
+	sinceSent time.Duration // on the primary's clock
+}
 
 // contradicts reports whether the committed prefix and a point can't be parts of one log. It can compare
 // hashes only in memory. Elsewhere it relies on the fact that views never fall along a log.
@@ -25,39 +43,60 @@ func (w *logTail) contradicts(p Point) bool {
 	return !w.has(p)
 }
 
-// stopIfPrimaryForked stops this replica if the primary has committed an entry that contradicts this
-// replica's committed entries. An uncommitted entry proves nothing, since its roll call may yet fail.
-func (r *Replica) stopIfPrimaryForked(m Prepare) (stopped bool) {
-	committed := m.Previous
+// Contradicted reports that a peer's committed history lacks some of this replica's. The cause must match
+// [ErrReplaced]. It counts only if the peer is this replica's primary.
+func (r *Replica) Contradicted(peer Slot, cause error) {
+	u := &r.upstream
+	if peer == r.primaryOf(r.hardState.View) && u.incarnation != 0 && u.contradiction.cause == nil {
+		u.contradiction = contradiction{cause: cause, since: r.now, sinceSent: u.sent}
+	}
+}
+
+// compareWithPrimary looks in a Prepare for evidence of a fork, or against one. It stops this replica
+// once the primary has outlasted the evidence.
+func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
+	u := &r.upstream
+	c := &u.contradiction
+	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
+		r.Contradicted(from.Slot, r.forkAt(theirs))
+	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
+		*c = contradiction{} // the primary holds all that this replica has committed
+	}
+	if c.cause == nil {
+		return
+	}
+	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter {
+		c.since, c.sinceSent = r.now, m.Sent
+	}
+	if min(r.now-c.since, m.Sent-c.sinceSent) > contradictionTimeouts*r.tuning.Election {
+		r.probe("replica finds its committed entries replaced")
+		r.err = c.cause
+	}
+}
+
+// comparableCommit returns a Prepare's last entry that both replicas call committed, or else the entry before its
+// first. An uncommitted entry proves nothing, since its roll call may yet fail.
+func (r *Replica) comparableCommit(m Prepare) Point {
+	last := m.Previous
 	for _, e := range m.Entries {
 		if e.Index <= min(m.Commit, r.log.committed.Index) {
-			committed = e.Point
+			last = e.Point
 		}
 	}
-	if committed.Index > m.Commit || !r.log.contradicts(committed) {
-		return false
-	}
-	r.stopAsReplaced(committed)
-	return true
+	return last
 }
 
-// refuseForkedEntries reports whether some of a peer's committed entries are from another branch of the log.
-// Either replica may be the one that the cluster has left behind. This replica gives way only if it has no
-// vote, and the peer's branch has reached a later view.
-func (r *Replica) refuseForkedEntries(entries []*Entry) (refused bool) {
-	own, last := r.log.committed.Point, entries[len(entries)-1].Point
+// checkSameBranch returns [ErrReplaced] if some of a peer's committed entries are from another branch of the log.
+func (r *Replica) checkSameBranch(entries []*Entry) error {
+	own := r.log.committed.Point
 	for _, e := range entries {
 		if r.log.contradicts(e.Point) || e.Index == own.Index+1 && e.Parent != own.Hash {
-			if !r.voter && last.View > own.View {
-				r.stopAsReplaced(e.Point)
-			}
-			return true
+			return r.forkAt(e.Point)
 		}
 	}
-	return false
+	return nil
 }
 
-func (r *Replica) stopAsReplaced(theirs Point) {
-	r.probe("replica finds its committed entries replaced")
-	r.err = fmt.Errorf("%w: the cluster's entry %v contradicts this disk's log, which is committed through %v", ErrReplaced, theirs, r.log.committed.Point)
+func (r *Replica) forkAt(theirs Point) error {
+	return fmt.Errorf("%w: the cluster's entry %v contradicts this disk's log, which is committed through %v", ErrReplaced, theirs, r.log.committed.Point)
 }

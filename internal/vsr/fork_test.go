@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 // branch returns count entries of one view that follow a point.
@@ -15,39 +16,108 @@ func branch(after Point, view View, count int) (entries []*Entry) {
 	return entries
 }
 
-func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
-	const earlier, ours, later View = MaxSlots, 2 * MaxSlots, 3 * MaxSlots
-	shared := branch(Point{}, earlier, 2)
-	own := branch(shared[1].Point, ours, 5) // 3 to 7, of which 6 is the last that is committed
-	newer, older := branch(shared[1].Point, later, 6), branch(shared[1].Point, earlier, 6)
-	prepare := func(m Prepare) func(*Replica) {
-		m.View = later
-		return func(r *Replica) { r.onPrepare(Sender{Slot: 0, Incarnation: 1, Voter: true}, m) }
+const earlierView, ownView, laterView View = MaxSlots, 2 * MaxSlots, 3 * MaxSlots
+
+var (
+	sharedEntries = branch(Point{}, earlierView, 2)
+	ownEntries    = branch(sharedEntries[1].Point, ownView, 5) // 3 to 7, of which 6 is the last that is committed
+	newerEntries  = branch(sharedEntries[1].Point, laterView, 6)
+	olderEntries  = branch(sharedEntries[1].Point, earlierView, 6)
+)
+
+// A forkedReplica holds ownEntries, and follows slot 0 in laterView.
+type forkedReplica struct {
+	*Replica
+	primary Sender
+}
+
+func newForkedReplica() *forkedReplica {
+	disk := Disk{Base: Base{Point: ownEntries[1].Point}, Tail: ownEntries[2:]}
+	r := New(Config{Slot: 1, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, disk, 0)
+	r.recovery.knowsView = true
+	r.log.commit(6)
+	return &forkedReplica{r, Sender{Slot: 0, Incarnation: 1, Voter: true}}
+}
+
+// hear repeats a Prepare, once a heartbeat, for some election timeouts.
+func (r *forkedReplica) hear(m Prepare, timeouts time.Duration) {
+	for end := r.now + timeouts*r.tuning.Election; r.now < end; {
+		r.now += r.tuning.Heartbeat
+		m.View, m.Sent = laterView, r.now
+		r.onPrepare(r.primary, m)
 	}
-	learn := func(entries []*Entry) func(*Replica) { return func(r *Replica) { r.Learn(entries) } }
+}
+
+// pull gives the replica a donor's entries while the primary is too far ahead to compare with.
+func (r *forkedReplica) pull(donor Slot, entries []*Entry) {
+	farAhead := Prepare{Previous: newerEntries[5].Point, Commit: 8}
+	r.hear(farAhead, 1)
+	if err := r.Learn(entries); err != nil {
+		r.Contradicted(donor, err)
+	}
+	r.hear(farAhead, 4)
+}
+
+func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
+	shared, own, newer, older := sharedEntries, ownEntries, newerEntries, olderEntries
+	prepare := func(m Prepare) func(*forkedReplica) { return func(r *forkedReplica) { r.hear(m, 4) } }
+	pull := func(donor Slot, entries []*Entry) func(*forkedReplica) {
+		return func(r *forkedReplica) { r.pull(donor, entries) }
+	}
+	forked, joined := Prepare{Previous: newer[0].Point, Commit: 3}, Prepare{Previous: own[4].Point, Commit: 6}
 	for name, c := range map[string]struct {
-		input func(*Replica)
+		input func(*forkedReplica)
 		want  error
 	}{
-		"the primary's commit is before the tail":  {prepare(Prepare{Previous: newer[0].Point, Commit: 3}), ErrReplaced},
-		"the primary's commit is in the tail":      {prepare(Prepare{Previous: older[3].Point, Commit: 6}), ErrReplaced},
-		"the primary sends committed entries":      {prepare(Prepare{Previous: shared[1].Point, Entries: newer, Commit: 8}), ErrReplaced},
-		"the primary sends uncommitted entries":    {prepare(Prepare{Previous: shared[1].Point, Entries: newer, Commit: 2}), nil},
-		"the primary replaces an uncommitted tail": {prepare(Prepare{Previous: own[3].Point, Entries: branch(own[3].Point, later, 2), Commit: 8}), nil},
-		"a peer's entries do not follow":           {learn(newer[4:]), ErrReplaced},
-		"a peer's entries are all at lower places": {learn(newer[:3]), ErrReplaced},
-		"a peer is on the branch that was left":    {learn(older), nil},
-		"a peer repeats known entries":             {learn(append(shared[:2:2], own[:4]...)), nil},
+		"the primary's commit is before the tail":       {prepare(forked), ErrReplaced},
+		"the primary's commit is in the tail":           {prepare(Prepare{Previous: older[3].Point, Commit: 6}), ErrReplaced},
+		"the primary sends committed entries":           {prepare(Prepare{Previous: shared[1].Point, Entries: newer, Commit: 8}), ErrReplaced},
+		"the primary sends uncommitted entries":         {prepare(Prepare{Previous: shared[1].Point, Entries: newer, Commit: 2}), nil},
+		"the primary replaces an uncommitted tail":      {prepare(Prepare{Previous: own[3].Point, Entries: branch(own[3].Point, laterView, 2), Commit: 8}), nil},
+		"the primary's entries do not follow":           {pull(0, newer[4:]), ErrReplaced},
+		"the primary's entries are all at lower places": {pull(0, newer[:3]), ErrReplaced},
+		"the primary's branch has the earlier view":     {pull(0, older), ErrReplaced},
+		"the primary repeats known entries":             {pull(0, append(shared[:2:2], own[:4]...)), nil},
+		"a peer's branch has the earlier view":          {pull(2, older), nil},
+		"a peer's branch has the later view":            {pull(2, newer[4:]), nil},
+		"a primary without a quorum has yet to resign":  {func(r *forkedReplica) { r.hear(forked, 2) }, nil},
+		"that primary was frozen for a while":           {func(r *forkedReplica) { r.hear(forked, 1); r.now += time.Minute; r.hear(forked, 1) }, nil},
+		"the primary's roll call has not committed":     {func(r *forkedReplica) { r.primary.Voter = false; r.hear(forked, 4) }, nil},
+		"only some messages are corrupt":                {func(r *forkedReplica) { r.hear(forked, 1); r.hear(joined, 4) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			disk := Disk{Base: Base{Point: own[1].Point}, Tail: own[2:]}
-			r := New(Config{Slot: 1, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, disk, 0)
-			r.recovery.knowsView = true
-			r.log.commit(6)
+			r := newForkedReplica()
 			c.input(r)
 			if !errors.Is(r.Err(), c.want) || !r.log.has(own[3].Point) {
 				t.Errorf("the replica ends at %v with the error %v, want %v", r.log.head(), r.Err(), c.want)
 			}
 		})
+	}
+}
+
+// The followers must withhold their support, or the primary would outlast the contradiction, and all would give way.
+func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c.step("init", []string{"A"})
+	c.step("run", []string{"1s"})
+	primary := c.nodes[0]
+	view := primary.replica.State().View
+	for end := c.now + 10*primary.replica.tuning.Election; c.now < end; {
+		c.now += tickInterval
+		for _, n := range c.nodes {
+			c.input(n, (*Replica).Tick)
+		}
+		for i, e := range c.queue {
+			if m, ok := e.Message.(Prepare); ok && m.View == view {
+				m.Previous.Hash[0] ^= 1
+				c.queue[i].Message = m
+			}
+		}
+		c.settle()
+	}
+	for _, n := range c.nodes {
+		if n.replica == nil || !n.replica.State().InTouch || n.replica.State().View == view {
+			t.Errorf("replica %d has stopped, or has no new primary", n.slot)
+		}
 	}
 }

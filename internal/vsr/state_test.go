@@ -14,7 +14,9 @@ func TestReadingTheLogInMemory(t *testing.T) {
 	}
 	size := int64(len(log[0].Encoded()))
 	r := New(Config{Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: baseOf(log[:2]), Tail: log[2:]}, 0)
-	r.Learn(log[:6])
+	if err := r.Learn(log[:6]); err != nil {
+		t.Fatal(err)
+	}
 
 	for name, c := range map[string]struct{ got, want []*Entry }{
 		"Committed stops at the commit":         {r.Committed(2, math.MaxInt64), log[2:6]},

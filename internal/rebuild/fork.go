@@ -1,0 +1,49 @@
+package rebuild
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// Committed history is the same on every replica, unless a cold start has lost writes. Either this replica or a
+// donor may then be on the lost branch. The Receiver does not judge which. It tells the host, and treats the donor
+// as silent for a while. A replica on the lost branch so runs out of other donors, and is contradicted by the primary.
+
+// excludeTimeouts is for how many timeouts a donor on another branch is treated as silent.
+const excludeTimeouts = 40
+
+// exclude stops using a peer whose history contradicts this replica's.
+func (s *peerSet) exclude(now time.Duration, p *peer) {
+	p.inventory = inventory{}
+	p.excludedUntil = now + excludeTimeouts*s.timeout
+}
+
+// refuseBranch gives up the copy, whose target contradicts this replica's history.
+func (r *Receiver) refuseBranch(cause error) {
+	r.host.Probe("rebuild: refused a checkpoint of another branch")
+	for _, p := range r.peers.all {
+		if p.inventory.Checkpoint == r.copy.target || p.inventory.Leased == r.copy.target {
+			r.peers.exclude(r.now, p)
+			r.host.Contradicted(p.slot, cause)
+		}
+	}
+	r.abandonCopy()
+}
+
+// checkViews returns [storage.ErrReplaced] if a checkpoint is later than an entry, but of an earlier view.
+// Views never fall along a log.
+func checkViews(c storage.Checkpoint, committed vsr.Index, view vsr.View) error {
+	if c.Base.Index > committed && c.Base.View < view {
+		return fmt.Errorf("%w: the cluster's checkpoint at entry %v is of an earlier view than this disk's entry %d", storage.ErrReplaced, c.Base.Point, committed)
+	}
+	return nil
+}
+
+func (r *Receiver) abandonCopy() {
+	r.endCopy()
+	r.host.Go(work.Receive, func() func() { r.store.AbortInstall(); return nil })
+}
