@@ -20,3 +20,5 @@ a compaction had merged them with unconfirmed ids. The index's files have a new 
 more at 2 TB, during which the replica does not vote. It also clears any index that this bug has already spoiled.
 
 **What remains.** An `index/` directory that an operator copies in from another history of the same log is not recognised.
+
+**Review.** An independent review found one more way: [a copy from a lost branch](storage-sound-replicas-set-their-data-aside.md) could replace the replica's own ids.

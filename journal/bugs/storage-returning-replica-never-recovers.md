@@ -18,5 +18,8 @@ The simulator treats a set-aside within the fault budget as a violation.
 
 **The cost.** The disk must hold both histories until an operator moves the old one.
 
+**Review.** An independent review found that the first fix [made sound replicas set their data aside](storage-sound-replicas-set-their-data-aside.md).
+A contradiction now counts only if it comes from a primary that keeps its quorum.
+
 **What remains.** A replica can't tell, and so keeps nothing, in two cases: it never learned that the lost entries had committed, or it returns after retention has expired
-their positions. A replica that lags can pull the lost branch from a returning peer in the moment before that peer stops, and then sets its own data aside too.
+their positions. If both branches end in the same view and the lost branch is the longer, the replica stays `recovering` until the cluster's log is as long, or its view changes.

@@ -29,6 +29,7 @@ func (c forkable) stop() {
 
 func (c forkable) save(image string, slots ...int) {
 	for _, slot := range slots {
+		c.Must(os.RemoveAll(filepath.Join(c.Path(slot, ""), "BALLAST"))) // it is large, and holds nothing
 		c.Must(os.CopyFS(c.Path(slot, image), os.DirFS(c.Path(slot, ""))))
 	}
 }

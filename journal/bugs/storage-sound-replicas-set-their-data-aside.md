@@ -1,0 +1,27 @@
+# One replica that returned from a lost branch made the sound replicas set their data aside
+
+**Status: fixed.**
+
+**How it showed.** An independent review of [the fix for returning replicas](storage-returning-replica-never-recovers.md) resumed three replicas without one, and then restarted all three.
+The returning replica had the longer log and the later view. Replicas of the cluster's own branch fetched from it, found the contradiction, and set their data aside.
+That puts the writes since the resume out of service, in favour of those that the operator had given up.
+
+**The cause.** A contradiction shows that there are two branches, but not which is the cluster's. A replica gave way to any donor's checkpoint, to any donor's entries of a later
+view, and to a single message of any primary. So one flipped bit in the hash that a primary sends with each heartbeat would have emptied every follower, with no fork at all.
+
+**The fix.** Only the replica's own primary counts (`internal/vsr/fork.go`). The replica stops acknowledging, and gives way once that primary has kept its office for three election timeouts,
+which it can do only with a quorum of other replicas. Any donor that contradicts a replica is treated as silent for ten seconds, and the replica logs an error (`internal/rebuild/fork.go`).
+
+A sound replica now outlives a copy from the wrong branch, so its index must too. The copy could index a segment at positions that the replica had already executed. Those ids
+replaced the replica's own, and a retry was paid again. A copy now skips such segments.
+
+**The tests** are `TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside`, on real processes, `TestAReplicaStopsOnlyForACommittedFork`, `TestAFlippedBitInThePrimarysLogStopsNoFollower` and
+`TestNoIDOfACopiedBranchHidesTheReplicasOwn`.
+
+**The cost.** A replica sets its data aside about a second later. A cold start that hears both branches may stall until an operator stops the replicas of the lost branch.
+
+**What remains.** All of this needs a cold start that has lost writes, and a replica of the lost branch that no working primary has reached yet.
+
+- A replica that is blank, or that holds nothing after the fork, can copy the lost branch from that replica. It then sets that copy aside, and may do so repeatedly.
+- A replica that has executed no operation since the fork can install that replica's checkpoint, if it is of a later view.
+- A replica that executes the whole of a segment while it is indexing the lost branch's segment at the same positions keeps the wrong ids.
