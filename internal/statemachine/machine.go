@@ -103,6 +103,7 @@ type State struct {
 	FlushDue        bool               // Flush has work
 	CollectDue      bool               // Flush has files to delete
 	CompactDue      bool               // Compact has work
+	Unindexed       bool               // execution must wait until Compact has filled a gap in the id index
 	IndexBacklog    idindex.Backlog    // the compaction that copied or reindexed segments have left to do
 	Damaged         int                // how many blobs await repair
 	Corruption      error              // set once memory has failed a checksum, until [Machine.RollBack]
@@ -129,6 +130,7 @@ func (m *Machine) State() State {
 		FlushDue:        disk.FlushDue,
 		CollectDue:      disk.CollectDue,
 		CompactDue:      m.store.CompactDue(&snap.history),
+		Unindexed:       !m.store.Indexed(&snap.history),
 		IndexBacklog:    m.store.IndexBacklog(),
 		Damaged:         m.store.DamagedCount(),
 		Corruption:      snap.corruption(),

@@ -22,3 +22,4 @@ more at 2 TB, during which the replica does not vote. It also clears any index t
 **What remains.** An `index/` directory that an operator copies in from another history of the same log is not recognised.
 
 **Review.** An independent review found one more way: [a copy from a lost branch](storage-sound-replicas-set-their-data-aside.md) could replace the replica's own ids.
+It also found that a replica [did vote while it indexed](storage-unindexed-replica-votes.md), if the cluster was quiet. An upgrade from the old format, and a rollback to it, paid no retry again.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -51,4 +52,27 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A replica executes nothing until it has indexed its history again, as after an upgrade to another format of the
+// index. In a quiet cluster no lag shows that. If it voted, an operator would go on to restart the next replica.
+func TestAReplicaDoesNotVoteUntilItsHistoryIsIndexed(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3 tiny unexpiring", "write w at 0", "load 40 at 0", "wait 2", "kill 2")
+	disk := s.machines[2].disk.fs
+	names, err := disk.List("index")
+	for _, name := range names {
+		err = errors.Join(err, disk.Remove("index/"+name))
+	}
+	if err != nil || len(names) == 0 {
+		t.Fatalf("the index had %d files: %v", len(names), err)
+	}
+	s.playLines("start 2")
+	p := s.process("2")
+	free := p.hang(work.Compact)
+	if s.runUntil(5*election, func() bool { return p.state.Voter }) {
+		t.Error("the replica votes, although it can't tell a retry from a new operation")
+	}
+	free()
+	s.playLines("expect votes all", "heal")
 }
