@@ -361,3 +361,19 @@ func TestAnAbandonedCopyNoLongerSlowsThePull(t *testing.T) {
 		t.Error("whatever it fetches next would be held to the minimum rate")
 	}
 }
+
+// A replica on a lost branch is outvoted, and rolls back. Only its log then shows that a checkpoint would replace its history.
+func TestADivergedReplicaPullsTheLogBeforeItCopiesALaterCheckpoint(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	n := w.nodes[3]
+	n.down = true
+	w.runUntil("a checkpoint", 2*time.Second, func() bool { return w.nodes[0].checkpoint.Base.Index > n.commit })
+	w.entryBytes = 0
+	n.down, n.behind, n.blocked, n.diverged, n.full = false, true, true, true, true
+	w.runFor(2 * time.Second)
+	if w.probes["rebuild: installed a checkpoint"] > 0 {
+		t.Fatal("a checkpoint has replaced a log that was never compared")
+	}
+	n.full = false
+	w.runUntil("an install", 5*time.Second, func() bool { return !n.blocked })
+}

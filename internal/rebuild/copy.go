@@ -43,6 +43,7 @@ func (r *Receiver) advanceCopy() {
 func (r *Receiver) startCopyIfNeeded() {
 	newest := r.newestUsefulCheckpoint()
 	switch {
+	case r.mustCompareLogFirst(newest):
 	case newest != noCheckpoint && r.needsCheckpoint():
 		r.setTarget(newest, false)
 	case r.local.Blocked && r.repairs.empty() && r.nothingToCopy():

@@ -34,6 +34,12 @@ func (r *Receiver) refuseBranch(cause error) {
 	r.abandonCopy()
 }
 
+// mustCompareLogFirst reports whether the copy of a checkpoint has to wait until the log has reached that checkpoint.
+// A replica on a lost branch can be outvoted, and roll back. Its store then has no records left to compare.
+func (r *Receiver) mustCompareLogFirst(c storage.Checkpoint) bool {
+	return r.local.Diverged && c.Base.Index > r.learned() && !r.peers.entryUnavailable(r.now, r.learned()+1)
+}
+
 // checkViews returns [storage.ErrReplaced] if a checkpoint is later than an entry, but of an earlier view.
 // Views never fall along a log.
 func checkViews(c storage.Checkpoint, committed vsr.Index, view vsr.View) error {

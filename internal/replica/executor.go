@@ -289,6 +289,10 @@ func (x *executor) restart() {
 
 // install switches to a checkpoint that the rebuild agent has copied.
 func (x *executor) install(c storage.Checkpoint, done func(error)) {
+	if err := x.protocol.CheckInstall(c.Base); err != nil {
+		done(err)
+		return
+	}
 	x.installing = true
 	x.env.Go(work.Apply, func() func() {
 		err := x.machine.Install(c)

@@ -97,6 +97,14 @@ func (r *Replica) checkSameBranch(entries []*Entry) error {
 	return nil
 }
 
+// CheckInstall returns [ErrReplaced] if a peer's checkpoint must not be installed, because there is evidence of a fork.
+func (r *Replica) CheckInstall(base Base) error {
+	if r.log.contradicts(base.Point) {
+		return r.forkAt(base.Point)
+	}
+	return r.upstream.contradiction.cause
+}
+
 func (r *Replica) forkAt(theirs Point) error {
 	return fmt.Errorf("%w: the cluster's entry %v contradicts this disk's log, which is committed through %v", ErrReplaced, theirs, r.log.committed.Point)
 }

@@ -95,6 +95,18 @@ func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
 	}
 }
 
+func TestNoCheckpointReplacesALogThatIsContradicted(t *testing.T) {
+	r := newForkedReplica()
+	within, beyond := Base{Point: newerEntries[2].Point}, Base{Point: newerEntries[5].Point}
+	if r.CheckInstall(within) == nil || r.CheckInstall(Base{Point: ownEntries[2].Point}) != nil {
+		t.Error("a checkpoint within the committed log is not compared with it")
+	}
+	r.hear(Prepare{Previous: within.Point, Commit: 8}, 1)
+	if r.CheckInstall(beyond) == nil {
+		t.Error("a checkpoint may be installed before the replica has set its data aside")
+	}
+}
+
 // The followers must withhold their support, or the primary would outlast the contradiction, and all would give way.
 func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
 	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})

@@ -15,8 +15,11 @@ which it can do only with a quorum of other replicas. Any donor that contradicts
 A sound replica now outlives a copy from the wrong branch, so its index must too. The copy could index a segment at positions that the replica had already executed. Those ids
 replaced the replica's own, and a retry was paid again. A copy now skips such segments.
 
-**The tests** are `TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside`, on real processes, `TestAReplicaStopsOnlyForACommittedFork`, `TestAFlippedBitInThePrimarysLogStopsNoFollower` and
-`TestNoIDOfACopiedBranchHidesTheReplicasOwn`.
+A replica on the lost branch can also be outvoted by its state hash before it gives way. It then rolled back, and installed a checkpoint over the lost writes, since its store had no
+records left to compare. Such a replica now pulls the log before it copies a later checkpoint, and no replica installs one while its log is contradicted.
+
+**The tests** are `TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside`, on real processes, `TestAReplicaStopsOnlyForACommittedFork`, `TestAFlippedBitInThePrimarysLogStopsNoFollower`,
+`TestADivergedReplicaPullsTheLogBeforeItCopiesALaterCheckpoint`, `TestNoCheckpointReplacesALogThatIsContradicted` and `TestNoIDOfACopiedBranchHidesTheReplicasOwn`.
 
 **The cost.** A replica sets its data aside about a second later. A cold start that hears both branches may stall until an operator stops the replicas of the lost branch.
 
