@@ -49,12 +49,18 @@ func (m *Monitor) DuePings(now time.Duration) vsr.SlotSet {
 }
 
 // DueLargePings is like [Monitor.DuePings], for a [LargePing] to some of the members.
-func (m *Monitor) DueLargePings(now time.Duration, among vsr.SlotSet) vsr.SlotSet {
+//
+// needed says that an election or a bare quorum needs every link. A link that has a queue then gets no ping.
+// The others still do, or they would be reported as bad.
+func (m *Monitor) DueLargePings(now time.Duration, among vsr.SlotSet, needed bool) vsr.SlotSet {
 	return (m.otherMembers() & among).Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		interval := largePingInterval
 		if p.BadLinks.Has(m.config.Slot) {
 			interval = largeRetryInterval
+		}
+		if needed && p.WorstRTT()-p.RTT() > m.config.Heartbeat {
+			return false
 		}
 		due := m.exchangesBeacons(now, slot) && (p.largePingedAt == 0 || now-p.largePingedAt >= interval)
 		if due {

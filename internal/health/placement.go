@@ -40,7 +40,7 @@ func (m *Monitor) betterPlaced(now time.Duration, slot vsr.Slot) bool {
 // reachesMore reports whether a peer has fewer bad links to members than this replica has links that
 // are down. A link that is merely slow does not count against this replica, since any primary's may be full.
 func (m *Monitor) reachesMore(now time.Duration, slot vsr.Slot) bool {
-	down := m.otherMembers().Where(func(other vsr.Slot) bool { return !m.exchangesBeacons(now, other) })
+	down := m.otherMembers().Where(func(other vsr.Slot) bool { return !m.Reachable(now, other) || m.peers[other].Echo == 0 })
 	return !down.Has(slot) && m.peers[slot].BadLinks.Len() < down.Len()
 }
 

@@ -21,3 +21,7 @@ about 0.3 s later than the count of voters, or 2 s later if the first large prob
 
 **What remains.** A path that begins to drop full packets takes up to 12 s to show, and one that drops only jumbo frames does not show. Nor do the probes find a link between followers that is merely thin: see
 [the page on thin links](known-status-overstates-spares-on-thin-links.md#what-remains).
+
+**Review.** An independent review found that a member stopped sending its large probes while it had no primary, or reached only a quorum. Twelve seconds later its peers took those sound links for broken.
+With two of five replicas down, status told the operator to mend the network among the other three. With the link between two sites down, the third site no longer seemed better connected, so the primary never moved there,
+and two healthy replicas served no clients. In those states the probes now skip only a link that has a queue (`TestStatusBlamesNoLinkWhileOnlyAQuorumRuns`, `TestThePrimaryMovesToTheSiteThatReachesAllOthersHoweverLate`).

@@ -246,6 +246,53 @@ func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
 	c.failAndServe(t, 0, c.machines[:2]...)
 }
 
+// Members once stopped testing their links while only a quorum ran, and then took those links for broken.
+func TestStatusBlamesNoLinkWhileOnlyAQuorumRuns(t *testing.T) {
+	c := newGreyCluster(3, 0)
+	dead := c.follower(2)
+	c.kill(dead, powerLost)
+	c.runFor(15 * time.Second)
+	said := c.askStatus()
+	if advice := strings.Join(said.Advice, " "); strings.Contains(advice, "network") || !said.Members[dead.slot].SafeToStop {
+		t.Errorf("the advice is %q, and of the dead replica status says %q", advice, said.Members[dead.slot].WhyNotStop)
+	}
+}
+
+// The link between the east and the west has long been down. The south is the last to be able to take over.
+func TestThePrimaryMovesToTheSiteThatReachesAllOthersHoweverLate(t *testing.T) {
+	const east, west, south = slotSet(0b00011), slotSet(0b01100), 4
+	c := newThreeSiteCluster()
+	c.cut(east, west)
+	c.cut(west, east)
+	c.runFor(20 * time.Second)
+	resume := c.machines[south].process.pause()
+	c.runFor(time.Second)
+	resume()
+	c.runFor(15 * time.Second)
+	if said := c.askStatus(); said.Voters != 5 || strings.Contains(strings.Join(said.Advice, " "), "4") {
+		t.Errorf("%d replicas vote, and the advice is %q\n  %s", said.Voters, said.Advice, c.describeAll())
+	}
+}
+
+// Whichever replica is the primary fills its own link to one follower, so that even beacons queue there.
+func TestAFullLinkToOneFollowerChangesNoPrimary(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	view, far := c.view(), c.follower(4).slot
+	for range 200 {
+		for from := range c.everyone().each {
+			link := &c.net.links[from][far]
+			link.delay = max(link.delay-50*time.Millisecond, 0)
+			if p := c.primary(); p != nil && p.slot == from {
+				link.delay = min(link.delay+100*time.Millisecond, 1500*time.Millisecond)
+			}
+		}
+		c.runFor(100 * time.Millisecond)
+	}
+	if c.view() != view {
+		t.Errorf("the view went from %d to %d", view, c.view())
+	}
+}
+
 // The links between these followers carry their beacons, and a fifth of the load.
 func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
 	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
