@@ -259,3 +259,15 @@ func TestTheWindowIsCapped(t *testing.T) {
 		t.Errorf("there is room for %d bytes", got)
 	}
 }
+
+func TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow(t *testing.T) {
+	for opening, small := range map[time.Duration]bool{levelDelay / 2: false, 2 * levelDelay: true} {
+		c := NewCredit(tuning, 0, windowMaxBytes)
+		for now := tick; now <= opening; now += tick {
+			c.Tick(now, Activity{Elapsed: tick, Pending: true, Opening: true}, 3, nil)
+		}
+		if got := c.WindowBytes(); (got == windowMinBytes) != small {
+			t.Errorf("its first entry took %v to commit, and its window is %d bytes", opening, got)
+		}
+	}
+}

@@ -63,3 +63,29 @@ func TestSlowSparesAreNotWaitedForInVain(t *testing.T) {
 		t.Errorf("writes are slowed, and no spare is gained; commits in percent of the load, by two seconds: %v", percents)
 	}
 }
+
+// failBesideSlowProcessors gives both spares slow processors, and once status allows it, cuts the power to
+// the primary and to one other. The load then rises to some multiple of the links' capacity.
+func failBesideSlowProcessors(t *testing.T, percent, times int) (c *overloadCluster, stoppedFor time.Duration) {
+	c = newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c.slowDown(c.follower(3), "processor", percent)
+	c.slowDown(c.follower(4), "processor", percent)
+	c.offer(linkCapacity/2, 2*time.Second)
+	if c.askStatus().Spare < 2 {
+		return c, 0
+	}
+	for _, m := range []*machine{c.follower(0), c.follower(1)} {
+		c.kill(m, powerLost)
+	}
+	return c, c.timeUntilAnswered(failoverLimit, func() { c.offer(times*linkCapacity, tick) })
+}
+
+// The slow followers spend their processors on forwarding a surge, and answer the new primary too late.
+func TestStatusKeepsItsWordBesideSlowProcessorsInASurge(t *testing.T) {
+	knownbug.Open(t, "status-overstates-spares-with-slow-processors")
+	for _, percent := range []int{34, 36, 38, 40} {
+		if c, stopped := failBesideSlowProcessors(t, percent, 6); stopped > failoverLimit {
+			t.Fatalf("at %d%%, status said that two may fail, and no write was answered for %v\n  %s", percent, stopped, c.describeAll())
+		}
+	}
+}
