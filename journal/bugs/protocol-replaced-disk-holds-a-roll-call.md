@@ -13,3 +13,5 @@ It is the sibling of [the blank stand-in](protocol-blank-stand-in-loses-write.md
 **Test.** The script `replaced-machine-holds-the-entry`, and the specification's `forks-replaced-is-seated` and `forks-replaced-and-cold-4-2`.
 
 **Cost.** After a cold start, such a machine votes a moment later.
+
+**Review.** The simulator's check of quorum intersection still took such a disk for one with history, and so failed a sound run, in 1 seed of 1,500. It now follows the specification, but only where a majority of the members really hold the entry.

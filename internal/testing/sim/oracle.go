@@ -41,7 +41,10 @@ type ballot struct {
 }
 
 // A roll records which slots have answered one roll call, and the states of their disks.
-type roll struct{ answered, blank, vouched slotSet }
+type roll struct {
+	answered, blank, vouched slotSet
+	disks                    [vsr.MaxSlots]vsr.DiskID
+}
 
 // observed is what the oracle last saw of a process.
 type observed struct {
@@ -122,6 +125,7 @@ func (w *world) checkFrame(packet *packet) {
 	case vsr.RollAnswer:
 		call := o.calls[m.Caller]
 		call.answered |= only(p.slot)
+		call.disks[p.slot] = m.Disk
 		if !m.History || m.Log != o.committed.Roster.Log {
 			call.blank |= only(p.slot)
 		} else if m.Vouched {
@@ -330,17 +334,34 @@ func (w *world) checkQuorum(p *process, e *vsr.Entry, view vsr.View, members *vs
 // checkOverlap checks quorum intersection for a roll-call entry that has just committed. A later
 // roll call that used the earlier roster must find the entry, whichever f disks had forgotten.
 func (w *world) checkOverlap(p *process, e *vsr.Entry, earlier *vsr.Roster) {
-	witnesses := w.oracle.calls[p.state.Incarnation].blank &^ seatsOf(e.Roster)
+	var holders slotSet
 	for slot := range seatsOf(e.Roster).each {
 		seat := e.Roster.Seats[slot]
 		if w.oracle.acks[ballot{seat, e.View}] >= e.Index || seat == p.state.Incarnation && p.state.Durable >= e.Index {
-			witnesses |= only(slot)
+			holders |= only(slot)
 		}
 	}
+	call := w.oracle.calls[p.state.Incarnation]
+	forgotten := call.blank
+	if mostOf(earlier, holders) {
+		forgotten |= call.replaced(earlier)
+	}
+	witnesses := holders | forgotten&^seatsOf(e.Roster)
 	if listed := seatsOf(earlier); !mostOf(earlier, witnesses&listed) {
 		violate(durability, "%v committed the roll-call entry %v, and of the earlier roster %v only %v hold it or are blank",
 			p, e.Point, listed, witnesses&listed)
 	}
+}
+
+// replaced returns the slots that answered from another disk than the one that a roster seats.
+// Such a disk is as good as blank, provided that most of the members really hold the call's entry.
+func (c *roll) replaced(roster *vsr.Roster) (slots slotSet) {
+	for slot := range c.answered.each {
+		if seated := roster.Disks[slot]; seated != 0 && c.disks[slot] != seated {
+			slots |= only(slot)
+		}
+	}
+	return slots
 }
 
 // checkSeat checks that a new voter has finished its recovery.
