@@ -84,11 +84,12 @@ func (c *cluster) openAccounts(count int) {
 	c.Helper()
 	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Minute)
 	defer cancel()
+	expires := c.config.Log.RetainSize != 0 || c.config.Log.RetainAge.Duration != 0
 	for range count {
 		id := client.NewID()
 		_, err := c.client.OpenAccount(ctx, id, "EUR", 0)
 		// A call that outlasts the smallest duplicate window is refused, and its error says to send a new id again.
-		for errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrStale) && ctx.Err() == nil {
+		for expires && errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrStale) && ctx.Err() == nil {
 			_, err = c.client.OpenAccount(ctx, id, "EUR", 0)
 		}
 		c.must(err)
