@@ -17,5 +17,5 @@ The primary and one other failed. The last fast replica was elected, stepped dow
 **Cost.** After such a failover, the window needs a few round trips to grow.
 
 **What remains.** The second cause, and needless changes of view while the followers catch up. With loads of up to twice the links' capacity, the longest stop in 18 runs was 4.5 s. When the load rose to three to eight times
-that capacity at the moment of the failure, 6 runs of 24 stopped for five seconds or more. Status cannot foresee a surge, so a fix must bound the work of one turn, or have a follower refuse clients while its quorum waits for it.
+that capacity at the moment of the failure, 6 runs of 24 stopped for over five seconds. Status cannot foresee a surge, so a fix must bound the work of one turn, or have a follower refuse clients while its quorum waits for it.
 Neither was tried. `TestStatusKeepsItsWordBesideSlowProcessorsInASurge` is expected to fail.
