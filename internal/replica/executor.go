@@ -262,7 +262,7 @@ func (x *executor) tick(rebuilding bool) {
 		x.round.quick = false
 	}
 	caughtUp := x.keepsUp() && !x.installing && !rebuilding
-	intact := !x.blocked && x.machineState.Damaged == 0 && !x.machineState.Unindexed
+	intact := !x.blocked && x.machineState.Damaged == 0 && x.machine.Indexed()
 	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
 }
 

@@ -103,7 +103,6 @@ type State struct {
 	FlushDue        bool               // Flush has work
 	CollectDue      bool               // Flush has files to delete
 	CompactDue      bool               // Compact has work
-	Unindexed       bool               // execution must wait until Compact has filled a gap in the id index
 	IndexBacklog    idindex.Backlog    // the compaction that copied or reindexed segments have left to do
 	Damaged         int                // how many blobs await repair
 	Corruption      error              // set once memory has failed a checksum, until [Machine.RollBack]
@@ -130,7 +129,6 @@ func (m *Machine) State() State {
 		FlushDue:        disk.FlushDue,
 		CollectDue:      disk.CollectDue,
 		CompactDue:      m.store.CompactDue(&snap.history),
-		Unindexed:       !m.store.Indexed(&snap.history),
 		IndexBacklog:    m.store.IndexBacklog(),
 		Damaged:         m.store.DamagedCount(),
 		Corruption:      snap.corruption(),
@@ -140,6 +138,9 @@ func (m *Machine) State() State {
 	}
 	return state
 }
+
+// Indexed reports whether the id index covers all of history. If not, execution must wait for Compact.
+func (m *Machine) Indexed() bool { return m.store.Indexed(&m.snapshot.Load().history) }
 
 // VerifyAccounts checks the accounts in memory against their checksum, as the writing of every
 // checkpoint does. Execution goes on meanwhile. A failure appears in [State.Corruption].
