@@ -128,6 +128,8 @@ func (c *Clock) Reading() Reading { return c.own }
 func (c *Clock) Observe(slot int, process uint64, r Reading) {
 	p := &c.peers[slot]
 	switch elapsed := r.Monotonic - p.latest.Monotonic; {
+	case p.process != process && c.fresh(p.latest) && r.Wall < p.latest.Wall:
+		return // a late message of a dead process; or else the clock was set back, and counts once latest expires
 	case !p.latest.valid || p.process != process:
 		c.stopwatch.restart(slot)
 		p.timed.valid = false
@@ -147,8 +149,7 @@ func (c *Clock) Observe(slot int, process uint64, r Reading) {
 // reading with a bounded delay gives an upper bound on the peer's clock.
 func (c *Clock) ObserveTimed(slot int, process uint64, r Reading, roundTrip time.Duration) {
 	c.Observe(slot, process, r)
-	if roundTrip <= c.expiry {
-		p := &c.peers[slot]
+	if p := &c.peers[slot]; p.process == process && roundTrip <= c.expiry {
 		p.timed, p.roundTrip = sample{r, c.own.Monotonic, true}, roundTrip
 	}
 }

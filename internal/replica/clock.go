@@ -4,18 +4,21 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // observeBeaconClock takes in the reading that came with a beacon. The beacon's echo,
-// if it has one, says how long the reading can have been on its way.
-func (r *Replica) observeBeaconClock(from vsr.Sender, reading clock.Reading, echo time.Duration) {
-	if echo == 0 {
+// if it is of this process's clock, says how long the reading can have been on its way.
+func (r *Replica) observeBeaconClock(from vsr.Sender, reading clock.Reading, m *health.Beacon) {
+	r.beaconFrom[from.Slot] = from.Incarnation
+	ownEcho := m.EchoOf == r.state.Incarnation || m.EchoOf == 0 && m.Echo <= r.now
+	if m.Echo == 0 || !ownEcho {
 		r.clock.Observe(int(from.Slot), uint64(from.Incarnation), reading)
 		return
 	}
-	r.clock.ObserveTimed(int(from.Slot), uint64(from.Incarnation), reading, max(r.now-echo, 0))
+	r.clock.ObserveTimed(int(from.Slot), uint64(from.Incarnation), reading, max(r.now-m.Echo, 0))
 }
 
 // tickClock logs when this replica's wall clock goes wrong, and when it is right again.

@@ -24,10 +24,6 @@ func (w *world) requireProgressWithinBudget() {
 	if wait := w.plan.replica.Protocol.ColdStart; wait > 0 && wait < 2*election {
 		return // shorter than a cluster file allows: a roll call would go without replicas that are about to answer
 	}
-	if w.plan.network.longDelay > 0 {
-		// Let the frames of dead processes arrive first. An old beacon would be one more wrong clock.
-		w.runFor(20 * election)
-	}
 	w.note("at most f replicas are faulty from now on")
 	w.net.ordered = true
 	b := &boundedFaults{world: w}
