@@ -7,9 +7,9 @@
 **Cause.** The seeds asked for progress only after healing every machine, or of a quorum that had kept its seats. A run in which a healthy voter lost its seat was excused, although that loss is how these stalls begin.
 
 **Fix.** A new phase of the ordinary seeds (`internal/testing/sim/outage.go`) starts from a healthy cluster of any size, with its standbys and automatic swaps. It keeps at most f replicas faulty, cuts single links,
-and adds outages in which no part has a quorum. A write must commit, and a healed replica must vote again, while the other faults last. The check of a grey primary has lost the excuse too, unless frames can outlive their senders by seconds.
+and adds outages in which no part has a quorum. A write must commit, and a healed replica must vote again, while the other faults last. The check of a grey primary has lost the excuse too.
 The phase at once found that [too short a `vacate`](protocol-short-vacate-swaps-for-ever.md) let a primary take a healthy seat.
-The check of a grey primary found that one late poll from a dead process could do so too. A claim on a seat must now be repeated, or come when the holder is already silent (`TestOneLatePollDoesNotUnseatAVoter`).
+The check of a grey primary found that [late messages from a dead process](protocol-dead-process-unseats-a-voter.md) could do so too.
 
 **Test.** `TestSeeds`, which also requires that the phase be reached.
 

@@ -112,10 +112,6 @@ func (w *world) requireGreyPrimaryReplaced() {
 	if primary := w.primary(); primary != nil {
 		core := w.some(w.members().size()/2+1, w.members()&^only(primary.slot))
 		w.greyFault(primary.machine)
-		if w.plan.network.longDelay > 0 { // several late polls of a dead process can pass for a claim on its seat
-			w.requireProgressDespite(core, w.losesSeat(core))
-			return
-		}
 		// A grey primary must not cost a sound voter its seat. But it may swap a standby in for one.
 		w.requireProgressDespite(core, func() bool {
 			return slices.ContainsFunc(vsr.SlotSet(core).Ints(), func(slot int) bool {
