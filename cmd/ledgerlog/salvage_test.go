@@ -68,6 +68,29 @@ func filesIn(t *testing.T, dir, pattern string) []string {
 	return files
 }
 
+func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing.T) {
+	dir := stoppedReplica(t)
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{}) // each start begins a new file
+	must(t, err)
+	head := found.Head()
+	next := vsr.Entry{Point: vsr.Point{Index: head.Index + 1, View: head.View}, Parent: head.Hash, Kind: vsr.KindNoop, Commit: head.Index}
+	must(t, errors.Join(log.Write(vsr.Write{HardState: found.HardState, Entries: []*vsr.Entry{next.Seal(nil)}}), log.Close()))
+	must(t, (&verifyVerb{Dir: dir}).Run())
+
+	must(t, os.Remove(filesIn(t, dir, "wal/*.log")[1]))
+	if (&verifyVerb{Dir: dir}).Run() == nil {
+		t.Error("verify passes")
+	}
+	verb := salvageOf(dir)
+	if err := verb.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "write-ahead log are missing") {
+		t.Errorf("salvage gives %v", err)
+	}
+	verb.FromCheckpoint = true
+	must(t, verb.Run(t.Context()))
+}
+
 func TestADirectoryThatLacksItsLogFailsVerifyAndSalvage(t *testing.T) {
 	for _, lost := range []string{"wal", "wal/*.log", "wal/promise"} {
 		dir := stoppedReplica(t)

@@ -13,4 +13,4 @@ unless it is given `--from-checkpoint`. The help of `verify` no longer claims th
 
 **Cost.** A replica that is killed between discarding its log and making the next file is reported too. The message says so.
 
-**What remains.** A log that has its hard state and lacks only its last files cannot be told from a shorter log, except by comparing it with another survivor.
+**What remains.** A log that lacks only its last files has [a page of its own](operator-salvage-misses-the-newest-log-file.md).

@@ -78,12 +78,13 @@ type Report struct {
 	HardStateCopies int       // intact copies; 2 on a healthy disk that has stored a hard state
 	Files           int       // files in use
 	Bytes           int64     // their total size
+	LacksNewestFile bool      // the file to which entries were last written is missing
 }
 
-// LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file or
-// all its files of entries. It is also true for a moment after a reset, until the next file is made.
+// LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file, or its
+// newest or all files of entries. It is also true for a moment after a reset, until the next file is made.
 func (r Report) LacksFiles() bool {
-	return r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated
+	return r.LacksNewestFile || r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated
 }
 
 // Inspect verifies the log of a stopped replica, and changes nothing.
@@ -96,7 +97,19 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	for _, file := range l.files {
 		report.Bytes += file.size
 	}
+	report.LacksNewestFile = l.lacksNewestFile()
 	return report, l.Close()
+}
+
+// lacksNewestFile reports whether the file that the control file names as the newest is missing, although
+// no reset has discarded it. Entries in a later file mean that an older build has since written the log.
+func (l *Log) lacksNewestFile() bool {
+	newest := l.control.state.newestFile
+	if newest == 0 || newest < l.control.state.firstFile {
+		return false
+	}
+	superseded := len(l.locations) > 0 && l.locations[len(l.locations)-1].file.number > newest
+	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest })
 }
 
 // load reads the control file and replays the log's files. It writes nothing.
@@ -167,10 +180,12 @@ func (l *Log) makeConsistent(found *replay) error {
 	}
 	state := l.control.state
 	state.hardState = found.disk.HardState
+	state.newestFile = 0
 	keep := 0
 	if len(l.locations) > 0 {
 		last := l.locations[len(l.locations)-1]
 		keep = slices.Index(l.files, last.file) + 1
+		state.newestFile = last.file.number
 		last.file.size = min(last.file.size, last.end())
 		if err := last.file.Truncate(last.file.size); err != nil {
 			return err

@@ -202,7 +202,8 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 	}
 }
 
-// append stores the entries with one write and one sync.
+// append stores the entries with one write and one sync. After a file's first entries it also stores
+// the file's number in the control file.
 func (l *Log) append(entries []*vsr.Entry) error {
 	size := 0
 	for _, e := range entries {
@@ -224,6 +225,12 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	}
 	if err := syncNamed(file); err != nil {
 		return err
+	}
+	if state := l.control.state; state.newestFile != file.number {
+		state.newestFile = file.number
+		if err := l.control.store(state); err != nil {
+			return err
+		}
 	}
 	l.offset += int64(size)
 	l.publish(entries, file, start)

@@ -251,12 +251,18 @@ func TestWriteRefusesAndStaysFailed(t *testing.T) {
 func TestSteadyWritesCostTwoCallsAndBoundedSpace(t *testing.T) {
 	disk, head := memfs.New(), vsr.Point{}
 	l, _ := open(t, disk, vsr.Base{}, 64<<10)
+	hardState := vsr.HardState{View: 1}
+	check(t, l.Write(vsr.Write{HardState: hardState}))
 	const window = 100
 	for i := range 20 * window {
 		prepare(t, l)
 		entries, calls, size := chain(head, 3, 1000), disk.Calls(), disk.Bytes()
-		check(t, l.Write(vsr.Write{Entries: entries}))
+		file := l.current
+		check(t, l.Write(vsr.Write{HardState: hardState, Entries: entries}))
 		head = entries[2].Point
+		if l.current != file {
+			calls += 3 // two copies of the new file's number, and a sync
+		}
 		if disk.Calls() != calls+2 || disk.Bytes() != size {
 			t.Fatalf("write %d made %d calls and took %d new bytes", i, disk.Calls()-calls, disk.Bytes()-size)
 		}
@@ -405,4 +411,50 @@ func TestOpenReadsOnlyFromTheCheckpointOn(t *testing.T) {
 		}
 		prepare(t, l)
 	}
+}
+
+func TestInspectNoticesThatOnlyTheNewestFileIsMissing(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 4096)
+	for _, e := range chain(vsr.Point{View: 1}, 3, 3000) {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, EverSeated: true}, Entries: []*vsr.Entry{e}}))
+		prepare(t, l) // the spare is a later file, but has no entries
+		partial := disk.Clone()
+		if lacksFiles(t, partial) {
+			t.Fatalf("a whole log of %d files is said to lack one", len(l.files))
+		}
+		check(t, partial.Remove(l.current.name))
+		if !lacksFiles(t, partial) {
+			t.Errorf("the last of %d files is not missed", len(l.files))
+		}
+	}
+}
+
+func TestNoPowerCutLooksLikeAMissingFile(t *testing.T) {
+	entries, hardState := chain(vsr.Point{View: 1}, 3, 3000), vsr.HardState{View: 1}
+	eachCut(memfs.New(), 20, func(disk vfs.FS) error {
+		l, _, err := Open(disk, vsr.Base{}, Options{FileBytes: 4096})
+		if err == nil {
+			err = l.Write(vsr.Write{HardState: hardState})
+		}
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = l.Write(vsr.Write{HardState: hardState, Entries: entries[i : i+1]})
+		}
+		if err == nil {
+			err = l.Write(vsr.Write{HardState: hardState, Reset: &entries[2].Point})
+		}
+		return err
+	}, func(disk vfs.FS) {
+		before := lacksFiles(t, disk)
+		open(t, disk, vsr.Base{}, 4096)
+		if after := lacksFiles(t, disk); before || after {
+			t.Fatalf("a file is missed before Open: %t, and after Open: %t", before, after)
+		}
+	})
+}
+
+func lacksFiles(t *testing.T, disk vfs.FS) bool {
+	report, err := Inspect(disk, vsr.Base{})
+	check(t, err)
+	return report.LacksFiles()
 }
