@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // branch returns count entries of one view that follow a point.
@@ -131,5 +133,20 @@ func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
 		if n.replica == nil || !n.replica.State().InTouch || n.replica.State().View == view {
 			t.Errorf("replica %d has stopped, or has no new primary", n.slot)
 		}
+	}
+}
+
+// No entry on a disk records the commit of the last entry, so the last acknowledged write looks uncommitted after a restart.
+func TestAReplicaStopsBeforeARollCallWithoutItReplacesItsLastWrite(t *testing.T) {
+	knownbug.Open(t, "storage-returning-replica-keeps-nothing-aside")
+	committed, last := ownEntries[3], ownEntries[4]
+	rollCall := Entry{
+		Point: Point{Index: last.Index, View: laterView}, Parent: committed.Hash, Kind: KindRollCall,
+		Roster: &Roster{Members: FirstSlots(3), Seats: [MaxSlots]Incarnation{1, 0, 3}},
+	}.Seal(nil)
+	r := newForkedReplica()
+	r.hear(Prepare{Previous: committed.Point, Entries: []*Entry{rollCall}, Commit: rollCall.Index}, 4)
+	if !r.log.has(last.Point) {
+		t.Errorf("the write is gone: the replica ends at %v with the error %v", r.log.head(), r.Err())
 	}
 }

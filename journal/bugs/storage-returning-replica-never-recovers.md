@@ -21,5 +21,5 @@ The simulator treats a set-aside within the fault budget as a violation.
 **Review.** An independent review found that the first fix [made sound replicas set their data aside](storage-sound-replicas-set-their-data-aside.md).
 A contradiction now counts only if it comes from a primary that keeps its quorum.
 
-**What remains.** A replica can't tell, and so keeps nothing, in two cases: it never learned that the lost entries had committed, or it returns after retention has expired
+**What remains.** A replica can't tell, and so [keeps nothing](storage-returning-replica-keeps-nothing-aside.md), in two cases: it never learned that the lost entries had committed, or it returns after retention has expired
 their positions. If both branches end in the same view and the lost branch is the longer, the replica stays `recovering` until the cluster's log is as long, or its view changes.
