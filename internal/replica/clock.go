@@ -12,8 +12,8 @@ import (
 // observeBeaconClock takes in the reading that came with a beacon. The beacon's echo,
 // if it is of this process's clock, says how long the reading can have been on its way.
 func (r *Replica) observeBeaconClock(from vsr.Sender, reading clock.Reading, m *health.Beacon) {
-	r.beaconFrom[from.Slot] = from.Incarnation
-	ownEcho := m.EchoOf == r.state.Incarnation || m.EchoOf == 0 && m.Echo <= r.now
+	r.beaconFrom[from.Slot] = health.FingerprintOf(from.Incarnation)
+	ownEcho := m.EchoOf == health.FingerprintOf(r.state.Incarnation) || m.EchoOf == 0 && m.Echo <= r.now
 	if m.Echo == 0 || !ownEcho {
 		r.clock.Observe(int(from.Slot), uint64(from.Incarnation), reading)
 		return

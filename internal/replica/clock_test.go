@@ -16,11 +16,11 @@ func TestLateBeaconsForADeadProcessDoNotSetTheTimeBack(t *testing.T) {
 	for name, late := range map[string]struct {
 		sendersDied bool
 		echoLead    time.Duration
-		echoOf      vsr.Incarnation
+		echoOf      health.Fingerprint
 	}{
-		"the senders have restarted too":             {sendersDied: true, echoLead: time.Hour, echoOf: dead},
-		"the echo is in the future":                  {echoLead: time.Hour, echoOf: dead},
-		"the echo looks recent":                      {echoLead: -ms, echoOf: dead},
+		"the senders have restarted too":             {sendersDied: true, echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
+		"the echo is in the future":                  {echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
+		"the echo looks recent":                      {echoLead: -ms, echoOf: health.FingerprintOf(dead)},
 		"an older build's echo is in the future too": {echoLead: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {

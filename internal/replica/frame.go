@@ -143,6 +143,7 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 	sameLog := from.Log == r.protocol.Self().Log && from.Log != vsr.LogID{}
 	switch m := message.(type) {
 	case health.Beacon:
+		m.Sent = reading.Monotonic
 		r.observeBeaconClock(from, reading, &m)
 		r.onBeacon(slot, m, sameLog)
 	case health.Probe:

@@ -170,10 +170,10 @@ type Replica struct {
 
 	forwardsLateUntil time.Duration // until then, forwarded writes may be queued on the way to the primary
 
-	pollReplies     []pollReply                   // for the polls received since the last step
-	nextFrameWarnAt [vsr.MaxSlots]time.Duration   // when a peer's malformed frame may next be logged
-	beaconFrom      [vsr.MaxSlots]vsr.Incarnation // the sender of each slot's latest beacon
-	clockSkewed     bool                          // the wall clock disagrees with the cluster's, and that has been logged
+	pollReplies     []pollReply                      // for the polls received since the last step
+	nextFrameWarnAt [vsr.MaxSlots]time.Duration      // when a peer's malformed frame may next be logged
+	beaconFrom      [vsr.MaxSlots]health.Fingerprint // of the sender of each slot's latest beacon
+	clockSkewed     bool                             // the wall clock disagrees with the cluster's, and that has been logged
 	stopping        bool
 }
 

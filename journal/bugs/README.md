@@ -161,13 +161,17 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
+| [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
+| [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
+| [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
+| [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | open | A replica that returns with writes which a cold start has lost discards them, if it can't tell that they were lost |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |
