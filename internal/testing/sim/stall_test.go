@@ -73,3 +73,14 @@ func TestThreeVotersElectAPrimaryDespiteAHalfVacatedSeat(t *testing.T) {
 		lift entry
 		expect leader 1,3,4`)
 }
+
+func TestAStandbyThatOnlyThePrimaryCannotReachGetsItsSeat(t *testing.T) {
+	knownbug.Open(t, "stall-standby-cut-from-the-primary-gets-no-seat")
+	s := &script{t: t}
+	s.playAll(`cluster 5 standbys=1
+		write a at 0
+		cut 0 -> 5
+		kill 5
+		start 5
+		expect votes all`)
+}
