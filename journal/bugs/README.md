@@ -171,6 +171,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
+| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | open | A standby that only the primary cannot reach gets no seat for as long as that primary leads |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | open | A replica that returns with writes which a cold start has lost discards them, if it can't tell that they were lost |

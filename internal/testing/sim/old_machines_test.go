@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // In each case at most f members are faulty, and a quorum of the members runs on. But the other machines hold
@@ -122,6 +124,21 @@ func TestAShortColdStartGoesOnOnceTheStandbyAnswers(t *testing.T) {
 		start 2,3,4,5
 		expect leader 2,3,4
 		heal`)
+}
+
+// An earlier build put a new id in a disk's seat, but stored that id only once it had written a watermark.
+func TestDisksWhoseIDsAnEarlierBuildNeverStoredRestartTheCluster(t *testing.T) {
+	knownbug.Open(t, "protocol-upgraded-disks-look-replaced")
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 2", "power-cut all")
+	for _, m := range s.machines[:2] {
+		log, found, err := wal.Open(m.disk.fs, vsr.Base{}, s.plan.replica.Log)
+		must(err)
+		found.HardState.Vouched, found.HardState.Disk = false, 0
+		must(log.Write(vsr.Write{HardState: found.HardState}))
+		must(log.Close())
+	}
+	s.playLines("start all", "expect votes all", "heal")
 }
 
 const powerCutWithAStandby = `cluster 5 standbys=1 short-wait
