@@ -109,7 +109,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | open | A replica whose inbound link is very thin keeps calling itself ready, and takes writes that it cannot answer, for up to half a minute, although four replicas are sound |
 | [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | open | A primary whose own links to two followers are thin stays primary, and holds the whole cluster to that rate, although any other member could carry the load |
 | [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | open | At twelve points of the grey sweep, writes still fail 5.5 to 9 s after a primary's link has degraded, and six of those points passed when the sweep was last recorded |
-| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | open | After every replica's link has been slow, writes go on failing for 10 s once a quorum of seven is sound again, because only one candidate is tried every 3 s |
+| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | open | After every replica's link has been slow, writes go on failing for 7 s or more once a quorum of seven is sound again, because only one candidate is tried every 3 s |
 | [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | open | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
 | [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | open | Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again |
 | [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
@@ -166,6 +166,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first |
+| [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | open | A replica that cannot execute its log checks `resume` against an old list of revocations |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
@@ -174,6 +175,8 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | open | A standby that only the primary cannot reach gets no seat for as long as that primary leads |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
+| [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | open | A replica that returns from a lost branch can undo the writes since the resume, stall a cold start, or mislead a rebuild |
+| [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | open | A replica that executes some positions while it indexes a lost branch's segment at those positions pays a retry twice |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | open | A replica that returns with writes which a cold start has lost discards them, if it can't tell that they were lost |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |

@@ -23,8 +23,5 @@ records left to compare. Such a replica now pulls the log before it copies a lat
 
 **The cost.** A replica sets its data aside about a second later. A cold start that hears both branches may stall until an operator stops the replicas of the lost branch.
 
-**What remains.** All of this needs a cold start that has lost writes, and a replica of the lost branch that no working primary has reached yet.
-
-- A replica that is blank, or that holds nothing after the fork, can copy the lost branch from that replica. It then sets that copy aside, and may do so repeatedly.
-- A replica that has executed no operation since the fork can install that replica's checkpoint, if it is of a later view.
-- A replica that executes the whole of a segment while it is indexing the lost branch's segment at the same positions keeps the wrong ids.
+**What remains.** A replica of the lost branch that no working primary has reached yet can still [stall a cold start, or replace the cluster's branch](storage-lost-branch-disrupts-the-cluster.md).
+A replica that copies from it [can pay a retry twice](storage-lost-branch-indexed-late-pays-twice.md).

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A forked cluster was put back from old images and resumed, which is beyond the fault budget.
+// The replicas that it went on without are away, and still hold the lost branch of the log.
+type forked struct {
+	*restartable
+	old    []*memfs.FS // the images from before the fork
+	lost   []*memfs.FS
+	absent vsr.SlotSet
+}
+
+// newForked makes a lost branch by restarting the cluster and then writing, some number of times. After one
+// restart both branches end in the same view. After two, the lost branch has the later view.
+func newForked(t *testing.T, absent vsr.SlotSet, restarts int, write func(*restartable)) *forked {
+	c := newRestartable(t)
+	old := c.images()
+	for range restarts {
+		c.restart(c.images(), 0)
+		write(c)
+	}
+	f := &forked{restartable: c, old: old, lost: c.images(), absent: absent}
+	c.restart(f.withLost(clones(old)), absent)
+	c.resume(absent)
+	return f
+}
+
+// withLost puts the lost branch on the disks of the absent replicas.
+func (f *forked) withLost(disks []*memfs.FS) []*memfs.FS {
+	for slot := range f.absent.All {
+		disks[slot] = f.lost[slot].Clone()
+	}
+	return disks
+}
+
+func payments(c *restartable) { c.pay(20) }
+
+// checkpoints makes enough checkpoints for the start of the log to be trimmed.
+func checkpoints(c *restartable) {
+	for range 3 {
+		c.pay(3)
+		c.primary().after(0, c.primary().replica.askForCheckpoint)
+	}
+	c.pay(3)
+}
+
+// knowsOfFork reports whether the replica's primary has contradicted it, which leads it to set its data aside.
+func (m *machine) knowsOfFork() bool {
+	return m.replica.protocol.CheckInstall(vsr.Base{Point: vsr.Point{Index: math.MaxInt64}}) != nil
+}
+
+// No entry on a disk records the commit of the last write. So after the power cut, no replica
+// of the cluster's branch has executed an operation since the fork.
+func TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
+	f := newForked(t, vsr.SetOf(4), 2, checkpoints)
+	f.pay(1)
+	acknowledged := f.primary().replica.state.Commit
+	f.restart(f.withLost(f.images()), 0)
+	f.within(10*time.Second, func() bool { return f.takesWrites() || f.machines[4].knowsOfFork() })
+	for _, m := range f.machines[:4] {
+		if !m.replica.log.Has(acknowledged) {
+			t.Errorf("replica %d has lost the acknowledged write at %v, and has committed through %v", m.slot, acknowledged, m.replica.state.Commit)
+		}
+	}
+}
+
+// Two replicas hold the lost branch, and a third has been put back to before the fork. Together they are a quorum.
+func TestALostBranchDoesNotDisplaceTheWritesSinceTheResume(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
+	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 2, payments)
+	f.pay(10)
+	acknowledged := f.primary().replica.state.Commit
+	disks := f.withLost(f.images())
+	disks[2] = f.old[2]
+	f.restart(disks, 0)
+	f.machines[0].distance, f.machines[1].distance = 5*ms, 5*ms
+	if f.within(10*time.Second, f.takesWrites) && !f.primary().replica.log.Has(acknowledged) {
+		t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", f.primary().slot, acknowledged)
+	}
+}
+
+func TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
+	f := newForked(t, vsr.SetOf(4), 2, payments)
+	f.pay(3)
+	f.restart(f.withLost(f.images()), 0)
+	if !f.within(time.Minute, f.takesWrites) {
+		t.Error("all five replicas have run for a minute, and the cluster takes no writes")
+	}
+}
+
+func TestABlankReplicaCopiesNoLostBranch(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
+	f := newForked(t, vsr.SetOf(4), 2, payments)
+	f.pay(3)
+	disks, late := f.withLost(f.images()), vsr.SetOf(3)|vsr.SetOf(4)
+	disks[3] = memfs.New()
+	f.restart(disks, late) // the log leaves the primary's memory, so the blank replica has to pull it
+	f.resume(late)
+	blank, returning := f.machines[3], f.machines[4]
+	blank.distance, returning.distance = 0, 0
+	f.within(10*time.Second, func() bool { return blank.replica.state.Commit.Index > 0 })
+	if copied := blank.replica.state.Commit; copied.Index == 0 || !f.primary().replica.log.Has(copied) {
+		t.Errorf("the blank replica has committed through %v, which the primary's log lacks", copied)
+	}
+}
+
+func TestAReturningReplicaNoticesAForkWithinOneView(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
+	f := newForked(t, vsr.SetOf(4), 1, payments)
+	f.pay(3)
+	returning := f.machines[4]
+	returning.distance = ms
+	if !f.within(time.Minute, returning.knowsOfFork) {
+		own := returning.replica.state
+		t.Errorf("after a minute the replica is still at %v (voter: %v), and the primary is at %v", own.Commit, own.Voter, f.primary().replica.state.Commit)
+	}
+}

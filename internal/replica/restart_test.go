@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// away is the distance of a machine that no other hears within a test.
+const away = time.Hour
+
+// A restartable is a cluster whose power a test can cut, and whose disks it can copy and put back.
+type restartable struct {
+	cluster
+	disks []*memfs.FS
+}
+
+func newRestartable(t *testing.T) *restartable {
+	c := &restartable{cluster: cluster{t: t, now: time.Second}}
+	c.restart([]*memfs.FS{memfs.New(), memfs.New(), memfs.New(), memfs.New(), memfs.New()}, 0)
+	c.runFor(time.Second)
+	founder := c.machines[0]
+	founder.after(0, func() { founder.replica.Found(statemachine.DefaultSettings(), func(vsr.LogID, error) {}) })
+	c.pay(3)
+	return c
+}
+
+// images returns a copy of each machine's disk.
+func (c *restartable) images() []*memfs.FS { return clones(c.disks) }
+
+func clones(disks []*memfs.FS) (copies []*memfs.FS) {
+	for _, disk := range disks {
+		copies = append(copies, disk.Clone())
+	}
+	return copies
+}
+
+// restart ends every process, and starts new ones on the given disks. Some machines are away.
+func (c *restartable) restart(disks []*memfs.FS, absent vsr.SlotSet) {
+	c.events, c.machines, c.disks = nil, nil, disks
+	for slot, disk := range disks {
+		m := &machine{c: &c.cluster, slot: vsr.Slot(slot), distance: ms}
+		if absent.Has(m.slot) {
+			m.distance = away
+		}
+		config := Config{
+			Cluster: "test", Slot: m.slot, Sites: []string{"a", "b", "c", "d", "e"},
+			FS: disk, Rand: rand.New(rand.NewPCG(uint64(c.now), uint64(slot))),
+		}
+		var err error
+		if m.replica, err = Open(config, m); err != nil {
+			c.t.Fatal(err)
+		}
+		c.t.Cleanup(func() { m.replica.Close() })
+		c.machines = append(c.machines, m)
+		m.tick()
+	}
+}
+
+// within runs the cluster until a condition holds, and reports whether it did so in time.
+func (c *restartable) within(limit time.Duration, done func() bool) bool {
+	for end := c.now + limit; !done() && c.now < end; {
+		c.runFor(ms)
+	}
+	return done()
+}
+
+func (c *restartable) takesWrites() bool {
+	return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.replica.protocol.Accepting() })
+}
+
+// pay commits some writes, in an entry each.
+func (c *restartable) pay(count int) {
+	c.t.Helper()
+	if !c.within(10*time.Second, c.takesWrites) {
+		c.t.Fatal("the cluster takes no writes")
+	}
+	c.runFor(time.Second)
+	for range count {
+		committed := false
+		c.primary().write(func(time.Duration) { committed = true })
+		if !c.within(time.Second, func() bool { return committed }) {
+			c.t.Fatal("a write has not committed")
+		}
+	}
+	c.runFor(time.Second)
+}
+
+// resume has the holder of the best log restart the cluster without some slots.
+func (c *restartable) resume(without vsr.SlotSet) {
+	c.runFor(2 * time.Second)
+	for _, m := range c.machines {
+		m.after(0, func() {
+			if plan, err := m.replica.Resume(without, ""); err == nil {
+				_, _ = m.replica.Resume(without, plan.Token) // pay shows whether it worked
+			}
+		})
+	}
+	c.pay(0)
+}

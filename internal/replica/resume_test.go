@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The list that LoggedRevocations returns decides who may order a resume. The power fails
+// once a later entry has recorded a revocation's commit, but before a checkpoint holds the revocation.
+func TestAReplicaThatCannotExecuteOverlooksNoRevocationOnItsDisk(t *testing.T) {
+	knownbug.Open(t, "ports-resume-misses-a-revocation-on-disk")
+	c := newRestartable(t)
+	primary, recorded := c.primary(), false
+	primary.after(0, func() {
+		next := primary.replica.machineState.Settings.Successor(1)
+		next.Revoked, _ = statemachine.NewRevocations(map[string]time.Time{"admin": time.Unix(1, 0)})
+		primary.replica.Configure(next, func(err error) {
+			primary.write(func(time.Duration) { recorded = err == nil })
+		})
+	})
+	if !c.within(time.Second, func() bool { return recorded }) {
+		t.Fatal("the revocation has not committed")
+	}
+	disks := c.images()
+	disks[primary.slot].SetCapacity(disks[primary.slot].Bytes()) // another program has filled the disk
+	c.restart(disks, vsr.FirstSlots(len(disks)))
+	c.runFor(5 * time.Second)
+
+	r := c.machines[primary.slot].replica
+	if list, err := r.LoggedRevocations(); err == nil && len(list.Cutoffs()) == 0 {
+		t.Errorf("the list is empty: the replica has executed %d entries of the %d that are committed", r.applied(), r.state.Commit.Index)
+	}
+}
