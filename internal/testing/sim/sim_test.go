@@ -11,10 +11,11 @@ import (
 
 // coveringSeeds is how many seeds reach all the paths that TestSeeds lists. They would take minutes on
 // two cores, so .ci/run asks for them in a step of its own.
-const coveringSeeds = 600
+// The rarest of those paths is reached by one seed in 260, so any change to the code would miss it one time in ten with 600.
+const coveringSeeds = 1800
 
 var (
-	seedCount = flag.Uint64("seeds", coveringSeeds/4, "how many seeds TestSeeds runs")
+	seedCount = flag.Uint64("seeds", 150, "how many seeds TestSeeds runs")
 	hunted    = flag.String("hunt", "", "TestSeeds goes on after a violation, unless its promise matches this")
 )
 
