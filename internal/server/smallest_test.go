@@ -88,8 +88,9 @@ func (c *cluster) openAccounts(count int) {
 	for range count {
 		id := client.NewID()
 		_, err := c.client.OpenAccount(ctx, id, "EUR", 0)
-		// A call that outlasts the smallest duplicate window is refused, and its error says to send a new id again.
-		for expires && errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrStale) && ctx.Err() == nil {
+		// One election can outlast the smallest duplicate window. The client must then not resend by itself,
+		// since a transfer could run twice. An opening is safe to repeat, because accounts never expire.
+		for expires && errors.Is(err, client.ErrStale) && ctx.Err() == nil {
 			_, err = c.client.OpenAccount(ctx, id, "EUR", 0)
 		}
 		c.must(err)
