@@ -57,14 +57,14 @@ func (r *Replica) replaced(report peerReport) bool {
 	slot := report.from.Slot
 	// The seat may be vacant, or an earlier build may have given one of the disks no id.
 	unknown := func(roster *Roster) bool { return roster.Disks[slot] == 0 || report.Disk == 0 }
-	if r.log.everyRosterSinceFounding(unknown) {
+	if r.log.everyListedRoster(unknown) {
 		return false
 	}
-	if !r.log.everyRosterSinceFounding(func(roster *Roster) bool { return unknown(roster) || report.Disk.sameOrigin(roster.Disks[slot]) }) {
+	if !r.log.everyListedRoster(func(roster *Roster) bool { return unknown(roster) || report.Disk.sameOrigin(roster.Disks[slot]) }) {
 		return true
 	}
 	// A disk keeps its whole id while it is vouched for. So if no seat names it, a copy has taken its place.
-	return report.Vouched && r.log.everyRosterSinceFounding(func(other *Roster) bool { return other.Disks[slot] != report.Disk })
+	return report.Vouched && r.log.everyListedRoster(func(other *Roster) bool { return other.Disks[slot] != report.Disk })
 }
 
 // hearsOfLaterPrimary reports whether a peer that has a working primary knows of a commit which this log
@@ -105,18 +105,4 @@ func (r *Replica) checkOldDisks(c Change) Refusal {
 // everyListedRoster reports whether a condition holds for the last committed roster and every later one.
 func (w *logTail) everyListedRoster(holds func(*Roster) bool) bool {
 	return holds(&w.committed.Roster) && !slices.ContainsFunc(w.rosters, func(e *Entry) bool { return !holds(e.Roster) })
-}
-
-// everyRosterSinceFounding is like everyListedRoster, but leaves out the rosters before a repeated founding.
-// That founding found no commit on any slot, so the disks that it replaced had acknowledged no write.
-func (w *logTail) everyRosterSinceFounding(holds func(*Roster) bool) bool {
-	for _, e := range slices.Backward(w.rosters) {
-		if !holds(e.Roster) {
-			return false
-		}
-		if e.Kind == KindFounding {
-			return true
-		}
-	}
-	return holds(&w.committed.Roster)
 }

@@ -170,7 +170,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
-| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated counted as replaced, and the cluster stalled |
+| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | open | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
