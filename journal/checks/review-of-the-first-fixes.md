@@ -23,9 +23,9 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 |---|---|---|---|
 | The lab's checker, and the promise check's black box | A retry inside the window explains no second execution. A second receipt, a short page and a panic are violations. | Stricter | area, last |
 | The lab's rule on receipts' dates | It allows for [a recorded step](../bugs/check-blames-receipts-for-a-step-of-its-own-clock.md) of the machine's clock. | As strict in a run with no step. After a step, the rule is wider by that step for the rest of the run. | last |
-| `grey-primary`, `hostile/bad-sectors` | They wait for all replicas, and not for five. | The same with five replicas, and able to end with three or seven | last |
-| `hostile/full-disks` | It waits until refusals last, and cuts the power only during them. | Stricter. Its targets are unchanged. | last |
-| `membership` | Two demotions give `--allow-old-disks`. | As strict: the faults are the same. | last |
+| `grey-primary`, `hostile/bad-sectors` | They wait for all replicas, and not for five. | The same with five replicas, and able to end with three or seven | area, last |
+| `hostile/full-disks` | It waits until refusals last, and cuts the power only during them. | Stricter. Its targets are unchanged. Its small disk, which was enlarged before bb8dd17, has not been restored to 55 MB. | area, last |
+| `membership` | Two demotions give `--allow-old-disks`. | As strict: the faults are the same. | area, last |
 | `planted/bookmark-forgets-ids` | It has a scenario of its own. | As strict. `hostile/blackouts` still runs on the real build. | last |
 | The promise check's table and `TestEveryCaseCanBeRun` | An open case or an exit breaks a promise. | Stricter | last |
 | `TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest` | It exempts `stays-up`. | As strict: every run tests that new promise. | last |
@@ -38,18 +38,22 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | Test | Change | Verdict | By |
 |---|---|---|---|
 | `old-retry` | It expects a refusal where it expected a second payment. | Sound: it had asserted the bug. | area, last |
-| `standby-outdoes-the-members` | It expects the restart. | Stricter | last |
-| `late-holders`, `change-needs-voters`, trace 16 | A new message is held, an override is given, a probe is printed. | As strict | last |
-| `overtaken-candidate` | Its `never` is not traced. | The condition is checked as before, but the trace no longer pins who leads meanwhile. | last |
-| `checkOverlap` in the oracle | A replaced disk counts as blank, if a majority really holds the entry. | **Looser** by that one case, as is the specification's rule. It compares whole disk ids, which is a little wider than the rule. The check for lost writes is unchanged. | last |
+| `standby-outdoes-the-members` | It expects the restart. | Stricter | area, last |
+| `late-holders`, `change-needs-voters`, trace 16 | A new message is held, an override is given, a probe is printed. | As strict | area, last |
+| `overtaken-candidate` | Its `never` is not traced. | The condition is checked as before, but the trace no longer pins who leads meanwhile. | area, last |
+| `checkOverlap` in the oracle | A replaced disk counts as blank, if a majority really holds the entry. | **Looser** by that one case, as is the specification's rule. It compares whole disk ids, which is a little wider than the rule. The check for lost writes is unchanged, and its author saw three mutants of the rule still caught. | last |
+| `strandedAsStandby` in `outage.go` | It excuses [an open bug](../bugs/stall-standby-cut-from-the-primary-gets-no-seat.md), in a phase that bb8dd17 lacked. | **Looser** than that phase first was, and wider than the bug: any lasting fault of the primary excuses a standby, and not only a cut between the two. It excuses no member and no write. It should be narrowed. | last |
+| `half-vacated` | Only its comment changed. | It still expects [the stall](../bugs/known-half-vacated-seat-stalls-three-voters.md). A marked test has the promise. | area |
+| `roll-call-overlap`, `stale-roll-call-answers`, traces 07, 08, 26, 30 and 35 | Heartbeats pass a hold, another replica wins an election, and a seat is vacated 40 to 50 ms later. | As strict: they follow a new rule. Their author saw both scripts catch their mutants. | last |
+| The oracle and `LogEnd` | It records copied entries. | It had skipped the check of seated builds, which was added. | area |
 | The budget of faults, and old images | Scripts count only members. Seeds restore images from before a growth. | Stricter: more faults are allowed. | area, last |
-| `heal.go`, `memory.go`, the grey primary's phase | More is required, and less is excused. | Stricter | area (`heal.go`), last |
-| `spare.go` | It draws thinner links, and its wait is a function. | Stricter. An answer after the limit still fails. | last |
-| The operator in the seeds | It gives the override for an addition. | As strict | last |
-| `lanes.go`, `twinSlot`, `oldImage`, `oldMachine` | They know a new lock, and no longer panic after a removal. | Equivalent | last |
-| `flipInMachine`, memfault's `money` and `terms` | They keep the new check words right. | As strict: only peers can find these faults, as before. | last |
-| The run `members-retire-alone` | It is expected to hold, where it failed. | **Looser**: no run now shows that this rule is needed. The cause is presumed, and was not traced. | last |
-| The mutant `roll-call-skips-its-own-roster` | It is removed. | Plausibly equivalent under the new rule on real holders. Nobody has proved that. | last |
+| `heal.go`, `memory.go`, the grey primary's phase | More is required, and less is excused. | Stricter | area, last |
+| `spare.go` | It draws thinner links, and its wait is a function. | Stricter. An answer after the limit still fails. Thin outbound links, dropped before bb8dd17, are still not in the seeds. | area, last |
+| The operator in the seeds | It gives the override for an addition. | As strict | area, last |
+| `lanes.go`, `twinSlot`, `oldImage`, `oldMachine` | They know a new lock, and no longer panic after a removal. | Equivalent | area, last |
+| `flipInMachine`, memfault's `money` and `terms` | They keep the new check words right. | As strict: only peers can find these faults, as before. | area, last |
+| The run `members-retire-alone` | It is expected to hold, where it failed. | **Looser**: no run now shows that this rule is needed. The cause is presumed, and was not traced. | area, last |
+| The mutant `roll-call-skips-its-own-roster` | It is removed. | Equivalent under the new rule on real holders, by argument. | area, last |
 | Some twenty mutants | Their patches follow moved lines. | The same bugs. `slowest-voter-sets-the-pace` and two `roll-call-…-old-build` mutants are now caught by narrower tests. | area, last |
 
 ## Other tests
@@ -64,10 +68,12 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | `wrong_directory_test.go`, `new-authority.txtar` | They compare every file, and sign more. | Stricter | last |
 | `TestACorruptSettingsVersionDoesNotPinOldRevocations` | It corrupts the published settings too. | As strict: it fails with the old bug put back. | last |
 | `TestABlankReplicaTakesNoOrders`, the harness of `h2` | A valid rate, and a time limit. | As strict | area, last |
-| `TestReplayDoesNotAskTheDiskAboutItself` | It expects the index to be cut at a restart. | Sound: it had asserted the bug. | last |
-| `TestABookmarkOfCorruptSettingsIsPassedOver` | It keeps the check word right. | As strict | last |
+| `TestReplayDoesNotAskTheDiskAboutItself` | It expects the index to be cut at a restart. | Sound: it had asserted the bug. | area, last |
+| `TestABookmarkOfCorruptSettingsIsPassedOver` | It keeps the check word right. | As strict | area, last |
 | `TestAReplicaStopsOnlyForACommittedFork` | Only a primary's lasting word stops a replica. | Sound: it follows a new rule, and has more cases. | last |
-| `TestALateGatewayServesAgainOnlyAfterATimelyTrial` | It keeps a load running. | Sound: its assertions are the same. | last |
+| `TestALateGatewayServesAgainOnlyAfterATimelyTrial` | It keeps a load running. | Sound: its assertions are the same. | area, last |
+| `TestOneLatePollDoesNotUnseatAVoter` | It is now one of four cases. | Stricter | last |
+| `TestSteadyWritesCostTwoCalls…` | A file's first write may make three more calls. | **Looser** by exactly [the recorded cost of a fix](../bugs/operator-salvage-misses-the-newest-log-file.md). | last |
 | `TestPages` | It awaits the tutorial's line of status. | **Looser** in time only: status counts no spare until the links are tested. | last |
 | The test of the journal's index | It skips `journal/bugs`. | As strict: that index has a test of its own. | last |
 
@@ -75,6 +81,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 
 - The last review's own two changes, to `checkAvailability` and to the test of the smallest settings. Each only removes an excuse.
 - The changes to the model in `spec/ledgerlog.m` were not reviewed as tests, and neither were the outside checker's new episodes.
+- The new mutants and new tests were checked only by the reviews of their areas, and those that came after these reviews by nobody.
 - The reviewers ran few of the changed scenarios and mutants.
 
 ## Fixes that a reviewer made
