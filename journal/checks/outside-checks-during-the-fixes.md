@@ -56,3 +56,19 @@ At 4573598, seeds 9134, 9135 and 9137 played nine episodes each, of forks, cold 
 The checker takes the time of day once, and then uses a monotonic clock. The machine's time of day had moved against that clock: one record shows a step of 22 s, which also explains the history that seemed
 to expire at 23 s. The machine's uptime and time of day had drifted apart by over a minute in that hour. So these three runs say nothing about those two rules, and they were not repeated.
 The checker should record such steps.
+
+## After the last fixes
+
+A second independent check repeated the runs at 2347f0b, each once, and all five at the same time. The load average was 10 to 120. The time of day was measured throughout, and did not step.
+**No run lost a write, paid twice or gave a wrong answer.** The only rules that failed are those of two open bugs.
+
+| Checker | Seed | Episodes | Faults | Writes acknowledged | Reads | Rules that failed, and where |
+|---|---|---|---|---|---|---|
+| `blackbox/run -every` | 9301 | 56 | 270 | 129,911 | 80,883 | `served` in `thin-to-two`, `removal` in `removed-returns` |
+| The same | 9302 | 54 | 256 | 138,558 | 84,650 | The same two |
+| The same | 9303 | 53 | 275 | 103,421 | 62,597 | The same two |
+| The checker as it was before the fixes | 8 | 24 | 112 | 67,490 | 43,458 | None |
+| The same | 200 | 28 | 127 | 63,489 | 39,739 | `served` in `thin-to-two` |
+
+Seeds 8 and 200 had forked the log at bb8dd17, in `older-images`. Both played that episode again, with `LEDGERLOG_ALLOW_OLD_DISKS=1`, since their changes of membership are now refused without it.
+The three new seeds played every episode between them but `images-before-shrink`, which was not run and whose bug is still open. None of the three drew a cluster that is founded with standbys.
