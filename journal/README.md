@@ -302,7 +302,7 @@ These pages record what was run or read at one commit, and what it showed. They 
 - [The outside checker, before and during the first fixes](checks/outside-checks-during-the-fixes.md).
   After the fixes, only the run that aims at an open bug lost a write. Three other rules still fail. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
-  Three tests were tightened again, and six are looser than they were. **Current.**
+  Three tests were tightened again, and seven are looser than they were. **Current.**
 
 ## Adding an entry
 

@@ -15,7 +15,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 |---|---|---|
 | The simulator's clients | They named a horizon that no stock client can get, which hid [a real bug](../bugs/client-new-writes-refused-as-stale.md). They send what they sent before. The oracle is now stricter than at bb8dd17, where it excused every such write; the last review checked that version. | area, last |
 | The lab's `checkAvailability` | [Its excuse](../bugs/stall-checker-blames-status-after-the-load-has-ended.md) for the end of the load also covered a cluster that went on refusing writes. It now needs the clients to have stopped sending. A new case failed before. | last |
-| `TestAClusterWorksWithTheSmallestAcceptedSettings` | It resent a write after `ErrStale` in every case, and now does only where history expires. There it is still **looser**: at bb8dd17 no call failed. That is a cost of [the fix of the late retry](../bugs/client-retry-inside-window-pays-twice.md). | last |
+| `TestAClusterWorksWithTheSmallestAcceptedSettings` | It resent a write after `ErrStale` in every case, and now does only where history expires. There it is still **looser**, and now also repeats a call whose outcome `ErrStale` left unknown. At bb8dd17 no call failed, but only because the client resent unsafely. Forty openings must still succeed, and any other error fails the test. That is a cost of [the fix of the late retry](../bugs/client-retry-inside-window-pays-twice.md). | last |
 
 ## Checkers and scenarios
 
@@ -46,6 +46,9 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | `half-vacated` | Only its comment changed. | It still expects [the stall](../bugs/known-half-vacated-seat-stalls-three-voters.md). A marked test has the promise. | area |
 | `roll-call-overlap`, `stale-roll-call-answers`, traces 07, 08, 26, 30 and 35 | Heartbeats pass a hold, another replica wins an election, and a seat is vacated 40 to 50 ms later. | As strict: they follow a new rule. Their author saw both scripts catch their mutants. | last |
 | The oracle and `LogEnd` | It records copied entries. | It had skipped the check of seated builds, which was added. | area |
+| `--known-stall 5691` in `.ci/run` | That seed may stall, because of [an open bug](../bugs/protocol-repeated-founding-looks-replaced.md). | **Looser** for one seed, which has a marked test. Any other violation still fails. But any stall of that seed is excused, whatever its cause, and the checks after the stall do not run. | last |
+| `TestSeeds` | It demands every listed path after 1,800 seeds, and not 600. | The list is the same, and 1,200 more seeds must keep every promise. The demand itself is easier to meet: a path could become three times rarer unnoticed. It is a check of coverage, and not of a promise. | last |
+| `TestAQuorumThatHasRecoveredIsFoundInTime` | It mends seven quorums in turn, the old one among them. | Stricter | last |
 | The budget of faults, and old images | Scripts count only members. Seeds restore images from before a growth. | Stricter: more faults are allowed. | area, last |
 | `heal.go`, `memory.go`, the grey primary's phase | More is required, and less is excused. | Stricter | area, last |
 | `spare.go` | It draws thinner links, and its wait is a function. | Stricter. An answer after the limit still fails. Thin outbound links, dropped before bb8dd17, are still not in the seeds. | area, last |
@@ -70,7 +73,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | `TestABlankReplicaTakesNoOrders`, the harness of `h2` | A valid rate, and a time limit. | As strict | area, last |
 | `TestReplayDoesNotAskTheDiskAboutItself` | It expects the index to be cut at a restart. | Sound: it had asserted the bug. | area, last |
 | `TestABookmarkOfCorruptSettingsIsPassedOver` | It keeps the check word right. | As strict | area, last |
-| `TestAReplicaStopsOnlyForACommittedFork` | Only a primary's lasting word stops a replica. | Sound: it follows a new rule, and has more cases. | last |
+| `TestAReplicaStopsOnlyForACommittedFork` | Only a primary's lasting word stops a replica. | Sound: it follows a new rule, and has more cases. Another reviewer saw it catch 9 of 12 mutations of `vsr/fork.go`. | last |
 | `TestALateGatewayServesAgainOnlyAfterATimelyTrial` | It keeps a load running. | Sound: its assertions are the same. | area, last |
 | `TestOneLatePollDoesNotUnseatAVoter` | It is now one of four cases. | Stricter | last |
 | `TestSteadyWritesCostTwoCalls…` | A file's first write may make three more calls. | **Looser** by exactly [the recorded cost of a fix](../bugs/operator-salvage-misses-the-newest-log-file.md). | last |
