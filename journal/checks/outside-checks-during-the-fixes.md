@@ -72,3 +72,9 @@ A second independent check repeated the runs at 2347f0b, each once, and all five
 
 Seeds 8 and 200 had forked the log at bb8dd17, in `older-images`. Both played that episode again, with `LEDGERLOG_ALLOW_OLD_DISKS=1`, since their changes of membership are now refused without it.
 The three new seeds played every episode between them but `images-before-shrink`, which was not run and whose bug is still open. None of the three drew a cluster that is founded with standbys.
+
+**The quick promise check** then ran once at 3ab251a, whose server is that of 2347f0b. It took seven minutes, at a load average of 20 to 180. All 29 runs of the real build passed, with 53.6 million items checked for P1,
+and all three planted faults were caught. It still exits with 1, for three cases that are marked open and that it does not run: `promises/overload-then-failure`, `retry-storm` and `noisy-neighbour`.
+
+Its table has `progress` as not checked, because only `grey-primary` tests that promise, and no quick case is `grey-primary`. That was so before the fixes, and `TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest` does not notice it.
+So `grey-primary` was run separately, once each with three, five and seven replicas. All three runs passed. The full promise check was not run.
