@@ -11,7 +11,7 @@ import (
 )
 
 // A boundedFaults injects faults on at most f replicas at a time, and demands progress while those
-// faults last. Unlike the other checks of liveness it heals nothing first, and excuses nothing: if a
+// faults last. Unlike the other checks of liveness it heals nothing first, and excuses only strandedAsStandby: if a
 // healthy replica loses its seat, or a roll call comes to await a faulty one, the cluster is to blame.
 type boundedFaults struct {
 	*world
