@@ -468,3 +468,28 @@ func TestASmallRequestIsRefusedOnlyOnceItsBodyHasArrived(t *testing.T) {
 		p.expect("5 :status=403 end", "5 reset NO_ERROR")
 	})
 }
+
+func TestAClientThatExpects100ContinueIsInvitedOnce(t *testing.T) {
+	withPeer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/refuse" {
+			w.WriteHeader(http.StatusForbidden)
+			_ = http.NewResponseController(w).Flush()
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+	}, func(p *peer) {
+		p.post(1, "/", "content-length", "2", "expect", "100-continue")
+		p.expect("1 :status=100")
+		p.send(1, true, "{}")
+		p.expect("1 :status=200 end")
+
+		p.post(3, "/", "expect", "100-Continue") // of unknown length, so the handler starts at once
+		p.expect("3 :status=100")
+		p.send(3, false, "{")
+		p.expect()
+		p.send(3, true, "}")
+		p.expect("3 :status=200 end")
+
+		p.post(5, "/refuse", "expect", "100-continue")
+		p.expect("5 :status=403")
+	})
+}

@@ -15,3 +15,6 @@ Without the reset, it sometimes waits for ever. Our tests used Go's clients, whi
 **Cost.** One timer for each such request. No format changes.
 
 **What remains.** A larger request can still be refused before its body has arrived, and this curl may then show a stream error. `--http1.1` avoids that.
+The refusal is sent whole, as RFC 9113 section 8.1 prescribes, and the write is not carried out. Waiting for large bodies would let strangers hold memory.
+
+**Review.** The wait exposed [another bug](ports-http2-never-sends-100-continue.md).
