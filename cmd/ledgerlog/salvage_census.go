@@ -248,7 +248,7 @@ func (c *census) print() {
 		if why := c.whyMayRun(slot); why != "" {
 			fmt.Printf("  replica %d: not compared, and may be running: %s\n", slot, why)
 		} else {
-			fmt.Printf("  replica %d: not running, so not compared; its disk may hold more\n", slot)
+			fmt.Printf("  replica %d: refuses connections, so not compared; it is stopped or behind a firewall, and its disk may hold more\n", slot)
 		}
 	}
 }

@@ -15,3 +15,5 @@ If one holds the connection, or is silent, the operator must name the slot with 
 **Cost.** A proxy that holds connections open for a stopped replica makes `--without` necessary.
 
 **What remains.** From a machine that is rejected at both ports, a running replica still looks stopped, unless some replica that answers is in touch with it.
+The two send the same packets, so no check can tell them apart. The plan used to call such a replica "not running", and now says that it is stopped or behind a firewall; the same script checks that.
+A salvage there loses no write by itself: it changes one directory, which the old cluster then refuses. The next step takes the operator to the other machines, and keeps their directories.
