@@ -56,6 +56,7 @@ type executor struct {
 	progressedAt time.Duration // when an entry was last executed, or there was none to execute
 	round        catchUpRound
 	busy         busyClock
+	lookahead    *settingsLookahead // nil until it is needed, and again once a checkpoint has replaced the log
 }
 
 // An execution is what one job did.
@@ -302,6 +303,7 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 			x.refreshStored()
 			if err == nil {
 				x.protocol.Installed(c.Base)
+				x.lookahead = nil
 				x.divergence.onInstalled()
 				x.sequencer.dropThrough(c.Base.Index)
 				x.logEvent("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)

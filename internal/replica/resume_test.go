@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // The list that LoggedRevocations returns decides who may order a resume. The power fails
 // once a later entry has recorded a revocation's commit, but before a checkpoint holds the revocation.
 func TestAReplicaThatCannotExecuteOverlooksNoRevocationOnItsDisk(t *testing.T) {
-	knownbug.Open(t, "ports-resume-misses-a-revocation-on-disk")
 	c := newRestartable(t)
 	primary, recorded := c.primary(), false
 	primary.after(0, func() {
@@ -31,7 +29,18 @@ func TestAReplicaThatCannotExecuteOverlooksNoRevocationOnItsDisk(t *testing.T) {
 	c.runFor(5 * time.Second)
 
 	r := c.machines[primary.slot].replica
-	if list, err := r.LoggedRevocations(); err == nil && len(list.Cutoffs()) == 0 {
+	if r.applied() >= r.state.Commit.Index {
+		t.Fatal("the replica has executed its log after all")
+	}
+	var list statemachine.Revocations
+	answered := c.within(time.Second, func() bool {
+		var err error
+		list, err = r.LoggedRevocations()
+		return err == nil
+	})
+	if !answered {
+		t.Error("a sound admin would be refused too")
+	} else if len(list.Cutoffs()) == 0 {
 		t.Errorf("the list is empty: the replica has executed %d entries of the %d that are committed", r.applied(), r.state.Commit.Index)
 	}
 }

@@ -73,23 +73,22 @@ func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
 
 // LoggedRevocations returns the newest list in this replica's log, committed or not. It is for a
 // cluster that has no primary, where the best log holds every revocation but may not show that the
-// latest has committed. It returns [ErrNotReady] while the replica is replaying its log.
+// latest has committed. It returns [ErrNotReady] while the replica is replaying its log, or is
+// reading the part of the log that it cannot execute.
 func (r *Replica) LoggedRevocations() (statemachine.Revocations, error) {
 	if r.executor.replaying() {
 		return statemachine.Revocations{}, ErrNotReady
 	}
-	return r.loggedSettings().Revoked, nil
+	settings, known := r.executor.settingsAtHead()
+	if !known {
+		return statemachine.Revocations{}, ErrNotReady
+	}
+	return settings.Revoked, nil
 }
 
-// loggedSettings returns the settings as they will be once the whole log has been executed.
+// loggedSettings returns the executed settings, with the changes in the entries that are in memory.
 func (s *shared) loggedSettings() statemachine.Settings {
-	settings := s.machineState.Settings
-	for _, e := range s.protocol.EntriesOfKind(vsr.KindSettings, s.applied()) {
-		if next, err := statemachine.DecodeSettings(e.Body); err == nil && next.Version == settings.Version+1 {
-			settings = next
-		}
-	}
-	return settings
+	return s.machineState.Settings.After(s.protocol.EntriesOfKind(vsr.KindSettings, s.applied()))
 }
 
 // Certificates tells a replica how a list of revocations bears on the replicas' certificates.

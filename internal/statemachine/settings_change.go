@@ -58,6 +58,19 @@ func (s Settings) changeCount() int {
 	return int(min(s.Version-1, rememberedChanges))
 }
 
+// After returns the settings that will be in force once some more entries have been executed.
+func (s Settings) After(entries []*vsr.Entry) Settings {
+	for _, e := range entries {
+		if e.Kind != vsr.KindFounding && e.Kind != vsr.KindSettings {
+			continue
+		}
+		if proposed, err := DecodeSettings(e.Body); err == nil {
+			s = s.after(e.Kind, proposed)
+		}
+	}
+	return s
+}
+
 // after returns the settings in force after a founding or settings entry that holds proposed.
 func (s Settings) after(kind vsr.Kind, proposed Settings) Settings {
 	if kind == vsr.KindFounding {

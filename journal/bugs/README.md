@@ -165,8 +165,9 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
+| [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out |
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first |
-| [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | open | A replica that cannot execute its log checks `resume` against an old list of revocations |
+| [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |

@@ -22,4 +22,4 @@ The rate must also be at least 64 KiB a second, as in the configuration.
 **Review.** An independent review found that [a sound admin could no longer lift a limit](ports-limit-on-rebuilds-cannot-be-lifted.md).
 It also found that `Resume` took a slow replay of the log for a stalled one, and so checked the caller before it had read a revocation that was only on the disk.
 `Resume` is now refused for as long as a replay is running: see `TestASlowReplayHasNoLoggedRevocationsYet` in `internal/replica`.
-If execution cannot go on at all, the caller is still [checked only against the entries that have been executed or are in memory](ports-resume-misses-a-revocation-on-disk.md).
+If execution cannot go on at all, the replica [reads the revocations from its disk](ports-resume-misses-a-revocation-on-disk.md).
