@@ -10,6 +10,6 @@ the log. `salvage` needs a client certificate that deploy/README.md does not ins
 **Fix.** `loadAuthority` takes the certificate that matches the key, and the runbook says how to make a new authority. The runbook for a stalled move says to run
 `member set` once the cluster has resumed. The runbook for a salvage names the certificate and the user, and `salvage` refuses to write as any user but the files' owner.
 
-**Test.** `cmd/ledgerlog/testdata/new-authority.txtar`, and `TestSalvageRefusesAUserWhoseFilesTheReplicaCouldNotRead`. The runbooks' new sentences have no test.
+**Test.** `cmd/ledgerlog/testdata/new-authority.txtar`, and `TestSalvageRefusesAUserWhoseFilesTheReplicaCouldNotRead`. `stalled-move.txtar` follows the steps for a stalled move. The steps that install a certificate and change user have no test.
 
 **Cost.** Root can no longer salvage a directory whose files belong to another user.
