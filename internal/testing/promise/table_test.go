@@ -67,6 +67,20 @@ func TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest(t *testing.T) {
 	}
 }
 
+// The lab applies the rule of the promise "progress" only to the scenarios that ask for it.
+func TestAQuickCaseAsksThatAQuorumCarriesTheLoad(t *testing.T) {
+	asks := func(r *run) bool {
+		if !r.quick || r.Scenario == "" || r.Breaks != "" {
+			return false
+		}
+		scenario, err := lab.ReadScenario(filepath.Join(root, "scenarios", r.Scenario+".toml"), r.overrides()...)
+		return err == nil && scenario.QuorumCarriesLoad
+	}
+	if !slices.ContainsFunc(mustReadPlan(t).runs(), asks) {
+		t.Error("no quick case sets quorum_carries_load, so the quick check can't test the promise progress")
+	}
+}
+
 func TestOnlyAConclusiveRunIsAPass(t *testing.T) {
 	p := &plan{Promises: []promise{{ID: "P1", Rules: []string{"saved"}}}}
 	covered := []coverage{{Rule: "saved", Checked: 7}}
