@@ -38,6 +38,21 @@ type verdict struct {
 	tested                                 map[string]int // how often each thing was done, or put to the test
 }
 
+// include adds the verdict on another record.
+func (v *verdict) include(other verdict) {
+	for rule, texts := range other.violations {
+		v.violations[rule] = append(v.violations[rule], texts...)
+	}
+	for name, count := range other.tested {
+		v.tested[name] += count
+	}
+	v.acknowledged += other.acknowledged
+	v.reads += other.reads
+	v.groups += other.groups
+	v.undecided += other.undecided
+	v.slowestResume = max(v.slowestResume, other.slowestResume)
+}
+
 type checker struct {
 	*Record
 	verdict
@@ -50,6 +65,7 @@ type checker struct {
 func check(r *Record) verdict {
 	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}}
 	k.violations, k.tested = map[string][]string{}, map[string]int{}
+	k.tested["steps of the time of day"] = len(r.Steps)
 	k.collect()
 	k.compareLogs()
 	k.checkRealTime()
@@ -153,7 +169,7 @@ func (k *checker) compareLogs() {
 		expired := sort.Search(len(k.log), func(i int) bool { return k.log[i].Position >= log.Oldest })
 		if expired > 0 {
 			k.tested["retention"]++
-			if age := log.Began - time.Unix(0, k.log[expired-1].Time).Sub(k.Began); k.Retention == 0 || age < k.Retention {
+			if age := log.Began - k.writtenAt(k.log[expired-1]); k.Retention == 0 || age < k.Retention {
 				k.fail("retention", "%s lacks %+v, which was %v old", log.Name, k.log[expired-1], age)
 			}
 		}
@@ -167,6 +183,14 @@ func (k *checker) compareLogs() {
 			}
 		}
 	}
+}
+
+// writtenAt returns an entry's time on the record's clock. If the time of day was stepped, only the entry's first attempt can tell.
+func (k *checker) writtenAt(e Entry) time.Duration {
+	if w := k.writes[e.Op.ID]; w != nil && len(k.Steps) > 0 {
+		return w.sent
+	}
+	return time.Unix(0, e.Time).Sub(k.Began)
 }
 
 func (k *checker) checkWrites() {
@@ -224,7 +248,7 @@ func (k *checker) checkTimes() {
 		}
 	}
 	for _, c := range k.answers {
-		if lead := time.Unix(0, c.Entry.Time).Sub(k.Began) - c.End; c.Kind == write && lead > 100*time.Millisecond {
+		if lead := time.Unix(0, c.Entry.Time).Sub(k.latestTimeOfDay(c.End)); c.Kind == write && lead > 100*time.Millisecond {
 			k.failAt(c.End, "time", "%+v is dated %v after it arrived", *c, lead)
 		}
 	}

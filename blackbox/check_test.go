@@ -82,7 +82,7 @@ func sound() *Record {
 // observed lists the rules that compare one observation with its documented value.
 var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
-	"unsafe-change", "verify", "watermark", "wrong-log",
+	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered",
 }
 
 func everyLog(r *Record, change func([]Entry) []Entry) {
@@ -131,6 +131,8 @@ func plants() []plant {
 		{"batch", func(r *Record) { r.Calls[8].Answer, r.Calls[8].Error = unknown, errMalformed.Error() }},
 		{"time", func(r *Record) { everyLog(r, func(l []Entry) []Entry { l[3].Time = 0; return l }) }},
 		{"time", func(r *Record) { r.Began = r.Began.Add(-second) }},
+		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-2*second), []Step{{-1, second}} }},
+		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-second), []Step{{3 * second, second}} }},
 		{"stale-read", stale},
 		{"empty-page", func(r *Record) { r.Calls[11].From = 5 }},
 		{"empty-page", func(r *Record) { r.Calls[11].From = 0 }},
@@ -178,6 +180,14 @@ func plants() []plant {
 
 func TestASoundRecordPasses(t *testing.T) {
 	if v := check(sound()); len(v.violations) > 0 || v.acknowledged != 5 || v.reads != 2 {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestAStepOfTheTimeOfDayExplainsTheDatesAfterIt(t *testing.T) {
+	r := sound()
+	r.Began, r.Steps = r.Began.Add(-20*second), []Step{{-1, 20 * second}, {4500 * time.Millisecond, 0}}
+	if v := check(r); len(v.violations) > 0 {
 		t.Fatalf("%+v", v)
 	}
 }

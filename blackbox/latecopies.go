@@ -20,16 +20,21 @@ const largeMemo = 1000
 type delayLine struct {
 	net.Listener
 	sync.RWMutex
-	trap atomic.Bool // the next large request locks the line
+	trap atomic.Bool  // the next large request locks the line
+	rate atomic.Int64 // bytes a second, for each direction of each connection; 0 for no limit
 }
 
-func newDelayLine(target string) *delayLine {
+// newDelayLine leads its first connection to the first target, its second to the second, and so on. The last target gets all the rest.
+func newDelayLine(targets ...string) *delayLine {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	d := &delayLine{Listener: listener}
 	go func() {
 		for near, err := d.Accept(); err == nil; near, err = d.Accept() {
-			far, err := net.Dial("tcp", target)
+			far, err := net.Dial("tcp", targets[0])
+			if len(targets) > 1 {
+				targets = targets[1:]
+			}
 			if err != nil {
 				near.Close()
 				continue
@@ -50,6 +55,9 @@ func (d *delayLine) carry(in io.Reader, out io.WriteCloser, requests bool) {
 		if requests && reads > handshakeFlights && size > largeMemo && d.trap.CompareAndSwap(true, false) {
 			d.Lock()
 		}
+		if rate := d.rate.Load(); rate > 0 {
+			time.Sleep(time.Duration(size) * time.Second / time.Duration(rate))
+		}
 		d.RLock()
 		_, err := out.Write(buffer[:size])
 		d.RUnlock()
@@ -64,7 +72,7 @@ func (d *delayLine) carry(in io.Reader, out io.WriteCloser, requests bool) {
 func (c *cluster) lateCopies([]int) {
 	defer c.surge(c.surgers, 4, 16, 100*time.Millisecond, false)() // history expires only at a checkpoint
 	var copies sync.WaitGroup
-	for _, via := range []string{viaGRPC, viaJSON, viaStream, viaUpgrade} {
+	for _, via := range everyVia {
 		for _, age := range []time.Duration{0, c.retainAge * 8 / 10} {
 			at := pick(c.all()...)
 			line := newDelayLine(clientAddress(at))

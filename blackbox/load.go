@@ -61,6 +61,7 @@ func startLoad(r *Record, endpoints []endpoint, inUse []int) (*load, error) {
 		l.running.Go(func() { l.client(i%len(endpoints), i < roamers) })
 	}
 	l.running.Go(l.reconcile)
+	l.running.Go(func() { r.watchClock(l.ctx) })
 	for i := range l.tails {
 		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere}
 		l.running.Go(func() { _ = l.read(l.ctx, &l.tails[i], ^uint64(0)) }) // finish reads on, and reports what is missing

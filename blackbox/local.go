@@ -149,8 +149,12 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	c.found()
 	played := c.nemesis(ctx)
 	c.finish(3 * resumeLimit)
-	if played && ctx.Err() == nil && wanted(lastEpisode) {
+	if played && ctx.Err() == nil && wanted(salvageEpisode) {
 		c.salvage()
+	}
+	var sequels []*Record
+	if played && ctx.Err() == nil && wanted(lostBranchEpisode) {
+		sequels = c.lostBranches()
 	}
 	c.end(upTo(machines)...)
 	c.exits.Wait()
@@ -163,10 +167,16 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 		}
 	}
 	v = check(c.Record)
+	for _, sequel := range sequels {
+		v.include(check(sequel))
+	}
 	if len(v.violations) == 0 {
 		return c.Record, v, os.RemoveAll(c.root)
 	}
 	fmt.Println("The record and the logs are kept in", c.root)
+	for i, sequel := range sequels {
+		must(sequel.save(filepath.Join(c.root, fmt.Sprintf("%s-%d.json.gz", lostBranchEpisode, i+1))))
+	}
 	return c.Record, v, c.save(filepath.Join(c.root, "record.json.gz"))
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
@@ -158,6 +159,14 @@ var episodes = map[string]func(c *cluster, s []int){
 		}
 		c.expect(prompt)
 		c.kill(victims...)
+	},
+	// The id index is lost on every replica at once. Each must build it again before it answers a retry.
+	"lost-indexes": func(c *cluster, s []int) {
+		c.kill(c.all()...)
+		c.note(fault, "delete every index")
+		for _, slot := range c.all() {
+			must(os.RemoveAll(filepath.Join(c.data(slot), "index")))
+		}
 	},
 	// A copy over thin links is interrupted again and again, and must end while one donor is faulty.
 	"slow-rebuild": func(c *cluster, s []int) {
@@ -422,6 +431,29 @@ var episodes = map[string]func(c *cluster, s []int){
 		c.throttle([]int{c.primary}, c.followers(s)[:2], *thinnest)
 		c.expectCalm(c.primary)
 	},
+	// A follower hears only old news. After five seconds it must serve its clients' writes, or else refuse them.
+	"thin-inbound": func(c *cluster, s []int) {
+		slot := c.followers(s)[0]
+		c.throttle(c.others(slot), []int{slot}, 4_000<<c.draw.IntN(3))
+		c.expectCalm(slot)
+		for range 10 {
+			op, _ := c.transfer(0)
+			r := single(write, op)
+			r.patience = 3 * patience
+			call := c.attempt(r, "", slot)[0]
+			c.observe("unanswered", false, call.Answer == unknown, "replica %d, whose inbound links are thin, took a write and gave no answer", slot)
+			c.wait(400)
+		}
+	},
+	// A follower is away for three seconds, while the primary's links are offered one and a half times what they carry.
+	"restart-in-overload": func(c *cluster, s []int) {
+		c.throttle(c.all(), c.all(), 1_000_000)
+		defer c.surge(c.surgers, 32, 16, 340*time.Millisecond, false)() // 1.5 MB/s
+		slot := c.followers(s)[0]
+		c.kill(slot)
+		time.Sleep(3 * time.Second)
+		c.expectSeat(slot)
+	},
 	// The links of one or two members, or of all, pass only small packets.
 	"small-packets": func(c *cluster, s []int) {
 		defer c.surge(c.surgers, 8, 16, 100*time.Millisecond, false)()
@@ -500,6 +532,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	"churn":          (*cluster).churn,
 	"relocate":       (*cluster).relocate,
 	"three-standbys": (*cluster).threeStandbys,
+	"standby-cut":    (*cluster).standbyCut,
 
 	// Machines that return.
 	"replaced-machines":    (*cluster).replacedMachines,
@@ -507,6 +540,11 @@ var episodes = map[string]func(c *cluster, s []int){
 	"former-members":       (*cluster).formerMembers,
 	playedApart:            (*cluster).imagesBeforeShrink,
 	"removed-returns":      (*cluster).removedReturns,
+
+	// Clients in difficulty.
+	"slow-clients": (*cluster).slowClients,
+	"balancer":     (*cluster).balancer,
+	"old-retries":  (*cluster).oldRetries,
 
 	// Readers, late copies and operators' mistakes.
 	"crowd":       (*cluster).crowd,
@@ -519,8 +557,11 @@ var episodes = map[string]func(c *cluster, s []int){
 // playedApart shows an open bug that forks the log, after which no other episode could be judged. So it is played only if -only names it.
 const playedApart = "images-before-shrink"
 
-// lastEpisode is played once, after the load has ended.
-const lastEpisode = "salvage"
+// These episodes lose writes on purpose. So they are played last, after the final logs have been read.
+const (
+	salvageEpisode    = "salvage"
+	lostBranchEpisode = "lost-branch"
+)
 
 // fits reports whether an episode can be played in a cluster of this shape.
 func (s shape) fits(name string) bool {
@@ -537,7 +578,9 @@ func (s shape) fits(name string) bool {
 	return true
 }
 
-func episodeNames() []string { return append(slices.Sorted(maps.Keys(episodes)), lastEpisode) }
+func episodeNames() []string {
+	return append(slices.Sorted(maps.Keys(episodes)), salvageEpisode, lostBranchEpisode)
+}
 
 func splitList(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
@@ -559,7 +602,7 @@ func (c *cluster) repertoire() []string {
 	if len(names) == 0 {
 		must(fmt.Errorf("no episode is left that fits seed %d", *seed))
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return name == lastEpisode })
+	return slices.DeleteFunc(names, func(name string) bool { return episodes[name] == nil })
 }
 
 // recoverStuck is deferred by what plays episodes.

@@ -89,7 +89,7 @@ func (c *cluster) otherLog(s []int) {
 	}
 }
 
-// salvage follows the runbook for three lost disks. It ends the log, so it is played last, after the final logs have been read.
+// salvage follows the runbook for three lost disks. It ends the log, so it is played after the final logs have been read.
 // The disk that survives is that of a deposed primary, whose last entry never committed.
 func (c *cluster) salvage() {
 	defer c.recoverStuck()
@@ -100,7 +100,7 @@ func (c *cluster) salvage() {
 		c.settle()
 	}
 	survivor := c.primary
-	c.note(episode, "%s of %d, with load %s", lastEpisode, survivor, loadAverage())
+	c.note(episode, "%s of %d, with load %s", salvageEpisode, survivor, loadAverage())
 	dir, oldID := c.data(survivor), c.endpoints[survivor].standing().LogID
 	c.use(c.all()...)
 	kept := c.mark("kept").Position

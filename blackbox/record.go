@@ -2,6 +2,7 @@ package main
 
 import (
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type Record struct {
 	Memberships  []Membership
 	Exits        []Exit
 	Observations []Observation
+	Steps        []Step
 
 	mu sync.Mutex
 }
@@ -170,6 +172,44 @@ type Exit struct {
 type Observation struct {
 	At                    time.Duration
 	Rule, What, Want, Got string
+}
+
+// A Step is a jump of this machine's time of day, which came between two readings of the clock.
+type Step struct {
+	After  time.Duration // the first of those readings
+	Offset time.Duration // from then on, of the time of day against the record's clock
+}
+
+// watchClock records the steps of the time of day, until the context ends.
+func (r *Record) watchClock(ctx context.Context) {
+	const noticed = 50 * time.Millisecond
+	var known, previous time.Duration
+	stepped := func() (time.Duration, bool) {
+		now := time.Now()
+		offset := now.Round(0).Sub(r.Began) - now.Sub(r.Began)
+		return offset, (offset - known).Abs() > noticed
+	}
+	for ; ctx.Err() == nil; time.Sleep(pause) {
+		at := r.now()
+		if _, once := stepped(); once {
+			if offset, twice := stepped(); twice { // the thread may have been preempted between its two clocks
+				add(r, &r.Steps, Step{previous, offset})
+				known = offset
+			}
+		}
+		previous = at
+	}
+}
+
+// latestTimeOfDay returns the highest time of day that the machine had shown by a time on the record's clock.
+func (r *Record) latestTimeOfDay(at time.Duration) time.Time {
+	var latest, offset time.Duration
+	for _, step := range r.Steps {
+		if step.After <= at {
+			latest, offset = max(latest, step.After+offset), step.Offset
+		}
+	}
+	return r.Began.Round(0).Add(max(latest, at+offset))
 }
 
 // add appends to one of the record's lists.

@@ -201,3 +201,15 @@ func (c *cluster) threeStandbys([]int) {
 	c.heal()
 	c.retire()
 }
+
+// standbyCut restarts a standby that every replica can reach but the primary.
+func (c *cluster) standbyCut([]int) {
+	c.needStandbys(1)
+	c.settle()
+	slot := c.standbys[0]
+	c.kill(slot)
+	c.split([]int{c.primary}, []int{slot})
+	c.expectSeat(slot)
+	c.heal()
+	c.retire()
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// This file has the episode in which a cold start loses writes, as the documents say that it may, and their holders return.
+// Those two are then the only faulty members, so every promise holds for the writes since that cold start.
+
+// The ways in which the holders of a lost branch return.
+const (
+	toAPrimary   = "to a running cluster"
+	inAPowerCut  = "in a power cut"
+	besideABlank = "with one of them blank"
+)
+
+// lostBranches plays each way of returning once, and returns a record of each. It ends early if the cluster gets stuck.
+func (c *cluster) lostBranches() (records []*Record) {
+	defer func(first *load) { c.load = first }(c.load)
+	for _, way := range []string{toAPrimary, besideABlank, inAPowerCut} {
+		records = append(records, &Record{Began: time.Now(), Retention: c.retainAge})
+		if !c.lostBranch(records[len(records)-1], way) {
+			break
+		}
+	}
+	return records
+}
+
+func (c *cluster) lostBranch(r *Record, way string) (played bool) {
+	defer c.recoverStuck()
+	c.load = &load{Record: r, endpoints: c.endpoints}
+	c.use(c.all()...)
+	c.settle()
+	s, quiet := c.shuffled(c.members), c.draw.IntN(2) == 0
+	c.note(episode, "%s %v, returning %s, quiet %v, with load %s", lostBranchEpisode, s, way, quiet, loadAverage())
+	c.loseWrites(s)
+
+	c.reload(c.others(s[:2]...))
+	defer c.finish(3 * resumeLimit)
+	c.lull.Store(quiet)
+	if !quiet {
+		c.wait(3000)
+	}
+	holders := s[:2]
+	switch way {
+	case inAPowerCut:
+		c.kill(c.all()...)
+	case besideABlank:
+		c.wipe(s[0])
+		holders = s[1:2]
+	}
+	c.note(fault, "return the lost branch of %v", holders)
+	c.start(c.all()...)
+	c.use(c.all()...)
+	time.Sleep(forkTime)
+	c.lull.Store(false)
+	c.heal()
+	for _, slot := range holders {
+		c.expectSetAside(slot)
+	}
+	return true
+}
+
+// reload starts a new load on the present record.
+func (c *cluster) reload(at []int) {
+	l, err := startLoad(c.Record, c.endpoints, at)
+	if err != nil {
+		c.stuck("%v", err)
+	}
+	c.load = l
+}
+
+// loseWrites has the first three members commit writes by themselves. The third then goes back to an image, and restarts the
+// cluster with the last two. The record keeps none of the calls until then, and so none of the notes that calls must explain.
+func (c *cluster) loseWrites(s []int) {
+	c.reload(c.all())
+	func() {
+		defer c.running.Wait()
+		defer c.stop()
+		c.takeImage(s[2])
+		c.strand(s)
+		c.surge(c.surgers, 1+c.draw.IntN(8), 16, 100*time.Millisecond, false)
+		time.Sleep(time.Second)
+		c.wait(2000)
+		c.kill(c.all()...)
+	}()
+	c.reset()
+	c.mend()
+	c.putBack(s[2], c.watermarks)
+	c.start(c.others(s[:2]...)...)
+	if c.coldWait {
+		time.Sleep(coldWait)
+	} else {
+		c.resume(s[:2])
+	}
+	c.Calls = nil
+	c.Notes = slices.DeleteFunc(c.Notes, func(n Note) bool { return n.Kind == prompt })
+}
+
+// expectSetAside checks that a replica has kept the writes that the cluster lost, and then takes them away as an operator would.
+func (c *cluster) expectSetAside(slot int) {
+	kept, _ := filepath.Glob(filepath.Join(c.data(slot), "set-aside-*")) // the pattern is valid
+	c.observe("set-aside", true, len(kept) > 0, "replica %d has set its lost branch aside", slot)
+	for _, dir := range kept {
+		must(os.RemoveAll(dir))
+	}
+}
