@@ -159,6 +159,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-blames-receipts-for-a-step-of-its-own-clock](check-blames-receipts-for-a-step-of-its-own-clock.md) | fixed | The lab's checker called every receipt misdated, after its own machine's clock had been stepped |
 | [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice |
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
+| [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
@@ -176,6 +177,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | open | A standby that only the primary cannot reach gets no seat for as long as that primary leads |
+| [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | open | A replica that returns from a lost branch can undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | open | A replica that executes some positions while it indexes a lost branch's segment at those positions pays a retry twice |

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -341,6 +342,19 @@ func TestHistoryExpiresByAgeWhileWritesAreRefused(t *testing.T) {
 	c.offer(fillRate, time.Second)
 	c.wantOnlyNewWritesRefused()
 	c.loadUntil("history has expired, with no client writing", 0, c.whole)
+}
+
+func TestStatusForecastsNoFullDiskIfRetentionFits(t *testing.T) {
+	knownbug.Open(t, "status-forecast-ignores-retention")
+	c := newFiniteCluster(t, 0)
+	for _, m := range c.machines {
+		c.resize(m, 200*mebibyte)
+	}
+	c.retain(20 * mebibyte)
+	c.offer(fillRate, 10*time.Second)
+	if advice := strings.Join(c.overview().Advice, "\n"); strings.Contains(advice, "will be full") {
+		t.Errorf("history will take a tenth of each disk, but the advice is:\n%s", advice)
+	}
 }
 
 func TestStatusForecastsAFullDisk(t *testing.T) {

@@ -1,0 +1,42 @@
+package endtoend
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
+)
+
+// The client is 300 ms away, and the duplicate window is the shortest that the cluster file accepts.
+func TestADistantClientCommitsDespiteAShortDuplicateWindow(t *testing.T) {
+	knownbug.Open(t, "client-distant-client-is-always-stale")
+	c := testcluster.Start(t, 3, 0, func(file *config.Cluster) {
+		file.Log = config.Log{SegmentSize: 32 << 10, ChunkSize: 16 << 10, CheckpointInterval: 32 << 10, RetainAge: config.Duration{Duration: config.MinRetainAge}}
+	})
+	near := c.Client(client.Options{})
+	ctx, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _ = near.Submit(ctx, testcluster.Payments(500)) // history expires only at a checkpoint
+		}
+	})
+	time.Sleep(2 * time.Second)
+
+	address := c.Proxy(c.Config.Replicas[0].Client, func(int, bool) { time.Sleep(150 * time.Millisecond) })
+	distant := c.Client(client.Options{Addresses: []string{address}})
+	var err error
+	for range 5 {
+		if _, err = distant.Submit(c.Within(10*time.Second), testcluster.Payments(1)); err == nil {
+			return
+		}
+	}
+	t.Fatalf("a sound cluster took none of five new transfers: %v", err)
+}
