@@ -76,6 +76,8 @@ type Node struct {
 type snapshot struct {
 	status status.Replica
 	log    vsr.LogID
+
+	removals []vsr.Removal
 }
 
 // Start opens the replica's directory and joins the cluster.
@@ -111,6 +113,9 @@ func Start(config Config) (*Node, error) {
 		Deliver: n.deliver,
 		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
 		Up:      func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerUp(peer) }) },
+
+		RemovalOf: n.removalOf,
+		Removed:   func(by vsr.Slot, removal vsr.Removal) { n.loop.put(func() { n.replica.OnRemoval(by, removal) }) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.replica.Close())
@@ -199,7 +204,7 @@ func (n *Node) endTurn() bool {
 }
 
 func (n *Node) publish() {
-	next := &snapshot{status: n.replica.Status(), log: n.replica.Protocol().Self().Log}
+	next := &snapshot{status: n.replica.Status(), log: n.replica.Protocol().Self().Log, removals: n.replica.Removals()}
 	next.status.Links = n.transport.Links()
 	if last := n.published.Swap(next); last == nil || last.status.Ready != next.status.Ready {
 		n.advanced.notify()

@@ -62,6 +62,18 @@ func (n *Node) followPeers() {
 	}
 }
 
+// removalOf is [transport.Config.RemovalOf].
+func (n *Node) removalOf(slot vsr.Slot) (vsr.Removal, bool) {
+	if published := n.published.Load(); published != nil { // the transport starts before the first snapshot
+		for _, removal := range published.removals {
+			if removal.Slot == slot {
+				return removal, true
+			}
+		}
+	}
+	return vsr.Removal{}, false
+}
+
 // SetClusterFile replaces the locations that came from the cluster file. It needs no quorum.
 func (n *Node) SetClusterFile(file statemachine.Directory) {
 	n.loop.put(func() { n.replica.SetClusterFile(file) })

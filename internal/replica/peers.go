@@ -182,3 +182,17 @@ func (r *Replica) ChangeMembership(change vsr.Change, done func(error)) {
 	r.readClock()
 	r.protocol.ChangeMembership(change, done)
 }
+
+// Removals returns the evidence for each slot whose removal this replica has executed.
+func (r *Replica) Removals() (removals []vsr.Removal) {
+	roster := &r.machineState.Applied.Roster
+	for i, location := range r.machineState.Settings.Directory.Locations() {
+		if slot := vsr.Slot(i); location.Removed && !roster.Slots().Has(slot) {
+			removals = append(removals, vsr.Removal{Slot: slot, Log: roster.Log, Epoch: roster.Epoch})
+		}
+	}
+	return removals
+}
+
+// OnRemoval is [vsr.Replica.OnRemoval].
+func (r *Replica) OnRemoval(from vsr.Slot, removal vsr.Removal) { r.protocol.OnRemoval(from, removal) }

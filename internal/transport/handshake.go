@@ -106,6 +106,7 @@ func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClas
 	case id.Slot != int(to):
 		err = fmt.Errorf("slot %d's address is answered by %v; check the peer addresses in the cluster file", to, id)
 	case version == 0:
+		t.reportRemoval(to, reason)
 		err = fmt.Errorf("it refused us: %s", reason)
 	case version < oldestVersion || version > newestVersion:
 		err = errors.New("it gave an answer that no replica would; check that this is its peer port, not its client port")
@@ -132,11 +133,15 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, error) {
 	if _, err := io.ReadFull(secure, b[:]); err != nil {
 		return nil, diagnose(socket, err)
 	}
-	id, err := pki.Identify(secure.ConnectionState().PeerCertificates[0])
+	cert := secure.ConnectionState().PeerCertificates[0]
+	id, err := pki.Identify(cert)
 	if err != nil {
 		return nil, configError{err, aboutCertificate}
 	}
 	h, err := t.checkHello(id, b)
+	if revoked := t.config.Credentials.CheckRevocation(cert); revoked != nil && id.Role == pki.RoleReplica {
+		err = t.explainRevocation(vsr.Slot(id.Slot), revoked)
+	}
 	if err != nil {
 		reason := err.Error()[:min(len(err.Error()), maxReasonBytes)]
 		_, _ = secure.Write(append([]byte{0, byte(len(reason))}, reason...))

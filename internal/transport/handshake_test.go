@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -226,5 +227,31 @@ func TestARevokedPeerIsCutOffBothWays(t *testing.T) {
 		check(t, pki.IssueReplica(n.certs, 1, pki.Host{}))
 		pass(5 * time.Second)
 		expect(t, "connected with a new certificate", a.Connected(1) && b.Connected(0), true)
+	})
+}
+
+func TestOnlyARemovedPeerIsToldOfItsRemoval(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		var removed atomic.Bool
+		var told atomic.Pointer[vsr.Removal]
+		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12}
+		a := n.start(0, func(c *Config) {
+			c.RemovalOf = func(vsr.Slot) (vsr.Removal, bool) { return removal, removed.Load() }
+		})
+		b := n.start(1, func(c *Config) { c.Removed = func(_ vsr.Slot, got vsr.Removal) { told.Store(&got) } })
+		latest, err := pki.ReadCertificate(n.certs, pki.ReplicaName(1))
+		check(t, err)
+		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): pki.CutoffAfter(latest)})
+		pass(5 * time.Second)
+		expect(t, "told of a removal, although it is only revoked", told.Load() != nil, false)
+
+		removed.Store(true)
+		pass(5 * time.Second)
+		if got := told.Load(); got == nil || *got != removal {
+			t.Errorf("the removed peer was told %v, and not %v", got, removal)
+		}
+		b.Send(0, []byte("forgery"))
+		pass(time.Second)
+		expect(t, "what got through", a.heard(), "")
 	})
 }

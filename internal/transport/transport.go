@@ -61,6 +61,12 @@ type Config struct {
 	// direction. It is a hint that earlier frames to or from that peer may have been lost.
 	Up func(peer vsr.Slot)
 
+	// RemovalOf, if set, reports whether a slot has been removed from the cluster. It is asked about
+	// a dialler whose certificate is revoked, and the dialler's transport passes the result to Removed.
+	RemovalOf func(peer vsr.Slot) (vsr.Removal, bool)
+	// Removed, if set, is called each time that a peer refuses this replica because of a removal.
+	Removed func(by vsr.Slot, removal vsr.Removal)
+
 	// CongestionControl is the kernel's name for the congestion control to use, or
 	// [SystemCongestionControl]. The default is BBR.
 	CongestionControl string
@@ -156,7 +162,7 @@ func newIdle(ctx context.Context, config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config:          config,
-		server:          tune(config.Credentials.ServerConfig()),
+		server:          tune(config.Credentials.PeerServerConfig()),
 		client:          tune(config.Credentials.ClientConfig()),
 		peers:           make([]*peer, vsr.MaxSlots),
 		log:             throttledLog{logger: config.Logger},

@@ -113,3 +113,24 @@ func (r *Replica) stopIfRemoved(report peerReport) {
 		r.err = ErrRemoved
 	}
 }
+
+// A Removal is a peer's evidence that a slot has left the cluster: a committed roster lacks the slot.
+type Removal struct {
+	Slot  Slot
+	Log   LogID
+	Epoch uint64 // of that roster
+}
+
+// OnRemoval stops this process on a peer's evidence. The peer may be behind, so the evidence is ignored if this
+// log has a later change of members, which may have added the slot again. A disk without history may have yet
+// to copy that change, so its process stops only once a quorum of the members have given such evidence.
+func (r *Replica) OnRemoval(from Slot, removal Removal) {
+	sameLog := r.logID == removal.Log || r.logID == LogID{} && !r.hardState.EverSeated
+	if removal.Slot != r.slot || !sameLog || removal.Epoch < r.log.latestRoster().Epoch {
+		return
+	}
+	r.recovery.removedBy |= SetOf(from)
+	if r.hardState.EverSeated || r.Membership().HasQuorum(r.recovery.removedBy) {
+		r.err = ErrRemoved
+	}
+}

@@ -72,3 +72,32 @@ func TestAReplicaOnAnotherClustersDiskExits(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval(t *testing.T) {
+	ours, members := LogID{1}, FirstSlots(3)
+	roster := Roster{Log: ours, Members: members, Standbys: SetOf(3), Epoch: 5}
+	seated := Disk{HardState: HardState{EverSeated: true}, Base: Base{Point: Point{Index: 1}, Roster: roster}}
+	removal := Removal{Slot: 3, Log: ours, Epoch: 6}
+	for name, test := range map[string]struct {
+		disk    Disk
+		removal Removal
+		from    SlotSet
+		want    error
+	}{
+		"one peer":                        {seated, removal, SetOf(0), ErrRemoved},
+		"before the slot was added again": {seated, Removal{Slot: 3, Log: ours, Epoch: 4}, members, nil},
+		"another log":                     {seated, Removal{Slot: 3, Log: LogID{2}, Epoch: 6}, members, nil},
+		"another slot":                    {seated, Removal{Slot: 4, Log: ours, Epoch: 6}, members, nil},
+		"a blank disk and one peer":       {Disk{}, removal, SetOf(0), nil},
+		"a blank disk and a quorum":       {Disk{}, removal, SetOf(0) | SetOf(2), ErrRemoved},
+	} {
+		r := New(Config{Slot: 3, Founding: Membership{Members: members}, Rand: rand.New(rand.NewPCG(1, 1))}, test.disk, 0)
+		for peer := range test.from.All {
+			r.OnRemoval(peer, test.removal)
+			r.OnRemoval(peer, test.removal)
+		}
+		if !errors.Is(r.Err(), test.want) {
+			t.Errorf("%s: got %v, want %v", name, r.Err(), test.want)
+		}
+	}
+}

@@ -137,7 +137,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | open | On disks that take 2 ms for a read, an idle replica holds a full batch of old retries for 3.5 s, finishes every look-up, and then refuses the batch as overloaded, every time |
 | [client-undecodable-request-looks-unknown](client-undecodable-request-looks-unknown.md) | fixed | A write that could not be decoded looked as if it might have committed |
 | [client-typescript-example-never-exits](client-typescript-example-never-exits.md) | fixed | With its first replica frozen, the TypeScript example pays through another replica, prints its result, and then never exits |
-| [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | open | A removed replica that is started again, or that was down when it was removed, runs for ever and never exits with status 4 |
+| [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | fixed | A removed replica that was started again, or that was down when it was removed, ran for ever and never exited with status 4 |
 | [operator-standby-disk-misleads-advice](operator-standby-disk-misleads-advice.md) | fixed | With a standby among the survivors, `status` and `salvage` each sent the operator to a command that refuses |
 | [operator-runbook-steps-fail-as-written](operator-runbook-steps-fail-as-written.md) | fixed | Three procedures in the runbooks fail when they are followed as written |
 | [promise-verify-fails-during-a-copy](promise-verify-fails-during-a-copy.md) | fixed | `verify` reported missing files for an undamaged replica that was stopped during a copy |

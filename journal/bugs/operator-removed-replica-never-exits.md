@@ -1,11 +1,18 @@
-# A removed replica that is started again, or that was down when it was removed, runs for ever and never exits with status 4
+# A removed replica that was started again, or that was down when it was removed, ran for ever and never exited with status 4
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** Only a replica that is connected at the moment of its removal exits with 4. Any other logs "bad certificate" without end.
+**How it showed.** Only a replica that was connected at the moment of its removal exited with 4. Any other logged "bad certificate" without end.
 
-**Cause.** A replica learns of its removal from the primary, but the removal revokes the slot's certificate, so no peer talks to it again.
+**Cause.** A replica learned of its removal from the primary. But the removal revokes the slot's certificate, so no peer talked to it again. Our tests removed only running replicas, or erased them.
 
-**Fix.** None has been tried yet. Record the removal in the data directory, and let peers tell a removed slot so.
+**Fix.** The peer port now completes the TLS handshake with a revoked certificate, and then refuses the hello, so that it can give a reason. No frame passes. If the peer has executed
+the slot's removal, the reason names the log and the epoch of a committed roster without the slot. The replica exits only on that evidence, and never because it is merely refused.
+It ignores evidence of another log, or from before its own last change of members, since the slot may have been added again. A blank replica has no log to compare, so it needs a quorum of such peers.
 
-**Test.** `cmd/ledgerlog/testdata/removed-while-down.txtar`, which is expected to fail: `scripts/known-bugs -v operator-removed-replica-never-exits`.
+**Tests.** `cmd/ledgerlog/testdata/removed-while-down.txtar`, `TestOnlyARemovedPeerIsToldOfItsRemoval` and `TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval`.
+
+**Cost.** The holder of a removed slot's key can learn the log's id and the epoch. The hello keeps its format, and an older build logs the reason.
+A blank replica that is meant to use a removed slot again exits with 4 if it is started with the old certificate.
+
+**What remains.** A removed replica must reach a peer to learn of its removal. Once its slot has been added again, it is only told that its certificate is revoked.
