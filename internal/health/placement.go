@@ -31,17 +31,27 @@ func (m *Monitor) sound(now time.Duration, slot vsr.Slot) bool {
 }
 
 // betterPlaced reports whether a peer is clearly nearer to a quorum than this replica is, and has
-// no more bad links to other members.
+// no more bad links to other members or to standbys.
 func (m *Monitor) betterPlaced(now time.Duration, slot vsr.Slot) bool {
 	peer := &m.peers[slot]
-	return clearlyNearer(peer.QuorumRTT, m.quorumDistance(now)) && peer.BadLinks.Len() <= m.BadLinks(now).Len()
+	asWellConnected := peer.BadLinks.Len() <= m.BadLinks(now).Len() && peer.Standbys.Len() >= m.ReachedStandbys(now).Len()
+	return clearlyNearer(peer.QuorumRTT, m.quorumDistance(now)) && asWellConnected
 }
 
 // reachesMore reports whether a peer has fewer bad links to members than this replica has links that
-// are down. A link that is merely slow does not count against this replica, since any primary's may be full.
+// are down, or has as many and reaches more standbys. Members come first, so that the primary cannot go round in
+// a circle. A link that is merely slow does not count against this replica, since any primary's may be full.
 func (m *Monitor) reachesMore(now time.Duration, slot vsr.Slot) bool {
-	down := m.otherMembers().Where(func(other vsr.Slot) bool { return !m.Reachable(now, other) || m.peers[other].Echo == 0 })
-	return !down.Has(slot) && m.peers[slot].BadLinks.Len() < down.Len()
+	up := m.membership.Slots().Where(func(other vsr.Slot) bool { return m.Reachable(now, other) && m.peers[other].Echo != 0 })
+	peer, standbys := &m.peers[slot], m.membership.Standbys
+	moreMembers := (m.otherMembers() &^ up).Len() - peer.BadLinks.Len()
+	moreStandbys := (peer.Standbys & standbys).Len() - (up & standbys).Len()
+	return up.Has(slot) && (moreMembers > 0 || moreMembers == 0 && moreStandbys > 0)
+}
+
+// ReachedStandbys returns the standbys with which this replica exchanges beacons.
+func (m *Monitor) ReachedStandbys(now time.Duration) vsr.SlotSet {
+	return m.membership.Standbys.Where(func(slot vsr.Slot) bool { return m.exchangesBeacons(now, slot) })
 }
 
 // BestSuccessor returns the sound follower that is nearest to a quorum, or this replica's

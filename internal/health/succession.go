@@ -18,8 +18,8 @@ const (
 	DiskHasStalled  Reason = "its disk lags the others'"
 	// Every commit waits for the primary's round trip to a quorum.
 	FartherFromQuorum Reason = "another replica is nearer to a quorum"
-	// A member that the primary cannot reach serves no clients, and cannot get its vote back after a restart.
-	MissesMembers Reason = "another replica reaches members that it cannot"
+	// A replica that the primary cannot reach serves no clients, and cannot get its seat back after a restart.
+	MissesReplicas Reason = "another replica reaches members or standbys that it cannot"
 )
 
 const (
@@ -45,7 +45,7 @@ type succession struct {
 	view      vsr.View
 	decided   bool // the handover has begun
 	misplaced verdict
-	missing   verdict       // some follower reaches members that this primary does not
+	missing   verdict       // some follower reaches replicas that this primary does not
 	slowSince time.Duration // when the verdict on execution began; zero while there is none
 
 	request   TrialRequest // the trial that is awaited; zero if there is none
@@ -74,7 +74,7 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 		return "", 0
 	}
 	reason := p.reasonToHandOver(now, elapsed)
-	slow := reason != "" && reason != FartherFromQuorum && reason != MissesMembers
+	slow := reason != "" && reason != FartherFromQuorum && reason != MissesReplicas
 	if slow && p.cutOffFromQuorum(now) {
 		return p.decide(now, reason), p.peers.config.Slot // no trial can be arranged, so no successor is named
 	}
@@ -131,7 +131,7 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 	best := p.peers.BestSuccessor(now)
 	misplaced := best != p.peers.config.Slot && p.peers.betterPlaced(now, best)
 	s.misplaced.update(misplaced, elapsed, misplacedFactor*p.tuning.Patience)
-	missing := p.peers.otherMembers().Where(func(slot vsr.Slot) bool { return p.maySucceed(now, slot, MissesMembers) }) != 0
+	missing := p.peers.otherMembers().Where(func(slot vsr.Slot) bool { return p.maySucceed(now, slot, MissesReplicas) }) != 0
 	s.missing.update(missing, elapsed, misplacedFactor*p.tuning.Patience)
 	s.slowSince = cmp.Or(s.slowSince, now)
 	if !p.execution.verdict.holds {
@@ -147,7 +147,7 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 	case p.links.verdict.holds && p.links.lateNow:
 		return LinksAreSlow
 	case s.missing.holds && missing:
-		return MissesMembers
+		return MissesReplicas
 	case s.misplaced.holds && misplaced:
 		return FartherFromQuorum
 	}
@@ -218,7 +218,7 @@ func (p *Progress) maySucceed(now time.Duration, slot vsr.Slot, reason Reason) b
 	case LinksAreSlow:
 		// A follower's link may have seemed slow only because this primary is at its other end.
 		return fault != status.SlowDisk && fault != status.SlowExecution
-	case MissesMembers:
+	case MissesReplicas:
 		return fault == status.NoFault && p.peers.reachesMore(now, slot)
 	case DiskHasStalled:
 		return fault == status.NoFault

@@ -42,7 +42,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | `late-holders`, `change-needs-voters`, trace 16 | A new message is held, an override is given, a probe is printed. | As strict | area, last |
 | `overtaken-candidate` | Its `never` is not traced. | The condition is checked as before, but the trace no longer pins who leads meanwhile. | area, last |
 | `checkOverlap` in the oracle | A replaced disk counts as blank, if a majority really holds the entry. | **Looser** by that one case, as is the specification's rule. It compares whole disk ids, which is a little wider than the rule. The check for lost writes is unchanged, and its author saw three mutants of the rule still caught. | last |
-| `strandedAsStandby` in `outage.go` | It excuses [an open bug](../bugs/stall-standby-cut-from-the-primary-gets-no-seat.md), in a phase that bb8dd17 lacked. | **Looser** than that phase first was, and wider than the bug: any lasting fault of the primary excuses a standby, and not only a cut between the two. It excuses no member and no write. It should be narrowed. | last |
+| `strandedAsStandby` in `outage.go` | It excuses [a bug](../bugs/stall-standby-cut-from-the-primary-gets-no-seat.md), in a phase that bb8dd17 lacked. | **Looser** than that phase first was, and wider than the bug: any lasting fault of the primary excuses a standby, and not only a cut between the two. It excuses no member and no write. It has since been deleted, with the bug. | last |
 | `half-vacated` | Only its comment changed. | It still expects [the stall](../bugs/known-half-vacated-seat-stalls-three-voters.md). A marked test has the promise. | area |
 | `roll-call-overlap`, `stale-roll-call-answers`, traces 07, 08, 26, 30 and 35 | Heartbeats pass a hold, another replica wins an election, and a seat is vacated 40 to 50 ms later. | As strict: they follow a new rule. Their author saw both scripts catch their mutants. | last |
 | The oracle and `LogEnd` | It records copied entries. | It had skipped the check of seated builds, which was added. | area |

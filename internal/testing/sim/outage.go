@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // A boundedFaults injects faults on at most f replicas at a time, and demands progress while those
-// faults last. Unlike the other checks of liveness it heals nothing first, and excuses only strandedAsStandby: if a
+// faults last. Unlike the other checks of liveness it heals nothing first: if a
 // healthy replica loses its seat, or a roll call comes to await a faulty one, the cluster is to blame.
 type boundedFaults struct {
 	*world
@@ -159,17 +158,7 @@ func (b *boundedFaults) requireProgress() {
 			// If two replicas have broken links, no primary may be able to reach everyone.
 			primary := b.primary()
 			excused := b.faulty.size() > 2 && primary != nil && len(b.ends[primary.slot]) > 0
-			return len(b.ends[slot]) > 0 || b.seated(slot) || excused || b.strandedAsStandby(slot)
+			return len(b.ends[slot]) > 0 || b.seated(slot) || excused
 		})
 	}
-}
-
-// strandedAsStandby reports whether a slot shows an open bug: it is a standby under a faulty primary,
-// which would hand over only for a member. Every member must have its seat, or a fault.
-func (b *boundedFaults) strandedAsStandby(slot vsr.Slot) bool {
-	primary := b.primary()
-	if knownbug.Selected("stall-standby-cut-from-the-primary-gets-no-seat") || primary == nil || b.members().has(slot) {
-		return false
-	}
-	return len(b.ends[primary.slot]) > 0 && b.members()&^b.faulty&^b.seatedSlots() == 0
 }

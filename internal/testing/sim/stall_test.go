@@ -75,12 +75,30 @@ func TestThreeVotersElectAPrimaryDespiteAHalfVacatedSeat(t *testing.T) {
 }
 
 func TestAStandbyThatOnlyThePrimaryCannotReachGetsItsSeat(t *testing.T) {
-	knownbug.Open(t, "stall-standby-cut-from-the-primary-gets-no-seat")
-	s := &script{t: t}
-	s.playAll(`cluster 5 standbys=1
-		write a at 0
-		cut 0 -> 5
-		kill 5
-		start 5
-		expect votes all`)
+	for _, cut := range []string{"0 -> 5", "5 -> 0"} {
+		s := &script{t: t}
+		s.playAll(`cluster 5 standbys=1
+			write a at 0
+			cut ` + cut + `
+			kill 5
+			start 5
+			expect votes all`)
+	}
+}
+
+// Whichever members are cut off from a standby, the primary must come to rest.
+func TestABrokenLinkToAStandbyMovesThePrimaryAtMostOnce(t *testing.T) {
+	for cuts, want := range map[string]int{
+		"cut 0 -> 5":                   1,
+		"cut 0,1,2,3 -> 5":             1,
+		"cut 0 -> 5\ncut 1 -> 6":       1,
+		"cut all -> 5":                 0,
+		"cut 0 -> 5\ncut 1,2,3,4 -> 6": 0,
+	} {
+		s := &script{t: t}
+		s.playAll("cluster 5 standbys=2\nwrite a at 0\n" + cuts + "\nwait 100")
+		if got := s.probes["view change"]; got != want {
+			t.Errorf("after %q the primary changed %d times, and not %d", cuts, got, want)
+		}
+	}
 }
