@@ -135,6 +135,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	first, last := d.servableEntries()
 	d.host.Send(from, encode(inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased, Membership: d.local.Membership,
+		HeadView: d.local.HeadView,
 		Report: rate.Report{
 			Sent:          m.Sent,
 			LogRate:       d.logRate.bytesPerSecond,

@@ -22,6 +22,17 @@ func (s *peerSet) exclude(now time.Duration, p *peer) {
 	p.excludedUntil = now + excludeTimeouts*s.timeout
 }
 
+// usableIn returns an inventory without its entries and checkpoints, if the donor's log ends before an era. That
+// log may be a lost branch, and a replica that is behind the fork could not tell. Blobs are asked for by their
+// hashes, so the donor may still serve those.
+func (m inventory) usableIn(era vsr.Era) inventory {
+	if m.HeadView == 0 || m.HeadView.Era() >= era {
+		return m
+	}
+	m.Leading = false
+	return inventory{Report: m.Report}
+}
+
 // refuseBranch gives up the copy, whose target contradicts this replica's history.
 func (r *Receiver) refuseBranch(cause error) {
 	r.host.Probe("rebuild: refused a checkpoint of another branch")

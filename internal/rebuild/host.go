@@ -81,6 +81,8 @@ type Local struct {
 	Membership vsr.Membership
 	Commit     vsr.Index // the last entry that the replica holds and knows to be committed
 	CommitView vsr.View  // that entry's view
+	HeadView   vsr.View  // the view of the log's last entry
+	DonorEra   vsr.Era   // see [vsr.State]
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index

@@ -37,6 +37,7 @@ type inventory struct {
 	Checkpoint  storage.Checkpoint // the donor's newest
 	Leased      storage.Checkpoint // the checkpoint that the donor keeps for any receiver, or noCheckpoint
 	Membership  vsr.Membership     // as the donor's log shows it
+	HeadView    vsr.View           // the view of the donor's last entry, committed or not; zero from an earlier build
 	rate.Report
 }
 
@@ -133,6 +134,7 @@ func (m inventory) walk(c *wire.Codec) message {
 	c.Bool(10, &m.Copying)
 	c.Bool(11, &m.CommitsSlow)
 	c.Bool(12, &m.OutsideQuorum)
+	number(c, 13, &m.HeadView)
 	c.End()
 	return m
 }

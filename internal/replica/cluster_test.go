@@ -26,6 +26,8 @@ type cluster struct {
 	events   []event // in order of time, and then of scheduling
 	machines []*machine
 	lastID   int
+
+	clockError time.Duration // of every machine's wall clock
 }
 
 type event struct {
@@ -130,7 +132,7 @@ func (m *machine) write(committed func(latency time.Duration)) {
 }
 
 func (m *machine) Now() time.Duration { return m.c.now }
-func (m *machine) Wall() time.Time    { return time.Unix(1_700_000_000, 0).Add(m.c.now) }
+func (m *machine) Wall() time.Time    { return time.Unix(1_700_000_000, 0).Add(m.c.now + m.c.clockError) }
 
 // Go runs a job at once, as on an infinitely fast disk.
 func (m *machine) Go(_ work.Lane, job work.Job) {

@@ -20,18 +20,23 @@ type forked struct {
 }
 
 // newForked makes a lost branch by restarting the cluster and then writing, some number of times. After one
-// restart both branches end in the same view. After two, the lost branch has the later view.
+// restart both branches have had as many views. After two, the lost branch has had more.
 func newForked(t *testing.T, absent vsr.SlotSet, restarts int, write func(*restartable)) *forked {
+	f := newLostBranch(t, absent, restarts, write)
+	f.restart(f.withLost(clones(f.old)), absent)
+	f.resume(absent)
+	return f
+}
+
+// newLostBranch is the first half of newForked. The cluster has yet to be put back.
+func newLostBranch(t *testing.T, absent vsr.SlotSet, restarts int, write func(*restartable)) *forked {
 	c := newRestartable(t)
 	old := c.images()
 	for range restarts {
 		c.restart(c.images(), 0)
 		write(c)
 	}
-	f := &forked{restartable: c, old: old, lost: c.images(), absent: absent}
-	c.restart(f.withLost(clones(old)), absent)
-	c.resume(absent)
-	return f
+	return &forked{restartable: c, old: old, lost: c.images(), absent: absent}
 }
 
 // withLost puts the lost branch on the disks of the absent replicas.
@@ -61,7 +66,6 @@ func (m *machine) knowsOfFork() bool {
 // No entry on a disk records the commit of the last write. So after the power cut, no replica
 // of the cluster's branch has executed an operation since the fork.
 func TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
 	f := newForked(t, vsr.SetOf(4), 2, checkpoints)
 	f.pay(1)
 	acknowledged := f.primary().replica.state.Commit
@@ -76,7 +80,6 @@ func TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume(t *testing.T) {
 
 // Two replicas hold the lost branch, and a third has been put back to before the fork. Together they are a quorum.
 func TestALostBranchDoesNotDisplaceTheWritesSinceTheResume(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
 	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 2, payments)
 	f.pay(10)
 	acknowledged := f.primary().replica.state.Commit
@@ -84,13 +87,15 @@ func TestALostBranchDoesNotDisplaceTheWritesSinceTheResume(t *testing.T) {
 	disks[2] = f.old[2]
 	f.restart(disks, 0)
 	f.machines[0].distance, f.machines[1].distance = 5*ms, 5*ms
-	if f.within(10*time.Second, f.takesWrites) && !f.primary().replica.log.Has(acknowledged) {
+	if !f.within(10*time.Second, f.takesWrites) {
+		t.Fatal("the cluster takes no writes")
+	}
+	if !f.primary().replica.log.Has(acknowledged) {
 		t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", f.primary().slot, acknowledged)
 	}
 }
 
 func TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
 	f := newForked(t, vsr.SetOf(4), 2, payments)
 	f.pay(3)
 	f.restart(f.withLost(f.images()), 0)
@@ -100,7 +105,6 @@ func TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch(t *testing.T) {
 }
 
 func TestABlankReplicaCopiesNoLostBranch(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
 	f := newForked(t, vsr.SetOf(4), 2, payments)
 	f.pay(3)
 	disks, late := f.withLost(f.images()), vsr.SetOf(3)|vsr.SetOf(4)
@@ -116,7 +120,6 @@ func TestABlankReplicaCopiesNoLostBranch(t *testing.T) {
 }
 
 func TestAReturningReplicaNoticesAForkWithinOneView(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-disrupts-the-cluster")
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	f.pay(3)
 	returning := f.machines[4]
@@ -124,5 +127,73 @@ func TestAReturningReplicaNoticesAForkWithinOneView(t *testing.T) {
 	if !f.within(time.Minute, returning.knowsOfFork) {
 		own := returning.replica.state
 		t.Errorf("after a minute the replica is still at %v (voter: %v), and the primary is at %v", own.Commit, own.Voter, f.primary().replica.state.Commit)
+	}
+}
+
+// requireSurvivesReturn makes a write, and cuts the power. The cluster must restart with that write,
+// although the replicas of the lost branch start too.
+func (f *forked) requireSurvivesReturn() {
+	f.t.Helper()
+	f.pay(1)
+	acknowledged := f.primary().replica.state.Commit
+	f.restart(f.withLost(f.images()), 0)
+	if !f.within(10*time.Second, f.takesWrites) || !f.primary().replica.log.Has(acknowledged) {
+		f.t.Errorf("no primary takes writes after the acknowledged write at %v", acknowledged)
+	}
+}
+
+func TestAColdStartEndsAlthoughABlankReplicaHadStoodInForTheLostBranch(t *testing.T) {
+	f := newLostBranch(t, vsr.SetOf(4), 2, checkpoints)
+	disks := clones(f.old)
+	disks[4] = memfs.New()
+	f.restart(disks, 0)
+	f.requireSurvivesReturn()
+}
+
+// resumedCheckpoints gives the lost branch a resume of its own.
+func resumedCheckpoints(c *restartable) {
+	c.pay(1)
+	c.restart(c.images(), vsr.SetOf(3))
+	c.resume(vsr.SetOf(3))
+	checkpoints(c)
+}
+
+func TestTheLatestResumeOutranksThoseOfTheLostBranch(t *testing.T) {
+	newForked(t, vsr.SetOf(4), 2, resumedCheckpoints).requireSurvivesReturn()
+}
+
+func TestAResumeOutranksALostBranchWhateverTheClocksSay(t *testing.T) {
+	f := newLostBranch(t, vsr.SetOf(4), 2, checkpoints)
+	f.clockError = -10 * 365 * 24 * time.Hour
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.resume(f.absent)
+	f.requireSurvivesReturn()
+}
+
+func TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-outranks-a-resume-by-a-slow-clock")
+	f := newLostBranch(t, vsr.SetOf(4), 2, resumedCheckpoints)
+	f.clockError = -time.Hour
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.resume(f.absent)
+	f.requireSurvivesReturn()
+}
+
+// The power fails before any disk shows that the resume has committed. So nothing has been lost yet.
+func TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks(t *testing.T) {
+	f := newLostBranch(t, vsr.SetOf(4), 2, payments)
+	acknowledged := f.primary().replica.state.Commit
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.beginResume(f.absent)
+	stored := func() bool {
+		s := f.machines[1].replica.state
+		return s.Head.View.Era() > 0 && s.Durable == s.Head.Index
+	}
+	if !f.within(time.Second, stored) {
+		t.Fatal("the roll call's entry has not been stored")
+	}
+	f.restart(f.images(), 0)
+	if !f.within(time.Minute, f.takesWrites) || !f.primary().replica.log.Has(acknowledged) {
+		t.Errorf("no primary takes writes after the acknowledged write at %v", acknowledged)
 	}
 }

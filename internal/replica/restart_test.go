@@ -93,6 +93,11 @@ func (c *restartable) pay(count int) {
 
 // resume has the holder of the best log restart the cluster without some slots.
 func (c *restartable) resume(without vsr.SlotSet) {
+	c.beginResume(without)
+	c.pay(0)
+}
+
+func (c *restartable) beginResume(without vsr.SlotSet) {
 	c.runFor(2 * time.Second)
 	for _, m := range c.machines {
 		m.after(0, func() {
@@ -101,5 +106,4 @@ func (c *restartable) resume(without vsr.SlotSet) {
 			}
 		})
 	}
-	c.pay(0)
 }

@@ -29,6 +29,7 @@
 //	rollcall.go, founding.go     starting when there are no voters
 //	watermark.go                 noticing that a disk has gone back
 //	coldstart.go, resume.go      starting without every machine
+//	era.go, fork.go              telling a lost branch of the log from the cluster's
 //	disk.go, state.go            what the host stores, and what it can see
 //	message.go, codec.go         what goes over the network
 package vsr

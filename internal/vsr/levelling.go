@@ -31,6 +31,9 @@ func (r *Replica) copyBetterLog(reports *peerReports) {
 	l := &r.election.levelling
 	holder, _ := reports.bestHistory()
 	best := reports[holder]
+	if r.mustUndoEra(reports) && r.stalemateLasted(holderCallsWithin) {
+		l.pulls = true
+	}
 	if !best.Head.Beats(r.log.head()) || !r.stalemateLasted(holderCallsWithin) || r.now < l.resendAt || r.diskFull {
 		return
 	}

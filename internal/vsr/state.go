@@ -30,6 +30,8 @@ type State struct {
 	// MustPull says that the host must fetch committed entries from peers and give them
 	// to [Replica.Learn], because the primary will not push them.
 	MustPull bool
+	// DonorEra is the era that a peer's log must have reached, for the host to fetch entries or a checkpoint from that peer.
+	DonorEra Era
 	// Behind says that the replica still lacks entries that were committed before it last lost its primary.
 	Behind bool
 	// Taken says that peers have reported another live process in this slot for longer
@@ -57,7 +59,8 @@ func (r *Replica) State() State {
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		RollCall:         !r.voter && r.inRollCall(),
 		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil,
-		Behind:           r.log.committed.Index < r.recovery.lackedCommit,
+		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point),
+		DonorEra:         r.donorEra(),
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),

@@ -1,25 +1,30 @@
-# A replica that returns from a lost branch can undo the writes since the resume, stall a cold start, or mislead a rebuild
+# A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** It was found by reading [the fix for returning replicas](storage-sound-replicas-set-their-data-aside.md), and then shown with five replicas in virtual time. Each case needs a cold start
-that has [already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine), and a replica that returns with those writes. The tests are in `internal/replica/fork_test.go`, and are expected to fail.
+**How it showed.** It was found by reading [the fix for returning replicas](storage-sound-replicas-set-their-data-aside.md), and then shown with five replicas in virtual time. Each case needed a cold start
+that had [already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine), and a replica that returned with those writes.
 
-1. **A write since the resume is deleted.** The cluster acknowledges one write, loses power, and restarts together with the returning replica, whose branch has the later view and a trimmed log.
-   No disk shows that the write committed, so no replica has a record to compare. All four install the lost branch's checkpoint, and nothing is set aside. After two entries of writes, case 3 happens instead.
-   The test is `TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume`.
-2. **All writes since the resume go out of service.** Two replicas return during a cold start, and a third has been put back to before the fork. The third copies the lost branch, which so gains a quorum.
-   The two sound replicas then stop, to set their data aside. With a blank disk as the third, the cluster only stalled. The test is `TestALostBranchDoesNotDisplaceTheWritesSinceTheResume`.
-3. **A cold start stalls.** The returning replica has the best log, and calls the roll. The others never acknowledge its branch. The cluster recovers once an operator stops that replica.
-   The test is `TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch`.
-4. **A blank replica copies the lost branch,** although there is a primary. It then sets that copy aside. By reading, that can repeat for as long as the donor keeps its data; the test shows only the first copy.
-   The test is `TestABlankReplicaCopiesNoLostBranch`.
-5. **The returning replica stays `recovering`,** if both branches end in the same view and its own is the longer. That lasts until the cluster's log is as long, or its view changes.
-   The test is `TestAReturningReplicaNoticesAForkWithinOneView`.
+1. After one write and a power cut, four replicas installed the lost branch's checkpoint, which deleted that write.
+2. A replica from before the fork copied the lost branch, which so gained a quorum. The two sound replicas set their data aside.
+3. The returning replica had the best log and called the roll. Nobody acknowledged its branch, so the cold start stalled.
+4. A blank replica copied the lost branch, although there was a primary.
+5. If both branches ended in the same view, and the lost one was the longer, the returning replica stayed `recovering`.
 
-**The cause.** Logs are ranked by view and length, and committed entries are taken from any peer. Both rules assume that there is one branch. A resume from old images also uses
-views again, so the lost branch can rank higher. Only a replica that holds a contradicting record notices the fork. In case 5 the hash to compare is no longer in memory, and the views are equal.
+**The cause.** Logs are ranked by view and length, and committed entries were taken from any peer. A resume from old images used the lost branch's views again,
+so that branch could rank higher, and nothing in a report or a checkpoint told the branches apart. The simulator never lets a cold start lose a write, so it could not show this.
 
-**The fix.** None has been tried. Polls, inventories and checkpoints could name the latest roll call that went without some replicas, and a log that lacks that entry could be refused. That needs a new cluster version.
+**The fix** is [eras](../../docs/protocol.md#eras) (`internal/vsr/era.go`). A roll call that goes without the history of a listed slot skips far ahead in views. The cluster's branch then always
+ranks higher, and the rule that views never fall along a log exposes the other. A commit of the lost branch no longer holds up a cold start. And no replica copies from
+a peer whose log ends before the latest era in which a commit is known. This also covers a blank replica that stood in for the absent one.
 
-**Until then,** move away the data of each replica that such a cold start went without, keep that data, and start the replica empty.
+The first idea was to name the latest short call in polls, inventories and checkpoints. That needs a new cluster version, and a view is already in all three.
+
+The skip has a drawback of its own: a call that never committed outranks the writes that it would have lost. So a log that ends in such a call pulls those writes, if a disk returns with them.
+
+**The tests** are in `internal/replica/fork_test.go`, one for each case above, and four for stand-ins, clocks, repeated resumes and a resume that has not committed.
+
+**The cost.** After such a call, views have 14 digits. `RollCall` and a donor's inventory each gain a field, which an earlier build ignores. No stored format changes, and the specification already allowed any higher view.
+A replica that is behind such a call is no donor of entries or checkpoints until it has caught up. A fork that an earlier build made has no era, and gains nothing.
+
+**What remains.** If the lost branch has begun an era too, [the clocks decide](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) which era is the later.

@@ -22,4 +22,4 @@ The simulator treats a set-aside within the fault budget as a violation.
 A contradiction now counts only if it comes from a primary that keeps its quorum.
 
 **What remains.** A replica can't tell, and so [keeps nothing](storage-returning-replica-keeps-nothing-aside.md), in two cases: it never learned that the lost entries had committed, or it returns after retention has expired
-their positions. If both branches end in the same view and the lost branch is the longer, the replica [stays `recovering`](storage-lost-branch-disrupts-the-cluster.md) until the cluster's log is as long, or its view changes.
+their positions.

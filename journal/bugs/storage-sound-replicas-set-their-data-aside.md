@@ -23,5 +23,5 @@ records left to compare. Such a replica now pulls the log before it copies a lat
 
 **The cost.** A replica sets its data aside about a second later. A cold start that hears both branches may stall until an operator stops the replicas of the lost branch.
 
-**What remains.** A replica of the lost branch that no working primary has reached yet can still [stall a cold start, or replace the cluster's branch](storage-lost-branch-disrupts-the-cluster.md).
-A replica that copies from it [can pay a retry twice](storage-lost-branch-indexed-late-pays-twice.md).
+**What remained,** and has pages of its own: a replica of the lost branch that no working primary had reached yet could still [stall a cold start, or replace the cluster's branch](storage-lost-branch-disrupts-the-cluster.md).
+A replica that copied from it [could pay a retry twice](storage-lost-branch-indexed-late-pays-twice.md).

@@ -93,13 +93,13 @@ func (c forkable) await(what string, done func() bool) {
 	}
 }
 
-// resume restarts the cluster without replica 1.
-func (c forkable) resume() {
+// resume restarts the cluster without one replica, which is not replica 0.
+func (c forkable) resume(without int) {
 	admin := c.Client(client.Options{})
 	defer admin.Close()
 	c.await("a resume", func() bool {
-		if plan, err := admin.Resume(c.Within(time.Minute), []int{1}, ""); err == nil {
-			_, _ = admin.Resume(c.Within(time.Minute), []int{1}, plan.Token) // the status shows whether it worked
+		if plan, err := admin.Resume(c.Within(time.Minute), []int{without}, ""); err == nil {
+			_, _ = admin.Resume(c.Within(time.Minute), []int{without}, plan.Token) // the status shows whether it worked
 		}
 		return c.isReady(0)
 	})
@@ -111,13 +111,16 @@ func (c forkable) fork(paymentsEach int) (kept client.Op, lostCommit uint64) {
 	c.stop()
 	c.save(".shared", 0, 1, 2)
 	c.start(0, 2)
-	c.resume()
+	c.resume(1)
 	kept = c.pay(3, 1)
 	keptView, keptCommit := c.progress(0)
 	c.stop()
 	c.save(".kept", 0, 2)
 
 	c.restore(".shared", 0, 1, 2)
+	c.start(0, 1)
+	c.resume(2) // only a resume of its own lets the lost branch reach the other's views
+	c.stop()
 	for lostView := uint64(0); lostView <= keptView || lostCommit <= keptCommit+10; c.stop() {
 		c.start(0, 1, 2)
 		c.AwaitReady()
@@ -155,7 +158,7 @@ func TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside(t *testing.T) {
 			c.pay(int(lostCommit)+40, paymentsEach)
 			c.stop() // the log leaves memory, so replica 1 has to fetch it from its peers
 			c.start(0, 2)
-			c.resume()
+			c.resume(1)
 			c.start(1)
 			c.await("the setting aside of the lost branch", func() bool { return c.hasSetAside(1) })
 			c.AwaitReady()

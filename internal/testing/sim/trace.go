@@ -43,17 +43,17 @@ func (w *world) note(format string, arguments ...any) {
 func role(s *vsr.State) string {
 	switch {
 	case s.Voter && s.Leading:
-		return fmt.Sprintf("leads view %d", s.View)
+		return fmt.Sprintf("leads view %s", viewName(s.View))
 	case s.Leading:
-		return fmt.Sprintf("opens view %d by roll call", s.View)
+		return fmt.Sprintf("opens view %s by roll call", viewName(s.View))
 	case s.Voter && s.InTouch && !s.Membership.Members.Has(s.Slot):
-		return fmt.Sprintf("stands by in view %d", s.View)
+		return fmt.Sprintf("stands by in view %s", viewName(s.View))
 	case s.Voter && s.InTouch:
-		return fmt.Sprintf("follows view %d", s.View)
+		return fmt.Sprintf("follows view %s", viewName(s.View))
 	case s.Voter:
-		return fmt.Sprintf("has no primary in view %d", s.View)
+		return fmt.Sprintf("has no primary in view %s", viewName(s.View))
 	case s.RollCall:
-		return fmt.Sprintf("is in the roll call of view %d", s.View)
+		return fmt.Sprintf("is in the roll call of view %s", viewName(s.View))
 	}
 	return "has no vote"
 }
@@ -167,4 +167,12 @@ func (w *world) describeAll() string {
 			p, describe(&p.state), p.state.MustPull, s.Applied, p.checkpoint, s.Damaged, s.Rebuild.Phase, s.Notice))
 	}
 	return strings.Join(lines, "\n  ")
+}
+
+// viewName leaves out the number of a view's era, which changes with the second in which the era began.
+func viewName(view vsr.View) string {
+	if view.Era() == 0 {
+		return fmt.Sprint(view)
+	}
+	return fmt.Sprintf("%d of a later era", view-view.Era().Start())
 }

@@ -1,0 +1,64 @@
+package vsr
+
+import "time"
+
+// A roll call that goes without the history of a listed slot may, beyond the fault budget, lose committed entries.
+// The disk that it went without can return with them, on a branch that is longer and has had more elections.
+// So such a call skips to a view that the lost branch has not reached: the first of a new era. Every entry, report
+// and checkpoint names its view, and so shows which of two branches the cluster went on with.
+//
+// Any higher view is safe, and within the fault budget there is only one branch. So the clock that numbers
+// the eras has no bearing on the promises.
+
+// An Era is a range of consecutive views.
+type Era uint64
+
+const (
+	viewsPerEra = 100_000 // at least 6,250 elections
+	// An era's number is the seconds from eraEpoch to its roll call, since the lost branch may have begun eras too.
+	// maxClockEra leaves the highest views unused, whatever a clock says.
+	eraEpoch    = 1_577_836_800 // the start of 2020, in Unix seconds
+	maxClockEra = 2_000_000_000
+)
+
+// Era returns the era that a view belongs to.
+func (v View) Era() Era { return Era(v / viewsPerEra) }
+
+// Start returns an era's lowest view.
+func (e Era) Start() View { return View(e) * viewsPerEra }
+
+// newEra returns the start of the era that a roll call begins, given who will answer. It is zero if the call begins none.
+func (r *Replica) newEra(reports *peerReports) View {
+	if (^reports.where(r.hasOwnHistory)).Where(r.log.listed) == 0 {
+		return 0
+	}
+	r.probe("roll call begins an era")
+	byClock := Era(min(max(r.wall/int64(time.Second)-eraEpoch, 0), maxClockEra))
+	return max(byClock, r.log.head().View.Era()+1).Start()
+}
+
+// supersedes reports whether a peer's committed entry is on a branch that the cluster has left: this log
+// has committed an entry of a later era, at no higher an index. Views never fall along one log.
+func (w *logTail) supersedes(committed Point) bool {
+	return committed.View.Era() < w.committed.View.Era() && committed.Index >= w.committed.Index
+}
+
+// noteCommitted records that some replica knows an entry of a view to be committed.
+func (r *Replica) noteCommitted(view View) { r.latestEra = max(r.latestEra, view.Era()) }
+
+// donorEra returns the era that a peer's log must have reached, for this replica to copy from that peer. A log that
+// ends earlier is either behind, or on a lost branch. A working primary always qualifies.
+func (r *Replica) donorEra() Era {
+	era := max(r.latestEra, r.log.committed.View.Era())
+	if r.inTouch() {
+		return min(era, r.hardState.View.Era())
+	}
+	return era
+}
+
+// mustUndoEra reports whether this log ends in an era that nobody knows to have committed, while a disk with history
+// holds a commit that this log lacks. The call that began the era has then lost nothing yet, and that commit is pulled.
+func (r *Replica) mustUndoEra(reports *peerReports) bool {
+	holdsMore := func(report peerReport) bool { return report.History && r.lacks(report.Commit) }
+	return r.log.head().View.Era() > r.donorEra() && reports.where(holdsMore) != 0
+}
