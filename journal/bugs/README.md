@@ -176,6 +176,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
+| [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
