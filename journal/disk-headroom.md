@@ -118,9 +118,7 @@ The first draft of `hostile/barely-enough-disk` failed in the same way, with 35 
 
 ## What is left
 
-The property still does not hold on the tightest disks. A full replica keeps its old log, which a roll call may depend on. Giving the log up would make
-the disk one that has forgotten, and no replica may decide that alone under the present rules. [The guarantees](../docs/guarantees.md) list this
-as a shortfall of P5, and the smallest disk in `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` shows it, together with the remedy.
+On the tightest disks the property still did not hold, because a full replica kept its old log. [That has since been fixed](bugs/known-full-replica-never-votes-again.md).
 
 ## Figures
 

@@ -212,6 +212,7 @@ func (r *Receiver) releaseExpiredSegments() {
 	if c.releaseAt != 0 && r.peers.quorumHasCheckpoint(r.now, c.releaseAt) {
 		if c.releaseBefore > r.local.Store.Oldest && r.local.Store.HasHistory {
 			r.host.Probe("rebuild: gave up expired segments")
+			c.releasedFor = c.releaseAt
 		}
 		r.store.ReleaseBefore(c.releaseBefore)
 		c.releaseAt = 0

@@ -98,6 +98,7 @@ type checkpointCopy struct {
 	// has a checkpoint at or after releaseAt. See releaseExpiredSegments.
 	releaseBefore storage.Position
 	releaseAt     vsr.Index // zero if no release is waiting
+	releasedFor   vsr.Index // the latest releaseAt that has cost the replica some of its own history, or zero
 
 	indexer indexer
 }

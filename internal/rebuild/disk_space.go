@@ -76,3 +76,11 @@ func (r *Receiver) blobsForFullDisk() []blob.Ref {
 	}
 	return []blob.Ref{manifest}
 }
+
+// StateIsUseless reports whether only a peer's checkpoint can help this replica, and its own checkpoints
+// and entries can help nobody: it has deleted some of their history, a quorum has a later checkpoint,
+// and the entries between the two are gone.
+func (a *Agent) StateIsUseless() bool {
+	r := a.receiver
+	return r.copy.releasedFor > r.learned() && r.copy.phase != installing && r.peers.entryUnavailable(r.now, r.learned()+1)
+}

@@ -104,7 +104,7 @@ func (x *executor) step() {
 	if x.jobs == 0 {
 		x.offered = x.applied()
 	}
-	if x.space.gauge.Exhausted() || !x.divergence.mayExecute() {
+	if x.space.gauge.Exhausted() || !x.divergence.mayExecute() || x.awaitsCheckpoint() {
 		return
 	}
 	for x.mayStartJob() && x.offered < x.state.Commit.Index {
@@ -263,7 +263,7 @@ func (x *executor) tick(rebuilding bool) {
 		x.round.quick = false
 	}
 	caughtUp := x.keepsUp() && !x.installing && !rebuilding
-	intact := !x.blocked && x.machineState.Damaged == 0 && x.machine.Indexed()
+	intact := !x.blocked && !x.awaitsCheckpoint() && x.machineState.Damaged == 0 && x.machine.Indexed()
 	x.protocol.SetReadyToVote(caughtUp && intact && !x.space.gauge.Full())
 }
 

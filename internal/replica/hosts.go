@@ -122,7 +122,7 @@ func (r *Replica) local() rebuild.Local {
 		HeadView: s.Head.View, DonorEra: s.DonorEra,
 		ReadableThrough: s.ReadableThrough, Leading: s.Leading,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
-		Blocked: r.executor.blocked || r.divergence.phase == copying, Diverged: r.divergence.unresolved(),
+		Blocked: r.executor.blocked || r.divergence.phase == copying || r.awaitsCheckpoint(), Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,
 		AppendedBytes: s.AppendedBytes, CommitLatency: r.gateway.WorstLatency(), OutsideQuorum: r.health.OutsideQuorum() || r.standby(),
 		Store: r.rebuildStoreState(), Version: r.label.version,
@@ -136,7 +136,7 @@ func (r *Replica) rebuildStoreState() rebuild.StoreState {
 		s.IndexBacklog = idindex.Backlog{} // a copy would wait for it in vain
 	}
 	return rebuild.StoreState{
-		Applied: s.Applied.Index, Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
+		Applied: max(s.Applied.Index, r.discardedThrough), Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
 		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
 		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
 		IndexCrowded: s.IndexBacklog.Waits(), IndexBacklogBytes: s.IndexBacklog.Bytes,

@@ -17,6 +17,9 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	if err := r.finishSetAside(); err != nil {
 		return disk, err
 	}
+	if r.discardedThrough, err = r.finishDiscarding(); err != nil {
+		return disk, err
+	}
 	r.watermark.shared = &r.shared
 	mark, err := r.watermark.open()
 	if err != nil {

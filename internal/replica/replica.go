@@ -149,6 +149,7 @@ type Replica struct {
 	executor    executor
 	reader      reader
 	maintenance maintenance
+	discarder   discarder
 	scrubber    scrubber
 	replayBound replayBound
 	space       diskSpace
@@ -269,6 +270,7 @@ func (r *Replica) wire() {
 		flush: task{class: flow.FlushIO, lane: work.Flush}, compaction: task{class: flow.CompactionIO, lane: work.Compact},
 		checkpoint: r.machineState.Checkpoint.Base.Index,
 	}
+	r.discarder = discarder{shared: s, agent: r.agent, space: &r.space}
 	r.outlook = outlook{shared: s, agent: r.agent}
 	r.scrubber = scrubber{shared: s, agent: r.agent, space: &r.space, askForCheckpoint: r.askForCheckpoint}
 	r.replayBound = replayBound{shared: s, askForCheckpoint: r.askForCheckpoint}
@@ -367,6 +369,7 @@ func (r *Replica) Tick() {
 	// Maintenance compares the state with the peers', and so may begin a repair, which divergence then advances.
 	r.ioBudget.Tick(r.now, r.state.AppendedBytes, r.gateway.RecentlyShed(r.now))
 	r.maintenance.run()
+	r.discarder.tick()
 	r.scrubber.tick(r.maintenance.checkpoint)
 	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
 	r.tickBusyTime()

@@ -46,6 +46,8 @@ type shared struct {
 	state        vsr.State          // a copy of the protocol's state, which Replica.observe refreshes twice in each step
 	machineState statemachine.State // a copy of the machine's state, which the executor refreshes at each job and tick
 
+	discardedThrough vsr.Index // see finishDiscarding
+
 	peers peerTable // follows state.Membership
 
 	events []status.Event // the latest, oldest first

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -23,7 +24,7 @@ const (
 // A full disk is not such a fault. Another program can fill the disk at any moment, and a failed
 // write leaves the replica's files in an unknown state. So the replica closes them and starts
 // again, as after a crash. It can then use the space that its ballast file holds.
-// A replica also starts again after [vsr.ErrReplaced], and then sets its data aside.
+// A replica also starts again after [vsr.ErrReplaced], and then sets its data aside, and after [replica.ErrMakingRoom].
 func Run(ctx context.Context, o Options) error {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.Config.Debug.LogLevel}))
@@ -33,8 +34,8 @@ func Run(ctx context.Context, o Options) error {
 		life, end := context.WithCancel(ctx)
 		err := serve(life, o)
 		end()
-		replaced := errors.Is(err, vsr.ErrReplaced)
-		if !replaced && !vfs.IsNoSpace(err) {
+		replaced, makingRoom := errors.Is(err, vsr.ErrReplaced), errors.Is(err, replica.ErrMakingRoom)
+		if !replaced && !makingRoom && !vfs.IsNoSpace(err) {
 			return err
 		}
 		if time.Since(began) > lastSpaceWait {
@@ -43,6 +44,8 @@ func Run(ctx context.Context, o Options) error {
 		message := "the disk is full: free some space on it, and keep this directory; the replica will start again by itself"
 		if replaced {
 			message = "the cluster has replaced this replica's history: keep this directory; the replica will set its data aside and start again"
+		} else if makingRoom {
+			message = "the disk is full: the replica will delete its old state and start again, to make room for a peer's checkpoint"
 		}
 		o.Logger.Error(message, "dir", o.Dir, "retry_in", wait, "error", err)
 		select {

@@ -69,6 +69,9 @@ func (r *Replica) State() State {
 	}
 }
 
+// CommittedBase returns the last entry that is known to be committed, with the roster as of that entry.
+func (r *Replica) CommittedBase() Base { return r.log.committed }
+
 // readableThrough returns the index through which the log is both committed and on disk.
 func (r *Replica) readableThrough() Index {
 	if r.log.reset != nil || r.write != nil && r.write.resets {

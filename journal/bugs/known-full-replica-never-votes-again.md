@@ -1,15 +1,24 @@
-# A replica whose disk was full never votes again after retention is lowered, although it votes at once if its directory is emptied
+# A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** Two minutes after retention is put back, the replica is still `full`. This shows only on disks that are little larger than the
-headroom. `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` passes because it wipes that replica itself.
+**How it showed.** Two minutes after retention was put back, the replica was still `full`. This showed only on disks that are little larger than the
+headroom. `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` passed because it wiped that replica itself.
 
-**Cause.** A full replica frees only expired segments. Its old write-ahead log and its own checkpoints go only when a newer checkpoint is installed,
-and that copy cannot begin while the disk is full.
+**Cause.** A full replica freed only expired segments. Its old write-ahead log and its own checkpoints went only when a newer checkpoint was installed,
+and that copy could not end while the disk was full.
 
-**Fix.** None has been tried yet. Once a quorum has a confirmed checkpoint beyond its log, and all the others vote, the replica could drop its log and
-count as a disk that has forgotten.
+**Fix.** A copy that keeps waiting for space makes the replica [discard its checkpoints, its index and its committed entries](../../docs/disk-space.md#while-writes-are-refused) (`internal/replica/discard.go`).
+It does so only after it has deleted expired history for a quorum's later checkpoint, so those files could no longer be executed or salvaged anyway.
 
-**Test.** `TestAFullReplicaCatchesUpWhereABlankOneFits` in the simulator, which is expected to fail: `scripts/known-bugs -v
-known-full-replica-never-votes-again`.
+The obvious fix was to let the replica wipe itself. That would spend one of the two forgetful disks without any operator knowing, and two real wipes would then leave too few disks for a cold start.
+Instead the replica first stores its last committed entry's point and roster in `wal/base`. It keeps its hard state and all later entries too. So it reports the same log as before, and no rule of the protocol changes.
+It votes only after it has installed a checkpoint.
+
+**Tests.** `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` no longer wipes anything, and has small transfers too. `TestAFullReplicaForgetsNothingWhenItMakesRoom` cuts the power at every step, and then needs that disk for a cold start.
+`hostile/full-disks` has its disks of 55 and 115 MB again. The small one is enlarged only for the last part, in which another program takes every byte: a disk below its headroom has no ballast, whether or not it began blank.
+
+**Cost.** The replica restarts within its process, and indexes its retained history again, which takes an hour or more at 2 TB. Until it has installed a checkpoint, it knows no revocations, like a blank replica.
+`wal/base` is a new file. An older build ignores it, and so takes such a disk for a blank one.
+
+**What remains.** A replica discards nothing until some of its history has expired, or while its disk has not even four blocks free.

@@ -151,3 +151,17 @@ func (x *Index) Close() error {
 	x.runs = runSet{}
 	return errors.Join(errs...)
 }
+
+// Delete durably deletes all the files of an index that is not open.
+func Delete(disk vfs.FS) error {
+	names, err := disk.List(directory)
+	if err != nil {
+		return unlessGone(err)
+	}
+	for _, name := range names {
+		if err := disk.Remove(directory + "/" + name); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDir(directory)
+}

@@ -64,6 +64,11 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 	if err := l.makeConsistent(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
+	if l.detached {
+		if err := l.shrinkToTail(); err != nil {
+			return nil, vsr.Disk{}, errors.Join(err, l.Close())
+		}
+	}
 	if l.control.damaged {
 		options.Repairs.Record(controlName, "wrote every copy of the hard state again")
 	}
@@ -79,12 +84,13 @@ type Report struct {
 	Files           int       // files in use
 	Bytes           int64     // their total size
 	LacksNewestFile bool      // the file to which entries were last written is missing
+	Detached        bool      // the log continues a base that is later than any checkpoint; see [StoreBase]
 }
 
 // LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file, or its
 // newest or all files of entries. It is also true for a moment after a reset, until the next file is made.
 func (r Report) LacksFiles() bool {
-	return r.LacksNewestFile || r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated
+	return r.LacksNewestFile || r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated && !r.Detached
 }
 
 // Inspect verifies the log of a stopped replica, and changes nothing.
@@ -97,7 +103,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	for _, file := range l.files {
 		report.Bytes += file.size
 	}
-	report.LacksNewestFile = l.lacksNewestFile()
+	report.LacksNewestFile, report.Detached = l.lacksNewestFile(), l.detached
 	return report, l.Close()
 }
 
@@ -119,6 +125,14 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 		return nil, nil, fmt.Errorf("wal: %w", err)
 	}
 	l := &Log{fs: disk, control: control, highestNumber: control.state.firstFile}
+	stored, err := StoredBase(disk)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
+	}
+	l.detached = stored.Index > base.Index
+	if l.detached {
+		base = stored
+	}
 	found := &replay{base: base, disk: vsr.Disk{Base: base}}
 	first := 0
 	err = l.list()
@@ -130,6 +144,9 @@ func load(disk vfs.FS, base vsr.Base) (*Log, *replay, error) {
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
+	}
+	if l.detached {
+		found.earlier = nil
 	}
 	covered, before := found.covered()
 	l.first, l.before = base.Index+1-vsr.Index(len(covered)), before

@@ -65,6 +65,7 @@ type Log struct {
 	fs        vfs.FS
 	fileBytes int64 // see Options.FileBytes
 	stranded  int   // see Log.Stranded
+	detached  bool  // see Report.Detached
 
 	// Only Write uses these fields.
 	control *controlFile

@@ -383,6 +383,11 @@ func (w *world) stopped(p *process, err error) {
 	switch {
 	case errors.Is(err, syscall.ENOSPC) && p.diskWasFull:
 		w.probes["sim: full disk stops a process"]++
+	case errors.Is(err, replica.ErrMakingRoom):
+		w.note("%v starts again to make room", p)
+		w.kill(p.machine, killed)
+		w.start(p.machine, 0)
+		return
 	case errors.Is(err, wal.ErrDamaged) && p.disk.everDamaged:
 		w.probes["sim: corrupt log stops a process"]++
 	case errors.Is(err, vsr.ErrRemoved) && w.membership.everRemoved.has(p.slot):
