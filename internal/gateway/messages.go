@@ -52,6 +52,15 @@ type Result struct {
 	// RevokesQuorum says that a change of settings was refused as [ErrRevokesQuorum]. The verdict
 	// is then Late, which a build that lacks this field also takes for a refusal.
 	RevokesQuorum bool
+	// Claim is set in an early result, which no peer has confirmed yet. The recipient may use the
+	// receipts only once it has computed the same hash. The confirmed result follows.
+	Claim Claim
+}
+
+// A Claim is the primary's state hash after the entry that holds a batch.
+type Claim struct {
+	Entry vsr.Point
+	Hash  uint64
 }
 
 func (a *Attempt) walk(c *wire.Codec, field int) {
@@ -99,6 +108,8 @@ func (m *Result) Walk(c *wire.Codec) {
 	wire.Number(c, 3, &m.Horizon)
 	wire.Bounded(c, 4, &count, c.Len()/minReceiptBytes)
 	c.Bool(5, &m.RevokesQuorum)
+	m.Claim.Entry.Walk(c, 6)
+	wire.Number(c, 7, &m.Claim.Hash)
 	c.End()
 	if c.Decoding() && c.Len() > 0 {
 		m.Receipts = make([]ledger.Receipt, count)

@@ -36,6 +36,7 @@ type divergence struct {
 	*shared
 	agent        *rebuild.Agent
 	health       *health.Monitor
+	crossCheck   *crossCheck
 	onRolledBack func() // restarts execution from the earlier state
 
 	hashes, checkpoints health.Comparison
@@ -143,6 +144,7 @@ func (d *divergence) compare(stored *statemachine.State) {
 	d.hashes.Compare()
 	d.checkpoints.Compare()
 	d.confirmedPosition.Store(uint64(max(d.hashes.Confirmed().Position, d.checkpoints.Confirmed().Position)))
+	d.crossCheck.confirm(d.hashes.Confirmed().Index) // a peer on an older build confirms only in its beacons
 	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index {
 		d.machine.Confirm(confirmed)
 	}
@@ -220,6 +222,7 @@ func (d *divergence) beginRepair(cause string, skipLog bool) {
 	d.wrongHash = max(d.wrongHash, d.applied())
 	d.wrongCheckpoint = max(d.wrongCheckpoint, d.checkpoints.Latest().Index)
 	d.epoch.beginRepair()
+	d.crossCheck.dropAll()
 	d.begun++
 	d.probe("replica finds that it has diverged")
 	d.logger.Error("this replica's state is in doubt; it answers no client until it has repaired it; check this machine's memory", "cause", cause)

@@ -39,6 +39,7 @@ type executor struct {
 	*shared
 	sequencer   *sequencer
 	divergence  *divergence
+	crossCheck  *crossCheck
 	space       *diskSpace
 	label       *versionLabel
 	flowControl *flowControl
@@ -63,6 +64,7 @@ type executor struct {
 type execution struct {
 	entries  []*vsr.Entry       // those that it executed
 	receipts [][]ledger.Receipt // by entry, if they were wanted
+	hashes   []uint64           // the state hash after each entry
 	samples  []health.HashSample
 	short    bool // the store took less than it was offered
 	err      error
@@ -209,6 +211,7 @@ func apply(store *statemachine.Machine, entries []*vsr.Entry, wantReceipts bool)
 		if wantReceipts {
 			e.receipts = append(e.receipts, receipts[:done]...)
 		}
+		e.hashes = append(e.hashes, store.AppliedHashes()[:done]...)
 		if done == sampleAfter {
 			e.samples = append(e.samples, hashSample(store.State()))
 		}
@@ -235,6 +238,7 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 		x.progressedAt = x.now
 		x.flowControl.onExecuted(e)
 	}
+	x.crossCheck.onExecuted(done.hashes)
 	if x.divergence.unresolved() || stored.Corruption != nil {
 		x.sequencer.dropThrough(x.applied()) // the receipts may be wrong; the gateways will ask the next primary
 	} else {
@@ -283,6 +287,7 @@ func (x *executor) refreshStored() {
 // restart resumes from an earlier state, to which a repair has rolled the store back.
 func (x *executor) restart() {
 	x.machineState = x.machine.State()
+	x.crossCheck.restart()
 	x.prefetched = 0
 	x.blocked = false
 	x.progressedAt = x.now
@@ -305,6 +310,7 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 				x.protocol.Installed(c.Base)
 				x.lookahead = nil
 				x.divergence.onInstalled()
+				x.crossCheck.restart()
 				x.sequencer.dropThrough(c.Base.Index)
 				x.logEvent("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
 			}

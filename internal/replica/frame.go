@@ -28,6 +28,8 @@ const (
 	rebuildChannel
 	usageChannel
 	probeChannel
+	hashRequestChannel
+	hashReplyChannel
 )
 
 // Rebuild is a message between rebuild agents.
@@ -55,8 +57,8 @@ func timedFrame(ch channel, from vsr.Sender, reading clock.Reading) *wire.Codec 
 func newFrame(ch channel, from vsr.Sender) *wire.Codec { return timedFrame(ch, from, clock.Reading{}) }
 
 // DecodeFrame reads a frame from a slot. The message is a [vsr.Message], or a
-// [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon], [health.Probe] or [Rebuild].
-// It shares the frame's memory.
+// [gateway.Forward], [gateway.Result], [gateway.Usage], [health.Beacon], [health.Probe], [HashRequest],
+// [HashReply] or [Rebuild]. It shares the frame's memory.
 func DecodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, message any, err error) {
 	from, _, message, err = decodeFrame(slot, frame)
 	return from, message, err
@@ -92,6 +94,14 @@ func decodeFrame(slot vsr.Slot, frame []byte) (from vsr.Sender, reading clock.Re
 		message = m
 	case probeChannel:
 		var m health.Probe
+		m.Walk(&c)
+		message = m
+	case hashRequestChannel:
+		var m HashRequest
+		m.Walk(&c)
+		message = m
+	case hashReplyChannel:
+		var m HashReply
 		m.Walk(&c)
 		message = m
 	case rebuildChannel:
@@ -154,10 +164,22 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 			r.sequencer.onForward(slot, m)
 		}
 	case gateway.Result:
-		r.gateway.OnResult(r.now, &r.state, m)
+		if m.Claim == (gateway.Claim{}) {
+			r.gateway.OnResult(r.now, &r.state, m)
+		} else if sameLog {
+			r.crossCheck.onClaim(from, m.Claim, func() { r.gateway.OnResult(r.now, &r.state, m) })
+		}
 	case gateway.Usage:
 		if sameLog {
 			r.gateway.OnUsage(r.now, slot, m)
+		}
+	case HashRequest:
+		if sameLog {
+			r.crossCheck.onRequest(from, m)
+		}
+	case HashReply:
+		if sameLog {
+			r.crossCheck.onReply(slot, m)
 		}
 	case Rebuild:
 		if sameLog {

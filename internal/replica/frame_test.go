@@ -42,6 +42,12 @@ func encodeFrame(from vsr.Sender, message any) []byte {
 	case health.Probe:
 		c, rest = newFrame(probeChannel, from), m.Padding()
 		m.Walk(c)
+	case HashRequest:
+		c = newFrame(hashRequestChannel, from)
+		m.Walk(c)
+	case HashReply:
+		c = newFrame(hashReplyChannel, from)
+		m.Walk(c)
 	case Rebuild:
 		c, rest = newFrame(rebuildChannel, from), m
 	default:
@@ -98,6 +104,9 @@ func sampleMessages() []any {
 		vsr.SeatRequest{View: 3},
 		vsr.RollCall{View: 7, Founding: true},
 		vsr.RollAnswer{Caller: 5, Report: report},
+		HashRequest{Entry: point},
+		HashReply{Index: 7, Hash: 8},
+		gateway.Result{Attempt: attempt, Claim: gateway.Claim{Entry: point, Hash: 8}},
 	}
 }
 

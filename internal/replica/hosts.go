@@ -54,7 +54,7 @@ func (h gatewayHost) Report(m gateway.Usage) {
 
 func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
 	r := h.r
-	epoch := r.divergence.epoch.current()
+	epoch, confirmed := r.divergence.epoch.current(), r.ConfirmedPosition()
 	r.goBackground(flow.PrecheckIO, work.Precheck, func() func() {
 		receipts, err := r.machine.LookupReceipts(ops)
 		return func() {
@@ -63,6 +63,11 @@ func (h gatewayHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
 			}
 			if !r.divergence.epoch.soundSince(epoch) {
 				clear(receipts) // the primary will answer these operations
+			}
+			for i := range receipts {
+				if receipts[i].Position > confirmed {
+					receipts[i] = ledger.Receipt{} // no peer has computed it yet
+				}
 			}
 			done(receipts)
 		}

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"iter"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -19,6 +21,18 @@ type proposedEntry struct {
 	bytes      int
 	proposedAt time.Duration
 	batches    []forwardedBatch // without their bodies
+}
+
+// receiptsByBatch yields each batch with its part of the entry's receipts.
+func (e *proposedEntry) receiptsByBatch(receipts []ledger.Receipt) iter.Seq2[forwardedBatch, []ledger.Receipt] {
+	return func(yield func(forwardedBatch, []ledger.Receipt) bool) {
+		for _, p := range e.batches {
+			if !yield(p, receipts[:p.Count:p.Count]) {
+				return
+			}
+			receipts = receipts[p.Count:]
+		}
+	}
 }
 
 func (p *pipeline) push(e proposedEntry) {

@@ -54,9 +54,10 @@ func (r *Replica) Read(q Query, done func(Answer, error)) {
 // waits until the primary has confirmed a commit index, and until this replica has executed that far.
 type reader struct {
 	*shared
-	gateway  *gateway.Gateway // says whether writes are being refused
-	epoch    *repairEpoch
-	lifetime time.Duration // how long a read may wait
+	gateway    *gateway.Gateway // says whether writes are being refused
+	epoch      *repairEpoch
+	crossCheck *crossCheck
+	lifetime   time.Duration // how long a read may wait
 
 	waiting           []*read                     // oldest first
 	accounts, lookups flow.FairQuota[flow.Tenant] // of the ids that are waiting or being read
@@ -138,7 +139,7 @@ func (s *reader) step() {
 
 // job returns the job that answers some reads.
 func (s *reader) job(reads []*read) work.Job {
-	epoch := s.epoch.current()
+	epoch, generation := s.epoch.current(), s.crossCheck.generation
 	return func() func() {
 		for _, q := range reads {
 			if len(q.Accounts) > 0 {
@@ -148,15 +149,32 @@ func (s *reader) job(reads []*read) work.Job {
 				q.answer.Operations, q.answer.OperationsAt, q.err = s.machine.Lookup(q.Operations)
 			}
 		}
+		through := s.machine.State().Applied.Index
 		return func() {
+			s.readClock()
+			sound := s.epoch.soundSince(epoch) && s.crossCheck.generation == generation
 			for _, q := range reads {
-				if q.err == nil && !s.epoch.soundSince(epoch) {
+				if q.err == nil && !sound {
 					q.err = ErrNotReady
 				}
-				s.finish(q)
+				s.finishOnceConfirmed(q, through)
 			}
 		}
 	}
+}
+
+// finishOnceConfirmed holds an answer until a peer has confirmed the state through an entry.
+func (s *reader) finishOnceConfirmed(q *read, through vsr.Index) {
+	if q.err != nil || len(q.Accounts)+len(q.Operations) == 0 {
+		s.finish(q)
+		return
+	}
+	s.crossCheck.hold(through, func(confirmed bool) {
+		if !confirmed {
+			q.err = ErrNotReady
+		}
+		s.finish(q)
+	})
 }
 
 func (s *reader) finish(q *read) {

@@ -13,6 +13,7 @@
 //	flowcontrol.go  once there is replication credit
 //	space.go        and only while a quorum of disks has room
 //	executor.go     executes the entry once it is committed, which yields the receipt
+//	crosscheck.go   holds the receipt until a peer has computed the same
 //
 // The receipt returns the same way. Apart from writes:
 //
@@ -156,6 +157,7 @@ type Replica struct {
 	outlook     outlook
 	indexReport indexReport
 	divergence  divergence
+	crossCheck  crossCheck
 	watermark   watermarkWriter
 	label       versionLabel
 
@@ -254,15 +256,17 @@ func (r *Replica) wire() {
 
 	r.ioBudget = flow.NewIOBudget(flow.DefaultIOTuning(TickInterval), int(config.Slot), len(config.Sites))
 	r.space = diskSpace{shared: s, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
-	r.divergence = divergence{shared: s, agent: r.agent, health: r.health, onRolledBack: r.executor.restart, verifiedAt: r.now}
+	r.crossCheck = crossCheck{shared: s, health: r.health, lifetime: limits.BatchLifetime}
+	r.crossCheck.restart()
+	r.divergence = divergence{shared: s, agent: r.agent, health: r.health, crossCheck: &r.crossCheck, onRolledBack: r.executor.restart, verifiedAt: r.now}
 	r.flowControl = newFlowControl(s, r.health, limits)
-	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space}
+	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space, crossCheck: &r.crossCheck}
 	r.executor = executor{
-		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, space: &r.space, label: &r.label,
+		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, crossCheck: &r.crossCheck, space: &r.space, label: &r.label,
 		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
 	}
 	r.reader = reader{
-		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch,
+		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch, crossCheck: &r.crossCheck,
 		lifetime: limits.ReadLifetime,
 	}
 	r.maintenance = maintenance{
@@ -282,6 +286,7 @@ func (r *Replica) Close() error {
 	if r.agent != nil {
 		r.stopping = true
 		r.gateway.Close()
+		r.crossCheck.dropAll()
 		r.reader.abandon(func(*read) bool { return true })
 		r.agent.Close()
 		r.watermark.writeLast()
@@ -339,8 +344,10 @@ func (r *Replica) Step() {
 	}
 
 	// 5. Execute what is committed, and start the reads that execution has caught up with.
+	// Ask a peer to confirm the answers that are ready.
 	r.executor.step()
 	r.reader.step()
+	r.crossCheck.step()
 
 	// 6. Let other goroutines refuse the writes that would be refused here.
 	r.gateway.PublishLimits(r.Ready())
@@ -363,6 +370,7 @@ func (r *Replica) Tick() {
 	sample := r.sampleProgress()
 	r.tickGateway()
 	r.reader.tick(r.fitToServe())
+	r.crossCheck.tick()
 
 	// The executor refreshes r.machineState, which all that follows reads.
 	r.executor.tick(r.agent.Copying())
@@ -486,7 +494,7 @@ func (r *Replica) Stopped() bool {
 	// A primary that has just resigned stays to vote for its successor.
 	electing := r.state.Voter && !r.state.InTouch && r.fitToServe()
 	// It also stays to answer its proposals that have committed. The next primary answers the rest.
-	executing := r.sequencer.pipeline.reaches(r.state.Commit.Index)
+	executing := r.sequencer.pipeline.reaches(r.state.Commit.Index) || len(r.crossCheck.held) > 0
 	clusterWaits := r.state.Leading || electing || executing
 	clientsWait := !r.gateway.Idle() || len(r.reader.waiting) > 0
 	return r.stopping && !clusterWaits && !clientsWait

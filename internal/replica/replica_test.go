@@ -37,8 +37,8 @@ func TestThePrimarySpacesEntriesUnderLoad(t *testing.T) {
 	if entries := primary.replica.state.Head.Index - before; entries > streamedWrites/10 {
 		t.Errorf("%d writes took %d entries", streamedWrites, entries)
 	}
-	if worst > 6*ms {
-		t.Errorf("a write took %v, with a round trip of 4ms", worst)
+	if worst > 10*ms {
+		t.Errorf("a write took %v, with one round trip of 4ms to commit it and one to confirm its receipt", worst)
 	}
 }
 

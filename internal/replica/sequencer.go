@@ -30,10 +30,12 @@ type sequencer struct {
 	gateway     *gateway.Gateway
 	flowControl *flowControl
 	space       *diskSpace
+	crossCheck  *crossCheck
 
 	queue       []forwardedBatch // waiting to be proposed, oldest first
 	queuedBytes int
 	pipeline    pipeline
+	unconfirmed []time.Duration // when the first batch arrived, for each executed entry whose receipts are held
 
 	lastProposedAt time.Duration
 	lastTook       time.Duration     // from the proposal of an entry to its execution, for the latest
@@ -235,8 +237,8 @@ func (s *sequencer) willRetain(horizon ledger.Position) bool {
 	return s.machine.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge())
 }
 
-// onExecuted answers the batches in an executed entry, and drops any earlier entries from the
-// pipeline. A batch in an entry that was replaced gets no answer: its gateway has sent it to the new primary.
+// onExecuted answers the batches in an executed entry, once a peer has confirmed their receipts. It drops any earlier
+// entries from the pipeline. A batch in an entry that was replaced gets no answer: its gateway has sent it to the new primary.
 func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
 	for s.pipeline.reaches(point.Index) {
 		e := s.pipeline.pop()
@@ -244,11 +246,33 @@ func (s *sequencer) onExecuted(point vsr.Point, receipts []ledger.Receipt) {
 			continue
 		}
 		s.lastTook = s.now - e.proposedAt
-		for _, p := range e.batches {
-			s.answer(p, gateway.Committed, receipts[:p.Count:p.Count])
-			receipts = receipts[p.Count:]
+		if e.batches[0].Kind == vsr.KindOperations {
+			s.answerOnceConfirmed(e, receipts)
+		} else {
+			s.answer(e.batches[0], gateway.Committed, nil) // such an entry has one batch, and no outcome
 		}
 	}
+}
+
+// answerOnceConfirmed holds an entry's receipts until a peer has computed the same. Meanwhile it sends
+// early results to the followers that may be able to confirm them sooner.
+func (s *sequencer) answerOnceConfirmed(e proposedEntry, receipts []ledger.Receipt) {
+	hash, _ := s.crossCheck.hashAfter(e.point.Index)
+	for p, own := range e.receiptsByBatch(receipts) {
+		if s.crossCheck.takesPart(p.origin) {
+			s.sendResult(p, gateway.Result{Verdict: gateway.Committed, Receipts: own, Claim: gateway.Claim{Entry: e.point, Hash: hash}})
+		}
+	}
+	s.unconfirmed = append(s.unconfirmed, e.batches[0].arrivedAt)
+	s.crossCheck.hold(e.point.Index, func(confirmed bool) {
+		s.unconfirmed = s.unconfirmed[1:]
+		if !confirmed {
+			return // the gateways will ask the next primary, or report that the outcome is unknown
+		}
+		for p, own := range e.receiptsByBatch(receipts) {
+			s.answer(p, gateway.Committed, own)
+		}
+	})
 }
 
 // dropThrough forgets the proposed entries up to an index, without answering them.
@@ -266,6 +290,9 @@ func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
 
 // oldestWait returns how long ago the oldest unanswered batch arrived, or zero if there is none.
 func (s *sequencer) oldestWait() time.Duration {
+	if len(s.unconfirmed) > 0 {
+		return s.now - s.unconfirmed[0]
+	}
 	oldest := s.queue
 	if len(s.pipeline.entries) > 0 {
 		oldest = s.pipeline.entries[0].batches

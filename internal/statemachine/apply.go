@@ -22,6 +22,7 @@ import (
 //
 // The receipts may be given to a client only if [State.Corruption] is nil after the call.
 func (m *Machine) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]ledger.Receipt, err error) {
+	m.hashes = m.hashes[:0]
 	for done < len(entries) && entries[done].Index <= m.state.applied.Index {
 		done++
 	}
@@ -55,6 +56,10 @@ func (m *Machine) Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]
 	}
 	return done, out, nil
 }
+
+// AppliedHashes returns the state hash after each entry that the last call of [Machine.Apply]
+// executed. The result is valid until the next call.
+func (m *Machine) AppliedHashes() []uint64 { return m.hashes }
 
 // prepare decodes a group of entries and finds their duplicates. It does all the work that can fail
 // or wait for the disk, and does not change the replicated state.
@@ -150,6 +155,7 @@ func (m *Machine) executeGroup() (count int, err error) {
 			m.executeOp(i, e.Entry)
 		}
 		s.advance(e.Entry, e.shortOps)
+		m.hashes = append(m.hashes, uint64(s.hash))
 		settings := s.settings
 		if e.settings != nil {
 			settings = settings.after(e.Kind, *e.settings)

@@ -57,6 +57,7 @@ type Machine struct {
 
 	group    group // Apply's working memory
 	prefetch prefetchQueue
+	hashes   []uint64 // see [Machine.AppliedHashes]
 
 	bookmarkWanted    atomic.Bool
 	confirmedAccounts atomic.Int64 // see [Machine.ConfirmAccounts]

@@ -21,7 +21,28 @@ The simulator no longer excuses any answer after a flipped bit.
 | `BenchmarkTransfer`, ten million accounts, uniform and Zipf; five runs | 320 and 246 ns | 341 and 295 ns |
 | `BenchmarkApply`, batches of 100 random ids: execution, and prefetch; three runs | 276 and 492 ns | 322 and 580 ns |
 
-**What remains.** Working buffers and small structures, such as the list of segments, have no check of their own, and no check word can find a wrong computation.
-Peers find those errors, but only after an answer may have left. `TestAWrongComputationGivesNoWrongReceipt` shows that, and is expected to fail.
-The simulator still excuses answers after its fault `money`, which stands for a wrong computation. To close this, a receipt would have to wait until a second replica has reported the same state hash, and
-a balance would have to be read at two replicas. That costs every write another round trip, and has not been tried.
+## A wrong computation
+
+No check word can find a value that was wrong when the word was computed. Peers found such an error by the running state hash, but only after the answer had left.
+
+**The fix.** Every receipt, balance and look-up now [waits until a second member has computed the same hash](../../docs/storage.md#answers-wait-for-a-second-replica).
+The pre-check of old retries uses only confirmed history. The simulator no longer excuses any receipt or look-up.
+
+**The tests** are in `crosscheck_test.go` in the simulator. `TestAWrongComputationGivesNoWrongReceipt` and `TestAWrongComputationGivesNoWrongReadOrRetry` fail without the fix.
+`TestOneSoundPeerConfirmsAnswersPromptly` shows that writes go on while three of four followers are hung or wrong. Three mutants undo parts of the fix.
+
+**The cost.**
+
+- *Latency.* A write that enters at the primary, and a read while writes go on, take one more round trip, to the nearest member. With round trips of 4 ms, the slowest write at the primary went from under 6 ms to 8.9 ms,
+  and `TestThePrimarySpacesEntriesUnderLoad` allows for that. A write that enters at a follower takes no more round trips, because that follower is the second replica.
+- *Messages.* Each result for a follower is sent twice, and each job of execution at the primary adds a request and a reply.
+- *Availability.* Answers need two members that execute correctly. If all others are dead, diverged or unable to execute, writes commit and end as unknown. The scripts `corrupt-again-with-one-peer`, `expired-too-soon`
+  and `standby-has-no-say` reach such states, in which no quorum is sound.
+- *Protocol.* There are two new messages and a new field in results. They go only to a peer whose beacon says that it understands them. [Upgrade the primary last.](../../docs/upgrades.md)
+
+## What remains
+
+- The hash covers a balance only when a transfer touches it. The simulator's fault `money` changes two idle balances and both check words, without any operation, and a read of those accounts is then wrong.
+  That takes errors in four words that match each other. `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` shows it, and is expected to fail. To close it, a second replica would have to read the same accounts. That has not been tried.
+- An answer can be corrupted after the comparison, in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
+  Only a client that asks two replicas could notice.

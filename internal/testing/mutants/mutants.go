@@ -67,6 +67,9 @@ var mutants = []mutant{
 	{name: "any-hash-confirms", patches: []patch{{"health/comparison.go", `case c.own[i] == theirs:`, `case i >= 0:`}}},
 	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.Report(f.State.Verify(part.Rows))`, ``}}},
+	{name: "any-hash-releases-answers", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/crosscheck.go", `known && hash == m.Hash && `, `known && hash != 0 && `}}},
+	{name: "any-claim-is-believed", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/crosscheck.go", `known && hash == m.Hash {`, `known && hash != 0 {`}}},
+	{name: "unconfirmed-history-answers-retries", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/hosts.go", `.Position > confirmed {`, `.Position > confirmed && false {`}}},
 	{name: "diverged-replica-answers", patches: []patch{
 		{"replica/replica.go", `if r.divergence.unresolved() {`, `if false {`},
 		{"replica/read.go", `if q.err == nil && !s.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},

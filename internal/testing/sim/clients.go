@@ -176,17 +176,6 @@ func (w *world) checkWrite(r *request, ops []*operation, oldest ledger.Position)
 	case r.err != nil || len(r.receipts) != len(ops):
 		violate(soundness, "%v answered %d operations with %d receipts and %v", r.at, len(ops), len(r.receipts), r.err)
 	}
-	if w.excusedWrite(r) {
-		w.probes["sim: write is answered while memory is corrupt"]++
-		// Corrupt memory excuses a wrong receipt, but not a lost write.
-		for _, o := range ops {
-			hasID := func(record ledger.Record) bool { return record.Op.ID == o.ID }
-			if len(o.receipts) == 0 && !slices.ContainsFunc(w.oracle.reference.records, hasID) {
-				violate(durability, "%v acknowledged %v, which is not committed", r.at, o.ID)
-			}
-		}
-		return
-	}
 	w.probes["sim: write acknowledged"]++
 	r.settled = true
 	for i, receipt := range r.receipts {
@@ -258,9 +247,6 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 		}
 		return
 	}
-	if r.excused() {
-		return
-	}
 	w.checkNotDiverged(r.at)
 	w.probes["sim: read answered"]++
 	if !r.at.voted {
@@ -273,7 +259,7 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 	}
 	for i, id := range query.Accounts {
 		reference.oldestAt(a.AccountsAt)
-		if got, want := a.Accounts[i], reference.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want {
+		if got, want := a.Accounts[i], reference.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want && !r.excused() {
 			violate(order, "%v read account %v at position %d as %+v, not %+v", r.at, id, a.AccountsAt, got, want)
 		}
 	}

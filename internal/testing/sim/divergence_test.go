@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -32,8 +31,7 @@ func (p *process) flipInMachine(path string, bit int) {
 		v = reflect.Indirect(v).FieldByName(name)
 	}
 	*(*uint64)(v.Addr().UnsafePointer()) ^= 1 << bit
-	p.corruption = memoryCorruption{undetected: true, wrong: true, excusable: true}
-	p.disk.everExcusable = true
+	p.corruption = memoryCorruption{undetected: true, wrong: true}
 	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
 }
 
@@ -73,20 +71,6 @@ func TestAFlippedBitInTheScheduleIsFoundBeforeAnEntryIsExecuted(t *testing.T) {
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1", "hold marks Beacon all -> 1", "corrupt 1 schedule", "write x at 0",
 		"expect reached replica finds that it has diverged", "lift marks", "heal")
-}
-
-// No check word can find a value that was already wrong when the check word was computed.
-func TestAWrongComputationGivesNoWrongReceipt(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
-	s := &script{t: t}
-	s.playLines("cluster 3", "write w at 0", "wait 1")
-	primary := s.process("0")
-	primary.flipInMachine("settings.MaxAccounts", 0)
-	r := s.write(primary, s.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: s.newID(), Currency: ledger.Currency{'E', 'U', 'R'}}))
-	s.runUntil(10*election, func() bool { return r.ended })
-	if r.ended && r.err == nil && r.receipts[0].Outcome != ledger.Applied {
-		t.Errorf("the receipt says %q, and the ledger has opened the account", r.receipts[0].Outcome)
-	}
 }
 
 func TestLookupThatSpansARepairIsRefused(t *testing.T) {

@@ -10,14 +10,14 @@ import (
 
 // A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
-// A flipped bit excuses no answer. After a wrong computation, which only peers
-// can detect, the process may answer wrongly until they do, and the oracle allows that.
+// No fault excuses a wrong receipt or look-up. After money has moved without an operation, which no
+// hash covers until the accounts are next used, the process may give a wrong balance until that is found.
 // The oracle allows nothing else: no replica may commit a wrong checkpoint, no other replica's
 // state may become wrong, and the process must detect the fault before it commits a later
 // checkpoint.
 type memoryCorruption struct {
 	undetected bool
-	excusable  bool // no check in the process itself can find the fault before an answer leaves
+	excusable  bool // no check can find the fault before a balance leaves
 	// wrong says that the state may be wrong. It stays true after detection, until the state is
 	// rolled back.
 	wrong bool
@@ -30,8 +30,7 @@ type memoryCorruption struct {
 	// made.
 	foundWithoutCheckpoint bool
 
-	wasPrimary bool          // the process has been primary, and may still have proposals to answer
-	foundAt    time.Duration // when the last excusable fault was found
+	foundAt time.Duration // when the last excusable fault was found
 }
 
 // corruptMemory changes one part of a replica's state. It often wipes a disk soon afterwards, so
@@ -115,18 +114,6 @@ func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 	}
 }
 
-// noteCorruptPrimary remembers when a receipt may last have come from a wrong state.
-func (w *world) noteCorruptPrimary(p *process) {
-	p.corruption.wasPrimary = p.corruption.wasPrimary || p.state.Leading
-	if p.corruption.undetected && p.corruption.excusable && p.corruption.wasPrimary {
-		w.corruptPrimaryAt = w.now + 1
-	}
-}
-
-// excusedWrite is like [request.excused], but also allows for corrupt memory in the primary, which
-// produces the receipts.
-func (w *world) excusedWrite(r *request) bool { return r.excused() || r.began < w.corruptPrimaryAt }
-
 // excused reports whether a request was under way while its replica had an undetected, excusable fault.
 func (r *request) excused() bool {
 	c := &r.at.corruption
@@ -163,5 +150,4 @@ func (w *world) requireMemoryRepair() {
 	for p := range w.running {
 		p.corruption = memoryCorruption{}
 	}
-	w.corruptPrimaryAt = 0
 }

@@ -204,7 +204,6 @@ func (w *world) observe(p *process) {
 		}
 	}
 	w.checkRevocations(p)
-	w.noteCorruptPrimary(p)
 	w.checkAnswers()
 }
 

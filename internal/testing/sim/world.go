@@ -39,8 +39,7 @@ type world struct {
 	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f
 
 	memoryFaults        memfault.Injector
-	memoryEverCorrupted bool          // in any replica
-	corruptPrimaryAt    time.Duration // see noteCorruptPrimary
+	memoryEverCorrupted bool // in any replica
 
 	oracle  oracle
 	clients clients

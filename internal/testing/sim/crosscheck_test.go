@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// newMiscomputingCluster returns a cluster in which one replica declines to open any further account.
+// The oracle checks every answer in the tests below.
+func newMiscomputingCluster(t *testing.T, size int, wrong string) *script {
+	s := &script{t: t}
+	s.playLines(fmt.Sprint("cluster ", size), "write w at 0", "wait 1")
+	s.process(wrong).flipInMachine("settings.MaxAccounts", 0)
+	return s
+}
+
+func (s *script) openAccount(at string) *request {
+	return s.write(s.process(at), s.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: s.newID(), Currency: ledger.Currency{'E', 'U', 'R'}}))
+}
+
+// No check word can find a value that was already wrong when the check word was computed.
+func TestAWrongComputationGivesNoWrongReceipt(t *testing.T) {
+	for _, at := range []string{"0", "1"} {
+		t.Run("client at "+at, func(t *testing.T) {
+			s := newMiscomputingCluster(t, 3, "0")
+			r := s.openAccount(at)
+			s.runUntil(10*election, func() bool { return r.ended })
+			if !r.ended || r.err != nil || r.receipts[0].Outcome != ledger.Applied {
+				t.Errorf("the ledger has opened the account, and the client got %+v, %v", r.receipts, r.err)
+			}
+		})
+	}
+}
+
+// The held beacons keep the replica from learning that it is wrong.
+func TestAWrongComputationGivesNoWrongReadOrRetry(t *testing.T) {
+	for name, ask := range map[string]func(*script, *process, ledger.Op){
+		"account": func(s *script, p *process, op ledger.Op) { s.read(p, replica.Query{Accounts: []ledger.ID{op.ID}}) },
+		"look-up": func(s *script, p *process, op ledger.Op) { s.read(p, replica.Query{Operations: []ledger.ID{op.ID}}) },
+		"old retry": func(s *script, p *process, op ledger.Op) {
+			retry := gateway.PreparedWrite{
+				Write: replica.Write{Ops: op.Append(nil), Count: 1}, ArrivedAt: p.Now(), PossibleDuplicates: []statemachine.PossibleDuplicate{{Op: op}},
+			}
+			p.input(func() {
+				p.replica.Submit(retry, func(receipts []ledger.Receipt, err error) {
+					if err != nil || receipts[0].Outcome != ledger.Applied {
+						s.t.Errorf("the retry was answered with %+v, %v", receipts, err)
+					}
+				})
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newMiscomputingCluster(t, 3, "1")
+			s.playLines("hold marks Beacon all -> 1", "write x at 0", "expect executed 1")
+			ask(s, s.process("1"), s.writes["x"].Op)
+			s.playLines("wait 2", "lift marks", "heal")
+		})
+	}
+}
+
+// Each follower in turn is the only sound one that executes, so the witness fails at least once.
+func TestOneSoundPeerConfirmsAnswersPromptly(t *testing.T) {
+	s := newMiscomputingCluster(t, 5, "4")
+	s.playLines("hold marks Beacon all -> 4")
+	for _, sound := range []string{"1", "2", "3"} {
+		s.playLines("hang-execution 1,2,3", "unhang-execution "+sound)
+		for _, at := range []string{"0", "1", "4"} {
+			r := s.openAccount(at)
+			s.runUntil(5*tick, func() bool { return r.ended })
+			if !r.ended || r.err != nil {
+				t.Fatalf("while %s executes, the write at %s has ended: %t, with the error %v", sound, at, r.ended, r.err)
+			}
+		}
+		s.playLines("unhang-execution 1,2,3")
+	}
+}
+
+// A peer on an older build answers no request for its hash.
+func TestBeaconsAloneConfirmAnswers(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "hold requests HashRequest all -> all")
+	r := s.openAccount("0")
+	s.runUntil(2*election, func() bool { return r.ended })
+	if !r.ended || r.err != nil {
+		t.Errorf("the write has ended: %t, with the error %v", r.ended, r.err)
+	}
+}
+
+// Two idle balances change together with their check words, and no operation is executed.
+func TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "write x at 0", "wait 1", "corrupt 0 money")
+	r := s.read(s.process("0"), replica.Query{Accounts: []ledger.ID{s.writes["w"].ID}})
+	s.runUntil(10*election, func() bool { return r.ended })
+	if r.ended && r.err == nil && r.answer.Accounts[0].Balance != 0 {
+		t.Errorf("an account that was never paid has a balance of %d", r.answer.Accounts[0].Balance)
+	}
+}
