@@ -38,9 +38,9 @@ type sequencer struct {
 	unconfirmed []time.Duration // when the first batch arrived, for each executed entry whose receipts are held
 
 	lastProposedAt time.Duration
-	lastTook       time.Duration     // from the proposal of an entry to its execution, for the latest
-	lastSettings   vsr.Point         // the last change of settings that this replica proposed
-	lastAttempts   []gateway.Attempt // the latest from each gateway that has been heard lately
+	lastTook       time.Duration // from the proposal of an entry to its execution, for the latest
+	lastSettings   vsr.Point     // the last change of settings that this replica proposed
+	replays        replayFilter
 }
 
 // A forwardedBatch is a gateway's batch at the primary: first in the queue, and then in a proposed entry.
@@ -51,7 +51,7 @@ type forwardedBatch struct {
 }
 
 func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
-	if m.To != s.protocol.Self().Incarnation || !s.recordIfNew(m.Attempt) {
+	if m.To != s.protocol.Self().Incarnation || !s.replays.pass(m.Attempt) {
 		return
 	}
 	p := forwardedBatch{origin, s.now, m}
@@ -65,20 +65,6 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 		s.queue = append(s.queue, p)
 		s.queuedBytes += len(m.Body)
 	}
-}
-
-// recordIfNew records an attempt and returns true, if the attempt is later than any other from its gateway.
-// It filters out frames that the network has repeated. Otherwise one copy could be refused and the other commit.
-func (s *sequencer) recordIfNew(a gateway.Attempt) bool {
-	const maxGateways = 1024
-	for i, last := range slices.Backward(s.lastAttempts) {
-		if last.GatewayID == a.GatewayID {
-			s.lastAttempts[i].Serial = max(last.Serial, a.Serial)
-			return a.Serial > last.Serial
-		}
-	}
-	s.lastAttempts = append(s.lastAttempts[max(0, len(s.lastAttempts)-maxGateways):], a)
-	return true
 }
 
 func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts []ledger.Receipt) {

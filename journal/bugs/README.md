@@ -114,7 +114,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | open | Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again |
 | [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
 | [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | open | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
-| [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | open | On links that reorder frames, the primary silently drops each forwarded write that a later one has overtaken, so a sound quorum does not carry the load |
+| [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load |
 | [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | open | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 |
 
 ## Clients and commands

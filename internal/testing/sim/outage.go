@@ -25,7 +25,6 @@ func (w *world) requireProgressWithinBudget() {
 		return // shorter than a cluster file allows: a roll call would go without replicas that are about to answer
 	}
 	w.note("at most f replicas are faulty from now on")
-	w.net.ordered = true
 	b := &boundedFaults{world: w}
 	loaded := false
 	for range 8 {

@@ -89,7 +89,6 @@ func (w *world) requireProgressDespite(core slotSet, broken func() bool) {
 // endFaultsWithin cancels all running faults, and ends the faults of the network between the slots of a set.
 func (w *world) endFaultsWithin(core slotSet) {
 	w.stopInjecting()
-	w.net.ordered = true // a link that reorders frames is not sound, and may not carry the load
 	for a := range core.each {
 		for b := range core.each {
 			w.net.links[a][b].cuts = 0

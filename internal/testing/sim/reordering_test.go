@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // Every replica is sound, and a link delivers two forwarded writes in the wrong order.
 func TestAForwardThatWasOvertakenIsAnswered(t *testing.T) {
-	knownbug.Open(t, "known-reordered-forwards-are-dropped")
 	c := newGreyCluster(5, 0)
 	follower := c.follower(1).process
 	forwards := c.intercept(func(p *packet) bool {
