@@ -172,6 +172,6 @@ func (g *Gateway) Limits(now time.Duration) status.Admission {
 	return status.Admission{
 		LimitBytes: g.admission.Limit(), ShareBytes: g.shares.Level(), BurstBytes: g.admission.Burst(),
 		UnansweredBytes: g.shares.LocalBytes(), ExpectedLatency: g.expectedLatency(now),
-		OldRetries: g.precheck.quota.Total(), MaxOldRetries: g.precheck.limit(g.tuning.PrecheckWait),
+		OldRetries: g.precheck.totalLookups(), MaxOldRetries: g.precheck.limit(g.tuning.PrecheckWait),
 	}
 }

@@ -193,7 +193,7 @@ type Route struct {
 func (g *Gateway) Tick(now time.Duration, state *vsr.State, route Route) {
 	g.worstLatency = 0
 	g.RenewHorizon()
-	g.bypassStalledPrecheck(now)
+	g.tickPrecheck(now)
 	if state.InTouch {
 		g.tickAdmission(now, state, route)
 	}
@@ -255,6 +255,8 @@ func replicatedBytes(state *vsr.State) int64 {
 
 // Close fails every unanswered write.
 func (g *Gateway) Close() {
-	g.releaseLookups(len(g.precheck.queue))
+	for _, q := range g.leavePrecheck(anyRequest) {
+		g.enqueueUnanswered(q)
+	}
 	g.abandon(ErrNotReady, func(*batch) bool { return true })
 }

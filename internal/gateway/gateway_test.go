@@ -18,12 +18,13 @@ var tuning = flow.Tuning{}.WithDefaults()
 // A fixture is a follower's gateway and its [Host]. The test plays the primary and the disk.
 type fixture struct {
 	*Gateway
-	t       *testing.T
-	now     time.Duration
-	state   vsr.State
-	horizon ledger.Position
-	sent    []Forward
-	lookups []func([]ledger.Receipt)
+	t        *testing.T
+	now      time.Duration
+	state    vsr.State
+	horizon  ledger.Position
+	sent     []Forward
+	lookups  []func([]ledger.Receipt)
+	searched [][]*ledger.Op // by each of those jobs
 }
 
 type fakeHost struct{ f *fixture }
@@ -39,7 +40,8 @@ func (h fakeHost) Forward(m Forward, body [][]byte) {
 	h.f.sent = append(h.f.sent, m)
 }
 
-func (h fakeHost) LookUp(_ []*ledger.Op, done func([]ledger.Receipt)) {
+func (h fakeHost) LookUp(ops []*ledger.Op, done func([]ledger.Receipt)) {
+	h.f.searched = append(h.f.searched, ops)
 	h.f.lookups = append(h.f.lookups, done)
 }
 

@@ -1,37 +1,120 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
-// Each job of look-ups takes 55 ms, so the batch takes longer than a batch may wait.
-func TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered(t *testing.T) {
-	knownbug.Open(t, "client-full-batch-of-old-retries-is-always-refused")
-	const count = 8192
-	places := make([]int, count)
-	for i := range places {
-		places[i] = i
+const fullBatch = 8192
+
+// oldRetries returns a write of transfers whose ids are numbered from first. All may be old retries.
+func oldRetries(first, count int) (w PreparedWrite) {
+	w.Count = count
+	for place := range count {
+		n := first + place
+		op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{2, byte(n >> 8), byte(n)}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+		w.Ops = op.Append(w.Ops)
+		w.PossibleDuplicates = append(w.PossibleDuplicates, statemachine.PossibleDuplicate{Op: op, Place: place})
 	}
-	found := make([]ledger.Receipt, lookupsPerJob)
-	for i := range found {
-		found[i].Position = 50
+	return w
+}
+
+// recordedAt returns the position of a transfer from oldRetries, and zero for any other.
+func recordedAt(op *ledger.Op) ledger.Position {
+	if op.ID[0] != 2 {
+		return 0
 	}
-	f := newFixture(t)
-	o := f.submit(prepare(count, places...))
-	for job := range count / lookupsPerJob {
+	return 1000 + ledger.Position(op.ID[1])<<8 + ledger.Position(op.ID[2])
+}
+
+// runOnSlowDisk plays a disk that takes 55 ms for a job of look-ups, and a prompt primary, until
+// a write has ended. It returns how long that took.
+func (f *fixture) runOnSlowDisk(o *outcome) time.Duration {
+	began := f.now
+	for o.calls == 0 {
 		f.StartPrecheck(f.now)
-		f.now += 55 * time.Millisecond
-		f.lookups[job](found)
+		for range 5 {
+			f.now += 11 * time.Millisecond
+			f.Tick(f.now, &f.state, Route{})
+		}
+		for i, done := range f.lookups {
+			var receipts []ledger.Receipt
+			for _, op := range f.searched[i] {
+				receipts = append(receipts, ledger.Receipt{Position: recordedAt(op)})
+			}
+			done(receipts)
+		}
+		f.lookups, f.searched, f.sent = nil, nil, nil
+		f.SendDue(f.now, &f.state, true)
+		for _, m := range f.sent {
+			f.answer(m, Committed, make([]ledger.Position, m.Count)...)
+		}
 	}
-	f.SendDue(f.now, &f.state, true)
-	for _, m := range f.sent {
-		f.answer(m, Committed)
+	return f.now - began
+}
+
+// The look-ups take 3.5 s in all, which is longer than a replica may hold a write.
+func TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered(t *testing.T) {
+	for _, timeout := range []time.Duration{tuning.BatchLifetime, 500 * time.Millisecond} {
+		f := newFixture(t)
+		began, o := f.now, &outcome{err: ErrOverloaded}
+		for errors.Is(o.err, ErrOverloaded) && f.now-began < 4*time.Second {
+			w := oldRetries(0, fullBatch)
+			w.Timeout = timeout
+			o = f.submit(w)
+			if held := f.runOnSlowDisk(o); held > timeout+55*time.Millisecond {
+				t.Fatalf("an attempt with a deadline of %v was held for %v", timeout, held)
+			}
+		}
+		if o.err != nil || len(o.positions) != fullBatch {
+			t.Fatalf("after %v, the client got %d receipts and %v", f.now-began, len(o.positions), o.err)
+		}
+		for place, position := range o.positions {
+			if position != ledger.Position(1000+place) {
+				t.Fatalf("operation %d got position %d", place, position)
+			}
+		}
 	}
-	if o.err != nil || len(o.positions) != count {
-		t.Errorf("every look-up succeeded, and the client got %d receipts and %v", len(o.positions), o.err)
+}
+
+func TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon(t *testing.T) {
+	f := newFixture(t)
+	f.runOnSlowDisk(f.submit(oldRetries(0, 2*lookupsPerJob)))
+	w := oldRetries(0, 3)
+	w.Horizon = 1001
+	w.PossibleDuplicates[1].Op.Amount++
+	f.submit(w)
+	f.StartPrecheck(f.now)
+	if ops := f.searched[0]; len(ops) != 2 || recordedAt(ops[0]) != 1000 || recordedAt(ops[1]) != 1001 {
+		t.Errorf("the disk is searched for %v", ops)
+	}
+}
+
+// Each storm fills its quota. A new transfer needs a look-up if a Bloom filter matches it by chance.
+func TestWritesDoNotWaitBehindAStormOfOldRetries(t *testing.T) {
+	for name, c := range map[string]struct {
+		stormOps int
+		write    PreparedWrite
+		tenant   flow.Tenant
+	}{
+		"the storm's tenant sends a batch of new transfers": {1, prepare(16, 3), 0},
+		"the storm's tenant sends one new transfer":         {fullBatch, prepare(1, 0), 0},
+		"another tenant sends old retries":                  {fullBatch, oldRetries(fullBatch, lookupsPerJob+1), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for f.submit(oldRetries(0, c.stormOps)).calls == 0 {
+			}
+			c.write.Tenant = c.tenant
+			o := f.submit(c.write)
+			if took := f.runOnSlowDisk(o); o.err != nil || took > 200*time.Millisecond {
+				t.Errorf("the write ended after %v, with the error %v", took, o.err)
+			}
+		})
 	}
 }

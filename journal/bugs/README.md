@@ -134,7 +134,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-idle-client-does-not-fail-over](client-idle-client-does-not-fail-over.md) | fixed | A Go client that had been idle for longer than the duplicate window did not fail over |
 | [client-clock-step-breaks-deadlines](client-clock-step-breaks-deadlines.md) | fixed | After the application's clock has been set back, a running Go client refuses for ever every call whose deadline is a time of day and is nearer than that step |
 | [client-close-does-not-end-admin-calls](client-close-does-not-end-admin-calls.md) | fixed | `Client.Close` does not end admin calls: a change of settings that had not been sent goes on, and commits seconds after `Close` has returned |
-| [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | open | On disks that take 2 ms for a read, an idle replica holds a full batch of old retries for 3.5 s, finishes every look-up, and then refuses the batch as overloaded, every time |
+| [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | fixed | On disks that take 2 ms for a read, an idle replica held a full batch of old retries for 3.5 s, finished every look-up, and then refused the batch as overloaded, every time |
 | [client-undecodable-request-looks-unknown](client-undecodable-request-looks-unknown.md) | fixed | A write that could not be decoded looked as if it might have committed |
 | [client-typescript-example-never-exits](client-typescript-example-never-exits.md) | fixed | With its first replica frozen, the TypeScript example pays through another replica, prints its result, and then never exits |
 | [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | fixed | A removed replica that was started again, or that was down when it was removed, ran for ever and never exited with status 4 |

@@ -1,13 +1,20 @@
-# On disks that take 2 ms for a read, an idle replica holds a full batch of old retries for 3.5 s, finishes every look-up, and then refuses the batch as overloaded, every time
+# On disks that take 2 ms for a read, an idle replica held a full batch of old retries for 3.5 s, finished every look-up, and then refused the batch as overloaded, every time
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** 8,192 old transfers are sent again in one batch. Backing off cannot help, and nothing tells the caller that smaller batches would.
+**How it showed.** 8,192 old transfers were sent again in one batch. Backing off could not help, and nothing told the caller that smaller batches would.
 
-**Cause.** The gateway caps a request's deadline at 2 s, and does not check it during the look-ups. It then refuses the empty remainder as late, and
-throws the receipts away.
+**Cause.** The gateway caps a request's deadline at 2 s, and did not check it during the look-ups. It then refused the empty remainder as late, and
+threw the receipts away. The pre-check was also one first-in, first-out queue. So every other write that needed a look-up waited behind that batch, and
+the writes of the batch's own certificate were refused meanwhile. That included new transfers which a Bloom filter had matched by chance.
 
-**Fix.** None has been tried yet. Let the empty remainder go on, or refuse at once with advice to split the batch.
+**Fix.** Letting the batch run on would have broken the promise that no replica holds a write for more than 2 s, and would not help a caller with a shorter deadline.
 
-**Test.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered` in `internal/gateway`, which is expected to fail: `scripts/known-bugs -v
-client-full-batch-of-old-retries-is-always-refused`.
+- The pre-check refuses a request when its deadline passes, and keeps the receipts that it has found for a large request for up to a minute (`internal/gateway/lookupcache.go`).
+  The next attempt at that replica goes on from there. So the batch is answered after about the time that its look-ups take, whatever the deadline.
+- Certificates take turns at the disk. Within a certificate, requests that are mostly new go first, then those with few old retries, and then large ones. Each of the three classes has its own quota.
+
+**Tests.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered`, `TestWritesDoNotWaitBehindAStormOfOldRetries` and `TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon`, in `internal/gateway`.
+The first used to expect an answer to the first attempt, after 3.5 s. It now allows further attempts within 4 s, and also requires that none is held past its deadline.
+
+**Cost.** Up to about 6 MB for the cache, and a hash of each possible duplicate while the cache holds anything. Up to three times as many look-ups may be queued.

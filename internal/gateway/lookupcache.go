@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+const (
+	// A generation of the cache ends after cacheGeneration, or once it has cachedReceipts: four full requests.
+	cacheGeneration = 30 * time.Second
+	cachedReceipts  = 32 << 10
+)
+
+// A lookupCache remembers the receipts that the pre-check has found for large requests. On a slow disk
+// such a request may be refused at its deadline, and its next attempt then goes on where it stopped.
+//
+// A record never changes, so an entry cannot become wrong. Its record may expire, but the pre-check
+// treats a cached receipt like any other, and relies on it only from the request's horizon on.
+type lookupCache struct {
+	current, previous map[opDigest]ledger.Receipt
+	began             time.Duration // of the current generation
+}
+
+// An opDigest covers a whole operation, since an id with another body gets another receipt.
+type opDigest [sha256.Size]byte
+
+func digestOf(op *ledger.Op) opDigest { return sha256.Sum256(op.Append(nil)) }
+
+func (c *lookupCache) add(op *ledger.Op, receipt ledger.Receipt) {
+	if c.current == nil {
+		c.current = map[opDigest]ledger.Receipt{}
+	}
+	c.current[digestOf(op)] = receipt
+}
+
+func (c *lookupCache) get(op *ledger.Op) (receipt ledger.Receipt, found bool) {
+	if len(c.current)+len(c.previous) == 0 {
+		return receipt, false
+	}
+	digest := digestOf(op)
+	if receipt, found = c.current[digest]; !found {
+		receipt, found = c.previous[digest]
+	}
+	return receipt, found
+}
+
+// age begins a new generation if one is due, and so forgets the one before the current.
+func (c *lookupCache) age(now time.Duration) {
+	if now-c.began >= cacheGeneration || len(c.current) >= cachedReceipts {
+		*c = lookupCache{previous: c.current, began: now}
+	}
+}
