@@ -196,8 +196,18 @@ func (c *crossCheck) step() {
 	(&HashRequest{c.machineState.Applied.Point}).Walk(frame)
 	for slot := range peers.All {
 		if c.takesPart(slot) {
-			c.env.SendUrgent(slot, frame.Encoded())
+			c.send(slot, frame)
 		}
+	}
+}
+
+// send chooses the connection as results and acknowledgements do. So answers are confirmed
+// over any links on which writes commit.
+func (c *crossCheck) send(to vsr.Slot, frame *wire.Codec) {
+	if c.protocol.Congested(to) || to == c.state.Primary && c.now < c.forwardsLateUntil {
+		c.env.SendUrgent(to, frame.Encoded())
+	} else {
+		c.env.Send(to, frame.Encoded())
 	}
 }
 
@@ -228,7 +238,7 @@ func (c *crossCheck) reply(to vsr.Slot) {
 	if hash, known := c.hashAfter(index); known {
 		frame := newFrame(hashReplyChannel, c.state.Sender)
 		(&HashReply{index, hash}).Walk(frame)
-		c.env.SendUrgent(to, frame.Encoded())
+		c.send(to, frame)
 	}
 }
 

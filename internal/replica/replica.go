@@ -171,8 +171,6 @@ type Replica struct {
 	viewChanges   int64
 	tickedAt      time.Duration
 
-	forwardsLateUntil time.Duration // until then, forwarded writes may be queued on the way to the primary
-
 	pollReplies     []pollReply                      // for the polls received since the last step
 	nextFrameWarnAt [vsr.MaxSlots]time.Duration      // when a peer's malformed frame may next be logged
 	beaconFrom      [vsr.MaxSlots]health.Fingerprint // of the sender of each slot's latest beacon

@@ -50,6 +50,8 @@ type shared struct {
 
 	peers peerTable // follows state.Membership
 
+	forwardsLateUntil time.Duration // until then, forwarded writes may be queued on the way to the primary
+
 	events []status.Event // the latest, oldest first
 	err    error          // why the process must stop
 }
