@@ -40,7 +40,8 @@ func (c *lookupCache) get(op *ledger.Op) (receipt ledger.Receipt, found bool) {
 		return receipt, false
 	}
 	digest := digestOf(op)
-	if receipt, found = c.current[digest]; !found {
+	receipt, found = c.current[digest]
+	if !found {
 		receipt, found = c.previous[digest]
 	}
 	return receipt, found
