@@ -72,10 +72,11 @@ var mutants = []mutant{
 	{name: "unconfirmed-history-answers-retries", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/hosts.go", `.Position > confirmed {`, `.Position > confirmed && false {`}}},
 	{name: "diverged-replica-answers", patches: []patch{
 		{"replica/replica.go", `if r.divergence.unresolved() {`, `if false {`},
-		{"replica/read.go", `if q.err == nil && !s.epoch.soundSince(epoch) {`, `if _ = epoch; false {`},
+		{"replica/read.go", `if q.err == nil && !sound {`, `if _ = sound; false {`},
 	}},
 	{name: "read-spans-a-repair", tests: []string{"./internal/testing/sim", "-run", "SpansARepair"}, patches: []patch{
 		{"replica/epoch.go", `noted%2 == 0 && e.current() == noted`, `e.current()%2 == 0`},
+		{"replica/read.go", `s.crossCheck.generation == generation`, `s.crossCheck.generation >= generation`},
 	}},
 	{name: "unconfirmed-records-are-served", patches: []patch{
 		{"replica/records.go", `ledger.Position(r.divergence.confirmedPosition.Load())`, `r.machine.Last()`},
