@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -26,7 +25,6 @@ func (r slowReader) Read(p []byte) (int, error) {
 // The copy has chosen a segment of a lost branch, at positions that the replica has yet to execute.
 // The replica executes those positions before the segment's ids reach the index.
 func TestNoIDOfACopiedBranchHidesWhatWasExecutedDuringItsIndexing(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-indexed-late-pays-twice")
 	f := newFork(t)
 	f.theirs.head.Age += time.Second
 	f.pay(f.peer, &f.theirs, 2000, 200)

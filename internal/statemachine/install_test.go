@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -98,6 +99,25 @@ func (f *fork) requireNoSecondPayment() {
 		}
 		f.restart()
 	}
+}
+
+func TestAnIndexThatWasCopiedInFromAnotherHistoryIsNotBelieved(t *testing.T) {
+	f, other := newFork(t), newFork(t)
+	for first, each := range map[uint64]*fork{100: f, 1000: other} {
+		each.pay(each.own, &each.ours, first, 200)
+		applyAll(t, each.own, each.ours.next(vsr.KindCheckpoint, nil))
+		each.confirm()
+	}
+	f.disk = f.disk.Clone()
+	for _, name := range must(f.disk.List("index")) {
+		must(0, f.disk.Remove("index/"+name))
+	}
+	for _, name := range must(other.disk.List("index")) {
+		must(0, vfs.WriteFileAtomic(f.disk, "index/"+name, must(vfs.ReadFile(other.disk, "index/"+name))))
+	}
+	f.restart()
+	f.theirs = f.ours
+	f.requireNoSecondPayment()
 }
 
 // A replica that has gone wrong has other ids than its peers at the same positions, in entries of the same times.

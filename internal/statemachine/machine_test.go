@@ -471,10 +471,11 @@ func TestReplayDoesNotAskTheDiskAboutItself(t *testing.T) {
 	if index := s.store.Index(); !index.Covers(1, checkpointed) || index.Ahead(checkpointed) {
 		t.Fatal("the restart did not cut the index at the checkpoint")
 	}
+	readsToOpen := s.store.Index().Stats().Reads
 	for _, e := range entries {
 		applyAll(t, s, e)
 	}
-	if reads := s.store.Index().Stats().Reads; reads > 5 || refills > 0 {
+	if reads := s.store.Index().Stats().Reads - readsToOpen; reads > 5 || refills > 0 {
 		t.Errorf("executing 100 operations again took %d reads, and %d segments were indexed again", reads, refills)
 	}
 }

@@ -138,16 +138,19 @@ func (s *Store) Read(h *History, from Position, limit, maxBytes int, decode segm
 		return h.readImage(image, from, limit, maxBytes, decode)
 	}
 	ref := *holder.ref.Load()
-	file := segment.File{Span: holder.Span, Fetch: func(offset int64, length int) ([]byte, error) {
-		b := make([]byte, length)
-		return b, s.blobs.ReadAt(ref, b, offset)
-	}}
-	err := file.Read(from, limit, maxBytes, decode)
+	err := s.segmentFile(holder.Span, ref).Read(from, limit, maxBytes, decode)
 	if errors.Is(err, segment.ErrDamaged) {
 		s.options.Probe("store: a read found corruption")
 		s.blobs.MarkDamaged(ref)
 	}
 	return AsDamage(err)
+}
+
+func (s *Store) segmentFile(span segment.Span, ref blob.Ref) segment.File {
+	return segment.File{Span: span, Fetch: func(offset int64, length int) ([]byte, error) {
+		b := make([]byte, length)
+		return b, s.blobs.ReadAt(ref, b, offset)
+	}}
 }
 
 // readImage reads a segment that is in memory, and reports a failed checksum as corruption.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
@@ -31,9 +32,41 @@ func (s *Store) forgetEarlierProcess(index *idindex.Index, end Position) error {
 	return index.Truncate(uint64(end))
 }
 
+// sampleRecords is how many ids are read to check one run. Nearly every partition has one among so many.
+const sampleRecords = 256
+
+// forgetOtherHistory discards an index whose files do not match a checkpoint. Such files were put there by hand.
+func (s *Store) forgetOtherHistory(m *checkpoint.Manifest) error {
+	matches, err := s.Index().Matches(uint64(m.Oldest), uint64(m.End()), func(end uint64) ([][16]byte, error) {
+		return s.idsBefore(m, Position(end))
+	})
+	if matches || err != nil {
+		return err
+	}
+	s.options.Probe("store: index of another history discarded")
+	s.options.Repairs.Record("index", "this id index describes another history; it is made again from the segments")
+	return s.Index().Truncate(0)
+}
+
+// idsBefore returns the ids of a checkpoint's last few records before a position. It returns none if they are damaged.
+func (s *Store) idsBefore(m *checkpoint.Manifest, end Position) (ids [][16]byte, err error) {
+	holder := m.Segments[sort.Search(len(m.Segments), func(i int) bool { return m.Segments[i].End() >= end })]
+	count := min(int(end-holder.First), sampleRecords)
+	err = s.segmentFile(holder.Span, holder.Ref).Read(end-Position(count), count, 2*count*segment.MaxRecordBytes, func(b segment.Block) ([]byte, bool) {
+		block := make([][16]byte, b.Skip+b.Count)
+		rest, ok := s.format.DecodeIDs(block, b.Data)
+		ids = append(ids, block[b.Skip:]...)
+		return rest, ok
+	})
+	if IsDamage(err) || err == nil && len(ids) < count {
+		return nil, nil
+	}
+	return ids, err
+}
+
 // differsAt reports whether h has some of the positions of a target's segment, but not that segment. The
 // segment must not be indexed before the install: the target may be on another branch of the log, and its ids would
-// replace those of h. The other order is safe, since execution retires any run that covers the positions it takes.
+// replace those of h. Execution retires any run that covers the positions it takes later, even one that is still being written.
 func (h *History) differsAt(theirs segment.Span) bool {
 	if theirs.First >= h.End() || theirs.End() <= h.Oldest() {
 		return false

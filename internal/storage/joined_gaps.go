@@ -48,9 +48,8 @@ func (s *Store) scanParts(g *gap, take func([][16]byte)) error {
 }
 
 // copiedGaps lists the gaps in the index whose segments have all arrived for an install, newest first.
-func (s *Store) copiedGaps(m *checkpoint.Manifest, fresh InMemorySegments) (ready []*gap) {
+func (s *Store) copiedGaps(own *History, m *checkpoint.Manifest, fresh InMemorySegments) (ready []*gap) {
 	var last *gap
-	own := s.history.Load()
 	lastArrived, awaited := false, 0
 	for i := range s.uncovered(len(m.Segments), func(i int) segment.Span { return m.Segments[i].Span }) {
 		each := m.Segments[i]

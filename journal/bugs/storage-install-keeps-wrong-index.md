@@ -19,7 +19,7 @@ An install also used to keep prefetched searches of the old history, and now dro
 a compaction had merged them with unconfirmed ids. The index's files have a new format, so the first start after the upgrade builds the index again from the segments. That takes an hour or
 more at 2 TB, during which the replica does not vote. It also clears any index that this bug has already spoiled.
 
-**What remains.** An `index/` directory that an operator copies in from another history of the same log is not recognised.
+An `index/` directory that an operator copies in from another history [is checked at the start](storage-copied-index-pays-twice.md).
 
 **Review.** An independent review found one more way: [a copy from a lost branch](storage-sound-replicas-set-their-data-aside.md) could replace the replica's own ids.
 It also found that a replica [did vote while it indexed](storage-unindexed-replica-votes.md), if the cluster was quiet. An upgrade from the old format, and a rollback to it, paid no retry again.

@@ -41,6 +41,7 @@ type Index struct {
 	mode             mode
 
 	sequence atomic.Uint64 // the highest file number so far
+	addedEnd atomic.Uint64 // the position after the ids of the latest Add, unless those have been forgotten
 	changed  atomic.Bool   // Work may have something to do
 	pacer    pacer
 	full     atomic.Bool // the write stall that Full reports
@@ -65,6 +66,9 @@ type Index struct {
 // positions in that run are then no longer covered; [Index.MarkCheckpointed] keeps this loss small.
 // A partitioned run may hold all of history, so Add only shortens its span.
 func (x *Index) Add(first uint64, ids [][16]byte) {
+	if len(ids) > 0 {
+		x.addedEnd.Store(first + uint64(len(ids))) // before any run is retired, so that no copied run slips in between
+	}
 	x.pacer.earn(len(ids))
 	for len(ids) > 0 {
 		piece := ids[:min(len(ids), pieceIDs)]
@@ -277,20 +281,24 @@ func (x *Index) AddSegment(first uint64, ids [][16]byte) error {
 // ScanSegment is [Index.AddSegment] for a segment that is read in parts. The function scan must
 // call take with consecutive parts, which hold count ids in all.
 func (x *Index) ScanSegment(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
-	return x.scan(first, count, false, scan)
+	return x.scan(idList{first: first}, count, scan)
 }
 
 // ScanCopy is [Index.ScanSegment] for a segment of a peer's checkpoint, which is not part of this
 // replica's own history yet. The runs remember the difference, for [Index.ForgetOwn].
-func (x *Index) ScanCopy(first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
-	return x.scan(first, count, true, scan)
+//
+// The caller has compared the segment with its own history, as far as comparedEnd. If Add takes any
+// later position of the segment meanwhile, the run is discarded, because the two histories may differ.
+func (x *Index) ScanCopy(comparedEnd, first uint64, count int, scan func(take func(ids [][16]byte)) error) error {
+	return x.scan(idList{first: first, copied: true, comparedEnd: comparedEnd}, count, scan)
 }
 
-func (x *Index) scan(first uint64, count int, copied bool, scan func(take func(ids [][16]byte)) error) error {
+func (x *Index) scan(segment idList, count int, scan func(take func(ids [][16]byte)) error) error {
+	first := segment.first
 	if count == 0 || x.onDisk(span{first, first + uint64(count)}) {
 		return nil
 	}
-	segment := idList{first: first, keys: x.scratch.borrow(count)[:0], copied: copied}
+	segment.keys = x.scratch.borrow(count)[:0]
 	defer x.scratch.giveBack(segment.keys)
 	if err := scan(func(ids [][16]byte) { segment.append(x.disk.seed, ids) }); err != nil {
 		return err

@@ -45,6 +45,7 @@ func (x *Index) dropMemtablesAfter(end uint64) error {
 			return err
 		}
 	}
+	x.addedEnd.Store(min(x.addedEnd.Load(), end))
 	var dropped []*memtable
 	x.mu.Lock()
 	x.memtables = slices.DeleteFunc(x.memtables, func(t *memtable) bool {

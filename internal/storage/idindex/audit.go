@@ -1,0 +1,59 @@
+package idindex
+
+import (
+	"errors"
+	"maps"
+	"slices"
+)
+
+// A Sampler returns the ids of some consecutive records, of which the last is just before end.
+// It returns none if they cannot be read.
+type Sampler func(end uint64) (ids [][16]byte, err error)
+
+// Matches reports whether the index describes a history that holds the positions from first up to end. It
+// looks up one id for each run, from as late in that run as it can: two histories that have parted do not meet again.
+func (x *Index) Matches(first, end uint64, sample Sampler) (bool, error) {
+	partitionsAt := x.runEnds(span{first, end})
+	for _, end := range slices.Sorted(maps.Keys(partitionsAt)) {
+		ids, err := sample(end)
+		if err != nil {
+			return false, err
+		}
+		for _, p := range partitionsAt[end] {
+			if lacks, err := x.lacksLast(ids, end, p); lacks || err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// runEnds lists, for each position at which some runs end within s, the partitions of those runs.
+func (x *Index) runEnds(s span) map[uint64][]partition {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	partitionsAt := map[uint64][]partition{}
+	for r := range x.runs.all() {
+		if end := min(r.span.end, s.end); r.span.overlaps(s) {
+			partitionsAt[end] = append(partitionsAt[end], r.partition)
+		}
+	}
+	return partitionsAt
+}
+
+// lacksLast reports whether the index claims the position of the last of some ids that falls
+// in a partition, and yet does not have that id there. The ids are those just before end.
+func (x *Index) lacksLast(ids [][16]byte, end uint64, p partition) (bool, error) {
+	for i, id := range slices.Backward(ids) {
+		if p != unpartitioned && keyOf(x.disk.seed, &id).partition() != p {
+			continue
+		}
+		position, found := end-uint64(len(ids)-i), false
+		err := x.Find(position, position, ids[i:i+1], func(int, uint64) { found = true })
+		if errors.Is(err, ErrDamaged) {
+			return false, nil
+		}
+		return !found, err
+	}
+	return false, nil
+}
