@@ -259,7 +259,7 @@ func (r *Receiver) announceNeeds() {
 
 // startPlanning has the store read the target's manifest, on the Receive lane.
 func (r *Receiver) startPlanning() {
-	if err := checkViews(r.copy.target, r.local.Commit, r.local.CommitView); err != nil {
+	if err := checkViews(r.copy.target, &r.local); err != nil {
 		r.refuseBranch(err)
 		return
 	}

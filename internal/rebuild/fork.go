@@ -51,10 +51,14 @@ func (r *Receiver) mustCompareLogFirst(c storage.Checkpoint) bool {
 	return r.local.Diverged && c.Base.Index > r.learned() && !r.peers.entryUnavailable(r.now, r.learned()+1)
 }
 
-// checkViews returns [storage.ErrReplaced] if a checkpoint is later than an entry, but of an earlier view.
-// Views never fall along a log.
-func checkViews(c storage.Checkpoint, committed vsr.Index, view vsr.View) error {
-	if c.Base.Index > committed && c.Base.View < view {
+// checkViews returns [storage.ErrReplaced] if a checkpoint is later than the last committed entry, but of an earlier
+// view, since views never fall along a log. It does so too if the checkpoint's era began without that entry.
+func checkViews(c storage.Checkpoint, local *Local) error {
+	committed := local.Commit
+	if local.ExcludedFrom != 0 && c.Base.View.Era() >= local.ExcludedFrom {
+		return fmt.Errorf("%w: the cluster's checkpoint at entry %v follows a cold start that lacked this disk's entry %d", storage.ErrReplaced, c.Base.Point, committed)
+	}
+	if c.Base.Index > committed && c.Base.View < local.CommitView {
 		return fmt.Errorf("%w: the cluster's checkpoint at entry %v is of an earlier view than this disk's entry %d", storage.ErrReplaced, c.Base.Point, committed)
 	}
 	return nil

@@ -78,11 +78,12 @@ type Log interface {
 type Local struct {
 	Log vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
 	// Membership is the cluster as the replica's log shows it.
-	Membership vsr.Membership
-	Commit     vsr.Index // the last entry that the replica holds and knows to be committed
-	CommitView vsr.View  // that entry's view
-	HeadView   vsr.View  // the view of the log's last entry
-	DonorEra   vsr.Era   // see [vsr.State]
+	Membership   vsr.Membership
+	Commit       vsr.Index // the last entry that the replica holds and knows to be committed
+	CommitView   vsr.View  // that entry's view
+	HeadView     vsr.View  // the view of the log's last entry
+	DonorEra     vsr.Era   // see [vsr.State]
+	ExcludedFrom vsr.Era   // see [vsr.State]
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index

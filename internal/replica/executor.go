@@ -300,8 +300,12 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 		return
 	}
 	x.installing = true
+	dropped := x.protocol.DroppedBy(c.Base)
 	x.env.Go(work.Apply, func() func() {
-		err := x.machine.Install(c)
+		err := x.keepDropped(dropped)
+		if err == nil {
+			err = x.machine.Install(c)
+		}
 		return func() {
 			x.readClock()
 			x.installing, x.blocked, x.waiting = false, false, false

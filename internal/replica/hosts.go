@@ -124,7 +124,7 @@ func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
 		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, CommitView: s.Commit.View,
-		HeadView: s.Head.View, DonorEra: s.DonorEra,
+		HeadView: s.Head.View, DonorEra: s.DonorEra, ExcludedFrom: s.ExcludedFrom,
 		ReadableThrough: s.ReadableThrough, Leading: s.Leading,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying || r.awaitsCheckpoint(), Diverged: r.divergence.unresolved(),

@@ -416,6 +416,9 @@ func (r *Replica) tickBusyTime() {
 func (r *Replica) writeLog(write *vsr.Write) {
 	queuedAt := r.now
 	r.env.Go(work.Log, func() func() {
+		if err := r.keepDropped(write.Dropped); err != nil {
+			return r.then("write the log", err, nil)
+		}
 		version := latestVersion(write.Entries)
 		if err := r.label.write(version); err != nil {
 			return r.then("raise the label's version", err, nil)

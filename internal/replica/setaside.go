@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -29,5 +30,21 @@ func (r *Replica) finishSetAside() error {
 		r.logger.Error("the cluster has lost acknowledged writes, and this subdirectory of the data directory may hold their only copy; "+
 			"keep it until they have been reconciled; this replica now rebuilds from its peers", "subdirectory", dir)
 	}
+	return nil
+}
+
+// keepDropped durably lists the operations of entries that the log is about to drop: see [vsr.Write.Dropped].
+// It runs in a job. The file is named for the last entry, so a repeat after a crash writes the same file.
+func (s *shared) keepDropped(entries []*vsr.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	last := entries[len(entries)-1]
+	name := fmt.Sprintf("dropped-%d-%x.txt", last.Index, last.Hash[:4])
+	if err := vfs.WriteFileAtomic(s.config.FS, name, s.machine.Describe(entries)); err != nil {
+		return fmt.Errorf("keep the operations that a cold start went without: %w", err)
+	}
+	s.logger.Warn("a cold start may have gone on without the last operations on this disk, and this file of the data directory lists them; "+
+		"if it went on from an old image, check whether any of them was acknowledged", "file", name)
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -213,21 +212,5 @@ func TestAnInstallRefusesToReplaceCommittedHistory(t *testing.T) {
 				t.Errorf("a look-up of the last lost write gave %v, %v", found, err)
 			}
 		})
-	}
-}
-
-func TestAnInstallRefusesToReplaceHistoryThatThePeerHasExpired(t *testing.T) {
-	knownbug.Open(t, "storage-returning-replica-keeps-nothing-aside")
-	f := newFork(t)
-	f.pay(f.own, &f.ours, 1000, 20)
-	forgetful := f.peer.State().Settings.Successor(1)
-	forgetful.RetainBytes = 1
-	applyAll(t, f.peer, f.theirs.next(vsr.KindSettings, forgetful.Encode()))
-	f.finishPeer()
-	if oldest := f.peer.State().Oldest; oldest <= f.own.Last() {
-		t.Fatalf("the peer still retains position %d", oldest)
-	}
-	if err := f.install(); !errors.Is(err, storage.ErrReplaced) {
-		t.Errorf("the install returned %v", err)
 	}
 }

@@ -10,11 +10,16 @@ type HardState struct {
 	Vouched bool
 	// Disk is the id under which the disk was first seated, or last vouched for.
 	Disk DiskID
+	// Eras says where the committed log entered its latest eras.
+	Eras EraStarts
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the
 // order of its fields, and a crash may keep any prefix of them.
 type Write struct {
+	// Dropped has entries that this write replaces, and that may be acknowledged writes which a cold start has lost.
+	// The host keeps them for an operator.
+	Dropped   []*Entry
 	HardState HardState
 	// Rewrite asks for the hard state to be stored even if it has not changed, to test the disk.
 	Rewrite bool

@@ -30,6 +30,7 @@
 //	watermark.go                 noticing that a disk has gone back
 //	coldstart.go, resume.go      starting without every machine
 //	era.go, fork.go              telling a lost branch of the log from the cluster's
+//	lostwrites.go                keeping the writes of a lost branch
 //	disk.go, state.go            what the host stores, and what it can see
 //	message.go, codec.go         what goes over the network
 package vsr

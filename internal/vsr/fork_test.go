@@ -3,10 +3,9 @@ package vsr
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // branch returns count entries of one view that follow a point.
@@ -50,6 +49,15 @@ func (r *forkedReplica) hear(m Prepare, timeouts time.Duration) {
 	}
 }
 
+// hearSkewed repeats a Prepare for one election timeout, which each of the two clocks multiplies by its own rate.
+func (r *forkedReplica) hearSkewed(m Prepare, ownRate, primaryRate time.Duration) {
+	for passed := time.Duration(0); passed <= r.tuning.Election; passed += r.tuning.Heartbeat {
+		r.now = ownRate * passed
+		m.View, m.Sent = laterView, primaryRate*passed
+		r.onPrepare(r.primary, m)
+	}
+}
+
 // pull gives the replica a donor's entries while the primary is too far ahead to compare with.
 func (r *forkedReplica) pull(donor Slot, entries []*Entry) {
 	farAhead := Prepare{Previous: newerEntries[5].Point, Commit: 8}
@@ -85,6 +93,10 @@ func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
 		"a primary without a quorum has yet to resign":  {func(r *forkedReplica) { r.hear(forked, 2) }, nil},
 		"that primary was frozen for a while":           {func(r *forkedReplica) { r.hear(forked, 1); r.now += time.Minute; r.hear(forked, 1) }, nil},
 		"the primary's roll call has not committed":     {func(r *forkedReplica) { r.primary.Voter = false; r.hear(forked, 4) }, nil},
+		"the primary's contrary entry is uncommitted":   {prepare(Prepare{Previous: newer[0].Point, Commit: 2}), nil},
+		"this replica's clock runs fast":                {func(r *forkedReplica) { r.hearSkewed(forked, 4, 1) }, nil},
+		"the primary's clock runs fast":                 {func(r *forkedReplica) { r.hearSkewed(forked, 1, 4) }, nil},
+		"the primary's slot differed before it led":     {func(r *forkedReplica) { r.enterView(laterView); r.Contradicted(0, ErrReplaced); r.pull(2, nil) }, nil},
 		"only some messages are corrupt":                {func(r *forkedReplica) { r.hear(forked, 1); r.hear(joined, 4) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,16 +149,17 @@ func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
 }
 
 // No entry on a disk records the commit of the last entry, so the last acknowledged write looks uncommitted after a restart.
-func TestAReplicaStopsBeforeARollCallWithoutItReplacesItsLastWrite(t *testing.T) {
-	knownbug.Open(t, "storage-returning-replica-keeps-nothing-aside")
+func TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces(t *testing.T) {
 	committed, last := ownEntries[3], ownEntries[4]
-	rollCall := Entry{
-		Point: Point{Index: last.Index, View: laterView}, Parent: committed.Hash, Kind: KindRollCall,
-		Roster: &Roster{Members: FirstSlots(3), Seats: [MaxSlots]Incarnation{1, 0, 3}},
-	}.Seal(nil)
-	r := newForkedReplica()
-	r.hear(Prepare{Previous: committed.Point, Entries: []*Entry{rollCall}, Commit: rollCall.Index}, 4)
-	if !r.log.has(last.Point) {
-		t.Errorf("the write is gone: the replica ends at %v with the error %v", r.log.head(), r.Err())
+	for view, want := range map[View][]*Entry{laterView: nil, Era(1).Start(): {last}} {
+		r := newForkedReplica()
+		replacing := branch(committed.Point, view, 2)
+		if dropped := r.DroppedBy(Base{Point: replacing[1].Point}); !slices.Equal(dropped, want) {
+			t.Errorf("a checkpoint of view %d has the host keep %d entries, want %d", view, len(dropped), len(want))
+		}
+		r.onPrepare(r.primary, Prepare{View: view, Previous: committed.Point, Entries: replacing})
+		if _, write := r.Drain(); !slices.Equal(write.Dropped, want) {
+			t.Errorf("a Prepare of view %d has the host keep %d entries, want %d", view, len(write.Dropped), len(want))
+		}
 	}
 }

@@ -20,7 +20,8 @@ type logTail struct {
 	committed Base     // the committed prefix
 	rosters   []*Entry // the uncommitted entries that set a roster, in order
 
-	lastShortCall *Entry // see ColdStart.LastShortCall
+	lastShortCall *Entry   // see ColdStart.LastShortCall
+	dropped       []*Entry // the entries that have been replaced since the last write began
 
 	durable Index  // the log is on disk through this index
 	writing Index  // what durable will be when the write in flight completes
@@ -160,6 +161,7 @@ func (w *logTail) merge(entries []*Entry) bool {
 func (w *logTail) truncate(last Index) {
 	assert(last >= w.committed.Index, "committed entries stay")
 	keep := last - w.start.Index
+	w.dropped = append(w.dropped, w.entries[keep:]...)
 	clear(w.entries[keep:])
 	w.entries, w.ends = w.entries[:keep], w.ends[:keep]
 	w.rosters = slices.DeleteFunc(w.rosters, func(e *Entry) bool { return e.Index > last })
@@ -184,7 +186,7 @@ func (w *logTail) commit(through Index) {
 func (w *logTail) resetTo(base Base) {
 	*w = logTail{
 		start: base.Point, origin: w.bytesThrough(w.head().Index), committed: base,
-		durable: base.Index, writing: base.Index, reset: &base.Point,
+		durable: base.Index, writing: base.Index, reset: &base.Point, dropped: w.dropped,
 	}
 }
 

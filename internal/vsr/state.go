@@ -32,6 +32,8 @@ type State struct {
 	MustPull bool
 	// DonorEra is the era that a peer's log must have reached, for the host to fetch entries or a checkpoint from that peer.
 	DonorEra Era
+	// ExcludedFrom, if not zero, is an era that began without some of this log's committed entries.
+	ExcludedFrom Era
 	// Behind says that the replica still lacks entries that were committed before it last lost its primary.
 	Behind bool
 	// Taken says that peers have reported another live process in this slot for longer
@@ -61,6 +63,7 @@ func (r *Replica) State() State {
 		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil,
 		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point),
 		DonorEra:         r.donorEra(),
+		ExcludedFrom:     r.excludedFrom,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),

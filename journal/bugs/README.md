@@ -162,6 +162,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
+| [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | partly fixed | `salvage` and `verify` accept a copy of a directory whose newest log file is cut short |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
@@ -184,6 +185,6 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice |
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | open | A lost branch that had a resume of its own outranks the cluster's, if the clocks were set back between the two |
-| [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | open | A replica that returns with writes which a cold start has lost discards them, if it can't tell that they were lost |
+| [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | partly fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |

@@ -10,8 +10,8 @@ awaited it.
 **Fix.** Both steps now have five seconds. A watermark that was not read in time counts as missing, as an unreadable one does, and is written anew
 when its device answers. If its directory hangs, the replica keeps no watermark until its next start. Either way the log says so.
 
-**Test.** `TestAReplicaStartsAlthoughItsWatermarkHangs` in `internal/server`.
+**Test.** `TestAReplicaStartsAlthoughItsWatermarkHangs` and `TestAReplicaStartsAlthoughItsWatermarksDirectoryHangs` in `internal/server`.
 
 **Cost.** A device that takes over five seconds leaves the disk unvouched for that start, so it cannot expose an old image then.
 
-**Review.** An independent review saw the test fail without the fix. The case of a directory that hangs has no test.
+**Review.** An independent review saw the test fail without the fix.

@@ -13,5 +13,4 @@ can't look like a missing file. `verify` reports the loss, and `salvage` refuses
 
 **The cost.** One more sync on the path of a commit for each new file, which by default is once in 32 MiB. The number lies in bytes of the control file that were zero, so older builds still read the file.
 
-**What remains.** A newest file that is present but cut short looks like a shorter log, and so does a copy whose control file is older than the missing file.
-A replica that is started on the directory takes the log as a short one, as before, and the evidence is then gone.
+A newest file that is present but cut short has [a page of its own](operator-salvage-accepts-a-log-file-cut-short.md).

@@ -1,21 +1,29 @@
-# A replica that returns with writes which a cold start has lost discards them, if it can't tell that they were lost
+# A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost
 
-**Status: open.**
+**Status: partly fixed.**
 
 **How it showed.** It was found by reading, after [the fix](storage-returning-replica-never-recovers.md) that sets such data aside. It needs a cold start that has
-[already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine). The returning replica then joins the cluster's log correctly, but
-it may delete the only copy of those writes, and nothing reports the loss.
+[already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine). The returning replica joined the cluster's log correctly, but
+deleted what may have been the only copy of those writes, and nothing reported the loss.
 
-**The cause.** A replica sets its data aside only on proof that a committed entry was replaced. In two cases there is no proof.
+**The cause.** A replica sets its data aside only on proof that a committed entry was replaced. In two cases there was no proof.
 
-- **Its disk does not show that the lost entries had committed.** A commit is recorded only in a later entry, so the last acknowledged entries look uncommitted after a restart.
-  The disk and the cluster's log are then exactly as they would be if those entries had never been acknowledged.
-- **The cluster's retention has passed their positions.** The checkpoint that it copies has nothing to compare with, so the replica looks like any that was away for long.
+- **Its disk did not show that the lost entries had committed.** A commit is recorded only in a later entry, so the last acknowledged entries look uncommitted after a restart.
+- **The cluster's retention had passed their positions.** The checkpoint that it copied had nothing to compare with.
 
-**Why it is not fixed.** Setting everything aside on suspicion would turn the harmless twin of each case into a rebuild that needs twice the disk: an unacknowledged entry
-after a power cut, and every long absence. Two designs avoid that, and neither has been tried. The replica could copy just the entries that a roll call without it replaces to a file.
-And checkpoints could list the points from which short calls went on, which needs a new cluster version.
+Setting everything aside on suspicion would have turned the harmless twin of each case into a rebuild that needs twice the disk.
 
-**The tests,** both expected to fail, are `TestAReplicaStopsBeforeARollCallWithoutItReplacesItsLastWrite` and `TestAnInstallRefusesToReplaceHistoryThatThePeerHasExpired`.
+**The fix** builds on [eras](../../docs/protocol.md#eras), and is in `internal/vsr/lostwrites.go`.
 
-**Until then,** copy the data directory of a replica that a `resume` went without, before starting that replica again.
+- Before a replica drops entries from an earlier era than its own view's, or than a checkpoint's, it lists their operations in a file and logs a warning.
+- Each replica stores where the last eight eras began, and tells any replica that polls it without a vote. So the list outlives wipes. A replica that has committed beyond
+  such a point, in an earlier era, copies nothing and sets its data aside.
+
+**The tests** are in `internal/replica/lostwrites_test.go`, and `TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces` in `internal/vsr`. They replace two tests that
+demanded a full stop from parts that cannot tell a loss from its harmless twin.
+
+**The cost.** The hard state grows by 192 bytes that were zero, and a report to a recovering replica by about 25 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing
+was lost: no disk shows whether a client was answered.
+
+**What remains.** If retention has passed the lost writes, *and* eight more eras have begun since the loss, the replica still keeps nothing. The same holds if every replica has run an earlier build meanwhile, which erases the list.
+`TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes` shows that, and is expected to fail. A list without a bound would have to be part of each checkpoint.

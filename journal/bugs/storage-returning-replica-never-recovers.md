@@ -21,5 +21,4 @@ The simulator treats a set-aside within the fault budget as a violation.
 **Review.** An independent review found that the first fix [made sound replicas set their data aside](storage-sound-replicas-set-their-data-aside.md).
 A contradiction now counts only if it comes from a primary that keeps its quorum.
 
-**What remains.** A replica can't tell, and so [keeps nothing](storage-returning-replica-keeps-nothing-aside.md), in two cases: it never learned that the lost entries had committed, or it returns after retention has expired
-their positions.
+Two cases in which there is nothing to compare have [a page of their own](storage-returning-replica-keeps-nothing-aside.md).

@@ -13,4 +13,5 @@ installed at all: the replica [sets its data aside](storage-returning-replica-ne
 
 **The tests** are `TestAnInstallRefusesToReplaceCommittedHistory` in `internal/statemachine`, and the script `setaside.txtar`.
 
-**The cost, and what remains,** are on those two pages.
+**The cost.** The index has a new format, so the first start after the upgrade indexes all history again, which takes an hour or more at 2 TB. The replica does not vote meanwhile.
+A replica that sets its data aside needs disk space for both histories, and a whole rebuild.

@@ -83,7 +83,7 @@ type Report struct {
 	HardStateCopies int       // intact copies; 2 on a healthy disk that has stored a hard state
 	Files           int       // files in use
 	Bytes           int64     // their total size
-	LacksNewestFile bool      // the file to which entries were last written is missing
+	LacksNewestFile bool      // the file to which entries were last written is missing, or cut short
 	Detached        bool      // the log continues a base that is later than any checkpoint; see [StoreBase]
 }
 
@@ -107,15 +107,16 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	return report, l.Close()
 }
 
-// lacksNewestFile reports whether the file that the control file names as the newest is missing, although
-// no reset has discarded it. Entries in a later file mean that an older build has since written the log.
+// lacksNewestFile reports whether the file that the control file names as the newest is missing or
+// cut short, although no reset has discarded it. Entries in a later file mean that an older build has
+// since written the log.
 func (l *Log) lacksNewestFile() bool {
 	newest := l.control.state.newestFile
 	if newest == 0 || newest < l.control.state.firstFile {
 		return false
 	}
 	superseded := len(l.locations) > 0 && l.locations[len(l.locations)-1].file.number > newest
-	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest })
+	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest && f.size >= l.control.state.newestBytes })
 }
 
 // load reads the control file and replays the log's files. It writes nothing.
@@ -197,19 +198,15 @@ func (l *Log) makeConsistent(found *replay) error {
 	}
 	state := l.control.state
 	state.hardState = found.disk.HardState
-	state.newestFile = 0
+	state.newestFile, state.newestBytes = 0, 0
 	keep := 0
 	if len(l.locations) > 0 {
 		last := l.locations[len(l.locations)-1]
 		keep = slices.Index(l.files, last.file) + 1
-		state.newestFile = last.file.number
-		last.file.size = min(last.file.size, last.end())
-		if err := last.file.Truncate(last.file.size); err != nil {
+		if err := l.truncateAfter(last); err != nil {
 			return err
 		}
-		if err := last.file.Sync(); err != nil {
-			return err
-		}
+		state.newestFile, state.newestBytes = last.file.number, last.file.size
 	} else if len(l.files) > 0 {
 		state.firstFile = l.lastFile() + 1
 	}
@@ -221,6 +218,21 @@ func (l *Log) makeConsistent(found *replay) error {
 		return err
 	}
 	return l.fs.SyncDir(dir)
+}
+
+// truncateAfter durably ends a file at a frame. A crash must not leave the file shorter than the control file says.
+func (l *Log) truncateAfter(last location) error {
+	if state := l.control.state; state.newestBytes > last.end() {
+		state.newestBytes = 0
+		if err := l.control.ensureTwoCopies(l.fs, state); err != nil {
+			return err
+		}
+	}
+	last.file.size = min(last.file.size, last.end())
+	if err := last.file.Truncate(last.file.size); err != nil {
+		return err
+	}
+	return last.file.Sync()
 }
 
 // A replay recovers the log by applying the frames in the order in which they were written.

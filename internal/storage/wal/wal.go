@@ -204,7 +204,7 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 }
 
 // append stores the entries with one write and one sync. After a file's first entries it also stores
-// the file's number in the control file.
+// the file's number and size in the control file.
 func (l *Log) append(entries []*vsr.Entry) error {
 	size := 0
 	for _, e := range entries {
@@ -228,7 +228,7 @@ func (l *Log) append(entries []*vsr.Entry) error {
 		return err
 	}
 	if state := l.control.state; state.newestFile != file.number {
-		state.newestFile = file.number
+		state.newestFile, state.newestBytes = file.number, max(file.size, start+int64(size))
 		if err := l.control.store(state); err != nil {
 			return err
 		}

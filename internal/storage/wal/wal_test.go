@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -430,6 +431,36 @@ func TestInspectNoticesThatOnlyTheNewestFileIsMissing(t *testing.T) {
 	}
 }
 
+// lacksFilesIfHalved writes some entries to one file, and inspects a copy that has only half of that file's entries.
+func lacksFilesIfHalved(t *testing.T, prepared bool) bool {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 64<<10)
+	if prepared {
+		prepare(t, l)
+	}
+	for _, e := range chain(vsr.Point{View: 1}, 4, 3000) {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, EverSeated: true}, Entries: []*vsr.Entry{e}}))
+	}
+	partial := disk.Clone()
+	file, err := partial.Open(l.current.name, vfs.Direct)
+	check(t, err)
+	check(t, file.Truncate(l.offset/2))
+	return lacksFiles(t, partial)
+}
+
+func TestInspectNoticesThatTheNewestFileIsCutShort(t *testing.T) {
+	if !lacksFilesIfHalved(t, true) {
+		t.Error("the last entries are not missed")
+	}
+}
+
+func TestInspectNoticesThatAGrowingFileIsCutShort(t *testing.T) {
+	knownbug.Open(t, "operator-salvage-accepts-a-log-file-cut-short")
+	if !lacksFilesIfHalved(t, false) {
+		t.Error("the last entries are not missed")
+	}
+}
+
 func TestNoPowerCutLooksLikeAMissingFile(t *testing.T) {
 	entries, hardState := chain(vsr.Point{View: 1}, 3, 3000), vsr.HardState{View: 1}
 	eachCut(memfs.New(), 20, func(disk vfs.FS) error {
@@ -457,4 +488,19 @@ func lacksFiles(t *testing.T, disk vfs.FS) bool {
 	report, err := Inspect(disk, vsr.Base{})
 	check(t, err)
 	return report.LacksFiles()
+}
+
+func TestNoPowerCutDuringOpenLooksLikeAFileCutShort(t *testing.T) {
+	written := memfs.New()
+	l, _ := open(t, written, vsr.Base{}, 64<<10)
+	prepare(t, l)
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: chain(vsr.Point{View: 1}, 3, 3000)}))
+	eachCut(written, 20, func(disk vfs.FS) error {
+		_, _, err := Open(disk, vsr.Base{}, Options{})
+		return err
+	}, func(disk vfs.FS) {
+		if lacksFiles(t, disk) {
+			t.Fatal("the file that Open was trimming is said to be cut short")
+		}
+	})
 }

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// droppedOperations returns the contents of a disk's lists of dropped operations.
+func droppedOperations(t *testing.T, disk vfs.FS) (text string) {
+	names, err := disk.List(".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "dropped-") {
+			contents, _ := vfs.ReadFile(disk, name) // the caller checks the text
+			text += string(contents)
+		}
+	}
+	return text
+}
+
+// The lost branch is one write, whose commit no disk records.
+func TestAReturningReplicaKeepsALostWriteThatLooksUncommitted(t *testing.T) {
+	for name, goOn := range map[string]func(*restartable){"entries replace it": payments, "a checkpoint replaces it": expireAll} {
+		t.Run(name, func(t *testing.T) {
+			c := newRestartable(t)
+			f := &forked{restartable: c, old: c.images(), absent: vsr.SetOf(4)}
+			c.pay(1)
+			f.lost = c.images()
+			f.restart(f.withLost(clones(f.old)), f.absent)
+			f.resume(f.absent)
+			goOn(c)
+			f.restart(f.withLost(f.images()), 0)
+			if !f.within(time.Minute, func() bool { return f.machines[4].replica.state.Voter }) {
+				t.Fatal("the replica does not vote again")
+			}
+			const write = `kind="transfer" id=01000400-0000-0000-0000-000000000000 debit=02000000-0000-0000-0000-000000000000`
+			if kept := droppedOperations(t, f.disks[4]); strings.Count(kept, "\n") != 1 || !strings.Contains(kept, write) {
+				t.Errorf("the replica has kept %q", kept)
+			}
+		})
+	}
+}
+
+// expireAll has the cluster trim and expire everything that it has done so far.
+func expireAll(c *restartable) {
+	c.pay(25)
+	c.restart(c.images(), vsr.SetOf(4)) // the log goes on in a new file
+	checkpoints(c)
+	settings := c.primary().replica.machineState.Settings.Successor(1)
+	settings.RetainBytes = 1
+	c.primary().after(0, func() { c.primary().replica.protocol.Propose(vsr.KindSettings, settings.Encode()) })
+	for range 3 {
+		c.runFor(time.Second)
+		c.primary().after(0, c.primary().replica.askForCheckpoint)
+	}
+	c.runFor(time.Second)
+	c.restart(c.images(), vsr.SetOf(4)) // the log leaves memory
+	c.pay(0)
+	if first := c.primary().replica.log.First(); first <= c.machines[4].replica.state.Head.Index+1 {
+		c.t.Fatalf("the log still holds entry %d", first)
+	}
+}
+
+// requireForkIsNoticed brings replica 4 back from the lost branch, and requires that it keeps its data.
+func (f *forked) requireForkIsNoticed() {
+	f.t.Helper()
+	returning := f.machines[4]
+	own := returning.replica.state.Commit
+	if oldest := f.primary().replica.machineState.Oldest; oldest <= returning.replica.machine.State().Position {
+		f.t.Fatalf("the cluster still retains position %d", oldest)
+	}
+	returning.distance = ms
+	f.within(time.Minute, returning.knowsOfFork)
+	if !returning.knowsOfFork() || returning.replica.state.Commit != own || returning.replica.agent.Copying() {
+		f.t.Errorf("the replica had committed through %v, and goes on to %v", own, returning.replica.state.Commit)
+	}
+}
+
+func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
+	f := newForked(t, vsr.SetOf(4), 1, payments)
+	expireAll(f.restartable)
+	for slot := range 4 { // no disk that saw the resume is left
+		disks := f.images()
+		disks[slot] = memfs.New()
+		f.restart(disks, f.absent)
+		if !f.within(time.Minute, func() bool { return f.machines[slot].replica.state.Voter }) {
+			t.Fatalf("replica %d has not been rebuilt", slot)
+		}
+		f.pay(0)
+	}
+	f.requireForkIsNoticed()
+}
+
+func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
+	knownbug.Open(t, "storage-returning-replica-keeps-nothing-aside")
+	f := newForked(t, vsr.SetOf(4), 1, payments)
+	f.pay(25)
+	for range len(vsr.EraStarts{}) {
+		f.pay(0)
+		f.restart(f.images(), f.absent|vsr.SetOf(3))
+		f.resume(vsr.SetOf(3))
+		f.machines[3].distance = ms
+	}
+	expireAll(f.restartable)
+	f.requireForkIsNoticed()
+}
+
+func TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt(t *testing.T) {
+	c := newRestartable(t)
+	c.restart(c.images(), vsr.SetOf(4))
+	c.resume(vsr.SetOf(4))
+	expireAll(c)
+	returning := c.machines[4]
+	returning.distance = ms
+	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter || returning.knowsOfFork() }) || returning.knowsOfFork() {
+		t.Error("the replica does not vote again, although nothing was lost")
+	}
+}

@@ -1,0 +1,86 @@
+package vsr
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// A disk that returns from a lost branch may hold the only copy of some acknowledged writes. fork.go finds that out by
+// comparing committed entries. This file covers the two cases in which there is nothing to compare:
+//
+//   - The disk does not show that its last entries had committed. They are handed to the host before they are dropped.
+//   - The cluster has trimmed and expired everything up to the disk's last entry. So each replica remembers
+//     where the latest eras began, and tells any replica that is recovering.
+
+// An EraStart says where the committed log entered an era.
+type EraStart struct {
+	Era Era
+	// The index and the view of the last entry before the era.
+	AfterIndex Index
+	AfterView  View
+}
+
+// EraStarts lists the latest starts of eras, newest first, and then zeros. Any of them may be missing.
+type EraStarts [8]EraStart
+
+func (starts *EraStarts) add(start EraStart) {
+	if slices.Contains(starts[:], start) {
+		return
+	}
+	all := append(slices.Clone(starts[:]), start)
+	slices.SortStableFunc(all, func(a, b EraStart) int { return cmp.Compare(b.Era, a.Era) })
+	copy(starts[:], all)
+}
+
+// excludes reports whether a committed entry is from before the era, and yet beyond the point at which the era began.
+func (s EraStart) excludes(committed Point) bool {
+	return committed.View.Era() < s.Era && (committed.Index > s.AfterIndex || committed.View > s.AfterView)
+}
+
+// recordEraStarts notes each era that begins among the entries which are about to be committed.
+func (r *Replica) recordEraStarts(through Index) {
+	for i := r.log.committed.Index; i < through; i++ {
+		if last, era := r.log.pointAt(i), r.log.at(i+1).View.Era(); i > 0 && era > last.View.Era() {
+			r.hardState.Eras.add(EraStart{Era: era, AfterIndex: last.Index, AfterView: last.View})
+		}
+	}
+}
+
+// compareEraStarts takes in a peer's list. It keeps the starts that this log has passed, perhaps by way of a
+// checkpoint. Any other start may show that this log's committed entries are on a lost branch.
+func (r *Replica) compareEraStarts(report peerReport) {
+	own := r.log.committed.Point
+	if report.Log != r.logID || report.Commit.View.Era() < r.donorEra() {
+		return
+	}
+	for _, start := range report.Eras {
+		if start.excludes(own) {
+			r.probe("era began before this log's last commit")
+			r.excludedFrom = start.Era
+			r.Contradicted(report.from.Slot, fmt.Errorf("%w: a cold start went on from entry %d of view %d, and this disk's log is committed through %v",
+				ErrReplaced, start.AfterIndex, start.AfterView, own))
+		} else if start.Era <= own.View.Era() {
+			r.hardState.Eras.add(start)
+		}
+	}
+}
+
+// mayBeLostWrites returns those of some dropped entries that a client may have been told of. Those are the entries
+// of operations from before an era, since the roll call that began the era may not have heard of them.
+func mayBeLostWrites(dropped []*Entry, era Era) (entries []*Entry) {
+	for _, e := range dropped {
+		if e.Kind == KindOperations && e.View.Era() < era {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// DroppedBy returns the entries that the host must keep before it installs a checkpoint, like [Write.Dropped].
+func (r *Replica) DroppedBy(base Base) []*Entry {
+	if base.Index <= r.log.committed.Index || r.log.has(base.Point) {
+		return nil
+	}
+	return mayBeLostWrites(r.log.entries[r.log.committed.Index-r.log.start.Index:], base.View.Era())
+}
