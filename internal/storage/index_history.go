@@ -37,6 +37,7 @@ const sampleRecords = 256
 
 // forgetOtherHistory discards an index whose files do not match a checkpoint. Such files were put there by hand.
 func (s *Store) forgetOtherHistory(m *checkpoint.Manifest) error {
+	defer s.blobs.CloseFiles() // most of those segments will not be read again
 	matches, err := s.Index().Matches(uint64(m.Oldest), uint64(m.End()), func(end uint64) ([][16]byte, error) {
 		return s.idsBefore(m, Position(end))
 	})

@@ -172,6 +172,9 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 	return r, nil
 }
 
+// CloseFiles closes the files that earlier reads have left open.
+func (s *Store) CloseFiles() { s.dropReaders(func(*reader) bool { return true }) }
+
 // dropReaders removes the matching readers from the cache. Reads in progress can finish.
 func (s *Store) dropReaders(match func(*reader) bool) {
 	var dropped []*reader
