@@ -23,6 +23,6 @@ history has the disks to itself as before, and a long one no longer stops the ch
 
 The old scrubber read 10.9 MB/s when set to 8 MiB/s, because a step could end a whole chunk past its budget. The excess is now carried to the next step.
 
-## Left open
+## Since then
 
-The stored place covers the segments only. A replica that restarts every few hours may never finish the index, which is a fifth of the round. The alert on the age of the last round shows that.
+The stored place at first covered the segments only. It now [covers the index too](bugs/known-restarts-keep-the-index-unscrubbed.md).

@@ -126,6 +126,24 @@ func TestACopyEndsThoughCheckpointsComeFasterThanRoundTrips(t *testing.T) {
 	w.nodes[4].rejoin(10 * time.Second)
 }
 
+// A replica whose disk hangs during a copy goes on polling from memory, and asks for its lease each time.
+func TestAStuckCopyDoesNotKeepTheLeaseFromAnother(t *testing.T) {
+	s := shape{entryBytes: 400, segmentEntries: 4, retained: 50, stateParts: 4, linkRate: 500_000, distance: 40 * time.Millisecond}
+	w := newWorld(t, 1, s, 60)
+	w.nodes[3].down = true
+	stuck := inventoryRequest{Lease: w.nodes[0].checkpoint}
+	var poll func()
+	poll = func() {
+		for _, donor := range w.nodes[:3] {
+			w.must(donor.agent.Receive(w.now, donor.local(), 3, encode(stuck)))
+		}
+		w.after(100*time.Millisecond, poll)
+	}
+	poll()
+	w.nodes[4].wipe()
+	w.nodes[4].rejoin(20 * time.Second)
+}
+
 func TestALinkSlowerThanTheLogIsReportedAndTheCopyEndsOnceItRecovers(t *testing.T) {
 	w := newWorld(t, 1, usual, 50)
 	w.linkRate = 30_000

@@ -64,6 +64,7 @@ type Donor struct {
 type receiverState struct {
 	activeUntil time.Duration // until then the peer has a share of the donor's maximum rate
 	leaseUntil  time.Duration // until then the peer holds the lease
+	busyAt      time.Duration // when the peer last requested or awaited data, or was granted the lease
 	pace        int64         // bytes a second, as last given to Host.Pace
 	queuedReads int           // the peer's requests that wait for the disk
 }
@@ -128,6 +129,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	}
 	if m.Rate > 0 {
 		d.setPace(from, m.Rate)
+		d.receivers[from].busyAt = d.now
 	}
 	d.renewLease(from, m.Lease)
 	d.onCheckpointRequest(m.NewCheckpoint)
@@ -175,12 +177,15 @@ func (d *Donor) servableEntries() (first, last vsr.Index) {
 //
 // If that checkpoint has already gone, the donor leases its newest instead. If the same or a
 // later checkpoint is already leased, the receiver shares that lease. If an earlier checkpoint is
-// leased to another receiver, this receiver gets no lease until the other has finished. It can
-// copy without a lease meanwhile, or from other donors.
+// leased to another receiver, this receiver gets no lease until the other has finished or is idle.
+// It can copy without a lease meanwhile, or from other donors.
 func (d *Donor) renewLease(from vsr.Slot, wanted storage.Checkpoint) {
 	receiver := &d.receivers[from]
 	if wanted == noCheckpoint || wanted.Base.Index > d.leased.Base.Index {
 		receiver.leaseUntil = 0
+		if wanted != noCheckpoint {
+			d.evictIdleHolders()
+		}
 		d.expireLease()
 		if wanted == noCheckpoint || d.leased != noCheckpoint {
 			return
@@ -189,8 +194,19 @@ func (d *Donor) renewLease(from vsr.Slot, wanted storage.Checkpoint) {
 		if d.leased == noCheckpoint {
 			return
 		}
+		receiver.busyAt = d.now
 	}
 	receiver.leaseUntil = d.now + leaseTimeouts*d.config.Timeout
+}
+
+// evictIdleHolders takes the lease from receivers that have long fetched nothing from this donor.
+// A receiver whose disk has hung still polls, and would otherwise renew the lease for ever.
+func (d *Donor) evictIdleHolders() {
+	for slot := range d.receivers {
+		if holder := &d.receivers[slot]; d.now-holder.busyAt > leaseTimeouts*d.config.Timeout {
+			holder.leaseUntil = 0
+		}
+	}
 }
 
 // pinOrLater pins the wanted checkpoint, or failing that a later one. It returns the checkpoint
@@ -263,6 +279,7 @@ func (d *Donor) serve(to vsr.Slot, request requestHeader, read func() (header, d
 		return
 	}
 	receiver.queuedReads++
+	receiver.busyAt = d.now
 	receiver.activeUntil = d.now + rate.IdleTime
 	d.setPace(to, request.Rate)
 	d.host.Go(work.Serve, func() func() {

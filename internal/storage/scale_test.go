@@ -217,6 +217,29 @@ func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
 	}
 }
 
+func TestScrubbingResumesWithinTheIndex(t *testing.T) {
+	const segments, stepsBetweenRestarts = 30, 20
+	l := newLongHistory(t, segments)
+	for !l.Indexed(l.history.Load()) {
+		l.must(l.Compact())
+	}
+	for !l.scrubber.index {
+		l.scrubSegment()
+	}
+	for range 2 * segments {
+		for range stepsBetweenRestarts {
+			if l.scrubSegment() {
+				return
+			}
+		}
+		l.must(l.SaveScrub(time.Time{}))
+		l = reopenLongHistory(t, l.fs.Clone())
+		_, err := l.ResumeScrub()
+		l.must(err)
+	}
+	t.Error("the round has not ended")
+}
+
 func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
 	const segments = 8 * leastGaps
 	donor, receiver := newLongHistory(t, segments), newLongHistory(t, 0)

@@ -94,6 +94,9 @@ func (s *Store) nextToScrub() bool {
 func (s *Store) SaveScrub(roundEndedAt time.Time) error {
 	b := binary.AppendUvarint(nil, uint64(s.scrubber.before))
 	b = binary.AppendVarint(b, roundEndedAt.Unix())
+	if index := s.Index(); index != nil {
+		b = index.AppendScrubPlace(b)
+	}
 	return vfs.WriteFileAtomic(s.fs, scrubFile, binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
 
@@ -112,6 +115,9 @@ func (s *Store) ResumeScrub() (roundEndedAt time.Time, err error) {
 	before, seconds := Position(r.Uvarint()), r.Varint()
 	if before != 0 {
 		s.scrubber.before = before + 1 // the segment that was being read is read again
+	}
+	if index := s.Index(); index != nil {
+		index.ResumeScrub(r)
 	}
 	return time.Unix(seconds, 0), nil
 }

@@ -162,6 +162,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
+| [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | partly fixed | `salvage` and `verify` accept a copy of a directory whose newest log file is cut short |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
@@ -179,6 +180,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
+| [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again |

@@ -10,7 +10,7 @@ func init() {
 		index("shortened-run-keeps-its-name", "TakingBack",
 			patch{"storage/idindex/index.go", `x.runs.shortened = append(x.runs.shortened, r)`, ``}),
 		index("compaction-outlives-its-input", "Outlive",
-			patch{"storage/idindex/build.go", `if slices.ContainsFunc(b.inputs, input.withdrawn) {`, `if false {`}),
+			patch{"storage/idindex/build.go", ` || slices.ContainsFunc(b.inputs, input.withdrawn)`, ``}),
 		index("compaction-drops-retained-ids", "AgainstModel",
 			patch{"storage/idindex/policy.go", `input{r, r.span.from(next)}`, `input{r, r.span.from(next + 1)}`}),
 		index("shared-filter-lacks-ids", "WrittenOnce",
