@@ -56,6 +56,7 @@ type batcher struct {
 
 	retries clientflow.RetryBudget
 	limits  [balancer.Verbs]clientflow.ConcurrencyLimit
+	hurried [balancer.Verbs]hurriedLimit
 }
 
 // newBatcher returns a batcher whose balancer is yet to be set.
@@ -122,6 +123,8 @@ func (q *batcher) admit(verb pb.Verb, count int, deadline, now timing.Instant) e
 		if until := limit.FullUntil(pending); until != 0 {
 			q.refuseUntil[verb].Store(int64(until))
 		}
+		return errOverLimit
+	case !q.hurried[verb].allows(pending+count, deadline.Since(now), now):
 		return errOverLimit
 	}
 	return nil

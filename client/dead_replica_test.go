@@ -1,15 +1,16 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/client"
 )
 
-// This is the second half of TestManyClientsDialOnceEach, which 8b9e340 deleted, with its limit.
 func TestManyClientsSeldomDialADeadReplica(t *testing.T) {
-	knownbug.Open(t, "known-clients-hammer-a-dead-replica")
 	inWorld(t, []float64{1, 1, 1}, func(w *world) {
 		for _, m := range w.machines {
 			m.slowTo(time.Millisecond)
@@ -29,5 +30,25 @@ func TestManyClientsSeldomDialADeadReplica(t *testing.T) {
 		if dials[0] > len(clients)/2 {
 			w.Errorf("%d idle clients dialled a dead replica %d times in 5 s", len(clients), dials[0])
 		}
+	})
+}
+
+// The clients of a process share what they know of an address, but may reach it in different ways.
+func TestOtherClientsFailedDialsDoNotKeepAClientFromItsReplica(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		for range 200 {
+			cutOff, err := client.New(client.Options{
+				Addresses: []string{m.address},
+				Dial:      func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route") },
+			})
+			w.must(err)
+			w.Cleanup(func() { cutOff.Close() })
+		}
+		time.Sleep(time.Second)
+		m.kill()
+		m.start()
+		_, err := c.Transfer(w.within(11*time.Second), payment())
+		w.must(err)
 	})
 }

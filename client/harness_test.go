@@ -42,6 +42,7 @@ type machine struct {
 	packetCost time.Duration // the time that its one processor spends on each packet, in or out
 	busyUntil  time.Time
 	dialled    int
+	perByte    time.Duration // the time that each byte takes on a wire, in either direction
 }
 
 // inWorld runs a test with one machine at each of the given round trips, in milliseconds.
@@ -85,6 +86,14 @@ func (w *world) connected(options client.Options) *client.Client {
 	c := w.client(options)
 	w.must(c.Connect(w.Context()))
 	return c
+}
+
+// attempts counts the dials of all machines.
+func (w *world) attempts() (total int) {
+	for _, m := range w.machines {
+		total += m.attempts()
+	}
+	return total
 }
 
 func (w *world) at(address string) *machine {
@@ -211,8 +220,9 @@ func (m *machine) carry(from, to net.Conn) {
 	for p := range packets {
 		time.Sleep(time.Until(p.due))
 		m.mu.Lock()
-		thawed := m.thawed
+		thawed, perByte := m.thawed, m.perByte
 		m.mu.Unlock()
+		time.Sleep(time.Duration(len(p.data)) * perByte)
 		<-thawed
 		_, _ = to.Write(p.data)
 	}
@@ -230,6 +240,12 @@ func (m *machine) slowTo(packetCost time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.packetCost = packetCost
+}
+
+func (m *machine) thinTo(bitsPerSecond int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.perByte = 8 * time.Second / time.Duration(bitsPerSecond)
 }
 
 // attempts counts dials, the refused ones too.

@@ -9,12 +9,10 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // The client's only address is a load balancer, which sends each new connection to a ready replica.
 func TestAClientBehindALoadBalancerLeavesAReplicaThatIsNotReady(t *testing.T) {
-	knownbug.Open(t, "client-sticks-behind-a-load-balancer")
 	for _, test := range []string{"the replica fails later", "the balancer notices a second late"} {
 		t.Run(test, func(t *testing.T) {
 			inWorld(t, []float64{1, 1, 1}, func(w *world) {
@@ -55,4 +53,21 @@ func TestAClientBehindALoadBalancerLeavesAReplicaThatIsNotReady(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Thousands of clients wait for a cluster that can't serve, and must not load it with handshakes.
+func TestAClientWithTheReplicasOwnAddressesSeldomDialsThemAgain(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		c := w.connected(client.Options{InOrder: true})
+		for _, m := range w.machines {
+			m.Set(apitest.Recovering)
+		}
+		time.Sleep(time.Second)
+		before := w.attempts()
+		_, err := c.Transfer(w.within(50*time.Second), payment())
+		w.wantFailure(err, client.ErrRefused)
+		if dials := w.attempts() - before; dials > 0 {
+			w.Errorf("it dialled %d more times", dials)
+		}
+	})
 }

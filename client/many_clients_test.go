@@ -63,8 +63,7 @@ func TestManyClientsSettleAtWhatAReplicaCanTake(t *testing.T) {
 		if lost := ends.refused.Load() + ends.unknown.Load(); lost > 0 {
 			w.Errorf("%d calls were lost", lost)
 		}
-		// A client may try the other replica before it has learned that this one is only busy.
-		if dials := w.machines[1].attempts(); dials > 2*len(clients) {
+		if dials := w.machines[1].attempts(); dials > 10 {
 			w.Errorf("the clients keep taking lateness for a fault: they dialled %d times", dials)
 		}
 	})

@@ -178,3 +178,57 @@ func TestCallersThatResendAtOnceDoNotSpin(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalForAShortDeadlineHoldsBackOnlyCallsAsShort(t *testing.T) {
+	for _, short := range []time.Duration{4 * time.Millisecond, 300 * time.Millisecond} {
+		inWorld(t, alone, func(w *world) {
+			c, m := w.connected(client.Options{}), w.machines[0]
+			m.Set(apitest.Overloaded)
+			_, err := c.Submit(w.within(short), payments(300))
+			w.wantFailure(err, client.ErrOverloaded)
+			m.Set(apitest.Healthy)
+			var patient, hurried tally
+			for range 50 {
+				c.SubmitAsync(time.Time{}, payments(1), patient.count)
+				c.SubmitAsync(time.Now().Add(short), payments(1), hurried.count)
+			}
+			time.Sleep(time.Second)
+			if patient.answered.Load() != 50 || hurried.refused.Load() != 50 {
+				w.Errorf("%d patient calls were answered, and %d hurried ones refused", patient.answered.Load(), hurried.refused.Load())
+			}
+		})
+	}
+}
+
+func TestCallersWithTooLittleTimeDoNotSpin(t *testing.T) {
+	inWorld(t, []float64{40}, func(w *world) {
+		c := w.connected(client.Options{})
+		w.stream(c, time.Millisecond)
+		c.SubmitAsync(time.Time{}, payments(1), func([]client.Receipt, error) {})
+		began := time.Now()
+		_, err := c.Transfer(w.within(30*time.Millisecond), payment())
+		w.wantFailure(err, client.ErrRefused, client.ErrOverloaded)
+		if time.Since(began) == 0 {
+			w.Error("the refusal came at once")
+		}
+	})
+}
+
+func TestALinkThatOpensDuringAnOverloadDoesNotRefuseCallsAfterIt(t *testing.T) {
+	inWorld(t, []float64{1, 1}, func(w *world) {
+		c, next := w.connected(client.Options{InOrder: true}), w.machines[1]
+		w.stream(c, time.Millisecond)
+		w.machines[0].kill()
+		hang(next)
+		time.AfterFunc(500*time.Millisecond, func() { next.Set(apitest.Healthy) })
+		w.stream(c, time.Millisecond)
+		var ends tally
+		for range 10 {
+			c.SubmitAsync(time.Now().Add(500*time.Millisecond), payments(1), ends.count)
+		}
+		time.Sleep(time.Second)
+		if ends.answered.Load() != 10 {
+			w.Errorf("%d of 10 calls were refused", ends.refused.Load())
+		}
+	})
+}

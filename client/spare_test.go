@@ -284,3 +284,22 @@ func TestAClientThatHasMadeNoCallLeavesADegradedReplica(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientReturnsToAReplicaThatIsNoLongerDegraded(t *testing.T) {
+	for _, inOrder := range []bool{true, false} {
+		inWorld(t, []float64{0.2, 12}, func(w *world) {
+			c, m := w.connected(client.Options{InOrder: inOrder}), w.machines[0]
+			time.Sleep(10 * time.Minute) // by which time measurements are rare
+			for _, spell := range []time.Duration{time.Second, 3 * time.Minute} {
+				m.Set(apitest.Degraded)
+				time.Sleep(spell)
+				left := c.Address() != m.address
+				m.Set(apitest.Healthy)
+				time.Sleep(min(5*spell, 61*time.Second))
+				if !left || c.Address() != m.address {
+					w.Fatalf("InOrder=%v, degraded for %v: left=%v, and it now uses %s", inOrder, spell, left, c.Address())
+				}
+			}
+		})
+	}
+}

@@ -179,6 +179,8 @@ Some conventions hold throughout:
   [admission control](admission-control-by-queueing-delay.md).
 - [The client has one failover path: the spare connection becomes the active one](one-failover-path.md).
   Three ways to change replicas became one, so a client gets past any number of faulty replicas. **Current.**
+- [The Go client tells a slow answer from a failed replica](slow-is-not-failed.md).
+  Under overload it acts only on certain faults, its timeouts back off, and a process's clients share what they know of an address. **Current.**
 - [One quota bounds the memory that clients hold, and the largest holder is evicted](client-memory-quota.md).
   Requests and responses are charged to one quota, and a full quota closes the heaviest connections. **Current.**
 - [Connections are shared fairly among certificates, and a file lists revoked certificates](fair-connection-limits.md).

@@ -33,6 +33,8 @@ A simulator test with shared links passed even before them, so we did not keep i
 
 ## The backlog drains too slowly
 
+This has [since been fixed](bugs/stall-go-clients-turn-overload-into-a-dial-storm.md).
+
 `retry-storm` drained at 69% of capacity, and at 24 to 60% in later runs on the busier machine. The target is 80%. Traces of the gateways and the clients showed four things.
 
 1. **Trials,** as above. With no trials, the backlog drained at 74%, and was gone in time.

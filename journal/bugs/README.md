@@ -101,7 +101,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 
 | Bug | Status | What went wrong |
 |---|---|---|
-| [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | open | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops |
+| [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | fixed | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops |
 | [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever |
 | [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute |
 | [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | open | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
@@ -113,18 +113,18 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | open | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
 | [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | open | Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again |
 | [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
-| [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | open | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
+| [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
 | [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load |
-| [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | open | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 |
+| [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | fixed | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 |
 
 ## Clients and commands
 
 | Bug | Status | What went wrong |
 |---|---|---|
 | [ports-small-calls-deadlock-http2-window](ports-small-calls-deadlock-http2-window.md) | fixed | A burst of small gRPC calls from a Node client deadlocked its HTTP/2 connection |
-| [client-slow-link-livelock](client-slow-link-livelock.md) | open | On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits |
-| [client-slow-retry-is-resent-for-ever](client-slow-retry-is-resent-for-ever.md) | open | The Go client never gets the answer to a batch of old retries that takes a replica one second, because it moves to the next replica after 0.6 s and starts again |
-| [client-sticks-behind-a-load-balancer](client-sticks-behind-a-load-balancer.md) | open | A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work |
+| [client-slow-link-livelock](client-slow-link-livelock.md) | fixed | On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits |
+| [client-slow-retry-is-resent-for-ever](client-slow-retry-is-resent-for-ever.md) | fixed | The Go client never gets the answer to a batch of old retries that takes a replica one second, because it moves to the next replica after 0.6 s and starts again |
+| [client-sticks-behind-a-load-balancer](client-sticks-behind-a-load-balancer.md) | fixed | A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work |
 | [client-one-hung-read-stops-every-tail](client-one-hung-read-stops-every-tail.md) | fixed | One hung read of history stopped every `Tail` at that replica |
 | [client-tail-ignores-new-addresses](client-tail-ignores-new-addresses.md) | fixed | `Tail` dialled only the addresses that the client was first given |
 | [client-denied-tail-hangs-after-a-removal](client-denied-tail-hangs-after-a-removal.md) | fixed | A `Tail` that every replica denied hung for ever if one of its addresses was dead |
@@ -161,6 +161,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
+| [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | partly fixed | `salvage` and `verify` accept a copy of a directory whose newest log file is cut short |

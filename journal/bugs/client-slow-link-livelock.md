@@ -1,6 +1,6 @@
 # On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** A page or a batch of 0.5 MB takes half a second on such a link. In 20 s the client moves 20 MB, dials about 90 times, and finishes
 nothing.
@@ -8,7 +8,9 @@ nothing.
 **Cause.** The failure detector counts only whole messages as a sign of life, and its ping waits behind the large frame. It drops the link after 280
 ms, and the frame starts again on the next.
 
-**Fix.** None has been tried yet. Count the bytes that move, and allow more time after each link on which nothing was answered.
+**Fix.** Bytes of a large response count as progress. The client can't see how much of a request has arrived, so for requests [the timeouts back off](../slow-is-not-failed.md), and stay long while answers are slow.
 
-**Test.** `TestTailCatchesUpOverAModestLink` and `TestLargeBatchCommitsOverAModestLink` in `internal/testing/endtoend`, which is expected to fail:
-`scripts/known-bugs -v client-slow-link-livelock`.
+**Tests.** `TestTailCatchesUpOverAModestLink` and `TestLargeBatchCommitsOverAModestLink` in `internal/testing/endtoend`. `TestFullBatchesAndPagesCrossAThinLink` in `client` goes down to 200 kbit/s.
+
+**Cost.** The first large batch on a thin link is sent in part several times, and takes three to four times as long as the link needs. Until the next prompt answer, or 10 s without calls,
+a failover takes up to twice as long as that batch did. The back-off ends at two minutes for one request, which is 70 kbit/s for the largest.

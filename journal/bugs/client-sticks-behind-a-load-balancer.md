@@ -1,13 +1,15 @@
 # A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** The replica behind the connection begins to recover. Every call fails for ten minutes, while a new client commits at once.
 
 **Cause.** The dialer assumes that an address always leads to the same replica, so it never dials again an address whose replica says that it is not
 ready.
 
-**Fix.** None has been tried yet. Dial the same address again when no other is ready.
+**Fix.** When its replica is not ready, the client dials the same address again, after all the others. It gives up a new connection that stays not ready, after a second at first, and then after up to eight.
+A client with three or more addresses probably has the replicas' own, so it waits one to two minutes instead: thousands of clients must not load a stalled cluster with handshakes.
 
-**Test.** `TestAClientBehindALoadBalancerLeavesAReplicaThatIsNotReady` in `client`, which is expected to fail: `scripts/known-bugs -v
-client-sticks-behind-a-load-balancer`.
+**Tests.** `TestAClientBehindALoadBalancerLeavesAReplicaThatIsNotReady` and `TestAClientWithTheReplicasOwnAddressesSeldomDialsThemAgain` in `client`.
+
+**Cost.** While no replica is ready, a client with one or two addresses makes a handshake every few seconds. Behind a load balancer, a replica that answers only pings is still left only after 10 s, since there is no spare to compare it with.

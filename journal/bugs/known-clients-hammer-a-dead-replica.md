@@ -1,12 +1,15 @@
 # 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** The clients make no call at all. After the first 5 s they go on at about 330 dials a second. No write is lost or delayed.
 
 **Cause.** `dialUntilReady` in `client/internal/balancer/dialer.go` begins its back-off again each time that the goal of the dialer changes.
 
-**Fix.** None has been tried yet. Keep the count of failures with the replica. The old limit is below one dial for each client, so only state that a
-process shares can meet it.
+**Fix.** The count of failures stays with the replica. The old limit is below one dial for each client, so [the clients of a process share a circuit breaker](../slow-is-not-failed.md), which lets 20 dials a second
+through to an address that is down. They also share each address's queueing delay, so that a quiet client does not take a queue for a fault.
 
-**Test.** `TestManyClientsSeldomDialADeadReplica` in `client`, which is expected to fail: `scripts/known-bugs -v known-clients-hammer-a-dead-replica`.
+**Tests.** `TestManyClientsSeldomDialADeadReplica` in `client` has the old limit of 250 dials, and `TestManyClientsSettleAtWhatAReplicaCanTake` the old limit of 10.
+`TestOtherClientsFailedDialsDoNotKeepAClientFromItsReplica` checks that the breaker holds no client back for over 10 s.
+
+**Cost.** A process with many clients may find a restarted replica one back-off later, which is at most 0.25 s if a client has no other. Clients in separate processes each still dial a dead replica, up to four times a second while they have no other, and otherwise every 1 to 2 s.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
@@ -28,20 +29,29 @@ type Transport struct {
 // Open returns a socket, and the connection to use over it: TLS if that is configured, and
 // otherwise the socket itself. The TLS handshake happens on first use.
 func (t Transport) Open(ctx context.Context, address string) (socket, secured net.Conn, err error) {
-	if t.Dial != nil {
-		socket, err = t.Dial(ctx, address)
-	} else {
-		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	if socket, err = t.dial(ctx, address); err != nil {
+		return nil, nil, err
 	}
-	if err != nil || t.TLS == nil {
-		return socket, socket, err
+	return socket, t.secure(socket, address), nil
+}
+
+func (t Transport) dial(ctx context.Context, address string) (net.Conn, error) {
+	if t.Dial != nil {
+		return t.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (t Transport) secure(socket net.Conn, address string) net.Conn {
+	if t.TLS == nil {
+		return socket
 	}
 	config := t.TLS.Clone()
 	config.NextProtos = []string{"http/1.1"}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	return socket, tls.Client(socket, config), nil
+	return tls.Client(socket, config)
 }
 
 // A connection is an open batch stream to one replica.
@@ -49,6 +59,7 @@ type connection struct {
 	socket    net.Conn
 	stream    io.ReadWriter // the socket, through TLS if that is in use
 	reader    *streamcodec.Reader
+	received  atomic.Int64  // bytes that have been read from the socket
 	roundTrip time.Duration // the shortest time that a call of ping took
 	horizons  []pastHorizon // from the latest response that listed them, oldest first
 }
@@ -80,14 +91,18 @@ func (conn *connection) observeHorizons(response *pb.StreamResponse) {
 func (conn *connection) close() { conn.socket.Close() }
 
 // connect opens a batch stream, and learns the replica's health with a first ping.
-func (t Transport) connect(ctx context.Context, address string) (*connection, *pb.Health, error) {
-	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
+func (t Transport) connect(parent context.Context, address string, h *host) (*connection, *pb.Health, error) {
+	ctx, cancel := context.WithTimeout(parent, DialTimeout)
 	defer cancel()
-	socket, secured, err := t.Open(ctx, address)
+	socket, err := t.dial(ctx, address)
+	if parent.Err() == nil {
+		h.setDown(err != nil)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := &connection{socket: socket, stream: secured, roundTrip: DialTimeout}
+	conn := &connection{socket: socket, roundTrip: DialTimeout}
+	conn.stream = t.secure(meteredConn{socket, &conn.received}, address)
 	stop := context.AfterFunc(ctx, conn.close)
 	var health *pb.Health
 	if err = conn.upgrade(address); err == nil {

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,20 +17,38 @@ import (
 
 // connect opens a connection to a replica, and takes in its first report. It takes the lock.
 func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.Health, error) {
-	conn, health, err := b.transport.connect(ctx, r.address)
+	if !b.mayConnect(r) {
+		return nil, nil, DialError(r.address, errHostDown)
+	}
+	conn, health, err := b.transport.connect(ctx, r.address, r.host)
 	if err == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.discover(r, health)
+		b.setDegraded(r, health.GetDegraded())
 	}
 	return conn, health, err
+}
+
+// mayConnect asks the circuit breaker of a replica's address. A client that has never dialled the
+// address, or has been held back for abandonAfter, dials in any case. It takes the lock.
+func (b *Balancer) mayConnect(r *replica) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := b.clock.Now()
+	if r.host.mayDial() || !r.dialled || r.heldSince != 0 && now.Since(r.heldSince) > abandonAfter {
+		r.dialled, r.heldSince = true, 0
+		return true
+	}
+	r.heldSince = cmp.Or(r.heldSince, now)
+	return false
 }
 
 // discover takes in what a replica has said about the cluster.
 func (b *Balancer) discover(from *replica, health *pb.Health) {
 	from.slot, from.slotKnown = health.GetSlot(), true
 	otherLog := len(b.logID) > 0 && !slices.Equal(health.GetLogId(), b.logID)
-	if b.mayDial == nil || !isReady(health) || otherLog {
+	if b.closed || b.mayDial == nil || !isReady(health) || otherLog {
 		return
 	}
 	announced := health.GetAddresses()
@@ -39,7 +58,8 @@ func (b *Balancer) discover(from *replica, health *pb.Health) {
 	for _, address := range announced {
 		known := slices.ContainsFunc(b.replicas, func(r *replica) bool { return r.address == address })
 		if !known && b.mayDial(address) {
-			r := &replica{address: address, roundTrip: unmeasured, learned: true}
+			r := newReplica(address)
+			r.learned = true
 			b.replicas = append(b.replicas, r)
 			if !b.inOrder {
 				go b.keepMeasuring(r, nil)

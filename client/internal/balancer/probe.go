@@ -22,6 +22,8 @@ type probe struct {
 	pending  bool           // the probe is unanswered
 	failed   bool           // the response was a failure
 	overtook timing.Instant // when the probe succeeded, if it did so in the time allowed; or zero
+	ended    timing.Instant // when the response came
+	proof    bool           // the probe is for [Balancer.seekProof], and has nothing to overtake
 }
 
 // minWaitBeforeProbe is the least time for which requests must be overdue, by verb. Reads wait
@@ -45,7 +47,8 @@ func (p *probe) request() (pb.Verb, []byte) {
 func (p *probe) end(succeeded bool, now timing.Instant) {
 	p.pending = false
 	p.failed = !succeeded
-	if succeeded && now.Since(p.sent) <= p.allowed {
+	p.ended = now
+	if succeeded && !p.proof && now.Since(p.sent) <= p.allowed {
 		p.overtook = now
 	}
 }
@@ -61,8 +64,14 @@ func (p *probe) stillApplies(active *Link) bool {
 // another misses its deadline, and each deadline is longer than the last.
 func (b *Balancer) probeDeadline(now timing.Instant) timing.Instant {
 	p := &b.spare.probe
+	if p.proof {
+		if p.pending || p.failed && b.needsProof() {
+			return p.sent.Add(proofTimeout + b.timeout(b.spare, now))
+		}
+		return timing.Never
+	}
 	if p.pending || p.failed && p.stillApplies(b.active) {
-		return p.sent.Add(max(b.spare.timeout(now), p.allowed/2))
+		return p.sent.Add(max(b.timeout(b.spare, now), p.allowed/2))
 	}
 	return timing.Never
 }

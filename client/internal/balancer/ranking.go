@@ -31,16 +31,24 @@ const (
 	// The back-off between measurements of one replica.
 	firstMeasurementGap = 2 * time.Second
 	maxMeasurementGap   = 10 * time.Minute
+	// maxDegradedGap is the longest time between two looks at a replica that is degraded.
+	maxDegradedGap = time.Minute
 )
 
 // A replica is what one Balancer knows of one address.
 type replica struct {
 	address     string
+	host        *host           // what the whole process knows of the address
 	rank        int             // the index in Balancer.ranked
 	roundTrip   time.Duration   // the shortest that was measured, or unmeasured
 	pingLatency latencyEstimate // of pings on its links
 	degraded    bool            // it has said that its disk or link is slower than its peers'
 	lastError   error           // why the last dial failed, or nil
+	watched     bool            // watchDegraded is running
+
+	dialled   bool           // at least once
+	failures  int            // dials in a row that have failed, for the back-off
+	heldSince timing.Instant // since when the circuit breaker has held back every dial, or zero
 
 	slot      uint32 // as the replica last reported it
 	slotKnown bool
@@ -53,6 +61,10 @@ type replica struct {
 	ejections    int            // recent ones, for the back-off
 	ejectedAt    timing.Instant // when the latest began
 	ejectedUntil timing.Instant
+}
+
+func newReplica(address string) *replica {
+	return &replica{address: address, host: acquireHost(address), roundTrip: unmeasured}
 }
 
 // rejectsClient reports whether only an operator could make the replica usable.
@@ -124,14 +136,50 @@ func (b *Balancer) rerank() (changed bool) {
 	return !slices.Equal(before, b.ranked)
 }
 
-// updateRank records what ranks a replica, and wakes the dialer if a better one may have appeared.
-func (b *Balancer) updateRank(r *replica, roundTrip time.Duration, degraded bool) {
-	r.roundTrip = roundTrip
-	r.degraded = degraded
-	changed := b.rerank()
-	if changed && b.state == healthy {
+// updateRanks ranks the replicas again, and wakes the dialer if a better one may have appeared.
+func (b *Balancer) updateRanks() {
+	if b.rerank() && b.state == healthy {
 		b.wakeDialer()
 	}
+}
+
+// setDegraded records whether a replica says that it is degraded.
+func (b *Balancer) setDegraded(r *replica, degraded bool) {
+	if r.degraded == degraded {
+		return
+	}
+	r.degraded = degraded
+	b.updateRanks()
+	if degraded && !r.watched {
+		r.watched = true
+		go b.watchDegraded(r)
+	}
+}
+
+// watchDegraded asks a degraded replica for its health, at growing intervals, until the replica has
+// recovered. The client has left that replica, and would not otherwise hear of its recovery.
+func (b *Balancer) watchDegraded(r *replica) {
+	for looks := 1; ; looks++ {
+		timing.Sleep(b.ctx, timing.Backoff(looks, firstMeasurementGap, maxDegradedGap))
+		b.mu.Lock()
+		watched := r.degraded && b.ctx.Err() == nil
+		r.watched = watched
+		ask := !r.retired && !b.hasLinkTo(r)
+		b.mu.Unlock()
+		if !watched {
+			return
+		}
+		if !ask {
+			continue
+		}
+		if conn, _, err := b.connect(b.ctx, r); err == nil {
+			conn.close()
+		}
+	}
+}
+
+func (b *Balancer) hasLinkTo(r *replica) bool {
+	return b.active != nil && b.active.replica == r || b.spare != nil && b.spare.replica == r
 }
 
 // startMeasuring starts a goroutine to measure each replica. It returns when there is enough
@@ -163,11 +211,12 @@ func (b *Balancer) startMeasuring() {
 func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
 	samples := 0
 	for b.ctx.Err() == nil {
-		roundTrip, degraded, ok := b.measure(r)
+		roundTrip, ok := b.measure(r)
 		if ok {
 			samples++
 			b.mu.Lock()
-			b.updateRank(r, min(r.roundTrip, roundTrip), degraded)
+			r.roundTrip = min(r.roundTrip, roundTrip)
+			b.updateRanks()
 			b.mu.Unlock()
 		}
 		if firstTry != nil {
@@ -179,21 +228,21 @@ func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
 }
 
 // measure opens a connection of its own, and returns the shortest of a few round trips.
-func (b *Balancer) measure(r *replica) (roundTrip time.Duration, degraded, ok bool) {
+func (b *Balancer) measure(r *replica) (roundTrip time.Duration, ok bool) {
 	if b.isRetired(r) {
-		return 0, false, false
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
 	defer cancel()
-	conn, health, err := b.connect(ctx, r)
+	conn, _, err := b.connect(ctx, r)
 	if err != nil {
-		return 0, false, false
+		return 0, false
 	}
 	context.AfterFunc(ctx, conn.close)
 	for range pingsPerMeasurement - 1 { // connect made the first
 		if _, err := conn.ping(); err != nil {
-			return 0, false, false
+			return 0, false
 		}
 	}
-	return conn.roundTrip, health.GetDegraded(), true
+	return conn.roundTrip, true
 }

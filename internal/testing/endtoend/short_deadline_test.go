@@ -12,13 +12,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 
 // The replicas are 10 ms apart, and nearly idle. One caller's context is about to end, and fifty others have 30 s.
 func TestShortDeadlineDoesNotFailOtherCallers(t *testing.T) {
-	knownbug.Open(t, "client-short-deadline-fails-other-callers")
 	c := testcluster.Start(t, 5, 0, func(file *config.Cluster) {
 		links := &testcluster.Cluster{T: t}
 		for from := range 5 {

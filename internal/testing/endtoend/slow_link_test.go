@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 
@@ -73,7 +72,6 @@ func slowClient(c *testcluster.Cluster) (slow *client.Client, up, down *wire, di
 
 // The log holds 0.5 MB, which the link carries in half a second.
 func TestTailCatchesUpOverAModestLink(t *testing.T) {
-	knownbug.Open(t, "client-slow-link-livelock")
 	c := testcluster.Start(t, 5, 0, nil)
 	_, err := c.Client(client.Options{}).Submit(t.Context(), testcluster.Payments(client.MaxBatch))
 	c.Must(err)
@@ -95,7 +93,6 @@ func TestTailCatchesUpOverAModestLink(t *testing.T) {
 
 // The batch has 0.4 MB, which the link carries in under half a second.
 func TestLargeBatchCommitsOverAModestLink(t *testing.T) {
-	knownbug.Open(t, "client-slow-link-livelock")
 	c := testcluster.Start(t, 5, 0, nil)
 	slow, up, _, dials := slowClient(c)
 	began := time.Now()
