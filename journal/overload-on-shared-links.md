@@ -3,7 +3,7 @@
 **Status: current.**
 
 At 522fc07 the lab's `noisy-neighbour` and `retry-storm` failed their required targets, although the simulator's sweeps passed. No write was lost, and no rule of the checker was broken.
-**Both scenarios still fail.** This entry says what we found, what we mended, and where to go on.
+**Both scenarios still failed after this entry's changes.** `noisy-neighbour` [passes now](bugs/stall-trials-starve-modest-certificates.md). This entry says what we found, what we mended, and where to go on.
 
 In both, the bottleneck is a link between sites, which all the replicas and clients of a site share. The simulator's tests of overload give each replica, or each pair, a link of its own.
 Each figure below is from one run, on a machine of 32 cores. The first run of each scenario had a nearly quiet machine, and the others a load of 30 to 140.

@@ -50,7 +50,7 @@ three limits on frames, and black holes. It uses 3, 5 and 7 replicas, and electi
 | The primary | 450 | 1.4 s | 3.3 s | 11 |
 | A follower | 450 | none failed | 1.6 s | 5 |
 
-**Those 16 points are open failures of the sweep.** In twelve, the link has 1 or 3% of what the load needs, so even heartbeats queue. The slow replica
+**Those 16 points failed at the time,** and have [since been fixed](bugs/known-grey-primary-replaced-late.md). In twelve, the link has 1 or 3% of what the load needs, so even heartbeats queue. The slow replica
 then keeps its clients, or its old heartbeats delay the election. Two of the twelve had not recovered when the test ended, after 7 s.
 In the other four, the link has just 100%, so its queue grows slowly, and writes fail at a handover that comes after 5 s.
 
@@ -68,9 +68,8 @@ With real TCP and the thin link, the far site's replica took over first, and han
 
 ## What remains
 
-- Trials take bandwidth from an overloaded primary whose site shares one link. [A later entry](overload-on-shared-links.md) measures that, and spaces the trials. The figures above are from before it.
+- Trials take bandwidth from an overloaded primary whose site shares one link. [A later entry](overload-on-shared-links.md) measures that, and spaces the trials. Since then, a trial on full links [ends with a short pilot](bugs/stall-trials-starve-modest-certificates.md). The figures above are from before both.
 - A primary stays if no replica's links are 1.5 times better, or if its execution is less than three times slower than its peers'.
-- When all candidates have failed their trials, one is tried every 3 s. So if several are still grey when one recovers, finding that one can take over 5 s.
 - Two fixed thresholds stay. A loop counts as stuck after 3 s. The simulator's clients now model that, and 2 s shortened the worst cases of slow
   processors by under a second. A voter with a full disk gives up its vote after `stall`; 120 seeds each kept every promise with
   `stall` at 1 and at 20 election timeouts, where the seeds normally use 4.

@@ -86,7 +86,7 @@ func TestAnOverloadedPrimaryStaysUntilItBecomesClearlySlower(t *testing.T) {
 	b := newBench(true)
 	b.passes = func(slot vsr.Slot, r TrialRequest) bool { return slot == 2 && r.BytesPerSecond <= capacity }
 	b.run(time.Minute, b.committing(capacity, 1, 2))
-	if most := 2 + int(time.Minute/b.tuning.TrialPause); b.reason != "" || len(b.requests) > most {
+	if most := 2 * int(time.Minute/b.tuning.TrialPause); b.reason != "" || len(b.requests) > most {
 		t.Fatalf("the reason is %q, after %d trials", b.reason, len(b.requests))
 	}
 	b.run(b.tuning.Patience, b.committing(capacity/4, 1, 2))
@@ -170,12 +170,41 @@ func TestADiskIsSlowOnlyIfItKeepsTrailingCommits(t *testing.T) {
 	}
 }
 
+func TestOneStallAmongEquallyOverloadedDisksIsNoFault(t *testing.T) {
+	b := newBench(false)
+	b.run(10*time.Second, b.writing(40, 40))
+	b.run(2500*ms, func() { b.state.Head.Index++ })
+	if b.Fault() != status.NoFault {
+		t.Errorf("the fault is %q", b.Fault())
+	}
+}
+
 func TestAPrimaryHandsOverOnlyIfItsDiskAloneHasStalled(t *testing.T) {
 	for commitLag, want := range map[vsr.Index]Reason{1: DiskHasStalled, 40: ""} {
 		b := newBench(true)
 		b.run(time.Second, b.writing(commitLag, 60))
 		if b.reason != want {
 			t.Errorf("with commits after %d ticks, the reason is %q", commitLag, b.reason)
+		}
+	}
+}
+
+// awaitTrain runs until the monitor sends probes, and returns their size together.
+func (b *bench) awaitTrain(each func()) (bytes int) {
+	for b.probes = nil; len(b.probes) == 0; {
+		b.run(tick, each)
+	}
+	for _, send := range b.probes {
+		bytes += send.Bytes
+	}
+	return bytes
+}
+
+// answerTrain answers the probes that awaitTrain has found, as the peers would.
+func (b *bench) answerTrain() {
+	for _, send := range b.probes {
+		if reply, ok := NewProgress(newMonitor(), b.tuning).OnProbe(b.now, 0, send.Probe); ok {
+			b.OnProbe(b.now, send.To, reply)
 		}
 	}
 }
@@ -192,16 +221,11 @@ func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 		repliesAfter time.Duration
 		refuses      bool
 	}{{2 * b.tuning.TrialSpan, true}, {b.tuning.TrialSpan / 2, false}} {
-		for b.probes = nil; len(b.probes) == 0; {
-			b.run(tick, load)
-		}
+		b.awaitTrain(load)
+		b.answerTrain() // the pilot
+		bytes := b.awaitTrain(load)
 		b.run(test.repliesAfter, load)
-		bytes := 0
-		for _, send := range b.probes {
-			reply, _ := NewProgress(newMonitor(), b.tuning).OnProbe(b.now, 0, send.Probe)
-			b.OnProbe(b.now, send.To, reply)
-			bytes += send.Bytes
-		}
+		b.answerTrain()
 		b.run(tick, load)
 		if b.RefusesClients() != test.refuses || float64(bytes) < 1.4*rate*b.tuning.TrialSpan.Seconds() {
 			t.Errorf("after replies to %d bytes in %v, the fault is %q", bytes, test.repliesAfter, b.Fault())
@@ -209,10 +233,24 @@ func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 	}
 }
 
+func TestATrialOnAFullLinkEndsWithItsPilot(t *testing.T) {
+	const capacity = 1e6
+	b := newBench(false)
+	b.peers[1].Progress.Request = TrialRequest{Number: 1, BytesPerSecond: clearlyMore(capacity), LinksAreFull: true}
+	bytes := b.awaitTrain(func() {}) / 2 // to each peer
+	pilot := len(b.probes)
+	b.run(time.Duration(float64(bytes)/capacity*float64(time.Second)), func() {})
+	b.answerTrain()
+	b.run(time.Second, func() {})
+	if result := b.Report(1).Result; result != (TrialResult{Number: 1}) || len(b.probes) > pilot || bytes > capacity/25 {
+		t.Errorf("the result is %+v, after a pilot of %d bytes and %d more probes", result, bytes, len(b.probes)-pilot)
+	}
+}
+
 func TestAProgressReportSurvivesItsEncoding(t *testing.T) {
 	want := ProgressReport{
 		Fault: status.SlowLinks, DiskWait: ms, BusyShare: 0.25, ExecutionLate: true, GatewayWait: 3 * ms, Answering: true, GatewayLate: true,
-		Request: TrialRequest{7, 1 << 20, true}, Result: TrialResult{Number: 6},
+		Request: TrialRequest{7, 1 << 20, true, true}, Result: TrialResult{Number: 6},
 	}
 	encoder := wire.Encoder(nil)
 	want.walk(&encoder)
@@ -232,13 +270,13 @@ func TestAGatewayThatRelapsesWaitsLongerForItsNextTrial(t *testing.T) {
 		b.run(tick, func() {})
 		b.peers[1].Progress.GatewayLate = false
 		blamedAt := b.now
-		for b.probes = nil; len(b.probes) == 0; {
-			b.run(tick, func() {})
-		}
+		b.awaitTrain(func() {})
 		if waited := b.now - blamedAt; waited != pauses*b.tuning.TrialPause {
 			t.Errorf("it waited for %v, and not for %d pauses", waited, pauses)
 		}
-		b.OnProbe(b.now, 1, Probe{Trial: b.probes[0].Trial, Kind: ProbeReply})
+		b.answerTrain() // the pilot
+		b.awaitTrain(func() {})
+		b.answerTrain()
 		b.run(time.Second, func() {})
 	}
 }

@@ -30,7 +30,8 @@ type ProgressReport struct {
 type TrialRequest struct {
 	Number         uint64 // zero if nothing is asked
 	BytesPerSecond int64  // to each peer
-	WithoutPrimary bool   // the present primary does not count toward the quorum
+	LinksAreFull   bool   // the present primary's links are the reason for the trial
+	WithSpare      bool   // one more peer than a quorum needs must keep up
 }
 
 // A TrialResult answers a [TrialRequest].
@@ -55,9 +56,10 @@ func (m *ProgressReport) walk(c *wire.Codec) {
 	c.Bool(9, &m.GatewayLate)
 	wire.Number(c, 10, &m.Request.Number)
 	wire.Number(c, 11, &m.Request.BytesPerSecond)
-	c.Bool(12, &m.Request.WithoutPrimary)
+	c.Bool(12, &m.Request.LinksAreFull)
 	wire.Number(c, 13, &m.Result.Number)
 	c.Bool(14, &m.Result.Passed)
+	c.Bool(15, &m.Request.WithSpare)
 	if c.Decoding() {
 		m.BusyShare = float64(share) / shareUnits
 	}

@@ -96,7 +96,7 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 		return "", 0
 	}
 	// The primary may have recovered during the trial, or have some other reason by now.
-	provedBetter := request.WithoutPrimary && request.BytesPerSecond >= clearlyMore(p.throughput())*8/9
+	provedBetter := request.LinksAreFull && request.BytesPerSecond >= clearlyMore(p.throughput())*8/9
 	if reason == "" || reason == LinksAreSlow && !provedBetter {
 		return "", 0
 	}
@@ -107,10 +107,23 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 func (p *Progress) decide(now time.Duration, reason Reason) Reason {
 	if reason == LinksAreSlow {
 		p.suspectLinks(now, &p.slowLinks, p.throughput())
+		p.slowLinks.withSpare = p.links.slowSpare
 	}
 	p.succession.decided = true
 	p.counters.Handovers++
 	return reason
+}
+
+// drainTime returns for how long this primary should go on sending its log to the successor: twice
+// what its backlog should take. If the primary resigns sooner, the follower with the longest log is elected,
+// which may be no better. That takes about two patiences to correct, so a longer wait is not worth it.
+func (p *Progress) drainTime() time.Duration {
+	longest := 2 * p.tuning.Patience
+	seconds := float64(p.sample.State.UncommittedBytes) / float64(max(p.committed.perSecond(0), 1))
+	if seconds > longest.Seconds() {
+		return 0
+	}
+	return min(time.Duration(2*seconds*float64(time.Second)), longest)
 }
 
 // cutOffFromQuorum reports whether beacons fail, in one direction or both, between this replica
@@ -144,7 +157,7 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 		return DiskHasStalled
 	case p.execution.verdict.holds && p.execution.slowNow:
 		return ExecutionIsSlow
-	case p.links.verdict.holds && p.links.lateNow:
+	case p.links.verdict.holds && p.links.holdsWritesUp():
 		return LinksAreSlow
 	case s.missing.holds && missing:
 		return MissesReplicas
@@ -169,19 +182,21 @@ func (p *Progress) throughput() int64 {
 // until a follower that is no better passed.
 func (p *Progress) trialFor(now time.Duration, reason Reason) TrialRequest {
 	if reason != LinksAreSlow {
-		return TrialRequest{BytesPerSecond: p.committed.perSecond(0)}
+		// A better place is not worth the spare. A stalled disk or processor is.
+		keepSpare := (reason == FartherFromQuorum || reason == MissesReplicas) && !p.links.noSpare
+		return TrialRequest{BytesPerSecond: p.committed.perSecond(0), WithSpare: keepSpare}
 	}
 	rate := clearlyMore(p.throughput())
 	if last := p.succession.lastFailure; now-last.at < settleFactor*p.tuning.Patience {
 		rate = max(rate, last.bytesPerSecond)
 	}
-	return TrialRequest{BytesPerSecond: rate, WithoutPrimary: true}
+	return TrialRequest{BytesPerSecond: rate, LinksAreFull: true, WithSpare: p.links.slowSpare}
 }
 
 // askForTrial chooses a candidate and asks it for a trial, if any candidate is due for one.
 //
-// Every candidate is tried in turn. If all fail, the cluster is overloaded, and one candidate is
-// tried after each pause. A candidate is due at once if the primary has become clearly slower.
+// Every candidate is tried in turn. If all fail, the cluster is overloaded, and they are
+// tried again after a pause. A candidate is due at once if the primary has become clearly slower.
 func (p *Progress) askForTrial(now time.Duration, reason Reason) {
 	s, request := &p.succession, p.trialFor(now, reason)
 	pause := p.tuning.TrialPause
@@ -194,7 +209,9 @@ func (p *Progress) askForTrial(now time.Duration, reason Reason) {
 	best := p.peers.config.Slot
 	for slot := range p.peers.slots() {
 		failed := s.failures[slot]
-		due := failed.at == 0 && drained || sinceFailure >= pause || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
+		// A trial on full links ends with its pilot, and costs so little that each candidate has its own pause.
+		rested := sinceFailure >= pause || reason == LinksAreSlow && drained && now-failed.at >= pause
+		due := failed.at == 0 && drained || rested || clearlyMore(request.BytesPerSecond) < failed.bytesPerSecond
 		if due && p.maySucceed(now, slot, reason) && (best == p.peers.config.Slot || p.triedBefore(slot, best)) {
 			best = slot
 		}

@@ -203,7 +203,7 @@ func travelsWithEntries(message any) bool {
 	case vsr.Prepare, gateway.Forward:
 		return true
 	case health.Probe:
-		return m.Kind != health.ProbeLoad
+		return m.Kind != health.ProbeLoad && !m.IsReceipt()
 	}
 	return false
 }
@@ -224,6 +224,10 @@ func (r *Replica) dispatch(send vsr.Send) {
 				return
 			}
 		}
+	}
+	// The connection for urgent messages may be the very thing that this primary has resigned over.
+	if _, resigns := send.Message.(vsr.Resign); resigns && r.health.BadLinks(r.now).Has(send.To) {
+		r.env.Send(send.To, parts...)
 	}
 	if vsr.Urgent(send.Message) || r.overtakesForwards(send.Message) {
 		r.env.SendUrgent(send.To, parts...)

@@ -32,6 +32,8 @@ func (r *Replica) sampleProgress() health.Sample {
 	}
 	if r.state.Leading {
 		s.HeldFor = r.sequencer.oldestWait()
+		limit := r.flowControl.limit()
+		s.WaitsForSpare = limit.BytesPerSecond > 0 && !limit.Returning
 		for slot := range r.state.Membership.Members.All {
 			s.Streams[slot] = r.protocol.Delivery(slot)
 		}
@@ -48,6 +50,7 @@ func (p *progress) tick(sample health.Sample) {
 	if decision.HandOver != "" {
 		p.probe("primary hands over because " + string(decision.HandOver))
 		p.protocol.HandOver(decision.Successor, string(decision.HandOver))
+		p.protocol.ExtendHandover(decision.Drain)
 	}
 
 	fault := p.monitor.Fault()
@@ -73,9 +76,12 @@ func (p *progress) send(to vsr.Slot, m health.Probe) {
 	frame := newFrame(probeChannel, p.state.Sender)
 	m.Walk(frame)
 	parts := [][]byte{frame.Encoded(), m.Padding()}
-	if m.Kind == health.ProbeLoad {
+	switch {
+	case m.Kind == health.ProbeLoad:
 		p.env.SendBulk(to, parts...) // so that no forwarded write waits behind it
-	} else {
+	case m.IsReceipt():
+		p.env.SendUrgent(to, parts...)
+	default:
 		p.env.Send(to, parts...)
 	}
 }

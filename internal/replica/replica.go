@@ -383,6 +383,7 @@ func (r *Replica) Tick() {
 	// Beacons report this replica's condition, so they follow everything that can change it.
 	r.tickPeers()
 	r.health.Tick(r.now)
+	r.protocol.SetDelayed(r.health.Delayed(r.now))
 	r.progress.tick(sample)
 	r.tickBeacons()
 	r.tickClock()

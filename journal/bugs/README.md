@@ -106,12 +106,12 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute |
 | [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | open | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
 | [stall-dead-standbys-depose-every-primary](stall-dead-standbys-depose-every-primary.md) | fixed | While three standbys were down, every primary was deposed after one second |
-| [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | open | A replica whose inbound link is very thin keeps calling itself ready, and takes writes that it cannot answer, for up to half a minute, although four replicas are sound |
-| [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | open | A primary whose own links to two followers are thin stays primary, and holds the whole cluster to that rate, although any other member could carry the load |
-| [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | open | At twelve points of the grey sweep, writes still fail 5.5 to 9 s after a primary's link has degraded, and six of those points passed when the sweep was last recorded |
-| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | open | After every replica's link has been slow, writes go on failing for 7 s or more once a quorum of seven is sound again, because only one candidate is tried every 3 s |
+| [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | fixed | A replica whose inbound link was very thin kept calling itself ready, and took writes that it could not answer, for up to half a minute, although four replicas were sound |
+| [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | fixed | A primary whose own links to two followers were thin stayed primary, and held the whole cluster to that rate, although any other member could carry the load |
+| [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | fixed | At twelve points of the grey sweep, writes still failed 5.5 to 9 s after a primary's link had degraded |
+| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | fixed | After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again |
 | [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | open | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
-| [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | open | Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again |
+| [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | fixed | Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again |
 | [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
 | [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
 | [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load |
@@ -180,6 +180,8 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
+| [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum |
+| [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |

@@ -1,13 +1,21 @@
-# At twelve points of the grey sweep, writes still fail 5.5 to 9 s after a primary's link has degraded, and six of those points passed when the sweep was last recorded
+# At twelve points of the grey sweep, writes still failed 5.5 to 9 s after a primary's link had degraded
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** At twelve of the 900 points of `-grey-sweep`, writes still fail 5.5 to 9 s after the fault began. The promise is 5 s.
+**How it showed.** At twelve of the 900 points of `-grey-sweep`, writes still failed 5.5 to 9 s after the fault began. The promise is 5 s. Nothing ran that sweep, so six points had regressed unseen.
 
-**Cause.** With a long election timeout, a resigned primary's old `Prepare` messages keep restarting the followers' timers, or its `Resign` is lost.
-On a link that only just carries the load, the queue shows late.
+**Causes, and their fixes.**
 
-**Fix.** None has been tried yet. Ignore, as a sign of life, a `Prepare` that has queued for longer than an election timeout.
+- A resigned primary's old messages kept restarting the followers' timers, while its `Resign` waited in the same thin link. Now a follower takes no message as a sign of life
+  while the primary's beacons arrive later than a second and than the election timeout. The follower still stores and acknowledges the entries.
+- The `Resign` was lost with the urgent connection that the primary had resigned over. To a member whose link is bad, it now goes on the connection for entries too.
+- A handover gave up after half an election timeout. Behind a full link the successor then lacked the end of the log, so another replica was elected, or the old primary again.
+  The primary now waits for twice as long as its backlog should take, if that backlog needs under 1.8 s.
+- A fault of a gateway outlived the primary that had caused it, because a trial with that primary had yet to time out. The new primary then took its own links to be slow. A new primary now ends that trial.
 
-**Test.** `TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges` in the simulator, which is expected to fail: `scripts/known-bugs -v
-known-grey-primary-replaced-late`.
+**Tests.** `TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges`. CI now runs the whole sweep, with links from 1 to 100% of the need, for 30 s at each point.
+
+**Cost.** A handover on a full link can hold new writes for up to 1.8 s, where it held them for 0.2 s. CI takes about 40 more minutes of one core.
+
+**What remains.** The points where a link only just carries the load pass with little room, and no fix was aimed at them. There a queue grows slowly, so on other
+rates the handover, and a few refusals with it, can come after the fifth second. [The guarantees](../../docs/guarantees.md) have always said so.

@@ -1,15 +1,15 @@
-# After every replica's link has been slow, writes go on failing for 7 s or more once a quorum of seven is sound again, because only one candidate is tried every 3 s
+# After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** All seven replicas' links are slow, and then four are mended. A write that is sent 9.8 s later still fails.
+**How it showed.** All seven replicas' links were slow, and then four were mended. A write that was sent up to 9.8 s later still failed.
 
-After other fixes, that choice of four recovers in 0.5 s, but only by the order of the trials. Of all 35 choices, 30 take at most 0.6 s and four take 3.5 s.
-One takes 6.7 s, against the promised 5 s. Only one moment of mending was tried, so another may take longer.
+**Cause.** The primary waited 3 s after each failed trial, so each replica that was still slow added that time. And the candidate that passed was often not the one elected,
+because the primary resigned before that candidate had the whole log.
 
-**Cause.** `askForTrial` in `internal/health/succession.go` waits 3 s after each failed trial, so each replica that is still slow adds that time.
+**Fix.** A trial on full links now ends with [its pilot](stall-trials-starve-modest-certificates.md), so the pause of 3 s applies to each candidate, and trials are 0.9 s apart.
+The primary also [waits for its successor](known-grey-primary-replaced-late.md).
 
-**Fix.** None has been tried yet. Try first a follower whose queues have lately improved, or do without trials.
+**Test.** `TestAQuorumThatHasRecoveredIsFoundInTime` in the simulator mends each run of four neighbours in turn.
 
-**Test.** `TestAQuorumThatHasRecoveredIsFoundInTime` in the simulator mends each run of four neighbours in turn, and is expected to fail: `scripts/known-bugs -v
-known-recovered-quorum-found-late`.
+**Cost.** Under a lasting overload of the links there are about three times as many trials, each with an eighth of the bytes. So `ledgerlog_link_trials_failed_total` rises faster.

@@ -1,15 +1,22 @@
-# Under a flood on links that a site shares, the progress monitor's trials make the cluster refuse modest certificates' writes, again and again
+# Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** In `noisy-neighbour`, certificates that ask for less than their share lose over a thousand attempts, some of them eight seconds
+**How it showed.** In `noisy-neighbour`, certificates that asked for less than their share lost over a thousand attempts, some of them eight seconds
 into the flood.
 
-**Cause.** Each trial sends one and a half times the primary's rate over links that are already full, and trials recur for as long as the overload
-lasts.
+**Cause.** Each trial sent one and a half times the primary's rate, for 0.2 s, over links that were already full. Trials recur for as long as the overload lasts.
 
-**Fix.** None has been tried yet. A simpler design has no trials: a primary whose links stay late hands over, and if the next commits no more, nobody
-tries again for a minute.
+**Fix.** Where links may be full, a trial begins with a *pilot* of an eighth of its bytes, and ends there unless the pilot keeps up. A link that carries no more than
+the primary's rate cannot pass the pilot. In the simulator the worst second's goodput rose from 58% to 93%, and no modest attempt is lost after the first two seconds.
 
-**Test.** `TestAFloodOnSharedLinksCostsModestCertificatesNothing` in the simulator, which is expected to fail: `scripts/known-bugs -v
-stall-trials-starve-modest-certificates`.
+A design without trials was considered, and not built: a primary whose links stay late hands over, and nobody tries again for a minute if the next does no better.
+That design changes the primary in every overload of the links. It would also leave a grey primary in place for the minute after an overload.
+
+**Tests.** `TestAFloodOnSharedLinksCostsModestCertificatesNothing` in the simulator, `TestATrialOnAFullLinkEndsWithItsPilot` in `internal/health`, and `noisy-neighbour` in the lab.
+
+**Cost.** A trial that passes takes one more round trip. A full link still gets the pilots, which are about 4% of what the primary sends to each follower: only a probe can tell which end of a link is full.
+Once a quorum has passed the pilot, the whole train goes to every peer, also over a link that failed. A trial for another reason than slow links has no pilot.
+During an upgrade, a follower of an older build sends whole trains, up to three times as often as before.
+
+The loss in a flood's first two seconds is [another bug](known-flood-refuses-modest-writes-at-first.md).

@@ -5,7 +5,7 @@ func init() {
 	sim := func(test string) []string { return []string{"./internal/testing/sim", "-run=" + test} }
 	mutants = append(mutants, []mutant{
 		{name: "grey-primary-stays", tests: sim("Scripts/black-hole"), patches: []patch{
-			{"health/succession.go", `case p.links.verdict.holds && p.links.lateNow:`, `case false:`},
+			{"health/succession.go", `case p.links.verdict.holds && p.links.holdsWritesUp():`, `case false:`},
 		}},
 		{name: "grey-primary-stands-again", tests: sim("Scripts/black-hole"), patches: []patch{
 			{"vsr/viewchange.go", `timer.reluctant && !timer.designated`, `false`},
@@ -21,6 +21,12 @@ func init() {
 		}},
 		{name: "grey-gateway-keeps-its-clients", tests: sim("GreyFollower"), patches: []patch{
 			{"health/progress.go", `case following && blamed && !p.slowGateway.holds:`, `case blamed && false:`},
+		}},
+		{name: "spare-behind-a-thin-link-is-no-reason", tests: sim("ThinLinksToTwoFollowers"), patches: []patch{
+			{"health/checks.go", `return c.lateNow || c.slowSpare`, `return c.lateNow`},
+		}},
+		{name: "trial-has-no-pilot", tests: []string{"./internal/health", "-run=EndsWithItsPilot"}, patches: []patch{
+			{"health/progress.go", `piloting = request.LinksAreFull`, `piloting = false`},
 		}},
 		{name: "stalled-cluster-is-available", tests: sim("StatusIsNotAvailable"), patches: []patch{
 			{"health/progress.go", `return waiting && !answering`, `return waiting && !answering && false`},

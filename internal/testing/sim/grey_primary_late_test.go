@@ -5,14 +5,11 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-// These are points of TestAGreyPrimaryIsReplacedWithinFiveSeconds that run only with -grey-sweep.
-// Each runs for longer than it does there, so that the end of the failures shows.
+// These are points of TestAGreyPrimaryIsReplacedWithinFiveSeconds that run only with -grey-sweep,
+// and that have failed: the primary's resignation is late or lost, or its queue grows slowly.
 func TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges(t *testing.T) {
-	knownbug.Open(t, "known-grey-primary-replaced-late")
 	const long, usual = 1500 * time.Millisecond, 400 * time.Millisecond
 	cases := greyCases([]int64{1, 75, 100}, nil)
 	for _, point := range []struct {

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A few extreme points of the wide sweep still fail; journal/progress-monitor.md lists them.
+// The wide sweep takes about 40 minutes of one core, so CI runs it as a step of its own.
 var wideGreySweep = flag.Bool("grey-sweep", false, "sweep every grey fault over every size of cluster and election timeout")
 
 const (
@@ -142,11 +142,19 @@ func sweepGrey(t *testing.T, test func(*testing.T, *greyCluster, greyCase)) {
 	}
 }
 
+// greySpan returns for how long a sweep serves after a fault. A queue can grow for long before any write fails.
+func greySpan() time.Duration {
+	if *wideGreySweep {
+		return 30 * time.Second
+	}
+	return progressBound + 2*callDeadline
+}
+
 func TestAGreyPrimaryIsReplacedWithinFiveSeconds(t *testing.T) {
 	sweepGrey(t, func(t *testing.T, c *greyCluster, fault greyCase) {
 		grey := c.primary()
 		fault.begin(c, grey.machine)
-		took := c.serve(greyLoad, progressBound+2*callDeadline)
+		took := c.serve(greyLoad, greySpan())
 		t.Logf("writes failed for %v", took)
 		if took > progressBound || c.primary() == grey && !fault.tolerable {
 			t.Errorf("writes failed for %v\n  %s", took, c.describeAll())
@@ -158,7 +166,7 @@ func TestAGreyFollowerLosesItsClientsAndDeposesNobody(t *testing.T) {
 	sweepGrey(t, func(t *testing.T, c *greyCluster, fault greyCase) {
 		view := c.view()
 		fault.begin(c, c.machines[(int(c.primary().slot)+1)%c.plan.slots])
-		took := c.serve(greyLoad, progressBound+2*callDeadline)
+		took := c.serve(greyLoad, greySpan())
 		t.Logf("writes failed for %v", took)
 		if took > progressBound || c.view() != view {
 			t.Errorf("writes failed for %v, and the view went from %d to %d\n  %s", took, view, c.view(), c.describeAll())

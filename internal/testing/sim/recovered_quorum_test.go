@@ -4,18 +4,16 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // Every replica's outbound link carries half of what a primary needs, so all candidates fail their
 // trials. Then the links of four replicas of the seven are mended, which makes a sound quorum.
 // The delay depends on which candidate is tried next, so each run of four neighbours is mended in turn.
 func TestAQuorumThatHasRecoveredIsFoundInTime(t *testing.T) {
-	knownbug.Open(t, "known-recovered-quorum-found-late")
 	const replicas, quorum = 7, 4
 	for first := range replicas {
 		t.Run(fmt.Sprint("from ", first, " slots after the primary"), func(t *testing.T) {
+			t.Parallel()
 			c := newGreyCluster(replicas, 0)
 			c.serve(greyLoad, time.Second)
 			var mend []func()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -41,7 +40,6 @@ func newSharedLinkCluster(scale float64) *overloadCluster {
 
 // This is the lab's noisy-neighbour, with the same bytes a second in larger operations.
 func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
-	knownbug.Open(t, "stall-trials-starve-modest-certificates")
 	for _, floodAt := range []time.Duration{3 * time.Second, 3300 * time.Millisecond, 3700 * time.Millisecond} {
 		c := newSharedLinkCluster(1)
 		bulk := &application{tenant: 1, slots: []vsr.Slot{0, 1, 2, 3}, rate: linkCapacity / 4, callOps: 8, sessions: 1000, timeout: 2 * time.Second}

@@ -4,20 +4,18 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // Five replicas with the default settings. The link into one becomes too thin for its peers'
 // messages. Clients choose among the replicas that call themselves ready, as the Go client does.
 func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
-	knownbug.Open(t, "known-thin-inbound-replica-keeps-taking-writes")
 	for _, point := range []struct {
 		primary        bool
 		bytesPerSecond int64
 		rate           int
 	}{{false, greyLoadBytes / 100, greyLoad}, {true, greyLoadBytes * 3 / 100, greyLoad}, {true, 4 << 10, 100}, {false, 4 << 10, 100}} {
 		t.Run(fmt.Sprintf("%+v", point), func(t *testing.T) {
+			t.Parallel()
 			c := newGreyCluster(5, 0)
 			if point.rate < greyLoad {
 				c.next = func() *operation { return c.transfer(300) }

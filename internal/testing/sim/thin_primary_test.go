@@ -1,15 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Only the primary's links to two followers are thin, so any other member could carry the load.
 func TestAPrimaryWithThinLinksToTwoFollowersIsReplaced(t *testing.T) {
-	knownbug.Open(t, "promise-thin-primary-is-never-replaced")
 	c := newGreyCluster(5, 0)
 	c.serve(greyLoad, time.Second)
 	primary := only(c.primary().slot)
@@ -20,5 +20,87 @@ func TestAPrimaryWithThinLinksToTwoFollowersIsReplaced(t *testing.T) {
 	}
 	if took := c.serve(greyLoad, 30*time.Second); took > progressBound {
 		t.Errorf("four replicas have good links to each other, and a write that was sent %v after the fault began failed", took)
+	}
+}
+
+// A follower sends far less than a primary, so the same three replicas can carry the load under another primary.
+func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		// The old primary must first send what it has proposed. That is over a second of the load, so over 10 s at 10%.
+		for percent, bound := range map[int64]time.Duration{50: progressBound, 10: 4 * progressBound} {
+			t.Run(fmt.Sprintf("%d replicas/link out at %d%%", replicas, percent), func(t *testing.T) {
+				t.Parallel()
+				c := newGreyCluster(replicas, 0)
+				followers := replicas / 2
+				for k := followers + 1; k < replicas; k++ {
+					c.kill(c.follower(k), killed)
+				}
+				c.serve(greyLoad, 3*time.Second)
+				c.thinLink(c.outOf(c.primary().slot), greyLoadBytes*int64(followers)*percent/100)
+				if took := c.serve(greyLoad, bound+progressBound); took > bound {
+					t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+				}
+			})
+		}
+	}
+}
+
+// Here the two followers are as slow from every replica, so no other primary would do better.
+func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	c.serve(greyLoad, time.Second)
+	view := c.view()
+	for _, follower := range []*machine{c.follower(3), c.follower(4)} {
+		c.thinLink(c.into(follower.slot), greyLoadBytes/2)
+	}
+	c.serve(greyLoad, 20*time.Second)
+	if c.view() != view {
+		t.Errorf("the view went from %d to %d", view, c.view())
+	}
+}
+
+func TestOverloadChangesNoPrimaryOfABareQuorum(t *testing.T) {
+	const capacity = greyLoadBytes / 2
+	for _, replicas := range []int{3, 5} {
+		followers := replicas / 2
+		for name, limit := range map[string]func(*greyCluster, vsr.Slot){
+			"links out": func(c *greyCluster, slot vsr.Slot) { c.thinLink(c.outOf(slot), capacity*int64(followers)) },
+			"links in":  func(c *greyCluster, slot vsr.Slot) { c.thinLink(c.into(slot), capacity) },
+		} {
+			t.Run(fmt.Sprintf("%s/%d replicas", name, replicas), func(t *testing.T) {
+				t.Parallel()
+				c := newGreyCluster(replicas, 0)
+				view := c.view()
+				for k := followers + 1; k < replicas; k++ {
+					c.kill(c.follower(k), killed)
+				}
+				for _, m := range c.machines {
+					limit(c, m.slot)
+				}
+				c.serve(5*greyLoad, 20*time.Second)
+				if c.view() != view {
+					t.Errorf("the view went from %d to %d", view, c.view())
+				}
+			})
+		}
+	}
+}
+
+// Replica 0 is nearest to a quorum, and its thin links leave it a quorum but no spare.
+func TestANearReplicaWithoutASpareDoesNotLeadAgain(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	hub := c.primary()
+	for a := range (c.everyone() &^ only(hub.slot)).each {
+		for b := range (c.everyone() &^ only(hub.slot)).each {
+			c.net.links[a][b].delay = 20 * time.Millisecond
+		}
+	}
+	for _, follower := range []*machine{c.follower(3), c.follower(4)} {
+		c.thinLink(route{only(hub.slot), only(follower.slot), allClasses}, greyLoadBytes/2)
+	}
+	c.serve(greyLoad, 2*progressBound)
+	view := c.view()
+	if took := c.serve(greyLoad, 20*time.Second); took > 0 || c.view() != view || c.primary() == hub {
+		t.Errorf("writes failed for %v, and the view went from %d to %d", took, view, c.view())
 	}
 }

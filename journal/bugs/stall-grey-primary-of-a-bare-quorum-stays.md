@@ -1,0 +1,17 @@
+# A primary with a thin link was never replaced while the cluster had only a bare quorum
+
+**Status: fixed.**
+
+**How it showed.** A reading of the code raised the suspicion, and the simulator confirmed it. With all the members down that may be, the primary's outbound link falls to half of the need.
+Writes failed for as long as the fault lasted, although the same replicas carry the load under any other primary.
+
+**Cause.** A trial for slow links did not count the primary, so in a bare quorum no trial could pass. Nor could a successor have won without the primary's vote, which counts only once the successor has the whole log.
+
+**Fix.** If there are too few other voters, the primary counts, and need only receive. It answers each probe with an empty receipt that says when the probe arrived.
+That test is easier, and at the usual margin an overloaded bare quorum changed its primary. So the margin is applied twice, and the successor's links must be 2.25 times as fast.
+A handover in a bare quorum also waits until the successor has the whole log, since nothing could commit before that anyway.
+
+**Tests.** `TestAGreyPrimaryOfABareQuorumIsReplaced` and `TestOverloadChangesNoPrimaryOfABareQuorum` in the simulator.
+
+**Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for up to 15 s.
+No quorum is sound here, so the bound of 5 s does not apply.
