@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -58,4 +59,14 @@ func (r *Replica) tooManySilent() []int {
 func tooManySilentNotice(silent []int) string {
 	return fmt.Sprintf("too few voters, and no word from %s, which are enough to be running the cluster by themselves: "+
 		"bring them back, and go on without them only if you know that they are down", status.Name(silent))
+}
+
+// blockedWaitNotice names the silent slots that are not awaited themselves, such as standbys, but that
+// keep cold_start_wait from ending. It is empty if there are none.
+func (r *Replica) blockedWaitNotice(awaiting, tooManySilent []int) string {
+	others := slices.DeleteFunc(slices.Clone(tooManySilent), func(slot int) bool { return slices.Contains(awaiting, slot) })
+	if faults := r.state.Membership.Faults(); r.tuning.ColdStart > 0 && len(others) > 0 && len(awaiting) <= faults {
+		return fmt.Sprintf("; or start %s, since cold_start_wait cannot end while more than %d machines are silent", status.Name(others), faults)
+	}
+	return ""
 }

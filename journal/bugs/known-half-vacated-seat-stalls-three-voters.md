@@ -13,11 +13,26 @@ with one old image among three replicas (the run `undoes-vacancy`). With five re
 3. The disks of 1 and 3 go back to old images, which is within the budget, and the power fails.
 4. The log of 0 does not list 4, so 0, 1, 2 and 3 are a complete roll call. None of them holds the write.
 
+**What was tried next.** The half-way state can be removed altogether: the silent replica keeps its seat and its vote, and an entry only excuses it from roll calls. Replicas 1, 3 and 4 can then always elect.
+The specification has that design as `EXCUSED`. It begins with every disk already knowing of the excuse, so it stands for any number of rounds by which they might agree on that.
+
+| Run | Assumes | Result |
+|---|---|---|
+| `excused-voter` | Two disks forget, and any number of replicas are silent, as the guarantees allow. | **A write is lost** in 15 steps: the excused replica and two others commit it, those two forget, and a call goes without the first. |
+| `excused-voter-no-images` | No disk goes back unnoticed. | It holds. |
+| `excused-voter-is-faulty` | The silent replica is one of the two faults. | It holds. |
+
+So a replica that a cold start does not await (promise A3) cannot also count toward a quorum, unless P1 is weakened. That would trade a stall for a lost write.
+
+A third design vacates in two entries, of which the first can be undone. It would pass the test below, which holds back only the first entry. But the same stall would follow the second entry, so it was not built.
+
 **Why no other design helps.** The guarantees say that a cold start does not await a replica that was silent for a minute. From the moment at which any disk stops awaiting 4, no quorum may rely on 4's copy,
 by steps 3 and 4. Replica 4 is silent and cannot be told, so the others must refuse its vote, and must begin to do so *before* that moment. Further rounds of messages only move the time at which they begin.
 So there is always a time at which a replica that wakes is no voter until a quorum has seated it again. Until then it counts as faulty, and with 0 and 2 that makes three.
 
 The stall could be removed only by never vacating a silent seat, so that every dead machine would block every later cold start, or by risking that write.
+
+An operator chooses the balance with [`vacate`](../../docs/configuration.md#protocol): until it has passed, a silent replica keeps its vote, and a cold start awaits it.
 
 **What has changed.** A seat is now vacated [only if no replica hears its holder](protocol-one-faulty-primary-stalls-for-ever.md), so broken links to the primary no longer lead here.
 

@@ -21,10 +21,17 @@ That rule is the fix for [a fork after a swap](protocol-one-snapshot-forks-after
 In both, machines 2, 3 and 4 hold the same bytes and get the same messages, so they must do the same thing. M3 and C4 say that they go on in the first history.
 In the second, only two members are faulty, and going on starts a second cluster that lacks acknowledged writes, which breaks P1. ledgerlog stalls rather than guess, so P1 wins.
 
+**Could a part be had?** A second reading tried three narrower rules. Each of them loses writes within the budget.
+
+- *Go on if every member answers.* Three swaps make 0, 1, 5, 6 and 7 the members. Members 0 and 1 and the former member 2 are restored, and 3 and 4 return as they failed.
+  All five old members answer, and only two present members are faulty. `TestFiveOldDisksAwaitThreeStandbysThatMayHaveBecomeMembers` elects a second primary if the rule is taken out.
+- *Ignore a standby that the log shows to be dead, or without a seat.* It may have been repaired, seated and swapped in after the snapshots were taken.
+- *Make a swap leave a trace first.* The snapshots can be older than any trace, and the member that is swapped out is down. Only never swapping out a dead member would help, and that is what standbys are for.
+
 **Test.** `TestASilentStandbyDoesNotBlockAShortColdStart` in `internal/testing/sim` is the first history, and is expected to fail.
 `TestOldDisksAwaitAStandbyThatMayHaveBecomeAMember` is the second, and passes. With the rule taken out, the first test passes and the second elects a second primary.
 `TestAShortColdStartGoesOnOnceTheStandbyAnswers` shows that the standby's answer is all that is missing.
 
 **What remains.** Start any one of the silent machines, on an empty directory if need be, or run [`ledgerlog resume`](../../docs/runbooks.md#the-power-was-cut). Remove a standby that is gone for good.
-While members are silent too, status names only those members, and does not say that the standby would be enough.
+Status used to name only the silent members. It now also names the standby that would let the wait end (`TestStatusNamesTheStandbyThatAShortColdStartNeeds`).
 A fix needs a witness outside the replicas that says who the members are, as does [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md).

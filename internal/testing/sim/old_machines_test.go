@@ -60,7 +60,7 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 			write w at 0
 			isolate 5,6
 			wipe 3,4 over-budget
-			restore 0,1,2 over-budget
+			restore 0,1,2
 			start 0,1,2,3,4
 			never leader 0,1,2,3,4`,
 		"replaced machines, one of them in a vacant seat": `
@@ -115,6 +115,37 @@ func TestOldDisksAwaitAStandbyThatMayHaveBecomeAMember(t *testing.T) {
 		restore-machine 2,3
 		start 2,3,4
 		never leader 2,3,4
+		heal`)
+}
+
+func TestStatusNamesTheStandbyThatAShortColdStartNeeds(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(powerCutWithAStandby + `
+		start 2,3,4
+		wait 20`)
+	if advice := strings.Join(s.askStatus().Advice, "\n"); !strings.Contains(advice, "or start replica 5") {
+		t.Fatalf("the advice is:\n%s", advice)
+	}
+	s.playLines("start 5", "expect leader 2,3,4")
+}
+
+// All five members answer, and yet the three silent standbys are running the cluster. Only two of the old
+// disks are those of present members, so this is within the budget.
+func TestFiveOldDisksAwaitThreeStandbysThatMayHaveBecomeMembers(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(`cluster 5 standbys=3 impatient
+		wait 2
+		image 0,1,2
+		power-cut 3,4
+		await members 0,1,2,5,6
+		power-cut 2
+		await members 0,1,5,6,7
+		write w at 5
+		isolate 0,1,2,3,4
+		restore 0,1,2
+		start 0,1,2,3,4
+		never leader 0,1,2,3,4
+		expect leader 5,6,7
 		heal`)
 }
 

@@ -102,3 +102,14 @@ func TestABrokenLinkToAStandbyMovesThePrimaryAtMostOnce(t *testing.T) {
 		}
 	}
 }
+
+// With the link between two sites down, only replica 4 reaches everyone.
+func TestARestartWhileTwoSitesAreCutOffStallsNothing(t *testing.T) {
+	for _, restarted := range []string{"0", "1", "2", "4"} {
+		for _, cutFor := range []string{"0", "30"} {
+			s := &script{t: t}
+			s.playLines("cluster 5 sites=A,A,B,B,C", "write a at 0", "wait 1", "cut 0,1 -> 2,3", "cut 2,3 -> 0,1", "wait "+cutFor,
+				"kill "+restarted, "start "+restarted, "wait 40", "write b at 4", "expect committed b", "heal")
+		}
+	}
+}
