@@ -67,6 +67,11 @@ func TestAssess(t *testing.T) {
 			r[0].Peers[4].Reachable, r[4].LogID = false, "other"
 			return r
 		}, 4, 1, "host4 belongs to cluster test with log other"},
+		{"a removed replica is not taken for another cluster's", "PFFFF", func(r []Report) []Report {
+			removed := *r[4].Replica
+			removed.Slot = 5
+			return append(r, Report{Address: "host5", Replica: &removed})
+		}, 5, 2, "host5 is replica 5, which has been removed"},
 		{"a peer's copy falls behind", "PFRFF", func(r []Report) []Report {
 			r[0].Peers[2].Rebuild = &Rebuild{Phase: Segments, FallingBehind: true}
 			return r[:1]

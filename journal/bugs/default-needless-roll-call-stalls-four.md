@@ -16,5 +16,5 @@ complete a write, and one that does not counts as silent. Those reports travel a
 
 **What remains.** Suppose that no quorum of voters reaches each other for those four seconds, so that a call is needed. A member that dies in the few round trips between the check and the call's commit is then awaited.
 
-**Two related suspicions** no longer hold. With the link between two sites down, restarting any replica leaves the cluster taking writes (`TestARestartWhileTwoSitesAreCutOffStallsNothing`),
+**Two related suspicions** were tried, and do not hold. With the link between two sites down, restarting any replica leaves the cluster taking writes (`TestARestartWhileTwoSitesAreCutOffStallsNothing`),
 though a replica that reaches only two voters gets its own vote back only when the link does. And a replica that nobody can dial begins no call (`TestAReplicaThatNobodyCanDialBeginsNoRollCall`).

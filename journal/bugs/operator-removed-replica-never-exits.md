@@ -9,6 +9,7 @@
 **Fix.** The peer port now completes the TLS handshake with a revoked certificate, and then refuses the hello, so that it can give a reason. No frame passes. If the peer has executed
 the slot's removal, the reason names the log and the epoch of a committed roster without the slot. The replica exits only on that evidence, and never because it is merely refused.
 It ignores evidence of another log, or from before its own last change of members, since the slot may have been added again. A blank replica has no log to compare, so it needs a quorum of such peers.
+Status no longer says that a removed replica in the highest slot belongs to another cluster.
 
 **Tests.** `cmd/ledgerlog/testdata/removed-while-down.txtar`, `TestOnlyARemovedPeerIsToldOfItsRemoval` and `TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval`.
 
