@@ -209,6 +209,13 @@ func (b *bench) answerTrain() {
 	}
 }
 
+// passPilot answers a trial's first probe, which awaitTrain has found, and then its pilot.
+func (b *bench) passPilot(each func()) {
+	b.answerTrain()
+	b.awaitTrain(each)
+	b.answerTrain()
+}
+
 func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 	const rate = 1 << 20
 	b := newBench(false)
@@ -222,7 +229,7 @@ func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 		refuses      bool
 	}{{2 * b.tuning.TrialSpan, true}, {b.tuning.TrialSpan / 2, false}} {
 		b.awaitTrain(load)
-		b.answerTrain() // the pilot
+		b.passPilot(load)
 		bytes := b.awaitTrain(load)
 		b.run(test.repliesAfter, load)
 		b.answerTrain()
@@ -237,6 +244,8 @@ func TestATrialOnAFullLinkEndsWithItsPilot(t *testing.T) {
 	const capacity = 1e6
 	b := newBench(false)
 	b.peers[1].Progress.Request = TrialRequest{Number: 1, BytesPerSecond: clearlyMore(capacity), LinksAreFull: true}
+	b.awaitTrain(func() {})
+	b.answerTrain()                      // the first probe
 	bytes := b.awaitTrain(func() {}) / 2 // to each peer
 	pilot := len(b.probes)
 	b.run(time.Duration(float64(bytes)/capacity*float64(time.Second)), func() {})
@@ -274,7 +283,7 @@ func TestAGatewayThatRelapsesWaitsLongerForItsNextTrial(t *testing.T) {
 		if waited := b.now - blamedAt; waited != pauses*b.tuning.TrialPause {
 			t.Errorf("it waited for %v, and not for %d pauses", waited, pauses)
 		}
-		b.answerTrain() // the pilot
+		b.passPilot(func() {})
 		b.awaitTrain(func() {})
 		b.answerTrain()
 		b.run(time.Second, func() {})

@@ -86,7 +86,8 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 	}
 
 	request, result := s.request, p.peers.Peer(s.candidate).Progress.Result
-	if result.Number != request.Number && now-s.askedAt < 2*p.tuning.Patience {
+	patience := 2*p.tuning.Patience + time.Duration(wholeTrain)*p.peers.usualRTT(s.candidate) // each earlier stage takes a round trip
+	if result.Number != request.Number && now-s.askedAt < patience {
 		return "", 0
 	}
 	s.request = TrialRequest{}

@@ -81,13 +81,24 @@ type trial struct {
 	targets []target
 	needed  int // how many targets must reply in time
 
-	piloting  bool                        // the train on its way is the pilot
+	stage     stage                       // of the train on its way
 	train     uint64                      // that train's [Probe.Trial]
 	arriveBy  time.Duration               // the latest [Probe.Arrived] that is in time
 	awaited   [vsr.MaxSlots]int           // replies still to come from each peer
 	deadlines [vsr.MaxSlots]time.Duration // by when they must come
 	replied   int                         // how many targets have sent all their replies in time
 }
+
+// A stage is one of the trains of a trial. Each is sent only if the stage before it has passed.
+type stage uint8
+
+const (
+	// firstProbe is one probe of the pilot, with the whole pilot's time. It spares a link that is so
+	// thin that even the pilot would hold up acknowledgements.
+	firstProbe stage = iota
+	pilot
+	wholeTrain
+)
 
 // A target is a peer to which a trial sends.
 type target struct {
@@ -122,10 +133,15 @@ func (t *trial) shape(tuning Tuning) (count, bytes int, span time.Duration) {
 	count = min(wanted/minProbeBytes, trainProbes)
 	bytes = min(wanted/count, maxProbeBytes)
 	span = time.Duration(min(float64(count*bytes)/rate, tuning.Patience.Seconds()) * float64(time.Second))
-	if t.piloting {
-		return pilotProbes, count * bytes / pilotDivisor / pilotProbes, span / pilotDivisor * (pilotProbes + 1) / pilotProbes
+	if t.stage == wholeTrain {
+		return count, bytes, span
 	}
-	return count, bytes, span
+	bytes = count * bytes / pilotDivisor / pilotProbes
+	span = span / pilotDivisor * (pilotProbes + 1) / pilotProbes
+	if t.stage == firstProbe {
+		return 1, bytes, span
+	}
+	return pilotProbes, bytes, span
 }
 
 func (t *trial) onReply(now time.Duration, from vsr.Slot, p Probe) {

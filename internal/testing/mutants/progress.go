@@ -26,7 +26,7 @@ func init() {
 			{"health/checks.go", `return c.lateNow || c.slowSpare`, `return c.lateNow`},
 		}},
 		{name: "trial-has-no-pilot", tests: []string{"./internal/health", "-run=EndsWithItsPilot"}, patches: []patch{
-			{"health/progress.go", `piloting = request.LinksAreFull`, `piloting = false`},
+			{"health/progress.go", `if !request.LinksAreFull {`, `if true {`},
 		}},
 		{name: "stalled-cluster-is-available", tests: sim("StatusIsNotAvailable"), patches: []patch{
 			{"health/progress.go", `return waiting && !answering`, `return waiting && !answering && false`},
