@@ -160,7 +160,7 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	c.exits.Wait()
 	for p := range c.processes {
 		log, _ := os.ReadFile(c.file("log", p)) // it may never have run
-		line := regexp.MustCompile(`(?m)^(panic|fatal error): .*|msg=diverged.*`).Find(log)
+		line := regexp.MustCompile(`(?m)^(panic|fatal error): .*|^.*msg=diverged.*`).Find(log)
 		c.observe("crash", "", string(line), "a panic or a divergence in the log of process %d", p)
 		if c.tmpfs {
 			must(syscall.Unmount(c.file("disk", p), 0))

@@ -197,3 +197,20 @@ func TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks(t *testing.T) 
 		t.Errorf("no primary takes writes after the acknowledged write at %v", acknowledged)
 	}
 }
+
+// The two returning replicas confirm each other's state, at an entry that the cluster's branch reaches later.
+func TestALostBranchMakesNoSoundReplicaDoubtItsState(t *testing.T) {
+	knownbug.Open(t, "storage-lost-branch-outvotes-sound-replicas")
+	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 1, payments)
+	f.restart(f.withLost(f.images()), vsr.SetOf(2)) // there is no primary yet to contradict the two
+	f.runFor(2 * time.Second)
+	f.machines[2].distance, f.machines[3].distance, f.machines[4].distance = ms, away, away
+	for f.machines[0].replica.state.Commit.Index <= f.machines[4].replica.state.Commit.Index {
+		f.pay(1) // an idle replica samples its hash at each entry
+	}
+	for _, m := range f.machines[:3] {
+		if m.replica.divergence.begun > 0 {
+			t.Errorf("replica %d took its sound state for corrupt", m.slot)
+		}
+	}
+}
