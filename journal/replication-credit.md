@@ -69,6 +69,8 @@ After an absence of 2 s the replica voted at every point, in 0.4 to 17 s. That s
 
 ## Still missed
 
+This list is as of 1cc8334. [Slow spares](bugs/known-slow-spares-swing-and-stop-counting.md) and [returning replicas](bugs/known-restarted-replica-never-votes-under-overload.md) have since been worked on.
+
 - **Followers that work in steps of a second or more make the rate uneven.** Thirteen of the 56 bounded points miss the sweep's test, which demands a steady rate and a spare. All are slow disks, processors or execution, at 50% or less.
   Five replicas with processors at 35% range from 20 to 38%. Seven at 10% have a few bursts to 68%, probably when a step takes so long that the follower counts as stalled. Status errs on the safe side at those points.
   With a flight window of 4 MiB on these 2 MB/s links, the steps are longer still, and a pair with disks at 10% counts as stalled.

@@ -185,6 +185,11 @@ func (s *Shares) MostPeersHaveRoom(replicas int) bool {
 	return 2*busy < replicas-1
 }
 
+// AnyPeerBusy reports whether some other gateway is busy.
+func (s *Shares) AnyPeerBusy() bool {
+	return slices.ContainsFunc(s.peers, func(peer peerUsage) bool { return peer.busy })
+}
+
 // LocalBytes returns the bytes that are unanswered at this gateway.
 func (s *Shares) LocalBytes() int { return s.local.Total() }
 

@@ -159,6 +159,14 @@ func (g *Gateway) SubmitEntry(executed ledger.Position, kind vsr.Kind, body []by
 // RecentlyShed reports whether this replica has lately refused a write of its own accord, for overload.
 func (g *Gateway) RecentlyShed(now time.Duration) bool { return g.overload.Active(now) }
 
+// AnyBusy reports whether this gateway or another has lately refused a write as overloaded, or seen a standing queue.
+func (g *Gateway) AnyBusy(now time.Duration) bool {
+	return g.RecentlyShed(now) || g.admission.Saturated(now) || g.shares.AnyPeerBusy()
+}
+
+// UnansweredBytes returns the size of the writes that this gateway has admitted and not answered.
+func (g *Gateway) UnansweredBytes() int { return g.shares.LocalBytes() }
+
 // Idle reports whether every write has been answered.
 func (g *Gateway) Idle() bool { return len(g.precheck.queue) == 0 && len(g.batches) == 0 }
 

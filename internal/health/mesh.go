@@ -59,7 +59,7 @@ func (m *Monitor) DueLargePings(now time.Duration, among vsr.SlotSet, needed boo
 		if p.BadLinks.Has(m.config.Slot) {
 			interval = largeRetryInterval
 		}
-		if needed && p.WorstRTT()-p.RTT() > m.config.Heartbeat {
+		if needed && m.queues(slot) {
 			return false
 		}
 		due := m.exchangesBeacons(now, slot) && (p.largePingedAt == 0 || now-p.largePingedAt >= interval)
@@ -84,14 +84,20 @@ func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].
 //
 // A link is good if the peer's connections deliver, full packets too, and the usual round trip leaves
 // time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
-// so a link that is too thin for an election shows as a long round trip.
+// so a link that is too thin for an election shows as a long round trip. One that is too thin
+// for the log fails the tests in capacity.go.
 func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
 	return m.otherMembers().Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)
 		dropsLarge := p.SendsLargePings && now >= p.largeHeardUntil
-		return !delivers || dropsLarge || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
+		return !delivers || dropsLarge || p.capacity.thin() || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
 	})
+}
+
+// queues reports whether a beacon has lately waited on the link to a peer.
+func (m *Monitor) queues(slot vsr.Slot) bool {
+	return m.peers[slot].WorstRTT()-m.peers[slot].RTT() > m.config.Heartbeat
 }
 
 func (m *Monitor) otherMembers() vsr.SlotSet { return m.membership.Members &^ vsr.SetOf(m.config.Slot) }

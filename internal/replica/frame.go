@@ -157,6 +157,9 @@ func (r *Replica) Receive(slot vsr.Slot, frame []byte, back func(parts ...[]byte
 		r.observeBeaconClock(from, reading, &m)
 		r.onBeacon(slot, m, sameLog)
 	case health.Probe:
+		if m.Kind == health.ProbeReply {
+			r.health.CapacityProbeAnswered(r.now, slot, m)
+		}
 		r.progress.onProbe(slot, m)
 	case gateway.Forward:
 		if sameLog {

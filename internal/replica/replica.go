@@ -22,6 +22,7 @@
 //	beacons.go      the exchange of beacons, for package health
 //	peers.go        who the other replicas are, which follows the membership in the log
 //	progress.go     the inputs and decisions of the progress monitor
+//	stand_in.go     how a follower that the quorum waits for sheds its clients
 //	maintenance.go  flushes, compactions and trimming of the log
 //	background.go   the budget that all background I/O draws on
 //	scrub.go        the search for corruption on disk
@@ -146,6 +147,7 @@ type Replica struct {
 
 	progress    progress
 	flowControl flowControl
+	standIn     standIn
 	sequencer   sequencer
 	executor    executor
 	reader      reader
@@ -379,6 +381,7 @@ func (r *Replica) Tick() {
 	r.scrubber.tick(r.maintenance.checkpoint)
 	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
 	r.tickBusyTime()
+	r.tickStandIn()
 
 	// Beacons report this replica's condition, so they follow everything that can change it.
 	r.tickPeers()
@@ -408,7 +411,7 @@ func (r *Replica) tickBusyTime() {
 	elapsed := min(r.now-r.tickedAt, r.config.Flow.MaxTickGap) // any more was a pause of the whole process
 	r.tickedAt = r.now
 	busy := r.applied() < r.state.Commit.Index || r.machine.Prefetching()
-	r.flowControl.tick(elapsed, busy)
+	r.flowControl.tick(elapsed, busy, r.sequencer.overloaded())
 	if busy {
 		r.replayBound.addBusyTime(elapsed, r.executor.stalled())
 	}
@@ -463,7 +466,7 @@ func (r *Replica) fitToServe() bool {
 
 // Ready reports whether this replica takes new requests.
 func (r *Replica) Ready() bool {
-	return r.fitToServe() && !r.stopping && !r.progress.monitor.RefusesClients()
+	return r.fitToServe() && !r.stopping && !r.progress.monitor.RefusesClients() && !r.standIn.awaited
 }
 
 // Err returns why the process must stop, or nil. Once there is an error, the replica does nothing more.

@@ -274,6 +274,12 @@ func (s *sequencer) holds(kind func(vsr.Kind) bool) bool {
 		slices.ContainsFunc(s.pipeline.entries, func(e proposedEntry) bool { return kind(e.batches[0].Kind) })
 }
 
+// overloaded reports whether more is offered than the log can take. A busy gateway alone does not
+// show that, since its own link may be the cause.
+func (s *sequencer) overloaded() bool {
+	return s.state.Leading && s.oldestWait() > s.limits.QueueDelayTarget/6 && s.gateway.AnyBusy(s.now)
+}
+
 // oldestWait returns how long ago the oldest unanswered batch arrived, or zero if there is none.
 func (s *sequencer) oldestWait() time.Duration {
 	if len(s.unconfirmed) > 0 {

@@ -34,6 +34,8 @@ func (r *Replica) Submit(w gateway.PreparedWrite, done func([]ledger.Receipt, er
 		r.refuse(w.Count, ErrStale, done)
 	case r.space.report.Refusing: // the cluster's decision, not only this disk's
 		r.submitWithoutSpace(w.Write, done)
+	case r.standInIsFull():
+		r.refuse(w.Count, ErrBacklog, done)
 	default:
 		r.gateway.Submit(r.now, r.Position(), w, done)
 	}

@@ -104,13 +104,13 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | fixed | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops |
 | [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever |
 | [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute |
-| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | open | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
+| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | fixed | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
 | [stall-dead-standbys-depose-every-primary](stall-dead-standbys-depose-every-primary.md) | fixed | While three standbys were down, every primary was deposed after one second |
 | [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | fixed | A replica whose inbound link was very thin kept calling itself ready, and took writes that it could not answer, for up to half a minute, although four replicas were sound |
 | [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | fixed | A primary whose own links to two followers were thin stayed primary, and held the whole cluster to that rate, although any other member could carry the load |
 | [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | fixed | At twelve points of the grey sweep, writes still failed 5.5 to 9 s after a primary's link had degraded |
 | [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | fixed | After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again |
-| [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | open | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
+| [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | partly fixed | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
 | [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | fixed | Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again |
 | [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
 | [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
@@ -185,7 +185,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |
-| [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | partly fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
+| [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice |

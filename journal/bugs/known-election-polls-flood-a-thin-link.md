@@ -14,5 +14,6 @@ On sound links nothing changes. Two other ways were tried. Backing off by time a
 **Cost.** For 1.6 s after a peer has been slow to answer, an election that needs it may begin up to 0.2 s later.
 
 **What remains.** A link that heartbeats and beacons nearly fill keeps no primary for long. On real processes at 150 kbit/s, where framing adds to every message, primaries are now elected and lose their quorum
-again: two runs had gaps of 5 and 10 s. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md). The next thing to try is to send fewer heartbeats and beacons on a link that is late.
+again: two runs had gaps of 5 and 10 s. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md). A quarter of the beacons on a late link was tried, and helped at no rate from 5 to 14 KiB/s. Heartbeats and keepalives alone take 4.5 KB/s,
+so the follower still has several seconds of backlog when the others fail.
 `TestThreeVotersKeepAPrimaryOverAVeryThinLink` shows it at 8 KiB/s, and is expected to fail.

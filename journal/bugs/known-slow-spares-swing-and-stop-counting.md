@@ -1,15 +1,28 @@
 # With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare
 
-**Status: open.**
+**Status: partly fixed.**
 
-**How it showed.** Nine of the 56 bounded points of `-credit-sweep` fail. The rate swings by over a quarter, or status allows no failure although
+**How it showed.** Nine of the 56 bounded points of `-credit-sweep` failed, and later ten to thirteen. The rate swings by over a quarter, or status allows no failure although
 writes are being slowed. Status errs on the safe side.
 
-**Cause.** By reading: these followers report progress in steps of a second or more, and the controller and status estimate their lag in different
-ways.
+**Causes, and their fixes,** in `internal/flow`.
 
-**Fix.** The controller's gain is now half of what it was, which steadies the milder points. With disks or processors at 35% on five replicas, and other random
-choices of gateway, 5 runs of 12 had missed the test's limits, and now none of 18 does. The sweep as a whole is no better: about eleven of its points still fail. The next thing to try is to steer by the estimate that status uses.
+1. The controller steered by the backlog just after a step of the follower's work, when it is least. Status also sees it just before, when it can be twice as large. The controller now steers by that peak,
+   and allows for the stalls of a slow disk (`Lag.PeakBytes`, `Lag.Ripple`).
+2. The pace was the better of two short measures, so the burst after a stall inflated it. A follower that stays busy is now measured over up to six seconds.
+3. The limit went whenever the follower came within half a second, and the burst that followed put it far behind. The limit now stays until the follower has caught up.
+4. A follower whose every sync takes 1.6 s keeps up with any load, but always seems too far behind. Its pace was the log's own, so the limit dragged itself down to 1%. If small steps take as long as large ones, that time
+   is now latency, for which nothing is slowed (`Lag.Latency`).
 
-**Test.** `TestSlowSparesSetASteadyPaceAndStaySpares` and `TestSlowSparesAreNotWaitedForInVain` in the simulator, which is expected to fail:
-`scripts/known-bugs -v known-slow-spares-swing-and-stop-counting`.
+The controller's gain is also half of what it was.
+
+**Test.** `TestSlowSparesAreNotWaitedForInVain`, and `TestSlowSparesSetASteadyPaceOrAreShownAsLagging`. That test again has seven replicas with disks at 35%, and now asks status 50 times, where it asked once.
+CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and the 140 of `TestStatusKeepsItsWordBesideThinLinks`.
+
+**Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same.
+
+**What remains.** Seven points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
+
+- Disks at 10% stall for over two seconds at each segment, whatever the rate of writes.
+- Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
+- Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. This point passed when status was asked once, before followers timed their links.

@@ -14,20 +14,23 @@
 3. A follower's acknowledgements waited behind its own forwarded writes. They now take the urgent connection while those writes are late.
 4. With only a quorum left, the primary blamed its own links, and asked for one trial after another. None could pass, and each put 16 KiB on the link that commits needed. A trial that too few peers could answer is no longer sent.
 5. [Polls filled the link](known-election-polls-flood-a-thin-link.md).
+6. A follower sends little, so a thin link *out of* it, or between two followers, did not show until that follower was elected. Each pair of followers now times a packet train of 16 KiB
+   every two seconds (`internal/health/capacity.go`), and a link that fails four times in a row is bad. One full packet goes first, so a very thin link never gets the train.
+   A first version timed the train from when it was sent, and took slow processors for thin links. The time now runs from the reply to an empty probe.
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
-fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not.
+fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not. With fix 6 the seeds thin outbound links too.
+Fix 2 has `TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft`, fix 3 `TestAcknowledgementsOvertakeAFollowersForwardedWrites`, and fix 4 `TestABareQuorumSendsNoTrialThatCannotPass`.
+Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
 Under overload, spares whose pace is very near 1.3 Mbit/s may be waited for and given up by turns, so that the rate of writes swings.
+The trains take about 9 KB/s each way between each pair of followers, which is 105 KB/s in a cluster of five. They need no new message, and an older build echoes them.
 
 ## What remains
 
-Status measures a link by the traffic that it has. A follower sends little, so a thin link *out of* it, or between two followers, does not show until that follower is elected.
-With the default timeouts the sweep found no long stop. With the seeds' timeouts, which are four times shorter, 1 run of 2,500 had one: the only voter that could win had 128 KiB/s for six followers, and kept
-losing its quorum. So the seeds thin no outbound link in this phase.
+A follower's time to catch up is measured on its link from the primary. After a failover its backlog comes from another replica, over a link that has only shown 1.3 Mbit/s.
+`TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog` shows that, and is expected to fail.
 
-To close the gap, members would have to test the capacity of idle links. That was tried in a small way: even 1,500 bytes to each member every two seconds made
-[the election over a link of 16 KiB/s](known-election-polls-flood-a-thin-link.md) take over five seconds.
-`TestStatusReliesOnNoThinLinkBetweenFollowers` shows the gap, and is expected to fail.
+A shaper that lets a burst of 16 KiB pass at full speed also hides a thin link from the train.

@@ -98,6 +98,8 @@ func slowSparesSweep() (points []slowSpares) {
 			{5, "link", 25, bounded},
 			{5, "processor", 35, bounded},
 			{7, "link", 25, bounded},
+			{7, "disk", 35, bounded},
+			{5, "execution", 25, bounded},
 		}
 	}
 	for _, replicas := range []int{3, 5, 7} {
@@ -116,35 +118,54 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 	}
 	for i, point := range slowSparesSweep() {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
+			if slices.Contains(unsteadySpares, point) {
+				t.Skip("expected to fail: see TestVerySlowSparesSetASteadyPaceAndStaySpares")
+			}
 			t.Parallel()
-			c := newCreditCluster(point.replicas, point.maxLag)
-			for k := point.replicas/2 + 1; k < point.replicas; k++ {
-				c.slowDown(c.follower(k), point.by, point.percent)
-			}
-			// The overload's first moments leave a backlog, which takes long to work off at a tenth of the pace.
-			bounded := point.maxLag != flow.NoLagBound && point.replicas > 3
-			seconds := 22
-			if bounded && point.percent < 25 {
-				seconds = 90
-			}
-			commits := c.commitsBySecond(2*linkCapacity, seconds)
-			settled := commits[seconds-8:]
-			low, high := slices.Min(settled), slices.Max(settled)
-			sparePrimary := i/2%2 == 0
-			failed, stoppedFor := c.failAsStatusAllows(t, 2*linkCapacity, sparePrimary)
-			t.Logf("%v: commits %d to %d%%; %d may fail, which stops writes for %v; %v", point, low, high, failed, stoppedFor, commits[:22])
-
-			want := 100
-			if bounded {
-				want = point.percent
-			}
-			if low < want*6/10 || high-low > max(want/4, 5) {
-				t.Errorf("commits by second: %v", commits)
-			}
-			if bounded && failed == 0 {
-				t.Error("the bound left no spare")
-			}
+			point.run(t, i/2%2 == 0)
 		})
+	}
+}
+
+// run requires a steady rate and a spare, and then takes status at its word.
+func (s slowSpares) run(t *testing.T, sparePrimary bool) {
+	c := newCreditCluster(s.replicas, s.maxLag)
+	for k := s.replicas/2 + 1; k < s.replicas; k++ {
+		c.slowDown(c.follower(k), s.by, s.percent)
+	}
+	// The overload's first moments leave a backlog, which takes long to work off at a tenth of the pace.
+	bounded := s.maxLag != flow.NoLagBound && s.replicas > 3
+	seconds := 22
+	if bounded && s.percent < 25 {
+		seconds = 90
+	}
+	commits := c.commitsBySecond(2*linkCapacity, seconds)
+	settled := commits[seconds-8:]
+	low, high := slices.Min(settled), slices.Max(settled)
+	want := 100
+	if bounded {
+		want = s.percent
+		c.requireLastingSpare(t)
+	}
+	if low < want*6/10 || high-low > max(want/4, 5) {
+		t.Errorf("commits by second: %v", commits)
+	}
+
+	failed, stoppedFor := c.failAsStatusAllows(t, 2*linkCapacity, sparePrimary)
+	t.Logf("%v: commits %d to %d%%; %d may fail, which stops writes for %v; %v", s, low, high, failed, stoppedFor, commits[:22])
+}
+
+// requireLastingSpare asks status ten times a second, for five seconds of overload.
+func (c *overloadCluster) requireLastingSpare(t *testing.T) {
+	none, last := 0, status.Overview{}
+	for range 50 {
+		if said := c.askStatus(); said.Spare == 0 {
+			none, last = none+1, said
+		}
+		c.offer(2*linkCapacity, 100*time.Millisecond)
+	}
+	if none > 0 {
+		t.Errorf("writes are slowed, and %d times of 50 status said that no replica may fail: %q", none, last.Advice)
 	}
 }
 

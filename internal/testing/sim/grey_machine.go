@@ -97,10 +97,10 @@ func (p *process) chargeFrame(frame []byte) {
 
 // A greyDelay is the longest that a grey fault has lately delayed a frame to some process. The
 // frame's reading of its sender's clock is that old, and the promise about dates allows for it.
-type greyDelay struct{ length, at time.Duration }
+type greyDelay struct{ length, until time.Duration }
 
 func (d greyDelay) asOf(now time.Duration) time.Duration {
-	if now-d.at > timeSlack {
+	if now > d.until {
 		return 0
 	}
 	return d.length
@@ -109,7 +109,7 @@ func (d greyDelay) asOf(now time.Duration) time.Duration {
 func (p *process) noteGreyDelay(frame *packet) {
 	now := p.w.now
 	if delay := now - frame.sentAt; (frame.queued || p.loop.inTurn) && delay >= p.greyDelay.asOf(now) {
-		p.greyDelay = greyDelay{delay, now}
+		p.greyDelay = greyDelay{delay, now + 2*p.w.plan.replica.Protocol.WithDefaults().Election} // for as long as the reading is used
 	}
 }
 

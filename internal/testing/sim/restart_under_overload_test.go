@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // Five equal replicas, whose inbound links are the bottleneck. One follower restarts, and is away for 3 s.
 func TestARestartedReplicaRegainsItsVoteUnderOverload(t *testing.T) {
-	knownbug.Open(t, "known-restarted-replica-never-votes-under-overload")
 	for _, percent := range []int{70, 150} {
 		t.Run(fmt.Sprintf("load at %d%% of capacity", percent), func(t *testing.T) {
+			t.Parallel()
 			c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
 			for _, m := range c.machines {
 				clear(c.net.links[m.slot][:])

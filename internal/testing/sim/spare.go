@@ -33,7 +33,7 @@ func (w *world) requireSparesBesideLaggards() {
 	w.plan.memoBytes = pick(w.rand, w.plan.memoBytes, 800)
 	for slot := range w.some(1+w.rand.IntN(w.plan.slots/2), w.everyone()&^only(primary.slot)).each {
 		if w.chance(0.6) {
-			on := pick(w.rand, route{w.everyone(), only(slot), protocolClass | bulkClass}, w.into(slot))
+			on := pick(w.rand, route{w.everyone(), only(slot), protocolClass | bulkClass}, w.into(slot), w.outOf(slot))
 			w.thinLink(on, pick[int64](w.rand, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10))
 		} else {
 			w.note("execution is slow on %d", slot)

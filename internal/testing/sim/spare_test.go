@@ -295,7 +295,6 @@ func TestAFullLinkToOneFollowerChangesNoPrimary(t *testing.T) {
 
 // The links between these followers carry their beacons, and a fifth of the load.
 func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
 	const followers = slotSet(0b11100)
 	c := newThreeSiteCluster()
 	for slot := range followers.each {
@@ -303,6 +302,43 @@ func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
 	}
 	c.serve(100, 13*time.Second)
 	c.failAndServe(t, 0, c.machines[:2]...)
+}
+
+// A follower sends so little that only a test of its link shows the fault, and shows that the fault has ended.
+func TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin(t *testing.T) {
+	for kibibytes, want := range map[int64]int{16: 1, 48: 1, 128: 1, 1024: 2} {
+		t.Run(fmt.Sprint(kibibytes), func(t *testing.T) {
+			t.Parallel()
+			c := newGreyCluster(5, 0)
+			view := c.view()
+			end := c.thinLink(c.outOf(c.follower(4).slot), kibibytes<<10)
+			c.runFor(4 * time.Second)
+			for range 100 {
+				if said := c.askStatus(); said.Spare != want {
+					t.Fatalf("at %v, %d more may fail, and the advice is %q", c.now, said.Spare, said.Advice)
+				}
+				c.runFor(100 * time.Millisecond)
+			}
+			end()
+			c.runFor(5 * time.Second)
+			if said := c.askStatus(); said.Spare != 2 || c.view() != view {
+				t.Errorf("afterwards %d more may fail, in view %d, and the advice is %q", said.Spare, c.view(), said.Advice)
+			}
+		})
+	}
+}
+
+// One follower is over a second behind, and its links to the others carry a tenth of what its link to the primary does.
+func TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
+	for slot := range slow.each {
+		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
+		c.thinLink(route{c.everyone() &^ primary, only(slot), allClasses}, linkBytes/8)
+	}
+	c.offer(2*linkCapacity, 20*time.Second)
+	c.failAsStatusAllows(t, 2*linkCapacity, false)
 }
 
 // Heartbeats and beacons alone fill this link.

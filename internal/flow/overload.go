@@ -1,0 +1,81 @@
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// overloadPause is the longest pause within one overload. Refused clients back off, and then return.
+	overloadPause = 500 * time.Millisecond
+	// leastShare is the part of the capacity that clients keep, whatever a returning follower needs.
+	leastShare = 0.54
+	// bestPaceSpan is the time over which a follower's best pace is forgotten.
+	bestPaceSpan = 30 * time.Second
+)
+
+// An overloadMeter measures the rate at which the log grows during a lasting overload. That is the
+// cluster's capacity, whether its links, its disks or its processors are the bottleneck.
+type overloadMeter struct {
+	since, until   time.Duration // the present overload, with pauses of up to overloadPause
+	bytesPerSecond float64       // a moving average over capacitySpan
+}
+
+// tick takes in the bytes proposed since the last tick. The average stands still while it is what limits writes.
+func (o *overloadMeter) tick(now time.Duration, a Activity, bytes int, limiting bool) {
+	if a.Overloaded {
+		if now >= o.until {
+			o.since = now
+		}
+		o.until = now + overloadPause
+	}
+	if a.Elapsed > 0 && !limiting {
+		span := min(max(now-o.since, a.Elapsed), capacitySpan)
+		o.bytesPerSecond += (float64(bytes)/a.Elapsed.Seconds() - o.bytesPerSecond) * min(a.Elapsed.Seconds()/span.Seconds(), 1)
+	}
+}
+
+// capacity is infinite unless the overload has lasted for capacitySpan.
+func (o *overloadMeter) capacity(now time.Duration) float64 {
+	if now >= o.until || o.until-overloadPause-o.since < capacitySpan {
+		return math.Inf(1)
+	}
+	return o.bytesPerSecond
+}
+
+// A comeback is what the primary remembers of a follower that has been away.
+type comeback struct {
+	active   bool    // the follower has not been a level voter since
+	bestPace float64 // bytes a second; it decays over bestPaceSpan
+}
+
+func (b *comeback) tick(elapsed time.Duration, f Follower) {
+	away := !f.Votes || f.WorkingFor == 0
+	b.active = away || b.active && !f.level()
+	b.bestPace *= max(1-elapsed.Seconds()/bestPaceSpan.Seconds(), 0)
+	if f.WorkingFor > 0 {
+		b.bestPace = max(b.bestPace, f.BytesPerSecond)
+	}
+	b.bestPace = max(b.bestPace, f.FetchBytesPerSecond)
+}
+
+// overloadRate returns the rate that lets the follower catch up during an overload, which leaves it nothing
+// otherwise. The rate is at least leastShare of the capacity.
+//
+// A follower's pace is uneven while it fetches from its peers, and is zero while it copies a checkpoint.
+// So the follower is helped if it has lately shown half of the capacity. A slower one could not keep up as a voter.
+func (b *comeback) overloadRate(f Follower, capacity float64) float64 {
+	rate := catchUpShare * f.BytesPerSecond
+	switch {
+	case f.Votes:
+		rate = f.rateAt(catchUpShare)
+	case f.WorkingFor == 0:
+		rate = catchUpShare * f.FetchBytesPerSecond
+	}
+	rate = max(rate, capacity*leastShare)
+	needsHelp := f.FetchBytesPerSecond > 0 || f.WorkingFor > 0 && !f.level()
+	if !needsHelp || b.bestPace <= capacity/2 || rate >= capacity {
+		return math.Inf(1)
+	}
+	return rate
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+)
+
+// The estimate was once capped at the target delay. Beside a slow quorum, every batch then committed
+// just after its deadline, and no client had an answer.
+func TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft(t *testing.T) {
+	const now, took = 10 * time.Second, 900 * time.Millisecond
+	s := sequencer{shared: &shared{now: now}, limits: flow.Tuning{}.WithDefaults(), lastTook: took}
+	s.pipeline.push(proposedEntry{proposedAt: now - took})
+	for timeLeft, want := range map[time.Duration]bool{took - time.Millisecond: true, took + time.Millisecond: false} {
+		batch := forwardedBatch{arrivedAt: now}
+		batch.TimeLeft = timeLeft
+		if got := s.wouldBeLate(&batch); got != want {
+			t.Errorf("entries take %v, and a batch with %v left is late: %t", took, timeLeft, got)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// After a failure the quorum may need a follower that was too slow to keep up. Writes stop until
+// that follower has caught up, and status has promised that this is brief. But the stop makes clients
+// try other replicas, and their writes would take the follower's link and its processors. So such a
+// stand-in first takes no clients, and then for a while takes only a few writes at a time.
+
+const (
+	// standInTime is for how long a stand-in stays wary after it has caught up. By then admission control
+	// has seen the new quorum's pace.
+	standInTime = 5 * time.Second
+	// standInBytes is how much of its clients' writes may be unanswered meanwhile.
+	standInBytes = 64 << 10
+)
+
+// A standIn notes whether the quorum waits for this follower to catch up.
+type standIn struct {
+	awaited   bool
+	waryUntil time.Duration
+}
+
+func (r *Replica) tickStandIn() {
+	r.standIn.awaited = r.quorumAwaitsThisFollower()
+	if r.standIn.awaited {
+		r.probe("quorum waits for a follower that is behind")
+		r.standIn.waryUntil = r.now + standInTime
+	}
+}
+
+// quorumAwaitsThisFollower reports whether this voter lacks committed entries, and the running voters
+// that keep up are too few for a quorum.
+func (r *Replica) quorumAwaitsThisFollower() bool {
+	s, behind := &r.state, r.flowControl.behind
+	lacksEntries := s.Head.Index < r.health.Peer(s.Primary).Applied
+	if !s.Voter || s.Leading || !lacksEntries || !behind(s.Slot) {
+		return false
+	}
+	level := s.Membership.Members.Where(func(slot vsr.Slot) bool {
+		return r.health.Reachable(r.now, slot) && r.health.Peer(slot).Role.Votes() && !behind(slot)
+	})
+	return !s.Membership.HasQuorum(level)
+}
+
+// standInIsFull reports whether this follower has lately held up the quorum, and should take no more writes now.
+func (r *Replica) standInIsFull() bool {
+	return r.now < r.standIn.waryUntil && !r.state.Leading && r.gateway.UnansweredBytes() >= standInBytes
+}
