@@ -74,7 +74,11 @@ func TestAFullReplicaForgetsNothingWhenItMakesRoom(t *testing.T) {
 	c := newFiniteCluster(t, 0)
 	small := smallDisk{1024, fillRate, 0}.overfill(c)
 	c.retain(smallDiskRetainBytes)
+	space, err := small.disk.fs.Space()
+	must(err)
 	begun := func() bool {
+		// Another program takes whatever expiry frees, so that the replica surely needs more.
+		small.disk.fs.SetCapacity(small.disk.fs.Bytes() + 256<<10)
 		base, err := wal.StoredBase(small.disk.contents())
 		return err == nil && base.Index > 0
 	}
@@ -84,6 +88,7 @@ func TestAFullReplicaForgetsNothingWhenItMakesRoom(t *testing.T) {
 	before := small.process.replica.Protocol().State()
 	c.kill(small, killed)
 	image := small.disk.fs
+	image.SetCapacity(space.TotalBytes)
 	for calls, crashed := 1, true; crashed; calls++ {
 		c.kill(small, killed)
 		small.disk.fs = image.Clone()
