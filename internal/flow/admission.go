@@ -18,6 +18,8 @@ const (
 	// gateways mistake a slow cluster for a queue and lower the limit, their batches come to
 	// count as unqueued, and the latency of those batches corrects the baseline.
 	unqueuedBytes = 128 << 10
+	// minWindowBytes is the send window of an idle cluster. It is 0.06 s of work on links of 2 MB/s.
+	minWindowBytes = 128 << 10
 	// periodsPerTargetDelay is how many times in one target delay the throughput is measured.
 	periodsPerTargetDelay = 6
 	// deadlineUse is the part of a caller's remaining time that a write may be expected to take.
@@ -88,6 +90,10 @@ func NewAdmission(t Tuning) Admission {
 func (a *Admission) Limit() int {
 	return min(max(int(a.steadyBytes()+a.burstLeftBytes), admissionMinBytes), admissionMaxBytes)
 }
+
+// Window returns how many bytes of writes may be on their way from the gateways to a quorum. The rest
+// of the burst allowance waits at the gateways. The window grows with the throughput, as in TCP's slow start.
+func (a *Admission) Window() int { return int(a.steadyBytes()) + minWindowBytes }
 
 // steadyBytes returns the limit without the burst allowance.
 func (a *Admission) steadyBytes() float64 { return a.doneBytes * (1 + a.inTargetDelays(a.baseline())) }

@@ -77,6 +77,22 @@ func TestSharesAreDividedAmongTenantsAndThenAmongGateways(t *testing.T) {
 	}
 }
 
+// While one tenant holds far more than its share, the queue is long, and the others need more than theirs.
+func TestATenantMayHoldThreeQuartersOfWhatALargerOneHolds(t *testing.T) {
+	const bulk, other, now = 1, 2, time.Minute
+	s := NewShares(tuning)
+	s.Add(other, 500_000)
+	s.Observe(now, 1, Usage{Holdings: []Holding{{bulk, 900_000}}})
+	s.Observe(now, 2, Usage{Holdings: []Holding{{bulk, 20_000}}})
+	s.Tick(now, 1_000_000)
+	if got := fill(&s, other); got != 190 {
+		t.Errorf("beside a tenant with 920 kB, one with 500 kB got %d kB more, want 690 kB in all", got)
+	}
+	if got := fill(&s, bulk); got < 239 || got > 240 {
+		t.Errorf("the bulk writer got %d kB here, want half of what its modest gateway leaves of an equal share", got)
+	}
+}
+
 func TestOnlyAFloodOfRefusalsIsHeldBack(t *testing.T) {
 	var p RefusalPacer
 	now := time.Minute

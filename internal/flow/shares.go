@@ -57,10 +57,12 @@ type Shares struct {
 	peers []peerUsage       // the reports that have not expired
 
 	// These are as of the last Tick.
-	level        int    // bytes that a tenant may hold in the whole cluster
-	largest      Tenant // the tenant that holds the most in the whole cluster
-	largestBytes int    // what that tenant holds
-	peerBytes    int    // that are unanswered at all other gateways
+	cluster      FairQuota[Tenant] // bytes that are unanswered at all gateways
+	window       int               // bytes that a tenant may have sent in the whole cluster
+	level        int               // bytes that a tenant may hold in the whole cluster
+	largest      Tenant            // the tenant that holds the most in the whole cluster
+	largestBytes int               // what that tenant holds
+	peerBytes    int               // that are unanswered at all other gateways
 }
 
 type peerUsage struct {
@@ -138,9 +140,24 @@ func (s *Shares) Tick(now time.Duration, limit int) {
 	for t, bytes := range s.local.All() {
 		cluster.Add(t, bytes)
 	}
+	s.cluster = cluster
 	s.level = cluster.Level(limit)
 	s.largest = cluster.Largest()
 	s.largestBytes = cluster.Held(s.largest)
+}
+
+// SetWindow divides [Admission.Window] among the tenants. Call it after [Shares.Tick].
+func (s *Shares) SetWindow(window int) { s.window = s.cluster.Level(window) }
+
+// Window returns how many bytes a tenant may have sent from this gateway. The tenant's part of the
+// cluster's window is divided among the gateways in proportion to what it holds at each.
+func (s *Shares) Window(t Tenant) int {
+	own := s.local.Held(t)
+	total := own
+	for _, peer := range s.peers {
+		total += peer.bytes[t]
+	}
+	return int(int64(s.window) * int64(own) / int64(max(total, 1)))
 }
 
 // TakeHoldings returns this gateway's holdings for a report, or nil if they are not worth one.

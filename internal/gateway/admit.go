@@ -61,7 +61,7 @@ func (g *Gateway) admit(now time.Duration, req *request) error {
 		return errOverShare
 	}
 	timeLeft := req.deadline - now
-	if timeLeft <= g.expectedLatency(now) {
+	if timeLeft <= g.queueWait(now, req.tenant)+g.expectedLatency(now) {
 		return ErrDeadline
 	}
 	// Callers whose deadlines are near the usual latency would fill the queue until all of them
@@ -130,6 +130,7 @@ func (g *Gateway) tickShares(now time.Duration, replicas int) {
 		g.CountRefused(now, int(count), ErrBacklog)
 	}
 	g.shares.Tick(now, g.admission.Limit())
+	g.shares.SetWindow(g.admission.Window())
 
 	// In a cluster-wide overload, the gateways begin and cease to refuse at slightly different times.
 	shedding := g.RecentlyShed(now)
@@ -159,11 +160,13 @@ func (g *Gateway) charge(b *batch, charged bool) {
 	}
 	b.charged = charged
 	for i := range b.requests {
-		if req := &b.requests[i]; charged {
-			g.shares.Add(req.tenant, len(req.ops))
-		} else {
-			g.shares.Add(req.tenant, -len(req.ops))
+		req := &b.requests[i]
+		bytes := len(req.ops)
+		if !charged {
+			bytes = -bytes
 		}
+		g.shares.Add(req.tenant, bytes)
+		g.batched.Add(req.tenant, bytes)
 	}
 }
 

@@ -19,6 +19,8 @@ type batch struct {
 	parts     [][]byte // the requests' bodies
 	count     int      // of operations
 	arrivedAt time.Duration
+	expiresAt time.Duration   // when the gateway gives up: a lifetime after the batch began, or its latest request arrived, whichever is sooner
+	queuedFor time.Duration   // the longest that any of its requests waited in a send queue
 	horizon   ledger.Position // the earliest of its requests' horizons
 	deadline  time.Duration   // the latest of its requests' deadlines
 	charged   bool            // it counts against its tenants' shares
@@ -50,7 +52,10 @@ func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 	b.count += req.count
 	b.horizon = min(b.horizon, req.horizon)
 	b.deadline = max(b.deadline, req.deadline)
+	b.expiresAt = max(b.expiresAt, min(b.arrivedAt, req.arrivedAt)+g.tuning.BatchLifetime)
+	b.queuedFor = max(b.queuedFor, req.queuedFor)
 	g.shares.Add(req.tenant, len(req.ops))
+	g.batched.Add(req.tenant, len(req.ops))
 	g.unsent = true
 }
 
@@ -59,6 +64,9 @@ func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 // A follower spaces its batches, so that they grow with load. But if piggyback is set, another
 // frame is leaving anyway and sending costs next to nothing, so the batches go at once.
 func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
+	if len(g.sendQueues) > 0 {
+		g.releaseQueued(now)
+	}
 	if !g.unsent || !state.InTouch {
 		return
 	}
@@ -164,7 +172,7 @@ func (g *Gateway) remove(i int) {
 
 // complete hands out the receipts of a batch that has committed.
 func (g *Gateway) complete(now time.Duration, state *vsr.State, b *batch, receipts []ledger.Receipt) {
-	latency := now - b.arrivedAt
+	latency := b.queuedFor + now - b.arrivedAt
 	g.admission.Answered(now, b.Batch, g.log(state))
 	g.worstLatency = max(g.worstLatency, latency)
 	g.counters.Committed += int64(b.count)

@@ -4,6 +4,7 @@
 //	gateway.go   the way in; start reading here
 //	admit.go     admission control: fair shares and deadlines
 //	precheck.go  answers old retries from the local disk, before they reach the log
+//	sendqueue.go makes a burst wait here, where it delays only its own tenant
 //	forward.go   batches requests, sends them, and handles the results
 //	horizon.go   keeps a long-delayed copy of a request from running twice
 //	messages.go  what gateways and the primary say to each other
@@ -72,6 +73,9 @@ type Gateway struct {
 	unsent     bool     // some batch may need sending
 	lastSentAt time.Duration
 
+	sendQueues []*sendQueue
+	batched    flow.FairQuota[flow.Tenant] // bytes in the batches that count against their tenants' shares
+
 	admission  flow.Admission
 	shares     flow.Shares
 	early      earlyRefusals
@@ -114,6 +118,8 @@ type request struct {
 	ops        []byte
 	count      int // of operations
 	tenant     flow.Tenant
+	arrivedAt  time.Duration
+	queuedFor  time.Duration // in its tenant's send queue
 	deadline   time.Duration // after which no attempt may be proposed
 	horizon    ledger.Position
 	maxHorizon ledger.Position // the latest that may replace a horizon that has expired
@@ -132,6 +138,7 @@ func New(config Config, host Host) *Gateway {
 	}
 	g.early.full.Store(new([]flow.Tenant))
 	g.shares.Tick(0, g.admission.Limit())
+	g.shares.SetWindow(g.admission.Window())
 	return g
 }
 
@@ -143,7 +150,7 @@ func (g *Gateway) Submit(now time.Duration, executed ledger.Position, w Prepared
 	case refusal != nil:
 		g.refuse(now, req, refusal)
 	case len(w.PossibleDuplicates) == 0:
-		g.enqueue(vsr.KindOperations, req)
+		g.enqueueWrite(req)
 	default:
 		g.submitToPrecheck(now, req, w.PossibleDuplicates)
 	}
@@ -168,7 +175,9 @@ func (g *Gateway) AnyBusy(now time.Duration) bool {
 func (g *Gateway) UnansweredBytes() int { return g.shares.LocalBytes() }
 
 // Idle reports whether every write has been answered.
-func (g *Gateway) Idle() bool { return len(g.precheck.queue) == 0 && len(g.batches) == 0 }
+func (g *Gateway) Idle() bool {
+	return len(g.precheck.queue) == 0 && len(g.sendQueues) == 0 && len(g.batches) == 0
+}
 
 // Holds reports whether a batch of some kind is waiting for its answer.
 func (g *Gateway) Holds(kind func(vsr.Kind) bool) bool {
@@ -205,7 +214,8 @@ func (g *Gateway) Tick(now time.Duration, state *vsr.State, route Route) {
 	if state.InTouch {
 		g.tickAdmission(now, state, route)
 	}
-	g.abandon(ErrNotReady, func(b *batch) bool { return route.Lost || now-b.arrivedAt > g.tuning.BatchLifetime })
+	g.abandon(ErrNotReady, func(b *batch) bool { return route.Lost || now > b.expiresAt })
+	g.tickSendQueues(now, route.Lost)
 	g.discountOverdue(now, state)
 	g.tickShares(now, state.Membership.Members.Len())
 }
@@ -266,5 +276,6 @@ func (g *Gateway) Close() {
 	for _, q := range g.leavePrecheck(anyRequest) {
 		g.enqueueUnanswered(q)
 	}
+	g.refuseQueued(g.host.Now(), ErrNotReady, func(*request) bool { return true })
 	g.abandon(ErrNotReady, func(*batch) bool { return true })
 }

@@ -65,6 +65,7 @@ func (g *Gateway) newRequest(w PreparedWrite, executed ledger.Position, done fun
 		ops:        w.Ops,
 		count:      w.Count,
 		tenant:     w.Tenant,
+		arrivedAt:  w.ArrivedAt,
 		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
 		horizon:    horizon,
 		maxHorizon: maxHorizon,

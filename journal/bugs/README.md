@@ -112,7 +112,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | fixed | After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again |
 | [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | partly fixed | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare |
 | [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | fixed | Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again |
-| [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | open | In the first two seconds of another certificate's flood, a certificate that asks for less than its share is refused |
+| [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | fixed | In the first two seconds of another certificate's flood, a certificate that asked for less than its share was refused |
 | [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle |
 | [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load |
 | [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | fixed | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 |

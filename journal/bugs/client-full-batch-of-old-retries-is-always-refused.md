@@ -12,7 +12,7 @@ the writes of the batch's own certificate were refused meanwhile. That included 
 
 - The pre-check refuses a request when its deadline passes, and keeps the receipts that it has found for a large request for up to a minute (`internal/gateway/lookupcache.go`).
   The next attempt at that replica goes on from there. So the batch is answered after about the time that its look-ups take, whatever the deadline.
-- Certificates take turns at the disk. Within a certificate, requests that are mostly new go first, then those with few old retries, and then large ones. Each of the three classes has its own quota.
+- Certificates take turns at the disk. Within a certificate, requests that are mostly new go first, then those with up to eight look-ups, and then the rest. Each of the three classes has its own quota.
 
 **Tests.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered`, `TestWritesDoNotWaitBehindAStormOfOldRetries` and `TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon`, in `internal/gateway`.
 The first used to expect an answer to the first attempt, after 3.5 s. It now allows further attempts within 4 s, and also requires that none is held past its deadline.

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,10 +35,6 @@ func sweep[Point any](t *testing.T, usual int, points []Point, test func(*testin
 const ms = time.Millisecond
 
 var everySlot = []vsr.Slot{0, 1, 2}
-
-// onset is how long a sudden flood may disturb the simulated cluster. That cluster is so slow that
-// the burst allowance alone is over a second's work.
-const onset = 2500 * ms
 
 // requireBusy checks property 3 of docs/flow-control.md while there is a backlog: goodput is at
 // least 80% of capacity in every second.
@@ -87,8 +84,11 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 		app := &application{slots: everySlot, rate: 10 * linkCapacity, callOps: p.callOps, sessions: p.sessions, timeout: p.timeout, goClient: p.goClient}
 		c.serve(400*ms, app)
 		app.rate = linkCapacity * 3 / 4 // the backlog keeps every session busy
-		c.serve(onset-400*ms, app)
-		c.requireBusy(t, 2, app)
+		early := app.served
+		if c.serve(600*ms, app); early+app.served < linkCapacity*8/10 {
+			t.Errorf("%d operations were served in the flood's first second", early+app.served)
+		}
+		c.requireBusy(t, 4, app)
 		app.rate = linkCapacity / 10
 		c.requireCalm(t, app)
 	})
@@ -125,17 +125,18 @@ func TestCertificatesShareCapacityFairly(t *testing.T) {
 		c := newOverloadCluster(func(*plan) {})
 		bulk := &application{tenant: 1, slots: p.bulkSlots, rate: 10 * linkCapacity, callOps: p.bulkCallOps, sessions: 4000 / p.bulkCallOps, timeout: callDeadline}
 		other := &application{tenant: 2, slots: p.otherSlots, rate: p.otherRate, callOps: 4, sessions: 300, timeout: callDeadline}
-		c.serve(onset+time.Second, bulk, other)
-		c.serve(2*time.Second, bulk, other)
 		const capacity = 2 * linkCapacity
 		modest := p.otherRate < linkCapacity/2
-		switch {
-		case bulk.served+other.served < capacity*8/10:
-			t.Errorf("capacity is unused: %+v and %+v", bulk.tally, other.tally)
-		case modest && other.refused+other.timedOut > 0:
-			t.Errorf("the modest certificate suffered: %+v", other.tally)
-		case !modest && min(bulk.served, other.served) < capacity*4/10:
-			t.Errorf("the shares are unequal: %+v and %+v", bulk.tally, other.tally)
+		for second := 0; second < 6; second += 2 {
+			c.serve(2*time.Second, bulk, other)
+			switch {
+			case bulk.served+other.served < capacity*8/10:
+				t.Errorf("from second %d, capacity is unused: %+v and %+v", second, bulk.tally, other.tally)
+			case modest && other.refused+other.timedOut > 0:
+				t.Errorf("from second %d, the modest certificate suffered: %+v", second, other.tally)
+			case !modest && min(bulk.served, other.served) < capacity*4/10:
+				t.Errorf("from second %d, the shares are unequal: %+v and %+v", second, bulk.tally, other.tally)
+			}
 		}
 	})
 }
@@ -166,6 +167,37 @@ func TestOldRetriesAndLookupsCrowdOutNobody(t *testing.T) {
 	for i, r := range others {
 		if !r.ended || r.err != nil {
 			t.Fatalf("request %d of the quiet certificate ended with %v", i, r.err)
+		}
+	}
+}
+
+// The batches of new transfers have one old retry each. A Bloom filter matches some of the single transfers by chance.
+func TestNewTransfersSurviveTheirOwnCertificatesOldRetries(t *testing.T) {
+	c := newOverloadCluster(func(p *plan) {
+		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*ms
+		p.replica.Store = steadyPlan(3).replica.Store
+	})
+	c.next = func() *operation { return c.transfer(0) }
+	c.offer(5000, time.Second)
+	c.offer(0, time.Second)
+	p, old := c.primary(), c.clients.sent[:4000]
+	var storm, others []*request
+	for step := range 200 {
+		storm = append(storm, c.write(p, old[step%40*100:][:100]...))
+		ops := []*operation{old[step]}
+		for len(ops) < 16 {
+			ops = append(ops, c.next())
+		}
+		others = append(others, c.write(p, ops...), c.write(p, c.next()))
+		c.runFor(4 * ms)
+	}
+	c.runFor(time.Second)
+	if !slices.ContainsFunc(storm, func(r *request) bool { return refusal(r.err) }) {
+		t.Error("the storm of old retries was not refused")
+	}
+	for i, r := range others {
+		if !r.ended || r.err != nil {
+			t.Fatalf("call %d of new transfers ended with %v", i, r.err)
 		}
 	}
 }

@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// This is the first point of TestCertificatesShareCapacityFairly, without the 3.5 s that it skips.
+// Unlike in TestCertificatesShareCapacityFairly, the flood begins in a cluster that already carries a load.
 func TestAModestCertificateIsServedFromTheStartOfAFlood(t *testing.T) {
-	knownbug.Open(t, "known-flood-refuses-modest-writes-at-first")
 	c := newOverloadCluster(func(*plan) {})
 	bulk := &application{tenant: 1, slots: everySlot, rate: 10 * linkCapacity, callOps: 8, sessions: 500, timeout: callDeadline}
 	modest := &application{tenant: 2, slots: []vsr.Slot{0}, rate: linkCapacity / 3, callOps: 4, sessions: 300, timeout: callDeadline}
