@@ -47,17 +47,23 @@ type origin struct {
 }
 
 // originOf must be called at most once for a request, before any of the response is written.
-func (s *Server) originOf(r *http.Request) origin {
+func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
 	socket := socketOf(r)
-	horizon, stamped := h2.StampOf(r.Context())
-	if !stamped {
-		horizon = socket.horizon.Swap(uint64(horizonOf(s.backend)))
+	if horizon, stamped := h2.StampOf(r.Context()); stamped {
+		return origin{socket, ledger.Position(horizon)}
 	}
-	return origin{socket, ledger.Position(horizon)}
+	horizon := ledger.Position(socket.horizon.Load())
+	if s.backend.DueToExpire(horizon) {
+		// This request may be very late, and so may one that the client has pipelined behind it.
+		w.Header().Set("Connection", "close")
+	} else {
+		socket.horizon.Store(uint64(horizonOf(s.backend)))
+	}
+	return origin{socket, horizon}
 }
 
 // renewHorizon gives the present horizon to the requests that an HTTP/2 client sends after the
-// server's next response. On HTTP/1, every request does that.
+// server's next response. On HTTP/1, every timely request does that.
 func (s *Server) renewHorizon(socket *clientConn) {
 	if conn := socket.http2.Load(); conn != nil {
 		conn.SendStamp(uint64(horizonOf(s.backend)))

@@ -1,8 +1,11 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -116,6 +119,34 @@ func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 			d.Fatalf("the retry ended with %v, and its id is at position %d", err, d.replica.Log.Position(ledger.ID{'w'}))
 		}
 	})
+}
+
+// Two requests were sent together. The first is refused, and its arrival must not vouch for the second.
+func TestAPipelinedCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	conn, err := net.Dial("tcp", d.address)
+	d.must(err)
+	defer conn.Close()
+	request := func(id string) string {
+		body := fmt.Sprintf(`{"id": %q, "debit": "a", "credit": "b", "amount": 1}`, id)
+		return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+			rpc.LedgerServiceTransferProcedure, len(body), body)
+	}
+	d.must(d.pay(d.grpc(nil), "w", nil)) // connections are accepted in order, so conn now has its horizon
+	d.replica.Log.Expire(1)
+	_, err = io.WriteString(conn, request("x")+request("w"))
+	d.must(err)
+	responses := bufio.NewReader(conn)
+	for range 2 {
+		response, err := http.ReadResponse(responses, nil)
+		if err != nil {
+			return // the replica has closed the connection
+		}
+		d.must(response.Body.Close())
+		if response.StatusCode == http.StatusOK {
+			t.Fatalf("a late call ran, and the repeated id is at position %d", d.replica.Log.Position(ledger.ID{'w'}))
+		}
+	}
 }
 
 func TestAConnectionThatOutlivesTheWindowStillTakesWrites(t *testing.T) {

@@ -25,7 +25,23 @@ that names no horizon is ended once in each grace period.
 
 On real processes with a window of 4 s, idle and busy grpc-go and Node connections had no failure. One of 2,101 calls on HTTP/1 crossed the closing of its idle connection, and got no answer.
 
+A second review found that one of the admitted cases could be closed. If two pipelined HTTP/1 requests arrived late together, the first was refused, but its arrival gave the second a fresh horizon.
+A request whose horizon has expired now renews nothing, and its response closes the connection. `TestAPipelinedCallThatArrivesAfterItsIDHasExpiredDoesNotRun` shows it.
+
 **What no replica can fix.** Take two runs. In the first, a proxy holds an attempt until its id has expired, and then connects and sends it. In the second, the application uses the expired id
 for a new payment with the same terms. The replicas receive the same bytes at the same times, and have deleted all trace of the id. So they must treat both alike, and to refuse
 both they would have to remember every id for ever, which is what `retain_age` and `retain_size` turn off. A caller behind such a proxy must set `after`.
 [The guarantees](../../docs/guarantees.md#the-duplicate-window) list the cases. `TestASingleCallThatAProxyHeldUntilItsIDExpiredDoesNotRun` shows one, and is expected to fail.
+
+The second review looked for a way around that argument, and found none that keeps the API's promises. A replica that has deleted an id cannot even tell it from one that was never used,
+so whatever refuses the late attempt also refuses some new payment:
+
+| Idea | Why not |
+|---|---|
+| Refuse every write without `after`, once history expires | That is safe only because it serves no such caller. The API promises them an answer, and a rolling upgrade would stop all their payments. A caller that sets `after` is safe already. |
+| Keep a filter of expired ids | It grows for ever, which `retain_size` forbids, and refuses for good each new id that it matches by chance. A bounded filter only lengthens the window. |
+| Read the time in a UUIDv7 | Ids are opaque, and most have no time. An id may also be chosen long before its first use, and safety would rest on the caller's clock. |
+| Recognise a proxy by its headers, or trust `grpc-timeout` | Not every proxy adds a header, and the timeout starts again when the request arrives. |
+| Ask the sender whether it still waits | The sender is the proxy, which does. |
+
+The other remaining cases have the same form. Without TLS, a request can be sent before the replica has said anything on its connection, and a pipelined request before the last response. So nothing that the replica did is certain to precede the sending.

@@ -43,6 +43,7 @@ The pre-check of old retries uses only confirmed history. The simulator no longe
 ## What remains
 
 - The hash covers a balance only when a transfer touches it. The simulator's fault `money` changes two idle balances and both check words, without any operation, and a read of those accounts is then wrong.
-  That takes errors in four words that match each other. `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` shows it, and is expected to fail. To close it, a second replica would have to read the same accounts. That has not been tried.
+  That takes errors in four words that match each other. `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` shows it, and is expected to fail. To close it, a second replica would have to read the same accounts.
+  That has not been tried. Every read would then cross a link that commits need, and an account that changes between the two readings would need a third.
 - An answer can be corrupted after the comparison, in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
