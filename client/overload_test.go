@@ -156,6 +156,17 @@ func TestAClientLeavesAReplicaOnlyIfOthersHaveRoom(t *testing.T) {
 	}
 }
 
+func TestAClientSendsAWriteAgainForAsLongAsItIsPartlyDone(t *testing.T) {
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c, m := w.connected(client.Options{InOrder: true}), w.machines[0]
+		m.Set(apitest.SlowLookups)
+		time.AfterFunc(5*time.Second, func() { m.Set(apitest.Healthy) })
+		if _, err := c.Transfer(w.Context(), payment()); err != nil || c.Address() != m.address {
+			w.Errorf("the client is at %s, and its call ended with %v", c.Address(), err)
+		}
+	})
+}
+
 // With no pause, simulated time would never advance here.
 func TestCallersThatResendAtOnceDoNotSpin(t *testing.T) {
 	inWorld(t, alone, func(w *world) {

@@ -24,6 +24,8 @@ func writeFailure(err error) *pb.Failure {
 		return nil
 	case errors.Is(err, replica.ErrNotReady):
 		return failf(pb.Reason_REASON_NOT_READY, "%v", err)
+	case errors.Is(err, replica.ErrPartlyDone):
+		return &pb.Failure{Reason: pb.Reason_REASON_OVERLOADED, Message: err.Error(), PartlyDone: true}
 	case errors.Is(err, replica.ErrOverloaded):
 		_, here := errors.AsType[replica.OverloadedHereError](err)
 		return &pb.Failure{Reason: pb.Reason_REASON_OVERLOADED, Message: err.Error(), TryAnother: here}

@@ -23,8 +23,8 @@ var (
 	errPrimaryFull  = overloaded("the primary's queue is full")
 	// ErrDeadline is the refusal of a request that would have been answered too late.
 	ErrDeadline = overloaded("the answer would come after the request's deadline")
-	// errLookupsUnfinished is for a request whose deadline passed in the pre-check.
-	errLookupsUnfinished = fmt.Errorf("%w: this replica's disk is still being searched for its old retries, and another attempt here goes on from there", ErrDeadline)
+	// ErrPartlyDone is an ErrDeadline after which another attempt has less to do. See [lookupCache].
+	ErrPartlyDone = fmt.Errorf("%w: this replica has looked up some of its old retries, and another attempt here goes on from there", ErrDeadline)
 	// ErrBacklog is the refusal of a request that could not be queued for the replica's loop.
 	ErrBacklog = overloaded("too many requests await this replica's processor")
 )

@@ -62,8 +62,8 @@ func (f *fixture) runOnSlowDisk(o *outcome) time.Duration {
 func TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered(t *testing.T) {
 	for _, timeout := range []time.Duration{tuning.BatchLifetime, 500 * time.Millisecond} {
 		f := newFixture(t)
-		began, o := f.now, &outcome{err: ErrOverloaded}
-		for errors.Is(o.err, ErrOverloaded) && f.now-began < 4*time.Second {
+		began, o := f.now, &outcome{err: ErrPartlyDone}
+		for errors.Is(o.err, ErrPartlyDone) && f.now-began < 4*time.Second {
 			w := oldRetries(0, fullBatch)
 			w.Timeout = timeout
 			o = f.submit(w)

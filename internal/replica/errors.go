@@ -19,6 +19,9 @@ var ErrRevokesQuorum = gateway.ErrRevokesQuorum
 // ErrBacklog is the kind of [ErrOverloaded] for a request that could not be queued for the loop.
 var ErrBacklog = gateway.ErrBacklog
 
+// ErrPartlyDone is the kind of [ErrOverloaded] that says to try again at once, at the same replica.
+var ErrPartlyDone = gateway.ErrPartlyDone
+
 // An OverloadedHereError is a kind of [ErrOverloaded] that says to use another replica.
 type OverloadedHereError = gateway.OverloadedHereError
 

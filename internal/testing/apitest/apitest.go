@@ -192,6 +192,7 @@ const (
 	Degraded            // it is healthy, but says that its link is slow
 	HungReads           // it is healthy for writes, and hung for reads
 	OverloadedHere      // it refuses requests as overloaded, and says that other replicas have room
+	SlowLookups         // it refuses requests as partly done
 )
 
 // A Replica is a fake api.Backend, whose behaviour its [Mode] sets.
@@ -257,6 +258,8 @@ func (r *Replica) act(request func(error)) {
 		request(replica.ErrOverloaded)
 	case OverloadedHere:
 		request(replica.OverloadedHereError{Refusal: replica.ErrOverloaded})
+	case SlowLookups:
+		request(replica.ErrPartlyDone)
 	case OutOfSpace:
 		request(replica.ErrNoSpace)
 	case LosesOutcomes:

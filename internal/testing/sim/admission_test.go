@@ -85,7 +85,8 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 		c.serve(400*ms, app)
 		app.rate = linkCapacity * 3 / 4 // the backlog keeps every session busy
 		early := app.served
-		if c.serve(600*ms, app); early+app.served < linkCapacity*8/10 {
+		c.serve(600*ms, app)
+		if early+app.served < linkCapacity*8/10 {
 			t.Errorf("%d operations were served in the flood's first second", early+app.served)
 		}
 		c.requireBusy(t, 4, app)

@@ -755,7 +755,10 @@ type Failure struct {
 	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	// With REASON_OVERLOADED: this replica has been refusing writes for a while, and most of the
 	// others are not. Use another replica.
-	TryAnother    bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
+	TryAnother bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
+	// With REASON_OVERLOADED: the write holds more retries of old operations than this replica could
+	// look up in time, and the replica has kept what it found. Send the write to it again at once.
+	PartlyDone    bool `protobuf:"varint,6,opt,name=partly_done,json=partlyDone,proto3" json:"partly_done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +828,13 @@ func (x *Failure) GetTryAnother() bool {
 	return false
 }
 
+func (x *Failure) GetPartlyDone() bool {
+	if x != nil {
+		return x.PartlyDone
+	}
+	return false
+}
+
 var File_ledgerlog_v1_stream_proto protoreflect.FileDescriptor
 
 const file_ledgerlog_v1_stream_proto_rawDesc = "" +
@@ -865,14 +875,16 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	" \x03(\tR\taddresses\x12#\n" +
 	"\rremoved_slots\x18\v \x03(\rR\fremovedSlots\x12,\n" +
 	"\x12predecessor_log_id\x18\x0e \x01(\fR\x10predecessorLogId\x121\n" +
-	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\"\x9e\x01\n" +
+	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\"\xbf\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1f\n" +
 	"\vtry_another\x18\x05 \x01(\bR\n" +
-	"tryAnother*\x84\x01\n" +
+	"tryAnother\x12\x1f\n" +
+	"\vpartly_done\x18\x06 \x01(\bR\n" +
+	"partlyDone*\x84\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tVERB_PING\x10\x01\x12\x0f\n" +
