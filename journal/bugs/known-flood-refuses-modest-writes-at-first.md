@@ -13,7 +13,7 @@ Turns in the primary's queue would have needed a new field in each forward, and 
 
 **Tests.** `TestAModestCertificateIsServedFromTheStartOfAFlood` in the simulator, and those in `internal/gateway/sendqueue_test.go`. These weakened tests are restored:
 
-- `TestCertificatesShareCapacityFairly` and `TestClientsThatResendAtOnceCauseNoCollapse` judge a flood from its first moment, at every point of `-sweep-admission`.
+- `TestCertificatesShareCapacityFairly` and `TestClientsThatResendAtOnceCauseNoCollapse` judge a flood from its first moment, at every point of `-sweep-admission`. So does `TestAFloodOnSharedLinksCostsModestCertificatesNothing`.
 - `TestATenantMayHoldThreeQuartersOfWhatALargerOneHolds` has the holding of 900,000 bytes that the test of equal shares had lost, and states the allowance that applies there.
 - `TestNewTransfersSurviveTheirOwnCertificatesOldRetries` passes because [the pre-check serves requests that are mostly new first](client-full-batch-of-old-retries-is-always-refused.md).
   A request is still refused whole, and [flow control](../../docs/flow-control.md#what-must-hold) says what that leaves unprotected.

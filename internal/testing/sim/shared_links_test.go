@@ -48,15 +48,13 @@ func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
 		c.serve(floodAt, bulk, beside, apart)
 		bulk.rate = 10 * linkCapacity
 		var lost, served, slowest []int
-		late := 0
+		total := 0
 		for second := range 10 {
 			c.serve(time.Second, bulk, beside, apart)
 			lost = append(lost, beside.refused+beside.timedOut+apart.refused+apart.timedOut)
 			served = append(served, (bulk.served+beside.served+apart.served)*100/linkCapacity)
 			slowest = append(slowest, int(max(beside.slowest, apart.slowest).Milliseconds()))
-			if second >= 2 {
-				late += lost[second]
-			}
+			total += lost[second]
 		}
 		var trials int64
 		for p := range c.running {
@@ -64,8 +62,8 @@ func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
 		}
 		t.Logf("by second: modest attempts lost %v, their slowest in ms %v, goodput in %% %v; %d trials, %d changes of view",
 			lost, slowest, served, trials, c.machines[0].process.replica.Status().Counters.ViewChanges)
-		if late > 0 {
-			t.Errorf("from two seconds after the flood began, %d attempts of the modest certificates were refused or timed out", late)
+		if total > 0 {
+			t.Errorf("%d attempts of the modest certificates were refused or timed out", total)
 		}
 	}
 }
