@@ -82,6 +82,14 @@ func (m *rateMeter) add(now, window time.Duration, count int64) {
 	}
 }
 
+// span returns the time that the samples cover.
+func (m *rateMeter) span() time.Duration {
+	if len(m.samples) == 0 {
+		return 0
+	}
+	return m.samples[len(m.samples)-1].at - m.samples[0].at
+}
+
 // perSecond returns an upper bound on the rate. The count rises in steps. So if the count has
 // stood still for a while, the next step may be nearly complete, and is added. That step is taken
 // to be nextStep, or the last step if that is larger and within the window.

@@ -95,6 +95,20 @@ func TestAnOverloadedPrimaryStaysUntilItBecomesClearlySlower(t *testing.T) {
 	}
 }
 
+func TestATroughInAnOverloadDeposesNoPrimary(t *testing.T) {
+	const capacity = 1e6
+	b := newBench(true)
+	b.passes = func(_ vsr.Slot, r TrialRequest) bool { return r.BytesPerSecond <= capacity }
+	b.run(5*time.Second, b.committing(capacity, 1, 2))
+	for range 30 {
+		b.run(time.Second, b.committing(capacity/2, 1, 2))
+		b.run(1100*ms, b.committing(capacity, 1, 2))
+	}
+	if b.reason != "" {
+		t.Errorf("the reason is %q, after %+v", b.reason, b.requests)
+	}
+}
+
 func TestWritesThatWaitForCreditAreNoFault(t *testing.T) {
 	b := newBench(true)
 	b.run(time.Minute, func() {

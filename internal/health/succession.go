@@ -172,6 +172,10 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 // followers or from the gateways.
 func (p *Progress) throughput() int64 {
 	committed := p.committed.perSecond(min(p.sample.State.UncommittedBytes, maxMessageBytes))
+	// Under overload the traffic comes in waves, and a replica that is no better could beat a trough.
+	if p.sustained.span() >= p.tuning.Patience {
+		committed = max(committed, p.sustained.perSecond(0))
+	}
 	return max(committed, p.links.bestDelivery(), p.received.perSecond(0))
 }
 

@@ -17,5 +17,4 @@
 
 **Cost.** A handover on a full link can hold new writes for up to 1.8 s, where it held them for 0.2 s. CI takes about 40 more minutes of one core.
 
-**What remains.** The points where a link only just carries the load pass with little room, and no fix was aimed at them. There a queue grows slowly, so on other
-rates the handover, and a few refusals with it, can come after the fifth second. [The guarantees](../../docs/guarantees.md) have always said so.
+**What remains.** The sweep's points where a link only just carries the load pass, but no fix was aimed at them, and [rates beside them still fail](stall-nearly-sufficient-link-is-noticed-late.md).

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // These are points of TestAGreyPrimaryIsReplacedWithinFiveSeconds that run only with -grey-sweep,
@@ -30,5 +32,18 @@ func TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges(t *testing.T) {
 				t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
 			}
 		})
+	}
+}
+
+// The followers forward two thirds of the load, on average. Which of these rates fail is a matter of chance.
+func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
+	knownbug.Open(t, "stall-nearly-sufficient-link-is-noticed-late")
+	for percent := int64(72); percent <= 84; percent++ {
+		c := newGreyCluster(3, 0)
+		c.serve(greyLoad, time.Second)
+		c.thinLink(c.into(c.primary().slot), greyLoadBytes*percent/100)
+		if took := c.serve(greyLoad, 30*time.Second); took > progressBound {
+			t.Errorf("with the link in at %d%%, a write that was sent %v after the fault began failed", percent, took)
+		}
 	}
 }

@@ -1,0 +1,14 @@
+# If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s
+
+**Status: open.**
+
+**How it showed.** A finer sweep than `-grey-sweep` had 44 points, with links at 60 to 110% of the need. At two of them the primary served every write for 7 and 17 s.
+Then it refused some writes, for about a second at most, and handed over. No write failed after that. The promise is that none fails after the fifth second.
+
+**Cause.** Such a link's queue grows slowly, or only by chance. Nothing shows until the queue is 0.1 s long, and the progress monitor then waits 0.9 s before it asks for a trial.
+Admission control can begin to refuse within that time.
+
+**Fix.** None has been tried. A handover at the first sign of a queue would change the primary in every burst. Finding the fault before there is a queue would take probes
+that load the link all the time.
+
+**Test.** `TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite` in the simulator, which is expected to fail: `scripts/known-bugs -v stall-nearly-sufficient-link-is-noticed-late`.
