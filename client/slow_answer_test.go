@@ -201,3 +201,38 @@ func TestAClientKeepsItsBacklogFromOtherReplicasWhileNoneCanCommit(t *testing.T)
 		})
 	}
 }
+
+func TestAClientMovesInTheEndAlthoughNoReplicaTakesWrites(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		c := w.busyClient()
+		w.overloadAll(c)
+		for _, m := range w.machines {
+			m.Set(apitest.OutOfSpace)
+		}
+		w.machines[0].Set(apitest.Electing)
+		time.Sleep(7 * time.Second)
+		if c.Address() == w.machines[0].address {
+			w.Error("it is still at the replica that can't even serve reads")
+		}
+	})
+}
+
+// After two faults the client's timeouts back off, and every answer here takes longer than the first timeout.
+func TestABusyClientOfASlowClusterReturnsAfterTwoFaults(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		for _, m := range w.machines {
+			m.WriteDelay = 250 * time.Millisecond
+		}
+		c := w.busyClient()
+		for i, m := range w.machines[:2] {
+			time.AfterFunc(time.Second+time.Duration(i)*100*time.Millisecond, m.freeze)
+			time.AfterFunc(3*time.Second, m.thaw)
+		}
+		time.AfterFunc(9*time.Second, func() {
+			if c.Address() != w.machines[0].address {
+				w.Errorf("it still uses %s", c.Address())
+			}
+		})
+		w.stream(c, 10*time.Second)
+	})
+}

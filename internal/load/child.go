@@ -24,6 +24,7 @@ type request struct {
 
 	Begin  int64
 	Change *Step
+	HangUp bool
 	Stop   bool
 	StopAt time.Duration
 }
@@ -96,6 +97,8 @@ func serveRequests(g *generator, requests *gob.Decoder, last chan<- update) {
 			g.stop(o.StopAt)
 		case o.Change != nil:
 			g.change(*o.Change)
+		case o.HangUp:
+			g.hangUp()
 		default:
 			begin(o.Begin)
 		}
@@ -186,6 +189,7 @@ func (c *child) send(o request) {
 
 func (c *child) begin(_ context.Context, at int64) { c.send(request{Begin: at}) }
 func (c *child) change(step Step)                  { c.send(request{Change: &step}) }
+func (c *child) hangUp()                           { c.send(request{HangUp: true}) }
 func (c *child) stop(at time.Duration)             { c.send(request{Stop: true, StopAt: at}) }
 
 func (c *child) progress() Totals {

@@ -18,6 +18,7 @@ const maxHandshakes = 64
 // handshakes would starve that process, and then its healthy connections would seem dead too.
 type handshakeLimiter struct {
 	turns sync.Map // a *semaphore.Weighted for each address
+	open  sync.Map // has a key for each *newConn that is not closed
 }
 
 // dial waits for a turn, and connects. The turn lasts until the replica first sends something.
@@ -32,12 +33,26 @@ func (l *handshakeLimiter) dial(ctx context.Context, address string) (net.Conn, 
 		turns.Release(1)
 		return nil, err
 	}
-	return &newConn{Conn: conn, endTurn: sync.OnceFunc(func() { turns.Release(1) })}, nil
+	c := &newConn{Conn: conn, limiter: l, endTurn: sync.OnceFunc(func() { turns.Release(1) })}
+	l.open.Store(c, nil)
+	return c, nil
+}
+
+// hangUp closes the sockets that are open now, as a firewall might that has lost its state.
+func (l *handshakeLimiter) hangUp() {
+	var all []*newConn
+	for c := range l.open.Range {
+		all = append(all, c.(*newConn))
+	}
+	for _, c := range all {
+		c.Close()
+	}
 }
 
 // A newConn is a connection that holds a turn of a [handshakeLimiter].
 type newConn struct {
 	net.Conn
+	limiter *handshakeLimiter
 	endTurn func()
 }
 
@@ -48,5 +63,6 @@ func (c *newConn) Read(b []byte) (int, error) {
 
 func (c *newConn) Close() error {
 	c.endTurn()
+	c.limiter.open.Delete(c)
 	return c.Conn.Close()
 }

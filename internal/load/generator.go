@@ -88,6 +88,8 @@ func (g *generator) connect(ctx context.Context) error {
 	return nil
 }
 
+func (g *generator) hangUp() { g.handshakes.hangUp() }
+
 // pacers returns how many pacers each process needs, if the load is divided into the given number
 // of parts.
 func (p *Plan) pacers(parts int) int {

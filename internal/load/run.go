@@ -19,6 +19,7 @@ const leadTime = 20 * time.Millisecond
 type part interface {
 	begin(ctx context.Context, at int64)
 	change(Step)
+	hangUp()
 	stop(at time.Duration)
 	progress() Totals
 	wait() (*Stats, error)
@@ -113,6 +114,9 @@ func (r *Run) Change(step Step) {
 	step.At.Duration, step.Ramp = time.Since(r.Began)+leadTime, false
 	r.each(func(p part) { p.change(step) })
 }
+
+// HangUp closes the sockets of all the load's Go clients, which then connect again.
+func (r *Run) HangUp() { r.each(part.hangUp) }
 
 // Stop ends the load. Calls in flight go on until their answers or deadlines.
 func (r *Run) Stop() {

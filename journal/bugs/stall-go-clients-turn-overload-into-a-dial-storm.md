@@ -11,11 +11,11 @@ Calls that have no time left also return at once, so callers spin.
 A check then found a worse case, in `lagging-spare`. While the quorum waits for a follower to catch up, the other replicas tell their clients to try another. The clients took their backlog
 over that follower's thin link, and no write committed for over 5 s.
 
-**Fix.** [Under overload the client acts only on certain faults](../slow-is-not-failed.md), and follows a replica's advice to leave only when the spare has committed an empty write.
+**Fix.** [Under overload the client acts only on certain faults](../slow-is-not-failed.md), and follows a replica's advice to leave only when the spare has committed an empty write, or after 5 s.
 A blocking call pauses before every refusal of the client's own. A link that opens during an overload takes its base latency from the links before it.
 
 **Tests.** In `client`: `TestUnderOverloadAClientDoesNotDialForABetterSpare`, `TestAClientKeepsItsBacklogFromOtherReplicasWhileNoneCanCommit`, `TestCallersWithTooLittleTimeDoNotSpin` and
-`TestALinkThatOpensDuringAnOverloadDoesNotRefuseCallsAfterIt`. `TestUnderOverloadAClientStillLeavesAFaultyReplica` guards the failover.
+`TestALinkThatOpensDuringAnOverloadDoesNotRefuseCallsAfterIt`. `TestUnderOverloadAClientStillLeavesAFaultyReplica` and `TestAClientMovesInTheEndAlthoughNoReplicaTakesWrites` guard the failover.
 The promise check runs `retry-storm`, which has its limits on the slowest write back. Its backlog drained at 31% of capacity before the fix, and at about 100% after it.
 The half-size copy of that scenario is gone, since a test of throughput in real time can't be reliable among the unit tests.
 

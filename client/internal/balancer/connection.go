@@ -17,8 +17,14 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// DialTimeout bounds the time from the start of a dial to the connection's first response.
-const DialTimeout = 3 * time.Second
+const (
+	// DialTimeout bounds the time to open a socket. The handshake then has at least as long again.
+	DialTimeout = 3 * time.Second
+	// maxHandshakeTimeout is how long a replica keeps a connection that has not authenticated.
+	maxHandshakeTimeout = 10 * time.Second
+)
+
+var errNoAnswer = errors.New("no answer in time")
 
 // A Transport says how to open a connection. The zero value is plain TCP.
 type Transport struct {
@@ -60,6 +66,7 @@ type connection struct {
 	stream    io.ReadWriter // the socket, through TLS if that is in use
 	reader    *streamcodec.Reader
 	received  atomic.Int64  // bytes that have been read from the socket
+	setUp     time.Duration // from the start of the dial to the first response
 	roundTrip time.Duration // the shortest time that a call of ping took
 	horizons  []pastHorizon // from the latest response that listed them, oldest first
 }
@@ -90,26 +97,21 @@ func (conn *connection) observeHorizons(response *pb.StreamResponse) {
 // close closes the socket directly, because closing through TLS might block.
 func (conn *connection) close() { conn.socket.Close() }
 
-// connect opens a batch stream, and learns the replica's health with a first ping.
-func (t Transport) connect(parent context.Context, address string, h *host) (*connection, *pb.Health, error) {
-	ctx, cancel := context.WithTimeout(parent, DialTimeout)
+// handshake opens a batch stream on a socket, and learns the replica's health with a first ping.
+// It closes the socket if it fails.
+func (t Transport) handshake(ctx context.Context, socket net.Conn, address string, timeout time.Duration) (*connection, *pb.Health, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	socket, err := t.dial(ctx, address)
-	if parent.Err() == nil {
-		h.setDown(err != nil)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
 	conn := &connection{socket: socket, roundTrip: DialTimeout}
 	conn.stream = t.secure(meteredConn{socket, &conn.received}, address)
 	stop := context.AfterFunc(ctx, conn.close)
 	var health *pb.Health
-	if err = conn.upgrade(address); err == nil {
+	err := conn.upgrade(address)
+	if err == nil {
 		health, err = conn.ping()
 	}
 	if !stop() {
-		err = errors.New("no answer in time")
+		err = errNoAnswer
 	}
 	if err != nil {
 		conn.close()

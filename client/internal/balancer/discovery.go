@@ -1,8 +1,6 @@
 package balancer
 
 import (
-	"cmp"
-	"context"
 	"slices"
 
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -14,35 +12,6 @@ import (
 //
 // A replica that is gone is retired rather than forgotten: it ranks last, and is not measured. So a
 // report that is out of date can cost the client time, but never an address.
-
-// connect opens a connection to a replica, and takes in its first report. It takes the lock.
-func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.Health, error) {
-	if !b.mayConnect(r) {
-		return nil, nil, DialError(r.address, errHostDown)
-	}
-	conn, health, err := b.transport.connect(ctx, r.address, r.host)
-	if err == nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.discover(r, health)
-		b.setDegraded(r, health.GetDegraded())
-	}
-	return conn, health, err
-}
-
-// mayConnect asks the circuit breaker of a replica's address. A client that has never dialled the
-// address, or has been held back for abandonAfter, dials in any case. It takes the lock.
-func (b *Balancer) mayConnect(r *replica) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := b.clock.Now()
-	if r.host.mayDial() || !r.dialled || r.heldSince != 0 && now.Since(r.heldSince) > abandonAfter {
-		r.dialled, r.heldSince = true, 0
-		return true
-	}
-	r.heldSince = cmp.Or(r.heldSince, now)
-	return false
-}
 
 // discover takes in what a replica has said about the cluster.
 func (b *Balancer) discover(from *replica, health *pb.Health) {

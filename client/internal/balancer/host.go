@@ -3,6 +3,7 @@ package balancer
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
@@ -13,8 +14,11 @@ import (
 // trialInterval is the least time between a process's dials of an address that is down.
 const trialInterval = 50 * time.Millisecond
 
-// errHostDown stands for the failure of a dial that the circuit breaker has spared.
-var errHostDown = errors.New("this process has just failed to reach it")
+// These errors stand for a dial that the circuit breaker has held back.
+var (
+	errHostDown    = errors.New("this process has just failed to reach it")
+	errHostInDoubt = errors.New("this process has lost a connection to it, and another dial is under way")
+)
 
 // A host is what all the clients of a process know of one address: how late its responses are, and
 // whether it is down. A quiet client can't tell a long queue from a frozen replica, but the clients
@@ -23,13 +27,14 @@ var errHostDown = errors.New("this process has just failed to reach it")
 // Clients may reach one address in different ways. So this knowledge can only delay a client,
 // by a bounded time. A host is safe for concurrent use.
 type host struct {
-	clock timing.Clock
-	users int // guarded by the lock of hosts
+	clock      timing.Clock
+	handshakes atomic.Int64 // that have succeeded
+	users      int          // guarded by the lock of hosts
 
 	mu      sync.Mutex
 	latency [Verbs]clientflow.Latency
-	// A circuit breaker. While the address is down, a dial is made only once in each trialInterval.
-	down      bool
+	// A circuit breaker. While fault is set, a dial is made only once in each trialInterval.
+	fault     error
 	nextTrial timing.Instant
 }
 
@@ -79,24 +84,24 @@ func (h *host) queueDelay() (delay time.Duration) {
 	return delay
 }
 
-// setDown records whether the address has just refused or closed a connection, or has taken one.
-func (h *host) setDown(down bool) {
+// setFault records what has just happened to a connection to the address: nil if a dial succeeded.
+func (h *host) setFault(fault error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.down = down
+	h.fault = fault
+	if fault == nil {
+		h.nextTrial = 0
+	}
 }
 
-// mayDial reports whether the circuit breaker lets a dial through.
-func (h *host) mayDial() bool {
+// checkDial returns an error if the circuit breaker holds back a dial.
+func (h *host) checkDial() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.down {
-		return true
-	}
 	now := h.clock.Now()
-	if now < h.nextTrial {
-		return false
+	if h.fault == nil || now < h.nextTrial {
+		return h.fault
 	}
 	h.nextTrial = now.Add(trialInterval)
-	return true
+	return nil
 }

@@ -26,6 +26,9 @@ const (
 	refusalMemory = 2 * maxRefusalHold
 	// proofTimeout is how long a spare has to commit an empty write, before another is tried.
 	proofTimeout = StallTimeout + maxRefusalHold
+	// maxProofWait is how long a client waits for that. It is the longest that a failure may stop writes.
+	// After it, another replica may at least serve reads, as when all disks are full.
+	maxProofWait = 5 * time.Second
 )
 
 // observeQueue takes a late response to a write as a sign of overload.
@@ -53,10 +56,10 @@ func (b *Balancer) isCautious(now timing.Instant) bool {
 }
 
 // needsProof reports whether the active replica stopped serving during an overload, and expects to serve again.
-func (b *Balancer) needsProof() bool {
+func (b *Balancer) needsProof(now timing.Instant) bool {
 	l := b.active
 	switch {
-	case b.state != notReady:
+	case b.state != notReady || now.Since(b.stateSince) > maxProofWait:
 		return false
 	case l.ready:
 		return l.lastFailed < l.writesSlowUntil

@@ -51,10 +51,12 @@ func (p *patience) expire(now timing.Instant) {
 func (b *Balancer) BackingOff() bool { return b.patience.abandoned > 0 || b.patience.extra > 0 }
 
 // OldestAnswered records a response to the oldest request that the client had. If that request was
-// slow, the next may be too, so the timeouts stay long enough for it.
-func (b *Balancer) OldestAnswered(verb pb.Verb, sent, now timing.Instant) {
-	extra := min(b.patience.extra, now.Since(sent))
-	if extra < baseTimeout || verb == pb.Verb_VERB_READ_LOG { // which waits until something is written
+// slow, the next may be too, so the timeouts stay long enough for it. Only the wait since the previous
+// response counts, so a mere queue or distance does not. OldestAnswered must be called before [Link.RequestEnded].
+func (b *Balancer) OldestAnswered(l *Link, verb pb.Verb, now timing.Instant) {
+	waited := now.Since(l.byVerb[verb].waitingSince)
+	extra := min(b.patience.extra, waited)
+	if waited < baseTimeout+4*l.conn.roundTrip || verb == pb.Verb_VERB_READ_LOG { // which waits until something is written
 		extra = 0
 	}
 	b.patience = patience{extra: extra, renewed: now}

@@ -65,7 +65,7 @@ func (p *probe) stillApplies(active *Link) bool {
 func (b *Balancer) probeDeadline(now timing.Instant) timing.Instant {
 	p := &b.spare.probe
 	if p.proof {
-		if p.pending || p.failed && b.needsProof() {
+		if p.pending || p.failed && b.needsProof(now) {
 			return p.sent.Add(proofTimeout + b.timeout(b.spare, now))
 		}
 		return timing.Never

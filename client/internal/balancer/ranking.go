@@ -46,9 +46,10 @@ type replica struct {
 	lastError   error           // why the last dial failed, or nil
 	watched     bool            // watchDegraded is running
 
-	dialled   bool           // at least once
-	failures  int            // dials in a row that have failed, for the back-off
-	heldSince timing.Instant // since when the circuit breaker has held back every dial, or zero
+	failedHandshakes int            // slow failures since the last success, for the back-off
+	dialled          bool           // at least once
+	failures         int            // dials in a row that have failed, for the back-off
+	heldSince        timing.Instant // since when the circuit breaker has held back every dial, or zero
 
 	slot      uint32 // as the replica last reported it
 	slotKnown bool

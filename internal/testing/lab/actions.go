@@ -93,6 +93,7 @@ func init() { // chaos takes steps, so the table refers to itself
 		"abuse": {first: (*stepRun).issueAbuser, each: (*stepRun).abuse},
 
 		"load":      {first: (*stepRun).changeLoad},
+		"hang-up":   {first: func(d *stepRun) error { d.load.HangUp(); return nil }},
 		"climb":     {first: (*stepRun).climb},
 		"max-rate":  {first: (*stepRun).setMaxRate},
 		"retention": {first: (*stepRun).setRetention},

@@ -1,0 +1,92 @@
+package balancer
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// When thousands of clients lose their connections at once, their TLS handshakes take seconds. A handshake
+// that is given up has cost as much as one that ends, so impatient clients could keep the processors busy
+// for ever. Hence a handshake has a timeout of its own, which backs off, and a client that has met a crowd
+// makes no handshake for a while unless it must.
+
+const (
+	// After a dial, a quiet client waits for up to calmFactor times as long as the dial took, and at most
+	// for maxCalm, before it dials without need. So a crowd returns to its preferred replicas at
+	// about a tenth of the rate at which it left them.
+	calmFactor = 20
+	maxCalm    = time.Minute
+	// crowdHandshakes is how many handshakes with a replica a process must complete during a head start,
+	// to conclude that its dial only waits for its turn.
+	crowdHandshakes = 4
+)
+
+// connect opens a connection to a replica, and takes in its first report. It takes the lock.
+func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.Health, error) {
+	socket, err := b.openSocket(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.mu.Lock()
+	timeout := min(DialTimeout<<min(r.failedHandshakes, 2), maxHandshakeTimeout)
+	b.mu.Unlock()
+	began := time.Now()
+	conn, health, err := b.transport.handshake(ctx, socket, r.address, timeout)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case err == nil:
+		r.failedHandshakes = 0
+		r.host.handshakes.Add(1)
+		b.discover(r, health)
+		b.setDegraded(r, health.GetDegraded())
+	case ctx.Err() == nil && time.Since(began) > firstHeadStart: // a proxy for a dead replica fails sooner
+		r.failedHandshakes++
+	}
+	return conn, health, err
+}
+
+// openSocket dials a replica, if the circuit breaker allows. It takes the lock.
+func (b *Balancer) openSocket(ctx context.Context, r *replica) (net.Conn, error) {
+	if err := b.checkBreaker(r); err != nil {
+		return nil, DialError(r.address, err)
+	}
+	bounded, cancel := context.WithTimeout(ctx, DialTimeout)
+	defer cancel()
+	socket, err := b.transport.dial(bounded, r.address)
+	switch {
+	case err == nil:
+		r.host.setFault(nil)
+	case bounded.Err() == nil: // a dial that timed out may only have been waiting for its turn
+		r.host.setFault(errHostDown)
+	}
+	return socket, err
+}
+
+// checkBreaker asks the circuit breaker of a replica's address. A client that has never dialled the
+// address, or has been held back for abandonAfter, dials in any case. It takes the lock.
+func (b *Balancer) checkBreaker(r *replica) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := b.clock.Now()
+	err := r.host.checkDial()
+	if err == nil || !r.dialled || r.heldSince != 0 && now.Since(r.heldSince) > abandonAfter {
+		r.dialled, r.heldSince = true, 0
+		return nil
+	}
+	r.heldSince = cmp.Or(r.heldSince, now)
+	return err
+}
+
+// calmDown records how long it took to connect to the replica of a new link.
+func (b *Balancer) calmDown(took time.Duration, now timing.Instant) {
+	if took > firstHeadStart {
+		b.dialer.calmUntil = now.Add(timing.Backoff(0, calmFactor*took, maxCalm))
+	}
+}

@@ -1,0 +1,89 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// dialling returns a client that prefers the first machine, and runs wait before each dial.
+func (w *world) dialling(wait func(ctx context.Context, address string) error) *client.Client {
+	options := client.Options{InOrder: true}
+	for _, m := range w.machines {
+		options.Addresses = append(options.Addresses, m.address)
+	}
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if err := wait(ctx, address); err != nil {
+			return nil, err
+		}
+		return w.at(address).dial()
+	}
+	c, err := client.New(options)
+	w.must(err)
+	w.Cleanup(func() { c.Close() })
+	return c
+}
+
+// In a long queue for dials, whoever gets a turn has nearly run out of time.
+func TestAHandshakeThatHasWaitedForItsTurnIsFinished(t *testing.T) {
+	inWorld(t, []float64{50}, func(w *world) {
+		c := w.dialling(func(context.Context, string) error {
+			time.Sleep(2900 * time.Millisecond)
+			return nil
+		})
+		w.must(c.Connect(w.within(4 * time.Second)))
+	})
+}
+
+func TestAClientConnectsToAReplicaWhoseHandshakesTakeSeconds(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		w.machines[0].slowTo(time.Second) // and a handshake has four packets
+		w.must(w.client(client.Options{}).Connect(w.within(20 * time.Second)))
+	})
+}
+
+func TestAfterASlowHandshakeAQuietClientIsInNoHurryToReturn(t *testing.T) {
+	inWorld(t, []float64{1, 1}, func(w *world) {
+		c, home := w.connected(client.Options{InOrder: true}), w.machines[0]
+		w.machines[1].slowTo(250 * time.Millisecond)
+		home.kill()
+		time.Sleep(2 * time.Second)
+		home.start()
+		time.Sleep(5 * time.Second)
+		if home.dials() > 0 {
+			w.Error("it has dialled again already")
+		}
+		time.Sleep(20 * time.Second)
+		if c.Address() != home.address {
+			w.Error("it has not returned")
+		}
+	})
+}
+
+func TestClientsThatWaitForTheirTurnsToDialDoNotDialOtherReplicas(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		turns := map[string]*time.Ticker{}
+		for _, m := range w.machines {
+			turns[m.address] = time.NewTicker(4 * time.Millisecond)
+		}
+		var clients []*client.Client
+		for range 500 {
+			clients = append(clients, w.dialling(func(ctx context.Context, address string) error {
+				select {
+				case <-turns[address].C:
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			}))
+		}
+		for _, c := range clients {
+			w.must(c.Connect(w.Context()))
+		}
+		if others := w.attempts() - w.machines[0].attempts(); others > len(clients)/5 {
+			w.Errorf("%d clients dialled another replica instead of waiting for their turns", others)
+		}
+	})
+}
