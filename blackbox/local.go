@@ -272,6 +272,9 @@ func (c *cluster) launch(p, slot int, config string) {
 	if c.watermarks {
 		cmd.Args = append(cmd.Args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
 	}
+	if c.coldWait {
+		cmd.Args = append(cmd.Args, "--allow-old-disks")
+	}
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.change(func() { // the proxy must know the process before it dials
 		if err = cmd.Start(); err == nil {

@@ -72,7 +72,7 @@ func (c *cluster) try(change *Change, dryRun bool, limit time.Duration, meanwhil
 		args = append(args, "--site", change.Site, "--peer", change.Peer)
 	case change.Verb == "promote" && !c.watermarks:
 		args = append(args, "--allow-unvouched")
-	case (change.Verb == "add" || change.Verb == "demote") && c.coldWait:
+	case change.Verb == "add" || change.Verb == "demote":
 		args = append(args, "--allow-old-disks")
 	}
 	if dryRun {

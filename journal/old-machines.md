@@ -13,7 +13,8 @@ So enough out-of-date disks agreed among themselves, and started a second cluste
 2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history, and is not seated by a roll call.
 3. An opening entry needs a majority of real holders among the members of each listed roster.
 4. A blank disk reports its watermark, and a log that lacks the watermark's commit cannot call the roll.
-5. The primary refuses to add a replica or to shrink while a member is down, or with `cold_start_wait`, unless it is given `--allow-old-disks`.
+5. The primary refuses to add a replica or to shrink, and a replica ignores `cold_start_wait`, unless it is given `--allow-old-disks`.
+6. From cluster version 2, a vacant seat names its last disk. A new disk stores the commit of its seat before it votes.
 
 ## Why our tests missed it
 
@@ -30,6 +31,6 @@ The model's watermark exposed every disk that came back, and the simulator resto
 
 - **Availability.** A cold start with more than f silent machines, standbys included, needs `ledgerlog resume`. With `cold_start_wait`, two dead members and a dead standby used to resume by themselves.
   That state is exactly what the answerers see in [a fork](bugs/protocol-one-snapshot-forks-after-a-swap.md), so both cannot be had. A slot that a cluster file names and that never runs counts as silent too.
-- **Operations.** With `cold_start_wait`, even a routine move of a healthy replica needs `--allow-old-disks`.
-- **Protocol.** `Report` has two more fields, and `ChangeRequest` one. An earlier build ignores them, and is as safe as it was. No format changes: the disk's id uses fields that were there.
+- **Operations.** Even a routine move of a healthy replica needs `--allow-old-disks`.
+- **Protocol.** `Report` has two more fields, and `ChangeRequest` one. An earlier build ignores them, and is as safe as it was. Rule 6 needs a cluster version, and a field in the control file.
   A disk from an earlier build gets its id at its next start.

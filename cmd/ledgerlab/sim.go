@@ -23,8 +23,6 @@ type simVerb struct {
 	Parallel int    `help:"How many seeds to run at a time. The default is one for each core."`
 	Failures int    `help:"Stop after this many seeds have failed." default:"1"`
 	Digests  bool   `help:"Print each seed's digest instead of the summary. A change that keeps behaviour keeps every digest."`
-
-	KnownStall []uint64 `help:"Seeds that are expected to stall, because of an open bug. They are run and reported, and any other violation still fails." placeholder:"SEED"`
 }
 
 // A tally adds up the results of many seeds.
@@ -48,9 +46,6 @@ func (v *simVerb) Run(ctx context.Context) error {
 	began := time.Now()
 	reported := began
 	sim.RunMany(ctx, v.Seed, v.Seeds, parallel, func(r sim.Result) bool {
-		if slices.Contains(v.KnownStall, r.Seed) {
-			r = excuseStall(r)
-		}
 		t.add(r)
 		if v.Digests {
 			fmt.Printf("%d %016x\n", r.Seed, r.Digest)
@@ -73,17 +68,6 @@ func (v *simVerb) Run(ctx context.Context) error {
 		return fmt.Errorf("%d of %d seeds broke a promise", t.failed, t.seeds)
 	}
 	return ctx.Err()
-}
-
-// excuseStall reports the result of a seed that is expected to stall, and clears its violation if it did.
-func excuseStall(r sim.Result) sim.Result {
-	if r.Stalled() {
-		fmt.Printf("seed %d stalled, as expected: %v\n\n", r.Seed, r.Violation)
-		r.Violation = nil
-	} else if r.Violation == nil {
-		fmt.Printf("seed %d no longer stalls; take it off the list of known stalls\n\n", r.Seed)
-	}
-	return r
 }
 
 func (v *simVerb) traceOne() error {

@@ -21,6 +21,7 @@ type startVerb struct {
 	Dir            string   `required:"" env:"LEDGERLOG_DIR" placeholder:"DIR" help:"The data directory. A blank one is rebuilt from the other replicas."`
 	Watermark      string   `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back."`
 	OneDevice      bool     `name:"watermark-on-data-device" help:"Trust a watermark on the same device as the data. Only for trials: an image of that device holds both."`
+	AllowOldDisks  bool     `env:"LEDGERLOG_ALLOW_OLD_DISKS" help:"Let protocol.cold_start_wait take effect, although snapshots and replaced machines could then start a second cluster."`
 	ListenPeer     string   `placeholder:"HOST:PORT" help:"Where to listen for replicas, if not at the address by which they know this one."`
 	ListenClient   string   `placeholder:"HOST:PORT" help:"Likewise for clients."`
 	AllowPlaintext bool     `help:"Let any client that reaches the port do anything, with no TLS."`
@@ -50,7 +51,7 @@ func (v *startVerb) Run(ctx context.Context) error {
 	}
 	return server.Run(ctx, server.Options{
 		Config: cluster, ConfigPath: v.Config, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
-		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice,
+		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice, AllowOldDisks: v.AllowOldDisks,
 	})
 }
 

@@ -39,7 +39,7 @@ func (s *shared) describeColdStart(out *status.Replica) {
 // Beacons do not show all of those: a disk that has gone back still holds a log.
 func (s *shared) answersWithoutHistory() (count int) {
 	for _, answer := range s.protocol.ColdStart().Answers {
-		if answer.Disk < vsr.Unvouched {
+		if answer.Disk == vsr.NoHistory || answer.Disk == vsr.GoneBack {
 			count++
 		}
 	}

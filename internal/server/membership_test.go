@@ -53,7 +53,7 @@ func TestAClientFollowsTheClusterToNewMachines(t *testing.T) {
 		c.must(err)
 	}
 	for old, slot := range []int{3, 9, 15} {
-		c.change(client.MembershipChange{Add: new(c.join(slot))})
+		c.change(client.MembershipChange{Add: new(c.join(slot)), AllowOldDisks: true})
 		c.change(client.MembershipChange{Promote: []int{slot}, Demote: []int{old}})
 		open()
 	}

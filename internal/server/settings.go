@@ -40,7 +40,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		Standbys: c.Membership().Standbys, Unlisted: vsr.FirstSlots(len(c.Replicas)) &^ c.Membership().Slots(),
 		Protocol: vsr.Tuning{
 			Heartbeat: c.Protocol.Heartbeat.Duration, Election: c.Protocol.Election.Duration,
-			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration, ColdStart: c.Protocol.ColdStartWait.Limit,
+			Stall: c.Protocol.Stall.Duration, Vacate: c.Protocol.Vacate.Duration,
 			WindowBytes: int64(c.Protocol.Window), FlightBytes: int64(c.Protocol.Flight),
 		},
 		Flow: flow.Tuning{QueueDelayTarget: c.Clients.QueueDelayTarget.Duration, MaxFollowerLag: maxFollowerLag(c)},
@@ -54,6 +54,18 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 			MaxRate: int64(c.Rebuild.MaxRate), MinRate: int64(c.Rebuild.MinRate), Unthrottled: c.Rebuild.Unthrottled,
 		},
 	}
+}
+
+// coldStartWait returns protocol.cold_start_wait if the operator has accepted its risk, and otherwise zero, for no limit.
+// The risk needs no change of members, so there is no later moment at which to ask.
+func (o *Options) coldStartWait() time.Duration {
+	wait := o.Config.Protocol.ColdStartWait.Limit
+	if wait > 0 && !o.AllowOldDisks {
+		o.Logger.Warn("ignoring protocol.cold_start_wait, because with it snapshots and replaced machines could start a second cluster, and lose writes; " +
+			"make sure that none of them ever runs again, and start with --allow-old-disks")
+		return 0
+	}
+	return wait
 }
 
 // maxFollowerLag maps the one key for which zero means "none" and not the default.

@@ -4,7 +4,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 )
@@ -36,5 +38,18 @@ func TestAWatermarkMustNotGoBackWithTheData(t *testing.T) {
 		if dir, _, err := o.watermarkPlace(); (dir != nil) != c.kept || (err != nil) != c.refused {
 			t.Errorf("%+v: got %v, %v", c, dir, err)
 		}
+	}
+}
+
+func TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted(t *testing.T) {
+	var logged strings.Builder
+	o := Options{Config: new(config.Cluster), Logger: slog.New(slog.NewTextHandler(&logged, nil))}
+	o.Config.Protocol.ColdStartWait.Limit = time.Minute
+	if wait := o.coldStartWait(); wait != 0 || !strings.Contains(logged.String(), "--allow-old-disks") {
+		t.Errorf("without consent the wait is %v, and the log says %q", wait, &logged)
+	}
+	o.AllowOldDisks = true
+	if wait := o.coldStartWait(); wait != time.Minute {
+		t.Errorf("with consent the wait is %v", wait)
 	}
 }

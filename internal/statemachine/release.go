@@ -27,7 +27,9 @@ type Release struct {
 
 // ThisRelease returns the release that this program is.
 func ThisRelease() *Release {
-	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{{CheckpointKind: vsr.KindCheckpoint}}}
+	// Version 2 changes only the protocol: a vacant seat names its last disk.
+	first := Rules{CheckpointKind: vsr.KindCheckpoint}
+	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first}}
 }
 
 // Versions returns the cluster versions that the release supports.

@@ -12,6 +12,10 @@ type HardState struct {
 	Disk DiskID
 	// Eras says where the committed log entered its latest eras.
 	Eras EraStarts
+	// LastingID says that the disk's seats have the origin of Disk. An earlier build gave seats ids that it never stored.
+	LastingID bool
+	// NewDiskAt is the last committed entry, if any is known, that gave this slot to another disk than before.
+	NewDiskAt Point
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the

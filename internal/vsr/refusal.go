@@ -36,7 +36,7 @@ const (
 	NotVoting
 	Lagging
 	ShortOfSpace
-	WouldMiss
+	WouldMiss // only an earlier build gives this reason
 	OldSnapshots
 )
 
@@ -67,8 +67,8 @@ var explanations = map[Reason]string{
 	ShortOfSpace: "after the change, too few members would have disk space for new writes: first free some on SLOTS",
 	WouldMiss: "a member that is down would miss this change, and its disk could later help to restart the cluster as it was: " +
 		"bring back SLOTS, or make sure that no such disk ever runs again, and give --allow-old-disks",
-	OldSnapshots: "with cold_start_wait, snapshots from before this change could later restart the cluster as it was, and lose writes: " +
-		"destroy all snapshots from before the change, and give --allow-old-disks",
+	OldSnapshots: "snapshots and old disks that miss this change could later restart the cluster as it was, and lose writes: " +
+		"make sure that none of them ever runs again, and give --allow-old-disks",
 }
 
 func (r Refusal) Error() string {

@@ -194,7 +194,7 @@ func (c *cluster) nodeStep(verb string, n *node, args []string) {
 
 // parseChange reads words such as "promote D E" and "promote D demote B". No trace keeps watermarks.
 func (c *cluster) parseChange(epoch uint64, args []string) Change {
-	change := Change{Epoch: epoch, AllowUnvouched: true}
+	change := Change{Epoch: epoch, AllowUnvouched: true, AllowOldDisks: true}
 	sets := map[string]*SlotSet{"add": &change.Add, "remove": &change.Remove, "promote": &change.Promote, "demote": &change.Demote}
 	var set *SlotSet
 	for _, arg := range args {

@@ -1,6 +1,9 @@
 package vsr
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A roll call goes by the rosters of the best log that it hears, and that log may be out of date.
 // Former members, machines that were replaced and old images all hold such logs, and agree with
@@ -40,22 +43,13 @@ func (r *Replica) historyQuorums(reports *peerReports) bool {
 	return r.log.everyListedRoster(func(roster *Roster) bool { return majority(counted, roster.Members) })
 }
 
-// seatedByCall returns the answerers that a roll call's entry seats. A replaced disk is left out, like a blank
-// one: its successor may return without the entry. Only an operator's call can be so short of disks as to need it.
-func (r *Replica) seatedByCall(answers *peerReports) SlotSet {
-	if !r.historyQuorums(answers) {
-		return answers.where(func(report peerReport) bool { return report.History })
-	}
-	return answers.where(r.hasOwnHistory)
-}
-
 func (r *Replica) hasOwnHistory(report peerReport) bool { return report.History && !r.replaced(report) }
 
-// replaced reports whether a listed roster seats another disk in the slot of a report's sender. The
+// replaced reports whether a listed roster names another disk in the slot of a report's sender. The
 // sender's disk then lacks whatever that other disk acknowledged, just as a blank disk does.
 func (r *Replica) replaced(report peerReport) bool {
 	slot := report.from.Slot
-	// The seat may be vacant, or an earlier build may have given one of the disks no id.
+	// An earlier build may have given one of the disks no id, or have kept none in a vacant seat.
 	unknown := func(roster *Roster) bool { return roster.Disks[slot] == 0 || report.Disk == 0 }
 	if r.log.everyListedRoster(unknown) {
 		return false
@@ -65,6 +59,28 @@ func (r *Replica) replaced(report peerReport) bool {
 	}
 	// A disk keeps its whole id while it is vouched for. So if no seat names it, a copy has taken its place.
 	return report.Vouched && r.log.everyListedRoster(func(other *Roster) bool { return other.Disks[slot] != report.Disk })
+}
+
+// diskStateOf returns the state that a report gives its disk, unless this log shows the disk to be replaced.
+func (r *Replica) diskStateOf(report peerReport) DiskState {
+	if report.History && r.replaced(report) {
+		return Replaced
+	}
+	return report.diskState()
+}
+
+// rememberNewDisk notes in the hard state any entry, of those about to be committed, that gives this slot to
+// another disk. Until a log shows that commit, it lists rosters that name both disks, and neither disk counts.
+// So the new disk does not vote before it can report that commit after any crash.
+func (r *Replica) rememberNewDisk(through Index) {
+	disk := r.log.committed.Roster.Disks[r.slot]
+	for _, e := range r.log.rosters {
+		next := e.Roster.Disks[r.slot]
+		if e.Index <= through && disk != 0 && next != 0 && !next.sameOrigin(disk) {
+			r.hardState.NewDiskAt = e.Point
+		}
+		disk = cmp.Or(next, disk)
+	}
 }
 
 // hearsOfLaterPrimary reports whether a peer that has a working primary knows of a commit which this log
@@ -82,24 +98,12 @@ func (r *Replica) lacksWatermark(report peerReport) bool {
 
 // checkOldDisks guards the two changes that fewAreSilent cannot allow for. A log that misses an addition
 // does not know that the new slot is silent. A log that misses a shrinking takes a quorum for too few.
-func (r *Replica) checkOldDisks(c Change) Refusal {
+// Either log may be on a disk that is down, or in a snapshot, so the primary cannot rule that log out.
+func (c Change) checkOldDisks() Refusal {
 	if c.AllowOldDisks || c.Add == 0 && c.Demote.Len() <= c.Promote.Len() {
 		return Refusal{}
 	}
-	// Snapshots of a majority would be a vouched quorum, although at most f of them need still be members.
-	if r.tuning.ColdStart > 0 {
-		return Refusal{Reason: OldSnapshots}
-	}
-	// A member that is down keeps a log without the change for as long as its disk exists.
-	down := r.log.latestRoster().Members.Where(func(slot Slot) bool {
-		f := &r.lead.followers[slot]
-		unheard := f.versions == Versions{} // a new primary only assumes that its followers are alive
-		return slot != r.slot && (unheard || r.silent(f))
-	})
-	if down != 0 {
-		return Refusal{WouldMiss, down}
-	}
-	return Refusal{}
+	return Refusal{Reason: OldSnapshots}
 }
 
 // everyListedRoster reports whether a condition holds for the last committed roster and every later one.

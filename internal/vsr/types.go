@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -76,15 +77,24 @@ type Roster struct {
 	Epoch    uint64                // how often Members or Standbys have changed since the founding
 	Version  Version               // the cluster version
 	Seats    [MaxSlots]Incarnation // by slot; zero where the seat is vacant
-	Disks    [MaxSlots]DiskID      // the disk under each seat; zero where the seat is vacant
+	Disks    [MaxSlots]DiskID      // the disk under each seat, or last under a vacant seat; zero if not known
 }
 
-// seat gives a slot's seat to an incarnation on a disk. Zeros vacate the seat.
+// seat gives a slot's seat to an incarnation on a disk. Zeros make the slot as if it had never had a seat.
 func (r *Roster) seat(slot Slot, incarnation Incarnation, disk DiskID) {
 	r.Seats[slot], r.Disks[slot] = incarnation, disk
 }
 
-// Vacated returns the roster with every seat vacant.
+// vacate empties a seat. The seat goes on naming its last disk, so that a roll call can tell that disk from
+// the slot's earlier disks. The builds of the first cluster version would take such a seat for a filled one.
+func (r *Roster) vacate(slot Slot) {
+	r.Seats[slot] = 0
+	if r.Version < vacanciesNameDisks {
+		r.Disks[slot] = 0
+	}
+}
+
+// Vacated returns the roster with every seat vacant, and naming no disk.
 func (r Roster) Vacated() Roster {
 	clear(r.Seats[:])
 	clear(r.Disks[:])
@@ -153,14 +163,17 @@ func readPoint(r *wire.Reader) Point {
 // maxRosterBytes bounds an encoded roster.
 const maxRosterBytes = len(LogID{}) + 5*binary.MaxVarintLen64 + (8+binary.MaxVarintLen64)*MaxSlots
 
-// append encodes the roster. A vacant seat takes no space. This encoding must never change: it is
-// how a build finds out that the cluster version is one that it does not support.
+// vacantSeat stands for the incarnation in the encoding of a vacant seat that names a disk.
+const vacantSeat Incarnation = math.MaxUint64
+
+// append encodes the roster. A vacant seat that names no disk takes no space. This layout must never
+// change: it is how a build finds out that the cluster version is one that it does not support.
 func (r Roster) append(out []byte) []byte {
-	seated := r.Seated()
+	encoded := r.Seated() | FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.Disks[slot] != 0 })
 	out = append(out, r.Log[:]...)
-	out = wire.AppendUvarints(out, uint64(r.Version), r.Epoch, uint64(r.Members), uint64(r.Standbys), uint64(seated))
-	for slot := range seated.All {
-		out = binary.LittleEndian.AppendUint64(out, uint64(r.Seats[slot]))
+	out = wire.AppendUvarints(out, uint64(r.Version), r.Epoch, uint64(r.Members), uint64(r.Standbys), uint64(encoded))
+	for slot := range encoded.All {
+		out = binary.LittleEndian.AppendUint64(out, uint64(cmp.Or(r.Seats[slot], vacantSeat)))
 		out = binary.AppendUvarint(out, uint64(r.Disks[slot]))
 	}
 	return out
@@ -175,6 +188,9 @@ func readRoster(r *wire.Reader) (roster Roster) {
 	for slot := range readSlotSet(r).All {
 		roster.seat(slot, Incarnation(r.Uint64()), DiskID(r.Uvarint()))
 		r.Require(roster.Seats[slot] != 0)
+		if roster.Seats[slot] == vacantSeat && roster.Disks[slot] != 0 && roster.Version >= vacanciesNameDisks {
+			roster.vacate(slot)
+		}
 	}
 	return roster
 }

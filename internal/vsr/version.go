@@ -18,6 +18,9 @@ type Version uint32
 // FirstVersion is the cluster version of the first release.
 const FirstVersion Version = 1
 
+// vacanciesNameDisks is the cluster version from which a vacant seat names its last disk.
+const vacanciesNameDisks Version = 2
+
 // Versions is the range of cluster versions that one build can run.
 type Versions struct{ Oldest, Newest Version }
 

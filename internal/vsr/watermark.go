@@ -1,6 +1,9 @@
 package vsr
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Watermark records how far a disk has got. The host stores it on another device, so that a
 // data disk which is put back from an old image no longer reaches it. It is a rollback detector,
@@ -33,21 +36,41 @@ func (id DiskID) sameOrigin(other DiskID) bool { return id&originMask == other&o
 func (r *Replica) identifyDisk() {
 	state, random := &r.hardState, DiskID(r.incarnation)
 	switch {
+	case state.EverSeated && (!state.LastingID || state.Disk == 0):
+		state.Disk, state.LastingID = cmp.Or(r.idFromEarlierBuild(), random), true
+	case !state.EverSeated && r.syncedHardState.EverSeated: // the id ends with the history
+		state.Disk, state.LastingID = 0, false
+	}
+	switch {
 	case state.Vouched:
 		r.watermark.disk = state.Disk
-	case !state.EverSeated:
-		r.watermark.disk = random // recordHistory stores it
-	case state.Disk == 0: // an earlier build gave an id only to a disk with a watermark
-		r.watermark.disk, state.Disk = random, random
-	default:
+	case state.LastingID:
 		r.watermark.disk = state.Disk&originMask | random&^originMask
+	default:
+		r.watermark.disk = random // stored with the first seat
 	}
 }
 
-// recordHistory notes that this disk is seated. The disk keeps its origin from then on.
+// idFromEarlierBuild returns the id that an earlier build gave this disk, or zero. While a watermark did not
+// vouch for the disk, that build drew an id for each seat and did not store it, so only the log has the id.
+//
+// This is asked once. At a later start the log's seat could be a successor's, copied from a peer.
+func (r *Replica) idFromEarlierBuild() DiskID {
+	stored := r.syncedHardState
+	if stored.Disk != 0 && (stored.Vouched || !r.watermark.kept) {
+		return stored.Disk
+	}
+	return cmp.Or(r.log.latestRoster().Disks[r.slot], r.log.committed.Roster.Disks[r.slot], stored.Disk)
+}
+
+// storeDiskID puts this process's id in the hard state. The disk keeps its origin from then on.
+func (r *Replica) storeDiskID() { r.hardState.Disk, r.hardState.LastingID = r.watermark.disk, true }
+
+// recordHistory notes that this disk is seated.
 func (r *Replica) recordHistory() {
 	if !r.hardState.EverSeated {
-		r.hardState.EverSeated, r.hardState.Disk = true, r.watermark.disk
+		r.hardState.EverSeated = true
+		r.storeDiskID()
 	}
 }
 
@@ -58,12 +81,13 @@ type DiskState uint8
 const (
 	NoHistory DiskState = iota // it has not been seated since it was last blank
 	GoneBack                   // it fell short of its watermark when the process started, and so has no history
+	Replaced                   // another replica's log names a later disk in its slot, so it counts as having no history
 	Unvouched                  // it has history, but no watermark shows that it is not an old image
 	Vouched                    // it has history, and reaches a watermark that has been kept up to date
 )
 
 func (s DiskState) String() string {
-	return [...]string{"no history", "gone back", "unvouched", "vouched"}[s]
+	return [...]string{"no history", "gone back", "replaced", "unvouched", "vouched"}[s]
 }
 
 // watermarkPatience is how many of Tuning.Watermark a write of the watermark may take, retries

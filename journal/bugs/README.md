@@ -172,13 +172,14 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out |
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first |
 | [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations |
-| [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | open | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
+| [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
-| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | open | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls |
+| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
+| [protocol-resume-counts-a-replaced-disk](protocol-resume-counts-a-replaced-disk.md) | fixed | `resume` counted a disk that its own log showed to be replaced, and could lose writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
-| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | open | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
+| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum |

@@ -1,35 +1,37 @@
 # A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster
 
-**Status: open.** No rule inside the replicas can fix the cases with an image.
+**Status: partly fixed.** The case with no image is fixed. No rule inside the replicas can fix the others. All but one of those now need an operator's consent.
 
-**How it shows.** With `cold_start_wait`, three machines are cut off from a healthy quorum, and restart their old log. At most two of them are members. They are:
+**How it shows.** Old machines are cut off from a healthy quorum, and restart their old log. At most two of them are members.
+`blackbox/run -every -seed 9110 -only images-before-shrink` loses receipts in that way, after it has given the consent.
 
-- snapshots of whole machines, from before a machine was added and swapped in; or
-- such snapshots from before the cluster shrank; or
-- two such snapshots, and a machine that was replaced and runs again in its old slot.
+| Case | Now | Shown by |
+|---|---|---|
+| No image: replaced machines, one of them in a vacant seat, beside a wiped member | **Fixed,** from cluster version 2 | the script `replaced-machine-in-a-vacant-seat`; the runs `forks-vacant-*` |
+| Images from before an addition | Refused without `--allow-old-disks`, whatever the settings | `limit-wait-and-addition`, `limit-addition` |
+| Images from before a shrinking, with or without swaps | Likewise | `limit-wait-and-shrinking`; for the default settings, only the simulator |
+| With `cold_start_wait`: snapshots and a replaced machine, or the setting turned on after a change | The setting is ignored without `start --allow-old-disks` | `limit-wait-and-new-machine` |
+| With the default settings: an image, and other machines that answer in the healthy members' slots | **Open,** and nobody is asked | `limit-new-machines` |
 
-Without `cold_start_wait` every old member must answer, so the real quorum must be on other machines altogether. That takes at least three swaps or replacements, or two and a shrinking, and still an image that no watermark exposes.
+**The case with no image.** Two seats are vacant, the power fails, and two seated machines are replaced. The roll call's entry then rests on the disks in the vacant seats. A vacant seat named no disk,
+so in a later call an earlier machine of that slot counted too. Now a vacant seat names its last disk. A roster's layout is unchanged: such a seat is written with a reserved incarnation.
+An earlier build would take it for a filled seat, and count its disk as a witness, so the rule needs a new cluster version.
 
-**Cause.** The three hold exactly what they would hold after a power cut in which the other two died, and they get the same messages. In that case they must go on.
-The specification's runs `forks-added-later` and `forks-shrunk` show the first two cases with every rule in place.
+**Cause of the others.** The old machines hold exactly what they would hold after a power cut, and they get the same messages. In that case they must go on. The [specification's runs](../../spec/README.md#old-machines)
+`limit-*` close a call only on answers that a power cut could give, and still lose a write. Everything outside the data disks [is used](../old-machines.md): cluster files, watermarks, and the Go client's memory of what it has seen.
 
-**What was done.** Everything outside the data disks [is used](../old-machines.md): the answerers' cluster files, the watermarks of blank disks, and the Go client's memory of what it has seen.
-The primary refuses to add a replica or to shrink while a member is down, or with `cold_start_wait`, unless it is given `--allow-old-disks`.
+**Why every addition and shrinking asks.** The primary used to ask only with `cold_start_wait`, or while a member was down. But one addition and a swap are enough under the default settings,
+if the images are from a moment when two seats were vacant. The primary cannot know which images exist.
 
-**Test.** `TestAQuorumOfOldDisksStartsNoSecondCluster`, which is expected to fail.
+**Tests.** The scripts above and `changes-that-old-disks-miss`, `TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted`, and the command's script `old-disks`.
+`TestAQuorumOfOldDisksStartsNoSecondCluster` has the cases with images, and is expected to fail.
 
-**What remains.** A fix needs a witness that no snapshot includes, such as a counter in another system. Until then: restore no machine from a snapshot, erase every machine that leaves, and leave `cold_start_wait` off
-if you cannot be sure of both.
+**Cost.** `member add` and `member demote` always need the flag, and a replica that is upgraded loses its `cold_start_wait` until it is given the flag. There is a new cluster version, and up to 18 bytes in a roster for each vacant seat.
+An old image in a vacant seat no longer counts toward a restart, if it is from before that slot's last wipe.
 
-**Review.** An independent review confirmed that the cases above cannot be told from a power cut. It mended three things, which the scripts `changes-that-old-disks-miss` and `old-images-hear-of-a-primary` show:
+**What remains.** The last case has no command at which to ask. It needs two machines with one slot's certificate, each reached by some of the others. The only steps on the way are the seating of a blank disk and a restart after a power cut,
+and P5 promises both without an operator. A fix needs a witness that no snapshot includes, such as a counter in another system. Until then: restore no machine from a snapshot, and erase every machine that leaves.
+A cluster at version 1 keeps the case with no image until `ledgerlog upgrade finalize`.
 
-- With `cold_start_wait`, a healthy cluster shrank, or added to five or seven members, without asking. One faulty member of three then lost writes. Those changes now need the override.
-- For one election timeout a new primary took dead members for alive, and so skipped the refusal. It must now have heard from every member.
-- The old disks went on although a peer with a working primary told them of a commit that they lacked. They now wait.
-
-Nothing asks for the override before a replaced machine returns, in the case without `cold_start_wait`, or if that setting is turned on after the change.
-
-The review also found a case with no image, under the default settings. Two seats are vacant, the power fails, and two seated machines are replaced. The roll call's entry then rests on one disk that the old roster names.
-Later that disk is wiped, and meets the two replaced machines and an earlier machine of a vacant seat. A vacant seat names no disk, so that machine counts, and they restart the old log.
-The wiped disk's watermark stops this, if it has one. Unlike the others, this case can be fixed, by keeping the last disk's id in a vacant seat. But that changes the encoding of a roster, by which every build reads the cluster version.
-Counting no disk without a seat would fix it too, but would break P5 for an ordinary wipe during a power cut.
+**Review.** An independent review found the case with no image, and mended three things, which the scripts `changes-that-old-disks-miss` and `old-images-hear-of-a-primary` show. Two were gaps in when the primary asked.
+The third was that old disks went on although a peer with a working primary told them of a commit that they lacked.

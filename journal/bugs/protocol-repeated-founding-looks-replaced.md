@@ -1,6 +1,6 @@
 # After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** Seed 5691, at 2347f0b. `init` was interrupted, two disks were wiped, and a repeated `init` seated the new disks. The power failed
 before any disk had recorded that the last founding had committed, and two other disks went back to old images. All five replicas ran, and none ever
@@ -15,8 +15,14 @@ passed, and so did 9,600 others. But an independent review lost a write with it,
 that it would have replaced can then return and acknowledge writes, and later the abandoned disks count against them. The scripts
 `abandoned-founding-returns` and `abandoned-founding-no-wipe` show that, and pass with the rule as it is.
 
-**What is left to try.** A disk could count once it has itself recorded that its founding committed, and `init` could wait for that. The specification
-begins after the founding, and would have to include it first.
+**Fix.** The rule stays as strict as it was, and the disks now keep what it needs.
 
-**Test.** `TestAClusterRestartsAfterARepeatedFoundingHasSeatedNewDisks` runs that seed, and is expected to fail. `.ci/run` runs it too, and excuses
-only its stall. Any change to the simulated code can make the seed miss the bug, so a pass does not show that the bug is fixed.
+- A disk stores the commit of the entry that gave it another disk's slot, before it votes. After a power cut it reports that commit, so the earlier roster is no longer listed. Until it has voted, it is one of the faulty.
+  The same rule serves a new disk in [a vacant seat that names the old one](protocol-a-quorum-of-old-disks-forks.md).
+- A blank disk stores its id before it answers a founding. It used to draw another at each start, and so could look replaced without any wipe.
+
+The specification needs no change: there a replica knows of every commit that lets it do more. The code fell short of that.
+
+**Tests.** The scripts `repeated-founding-seats-new-disks` and `new-disk-remembers-its-seat`, and `TestARepeatedFoundingNamesTheSameDisks`. CI excuses no seed any more.
+
+**Cost.** At most one more write of the control file before a new disk votes. A founder whose own disk is new hands over to an election. The control file has a new field, which an earlier build ignores.

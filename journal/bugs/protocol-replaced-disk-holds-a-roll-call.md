@@ -8,7 +8,7 @@ just after they had answered. The entry, and then writes, committed on the other
 **Cause.** A replaced disk did not count toward a complete call, but the call's entry still seated it. It then counted as a real holder, although the last roster named another disk in its slot.
 It is the sibling of [the blank stand-in](protocol-blank-stand-in-loses-write.md). No run of the specification had two machines in a slot, two roll calls and four entries.
 
-**Fix.** A roll call treats a replaced disk as blank throughout. The disk gets its seat afterwards, from a quorum of voters. Only `resume` still seats it, and only if too few other disks have history.
+**Fix.** A roll call treats a replaced disk as blank throughout. The disk gets its seat afterwards, from a quorum of voters. That now goes for [`resume`](protocol-resume-counts-a-replaced-disk.md) too.
 
 **Test.** The script `replaced-machine-holds-the-entry`, and the specification's `forks-replaced-is-seated` and `forks-replaced-and-cold-4-2`.
 

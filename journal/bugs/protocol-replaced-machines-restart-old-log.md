@@ -13,4 +13,4 @@ Without them, the original of a copy is an old image like any other. See [the de
 
 **Cost.** Up to nine more bytes for each seat in a roster.
 
-**Review.** An independent review found that a roll call [still seated a replaced disk](protocol-replaced-disk-holds-a-roll-call.md), and that a vacant seat names no disk, which is part of the open bug.
+**Review.** An independent review found that a roll call [still seated a replaced disk](protocol-replaced-disk-holds-a-roll-call.md), and that a vacant seat [named no disk](protocol-a-quorum-of-old-disks-forks.md). Both are fixed.

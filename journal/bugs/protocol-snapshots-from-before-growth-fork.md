@@ -7,10 +7,10 @@
 **Cause.** A short call took its majority from its own log. The growth relied on watermarks, but a snapshot of a whole machine holds the watermark too.
 
 **Fix.** The wait does not end while more than f known slots are silent. That covers snapshots from after `member add`, and older ones if a cluster file names the new machines.
-For the rest, a cluster with `cold_start_wait` refuses `member add` without `--allow-old-disks`. See [the design](../old-machines.md).
+For the rest, `member add` is always refused without `--allow-old-disks`, and `cold_start_wait` is ignored without it. See [the design](../old-machines.md).
 
 **Test.** The scripts `snapshots-from-before-growth` and `changes-that-old-disks-miss`, and the specification's `forks-snapshots-before-growth` and `forks-grow-2-1`. The seeds now restore real images from before a growth.
 
 **Cost.** As in the design, and one more refusal.
 
-**What remains.** Snapshots from before `member add` that include the old cluster file, if the override was given, or the setting was turned on later: [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md).
+**What remains.** Snapshots from before `member add` that include the old cluster file, if an operator has accepted that risk. The run `limit-wait-and-addition` shows that no rule can tell them from a power cut: [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md).

@@ -1,6 +1,6 @@
 # Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls
 
-**Status: open.**
+**Status: fixed.**
 
 **How it shows.** An independent review ran three replicas on a build from before [the rule on replaced disks](../old-machines.md), with the watermarks' devices full.
 It stopped them all, and started the present build. No roll call began, although `status` said "restarting by roll call". No write was lost.
@@ -10,10 +10,13 @@ It takes so many such disks, and blank ones, that the others are no majority. Wi
 **Cause.** The earlier build drew a new id for a disk that was not vouched for, and put that id in the disk's seat. But it stored the id only after writing a watermark.
 So the seat names an id that the disk does not have, and the present build takes the disk for one that was replaced.
 
-**What to do.** Upgrade one replica at a time, which gives each a seat with its stored id. If the cluster has already stalled, start the earlier build again.
-Or stop one replica, and run `ledgerlog resume` without it.
+**Fix.** At its first start on the present build, such a disk takes its id from its seat in its own log. A mark in the control file says that this has been done, because at a later start the log may hold a successor's seat.
+Only a disk that may have had an unstored id does so: one with no stored id, or one that keeps a watermark and is not vouched for.
 
-**What to try.** A disk could take its origin from its own log's seat, at its first start on the present build. But the control file does not say which build stored the id,
-and at any later start that would let a replaced disk pass for its successor. So a fix needs a mark in the control file, and a change to the specification. It has not been tried.
+**Tests.** `TestDisksWhoseIDsAnEarlierBuildNeverStoredRestartTheCluster`, and `TestADiskTakesItsSeatsIDOnlyWhereAnEarlierBuildNeverStoredIt`.
 
-**Test.** `TestDisksWhoseIDsAnEarlierBuildNeverStoredRestartTheCluster`, which is expected to fail.
+**Cost.** One byte in the control file, which an earlier build ignores. And one disk passes for its successor: an unvouched disk that was replaced, and then ran again on an earlier build, and copied its successor's seat without getting its own.
+Nothing on that disk tells it from a sound one. The first release counted every such disk, so an upgrade makes nothing less safe than that release was.
+The specification has no builds, and leaves this out.
+
+**What remains.** A disk that the earlier build stopped in the middle of getting a new seat may still look replaced, until it is seated again. If that stalls a restart, start the earlier build once more.

@@ -134,6 +134,8 @@ func (m *model) write(reset []*vsr.Entry, keep int) error {
 	w := vsr.Write{HardState: m.hardState}
 	if m.rng.IntN(5) == 0 {
 		w.HardState = vsr.HardState{View: m.hardState.View + 1, EverSeated: m.rng.IntN(2) == 0}
+		w.HardState.LastingID = w.HardState.EverSeated
+		w.HardState.NewDiskAt = vsr.Point{Index: 1 << 40, View: w.HardState.View, Hash: vsr.Hash{15: 1}}
 	}
 	m.maybe = []state{{w.HardState, m.entries}}
 	kept := m.entries

@@ -131,7 +131,7 @@ func (r *FaultyReplica) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Options{
 		Release: release,
 		Config:  cluster, Slot: vsr.Slot(r.Slot), Dir: r.Dir, ListenPeer: r.ListenPeer, ListenClient: r.ListenClient,
-		Watermark: r.Watermark, WatermarkOnDataDevice: r.WatermarkOnDataDevice,
+		Watermark: r.Watermark, WatermarkOnDataDevice: r.WatermarkOnDataDevice, AllowOldDisks: true,
 		DialPeer: dialByRoutes(r.Routes),
 		Wall:     clock.now,
 		WrapFS:   func(vfs.FS) vfs.FS { return disk }, Opened: memory.store.Store,

@@ -83,6 +83,9 @@ func (d *stepRun) memberCommand(verb string, slots []*member, flags ...string) e
 	for _, m := range slots {
 		argv = append(argv, strconv.Itoa(m.slot))
 	}
+	if verb == "add" {
+		argv = append(argv, "--allow-old-disks")
+	}
 	argv = slices.Concat(argv, flags, strings.Fields(d.Flags))
 	d.detail("%s", strings.Join(argv[1:2+len(slots)], " "))
 	return d.command(d.Refused, argv...)

@@ -178,7 +178,8 @@ func (r preloadSpec) make(ctx context.Context, dir string) (p Preloaded, err err
 }
 
 func (r preloadSpec) fill(f *preloader) error {
-	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots), Standbys: r.Standbys, Version: vsr.FirstVersion}
+	roster := vsr.Roster{Log: vsr.LogID([]byte("ledgerlab-filled")), Members: vsr.FirstSlots(r.Slots), Standbys: r.Standbys}
+	roster.Version = statemachine.ThisRelease().Versions().Newest
 	for slot := range roster.Slots().All {
 		roster.Seats[slot] = vsr.Incarnation(slot + 1)
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/load"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
+	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Step waits, and then does one thing, or begins a phase, or both. Steps are
@@ -76,7 +78,7 @@ type facts struct {
 	Unreadable int64   `expr:"unreadable"` // blocks that the running replicas' disks have failed to read
 	Damaged    int     `expr:"damaged"`    // files on the running replicas that await repair
 
-	Upgraded int `expr:"upgraded"` // running replicas that know a cluster version after the first to be committed
+	Upgraded int `expr:"upgraded"` // running replicas that know the cluster version that exists only in tests to be committed
 
 	Divergences int64 `expr:"divergences"` // times that the running replicas have begun to repair their state
 }
@@ -122,7 +124,7 @@ func (c *cluster) facts(since time.Time) (f facts) {
 			if s.Disk.State == status.DiskFull {
 				f.FullDisks++
 			}
-			if s.ClusterVersion > 1 {
+			if vsr.Version(s.ClusterVersion) >= nextversion.Version {
 				f.Upgraded++
 			}
 			if s.Lagging {

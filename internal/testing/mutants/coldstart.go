@@ -15,7 +15,10 @@ func init() {
 		{name: "watermark-needs-a-known-commit", stalls: true, patches: []patch{{"vsr/watermark.go", ` && r.log.committed.Index > 0 {`, ` {`}}},
 
 		{name: "unvouched-disks-count", patches: []patch{{"vsr/coldstart.go", "\ttrusted := reports.where(", "trusts = Unvouched; trusted := reports.where("}}},
-		{name: "replaced-disk-counts", patches: []patch{{"vsr/coldstart.go", `trusts < Vouched || `, `true || `}}},
+		{name: "replaced-disk-counts", patches: []patch{
+			{"vsr/coldstart.go", `trusts < Vouched || `, `true || `},
+			{"vsr/coldstart.go", `r.diskStateOf(report) >= trusts`, `report.diskState() >= trusts`},
+		}},
 		{name: "silent-slot-is-a-witness", patches: []patch{{"vsr/rollcall.go", ` &^ opening.Absent()`, ``}}},
 		{name: "short-call-skips-committed-roster", patches: []patch{
 			{"vsr/coldstart.go", `return majority((trusted`, `return len(r.log.rosters) > 0 && roster == &r.log.committed.Roster || majority((trusted`},
@@ -31,7 +34,10 @@ func init() {
 		{name: "wait-outlasts-any-silence", patches: []patch{{"vsr/coldstart.go", ` || !short.ordered && !r.fewAreSilent(reports)`, ``}}},
 		{name: "pending-growth-allows-silence", patches: []patch{{"vsr/trust.go", `silent <= roster.Members.Len()/2`, `silent <= r.Membership().Faults()`}}},
 		{name: "replaced-disk-has-history", patches: []patch{{"vsr/trust.go", `unknown(roster) || report.Disk.sameOrigin(roster.Disks[slot])`, `true`}}},
-		{name: "replaced-disk-is-seated", patches: []patch{{"vsr/trust.go", `if !r.historyQuorums(answers) {`, `if true {`}}},
+		{name: "replaced-disk-is-seated", patches: []patch{{"vsr/rollcall.go", `answers.where(r.hasOwnHistory)`, `answers.where(func(a peerReport) bool { return a.History })`}}},
+		{name: "vacant-seat-names-no-disk", patches: []patch{{"vsr/types.go", `if r.Version < vacanciesNameDisks {`, `if true {`}}},
+		{name: "new-disk-forgets-its-seat", stalls: true, patches: []patch{{"vsr/primary.go", `r.rememberNewDisk(through)`, ``}}},
+		{name: "any-start-takes-the-seats-id", tests: []string{"./internal/vsr"}, patches: []patch{{"vsr/watermark.go", `(!state.LastingID || state.Disk == 0)`, `true`}}},
 		{name: "call-ignores-a-later-primary", patches: []patch{{"vsr/rollcall.go", `if r.hearsOfLaterPrimary() {`, `if false {`}}},
 		{name: "copied-disk-has-history", patches: []patch{{"vsr/trust.go", `return report.Vouched && `, `return false && `}}},
 		{name: "stand-in-holds-the-entry", patches: []patch{{"vsr/rollcall.go", `majority(holders, roster.Members)`, `holders != 0`}}},

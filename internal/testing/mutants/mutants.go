@@ -58,7 +58,7 @@ var mutants = []mutant{
 	{name: "roll-answer-before-fsync", patches: []patch{
 		{"vsr/rollcall.go", `r.sendDurably(from.Slot, RollAnswer`, `r.send(from.Slot, RollAnswer`},
 	}},
-	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.syncedHardState.EverSeated {`, `if true {`}}},
+	{name: "votes-before-history-is-stored", patches: []patch{{"vsr/recovery.go", `if r.syncedHardState.EverSeated && `, `if `}}},
 	{name: "log-is-not-synced", patches: []patch{{"storage/wal/wal.go", `if err := syncNamed(file); err != nil {`, `if err := error(nil); err != nil {`}}},
 	{name: "blobs-are-not-synced", patches: []patch{{"storage/blob/store.go", `errors.Join(file.Sync(), file.Close())`, `file.Close()`}}},
 

@@ -10,7 +10,8 @@ import (
 )
 
 // In each case at most f members are faulty, and a quorum of the members runs on. But the other machines hold
-// exactly what they would hold after a power cut, so no rule of theirs can tell the difference.
+// exactly what they would hold after a power cut, so no rule of theirs can tell the difference. In all
+// but the last case, an operator has accepted that risk by name.
 func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
 	for name, lines := range map[string]string{
@@ -56,39 +57,30 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 			image 0,1,2
 			change at 0 promote=5 demote=4
 			change at 0 promote=6 demote=3
-			change at 0 demote=1,2
+			change at 0 demote=1,2 old-disks
 			write w at 0
 			isolate 5,6
 			wipe 3,4 over-budget
 			restore 0,1,2
 			start 0,1,2,3,4
 			never leader 0,1,2,3,4`,
-		"replaced machines, one of them in a vacant seat": `
-			cluster 5 impatient
+		"two images and three replaced machines, with the default settings": `
+			cluster 5
+			wait 2
+			image 0,1
+			replace-machine 2,3
+			start 2,3
+			await votes all
 			replace-machine 4
 			start 4
 			await votes all
-			power-cut 3,4
-			await roster 0,1,2
-			wait 2
-			power-cut all
-			replace-machine 1,2
-			start all
-			await votes all
 			write w at 0
-			switch-machine 1,2,4
-			wipe 0 over-budget
-			isolate 3
-			start 0,1,2,4
-			never leader 0,1,2,4`,
+			restore 0,1
+			switch-machine 2,3,4
+			start all
+			never leader all`,
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := &script{t: t}
-			for line := range strings.Lines(lines) {
-				s.where = strings.TrimSpace(line)
-				s.play(strings.Fields(line))
-			}
-		})
+		t.Run(name, func(t *testing.T) { (&script{t: t}).playAll(lines) })
 	}
 }
 
@@ -158,21 +150,54 @@ func TestAShortColdStartGoesOnOnceTheStandbyAnswers(t *testing.T) {
 }
 
 // An earlier build put a new id in a disk's seat, but stored that id only once it had written a watermark.
+// The disk then holds no id, or the id under which it was last vouched for.
 func TestDisksWhoseIDsAnEarlierBuildNeverStoredRestartTheCluster(t *testing.T) {
-	knownbug.Open(t, "protocol-upgraded-disks-look-replaced")
-	s := &script{t: t}
-	s.playLines("cluster 3", "write w at 0", "wait 2", "power-cut all")
-	for _, m := range s.machines[:2] {
-		log, found, err := wal.Open(m.disk.fs, vsr.Base{}, s.plan.replica.Log)
-		must(err)
-		found.HardState.Vouched, found.HardState.Disk = false, 0
-		must(log.Write(vsr.Write{HardState: found.HardState}))
-		must(log.Close())
+	for cluster, stored := range map[string]vsr.DiskID{"cluster 3": 0, "cluster 3 watermarks": 7<<32 | 7} {
+		s := &script{t: t}
+		s.playLines(cluster, "write w at 0", "wait 2", "power-cut all")
+		for _, m := range s.machines[:2] {
+			log, found, err := wal.Open(m.disk.fs, vsr.Base{}, s.plan.replica.Log)
+			must(err)
+			must(log.Write(vsr.Write{HardState: vsr.HardState{View: found.View, EverSeated: true, Disk: stored}}))
+			must(log.Close())
+		}
+		s.playLines("start all", "expect votes all", "heal")
 	}
-	s.playLines("start all", "expect votes all", "heal")
 }
 
 const powerCutWithAStandby = `cluster 5 standbys=1 short-wait
 	await vouched all
 	write w at 0
 	power-cut all`
+
+func TestVacantSeatsNameTheirDisksOnceAnUpgradeFromTheFirstVersionIsFinalised(t *testing.T) {
+	s := &script{t: t}
+	installOnAll := func(first bool) {
+		s.playLines("power-cut all")
+		for _, m := range s.machines {
+			m.firstRelease = first
+		}
+		s.playLines("start all")
+	}
+	vacatedDisk := func() vsr.DiskID {
+		s.playLines("kill 2", "await roster 0,1")
+		defer s.playLines("start 2", "expect votes all", "wait 1")
+		return s.oracle.committed.Roster.Disks[2]
+	}
+	s.playLines("cluster 3 blank impatient")
+	installOnAll(true)
+	s.playLines("init 0", "await votes all", "write w at 0", "wait 1")
+	installOnAll(false)
+	s.playLines("expect votes all")
+	if disk := vacatedDisk(); disk != 0 {
+		t.Errorf("at the first version, a vacant seat names disk %x", disk)
+	}
+	s.upgrades.requested = true
+	p := s.primary()
+	p.input(func() { p.replica.ChangeMembership(vsr.Change{Version: vsr.FirstVersion + 1}, must) })
+	s.playLines("wait 2")
+	if vacatedDisk() == 0 {
+		t.Error("after the upgrade, a vacant seat names no disk")
+	}
+	s.playLines("heal")
+}

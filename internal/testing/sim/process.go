@@ -28,6 +28,7 @@ type machine struct {
 	idle      idleMachine // the machine that this one has replaced, if any
 
 	upgraded     bool // the next release is installed
+	firstRelease bool // the build supports only the first cluster version
 	corruptsBulk bool // the machine flips bits in the bulk data that it sends
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration

@@ -1,14 +1,24 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-)
-
-func TestAClusterRestartsAfterARepeatedFoundingHasSeatedNewDisks(t *testing.T) {
-	knownbug.Open(t, "protocol-repeated-founding-looks-replaced")
-	if r := Run(5691, nil, Events); r.Violation != nil {
-		t.Error(r.Violation)
+// Otherwise a log that shows only the first founding to be committed would take sound disks for replaced.
+func TestARepeatedFoundingNamesTheSameDisks(t *testing.T) {
+	s := &script{t: t}
+	s.playAll(`cluster 3 blank
+		hold entries Entries 0 -> 1,2
+		init 0 async
+		await held entries
+		settle
+		power-cut all
+		lift entries
+		start all
+		init 0
+		await votes all`)
+	first, second := s.oracle.log[0].Roster, s.oracle.log[1].Roster
+	for slot := range 3 {
+		if first.Disks[slot]>>32 != second.Disks[slot]>>32 { // the upper half is the disk's origin
+			t.Errorf("in slot %d the foundings name the disks %x and %x", slot, first.Disks[slot], second.Disks[slot])
+		}
 	}
 }

@@ -55,9 +55,6 @@ type Result struct {
 	Digest    uint64 // of every frame that was sent
 }
 
-// Stalled reports whether the run kept every promise until it failed to recover from its faults.
-func (r Result) Stalled() bool { return r.Violation != nil && r.Violation.Promise == liveness }
-
 // Run simulates one seed. If trace is not nil, Run writes the events there.
 func Run(seed uint64, trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))

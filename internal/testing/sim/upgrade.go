@@ -58,7 +58,11 @@ func (m *machine) release() *statemachine.Release {
 	if m.upgraded {
 		return nextversion.Release()
 	}
-	return statemachine.ThisRelease()
+	release := statemachine.ThisRelease()
+	if m.firstRelease {
+		release.Rules = release.Rules[:1]
+	}
+	return release
 }
 
 // install stops a machine's process, and installs the next release or this one.
