@@ -163,3 +163,20 @@ func TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPlausibleStartOfAnEraExcludesAReplica(t *testing.T) {
+	commit := Point{Index: 100, View: Era(2).Start()}
+	for start, want := range map[EraStart]Era{
+		{Era: 2, AfterIndex: 5, AfterView: ownView}:     2,
+		{Era: 2, AfterIndex: 6, AfterView: ownView}:     0,
+		{Era: 2, AfterIndex: 9, AfterView: earlierView}: 2,
+		{Era: 4, AfterIndex: 5, AfterView: ownView}:     0,
+		{Era: 2}: 0,
+	} {
+		r := newForkedReplica()
+		r.compareEraStarts(peerReport{r.primary, Report{Commit: commit, Eras: EraStarts{start}}})
+		if got := r.State().ExcludedFrom; got != want {
+			t.Errorf("%+v excludes the replica from era %d, want %d", start, got, want)
+		}
+	}
+}

@@ -38,6 +38,12 @@ func (s EraStart) excludes(committed Point) bool {
 	return committed.View.Era() < s.Era && (committed.Index > s.AfterIndex || committed.View > s.AfterView)
 }
 
+// fitsBefore reports whether the era can have begun in a log that is committed through a point. An unused
+// element of a list does not fit, even with a flipped bit, which would otherwise exclude every recovering replica.
+func (s EraStart) fitsBefore(committed Point) bool {
+	return s.AfterView.Era() < s.Era && s.Era <= committed.View.Era() && 0 < s.AfterIndex && s.AfterIndex < committed.Index
+}
+
 // recordEraStarts notes each era that begins among the entries which are about to be committed.
 func (r *Replica) recordEraStarts(through Index) {
 	for i := r.log.committed.Index; i < through; i++ {
@@ -55,6 +61,9 @@ func (r *Replica) compareEraStarts(report peerReport) {
 		return
 	}
 	for _, start := range report.Eras {
+		if !start.fitsBefore(report.Commit) {
+			continue
+		}
 		if start.excludes(own) {
 			r.probe("era began before this log's last commit")
 			r.excludedFrom = start.Era

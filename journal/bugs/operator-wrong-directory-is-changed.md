@@ -21,4 +21,5 @@ a log takes four more round trips, and up to a second if most peers are silent o
 
 **What remains.** A replica must start when its peers do not answer, or no cluster could restart after a power cut. If they answer only later, and no watermark has exposed
 the directory, the replica has opened the log for writing by the time that it exits. It loses no entry. `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` shows that,
-and is expected to fail. A whole fix must run the protocol on a read-only store until a peer of the same log is heard. That has not been tried.
+and is expected to fail. A whole fix must run the protocol on a read-only store until a peer of the same log is heard. That has not been tried: a lone replica would then execute nothing, and
+an operator relies on its position, and on the revocations in its log, to choose between `resume` and `salvage`.
