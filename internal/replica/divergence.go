@@ -97,6 +97,7 @@ func (d *divergence) onBeacon(from vsr.Slot, m *health.Beacon) {
 
 // fillBeacon puts this replica's hash samples in a beacon.
 func (d *divergence) fillBeacon(m *health.Beacon) {
+	m.Diverged = d.unresolved()
 	if d.discarding() {
 		return
 	}

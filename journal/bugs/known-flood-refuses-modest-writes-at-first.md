@@ -18,5 +18,7 @@ Turns in the primary's queue would have needed a new field in each forward, and 
 - `TestNewTransfersSurviveTheirOwnCertificatesOldRetries` passes because [the pre-check serves requests that are mostly new first](client-full-batch-of-old-retries-is-always-refused.md).
   A request is still refused whole, and [flow control](../../docs/flow-control.md#what-must-hold) says what that leaves unprotected.
 
+On real processes, one run of `noisy-neighbour` met all five targets, and its modest certificates lost no transfer in the first two seconds.
+
 **Cost.** After an idle spell or a pause, a burst starts at 128 KiB for each round trip, and the window grows every 50 ms. So the end of a large burst is answered somewhat later, the more so on long routes.
 No format or protocol changes.

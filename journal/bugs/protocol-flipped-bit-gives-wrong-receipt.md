@@ -36,9 +36,11 @@ The pre-check of old retries uses only confirmed history. The simulator no longe
 - *Latency.* A write that enters at the primary, and a read while writes go on, take one more round trip, to the nearest member. With round trips of 4 ms, the slowest write at the primary went from under 6 ms to 8.9 ms,
   and `TestThePrimarySpacesEntriesUnderLoad` allows for that. A write that enters at a follower takes no more round trips, because that follower is the second replica.
 - *Messages.* Each result for a follower is sent twice, and each job of execution at the primary adds a request and a reply.
+  In `steady` at 30,000 transfers a second, the busiest replica used 0.82 and 0.84 cores, against 0.65 and 0.77 before. The machine was too busy to show the change in latency.
 - *Availability.* Answers need two members that execute correctly. If all others are dead, diverged or unable to execute, writes commit and end as unknown. The scripts `corrupt-again-with-one-peer`, `expired-too-soon`
   and `standby-has-no-say` reach such states, in which no quorum is sound.
-- *Protocol.* There are two new messages and a new field in results. They go only to a peer whose beacon says that it understands them. [Upgrade the primary last.](../../docs/upgrades.md)
+  So status no longer counts a diverged voter in "k more may fail" (`TestStatusDoesNotCountADivergedVoter`).
+- *Protocol.* There are two new messages, and new fields in results and beacons. The messages and early results go only to a peer whose beacon says that it understands them. [Upgrade the primary last.](../../docs/upgrades.md)
 
 ## What remains
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
@@ -80,6 +81,25 @@ func TestOneSoundPeerConfirmsAnswersPromptly(t *testing.T) {
 		}
 		s.playLines("unhang-execution 1,2,3")
 	}
+}
+
+// If another of three failed, only the diverged replica would be left to confirm answers.
+func TestStatusDoesNotCountADivergedVoter(t *testing.T) {
+	s := newMiscomputingCluster(t, 3, "2")
+	s.playLines("wait 10")
+	if spare := s.askStatus().Spare; spare != 1 {
+		t.Fatalf("at first, %d more may fail", spare)
+	}
+	s.playLines("write x at 0", "await diverged 2", "hang-execution 2", "wait 1")
+	for name, said := range map[string]status.Overview{
+		"all replicas": s.askStatus(),
+		"the primary":  status.Assess(status.Report{Replica: new(s.process("0").replica.Status())}),
+	} {
+		if said.Spare != 0 || said.Members[1].SafeToStop {
+			t.Errorf("by the word of %s, %d more may fail, and replica 1 is safe to stop: %t", name, said.Spare, said.Members[1].SafeToStop)
+		}
+	}
+	s.playLines("unhang-execution 2", "heal")
 }
 
 // A peer on an older build answers no request for its hash.
