@@ -72,7 +72,7 @@ func TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain(t *testing.T) {
 // go on reporting the same log, or it would be a forgetful disk that no operator knows of.
 func TestAFullReplicaForgetsNothingWhenItMakesRoom(t *testing.T) {
 	c := newFiniteCluster(t, 0)
-	small := smallDisk{1024, fillRate, -20}.overfill(c) // on a larger disk, the copy may fit beside the old state
+	small := smallDisk{1024, fillRate, 0}.overfill(c)
 	c.retain(smallDiskRetainBytes)
 	space, err := small.disk.fs.Space()
 	must(err)
