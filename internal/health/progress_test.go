@@ -254,6 +254,18 @@ func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatForwardedNothingMustStillProveItsShare(t *testing.T) {
+	const share = 1 << 20
+	b := newBench(false)
+	load := b.committing(3 * share)
+	b.run(2*time.Second, load)
+	b.peers[1].Progress.GatewayLate = true
+	b.awaitTrain(load)
+	if rate := b.trial.request.BytesPerSecond; rate < share {
+		t.Errorf("its trial is at %d bytes a second", rate)
+	}
+}
+
 func TestATrialOnAFullLinkEndsWithItsPilot(t *testing.T) {
 	const capacity = 1e6
 	b := newBench(false)

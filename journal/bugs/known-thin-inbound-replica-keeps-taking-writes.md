@@ -9,8 +9,9 @@ The replica's own check needs 0.9 s of late writes, and its bucket drained betwe
 
 **Fix.** A follower that has lost its primary takes clients again only once it exchanges fresh beacons with the primary that it follows (`contactCheck` in `internal/health`).
 The first fresh beacon ends the refusal. A rule that looked at all members' beacons would miss a link that is thin only from the primary.
+Such a follower forwards nothing, so the trial that ends a fault of its gateway must now beat at least its share of the load. At first that trial had a rate of zero, and any link passed.
 
-**Tests.** `TestAReplicaThatHearsOnlyOldNewsTakesNoClients`, and the points "link in" at 1 and 3% of `-grey-sweep`.
+**Tests.** `TestAReplicaThatHearsOnlyOldNewsTakesNoClients`, `TestAGatewayThatForwardedNothingMustStillProveItsShare`, and the points "link in" at 1 and 3% of `-grey-sweep`.
 
 **Cost.** After a partition heals, a replica may be ready one round of beacons later, which is about 0.2 s. If only the connection for beacons is broken,
 a follower that once loses its primary stays unready until that connection is mended.
