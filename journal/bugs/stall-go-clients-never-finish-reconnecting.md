@@ -18,6 +18,7 @@ Through it, 8,000 clients still needed 20 to 35 s to reconnect after the fix, on
 After a slow connection, a quiet client waits 10 to 20 times as long before it dials without need. See [the design](../slow-is-not-failed.md).
 
 **Tests.** The promise check runs `reconnect-storm`. It uses the lab's new action `hang-up` in place of `drop-clients`, so that it needs no emulator. From five seconds after the loss, its p99 was 15 s before the fix, and 0.4 s after it.
+A second run, on a machine with five times as much work as it had cores, served every write within 6 s but missed that target of 1 s, with 2.3 s. The handshakes need processors, so judge it on a quiet machine.
 Without the state that a process shares, and without the load generator's limit on dials, it was 0.1 s. With that limit but without the sharing, it was 2.4 s, and all was served after nine seconds.
 The four tests in `client/reconnect_test.go` show one rule each, on a simulated clock.
 
