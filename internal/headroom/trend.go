@@ -49,3 +49,41 @@ func (t *Trend) TimeToUse(bytes int64) time.Duration {
 	}
 	return time.Duration(float64(bytes) / t.bytesPerSecond * float64(time.Second))
 }
+
+// diskPerHistoryByte bounds the disk space that a byte of history takes while history is growing: its
+// segment, its ids, and its entry in the write-ahead log, with room to spare.
+const diskPerHistoryByte = 4
+
+// Trends forecast when a disk will be full, given that retention ends the growth of history.
+// The zero value is ready to use.
+type Trends struct {
+	disk, history Trend
+	historyBytes  int64 // at the latest measurement
+}
+
+// Add offers a measurement of the disk's used space, and of the history that the replica retains.
+func (t *Trends) Add(now time.Duration, usedBytes, historyBytes int64) {
+	t.disk.Add(now, usedBytes)
+	t.history.Add(now, historyBytes)
+	t.historyBytes = historyBytes
+}
+
+// TimeToUse returns how long so many bytes will last, or zero for ever. The disk fills at its present rate
+// until history has reached finalBytes, which is zero if nothing limits history. From then on,
+// only the growth that history cannot explain goes on.
+func (t *Trends) TimeToUse(bytes, finalBytes int64) time.Duration {
+	straight := t.disk.TimeToUse(bytes)
+	if finalBytes == 0 || t.history.bytesPerSecond <= 0 {
+		return straight
+	}
+	growingSeconds := float64(max(finalBytes-t.historyBytes, 0)) / t.history.bytesPerSecond
+	if straight.Seconds() <= growingSeconds {
+		return straight
+	}
+	others := Trend{bytesPerSecond: t.disk.bytesPerSecond - diskPerHistoryByte*t.history.bytesPerSecond}
+	rest := others.TimeToUse(bytes - int64(growingSeconds*t.disk.bytesPerSecond))
+	if rest == 0 {
+		return 0
+	}
+	return time.Duration(growingSeconds*float64(time.Second)) + rest
+}

@@ -255,7 +255,7 @@ func (r *Replica) wire() {
 	r.agent = rebuild.New(config.Rebuild, rebuildHost{r}, r.machine, r.log)
 
 	r.ioBudget = flow.NewIOBudget(flow.DefaultIOTuning(TickInterval), int(config.Slot), len(config.Sites))
-	r.space = diskSpace{shared: s, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
+	r.space = diskSpace{shared: s, outlook: &r.outlook, agent: r.agent, health: r.health, askForCheckpoint: r.askForCheckpoint}
 	r.crossCheck = crossCheck{shared: s, health: r.health, lifetime: limits.BatchLifetime}
 	r.crossCheck.restart()
 	r.divergence = divergence{shared: s, agent: r.agent, health: r.health, crossCheck: &r.crossCheck, onRolledBack: r.executor.restart, verifiedAt: r.now}

@@ -187,7 +187,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
-| [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | open | Status and two alerts forecast a full disk, although retention will stop the growth long before |
+| [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |

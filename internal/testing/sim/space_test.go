@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -345,7 +344,6 @@ func TestHistoryExpiresByAgeWhileWritesAreRefused(t *testing.T) {
 }
 
 func TestStatusForecastsNoFullDiskIfRetentionFits(t *testing.T) {
-	knownbug.Open(t, "status-forecast-ignores-retention")
 	c := newFiniteCluster(t, 0)
 	for _, m := range c.machines {
 		c.resize(m, 200*mebibyte)
