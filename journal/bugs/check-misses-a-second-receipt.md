@@ -18,3 +18,7 @@ On one recording of the planted bug, the rule found nothing before the change, a
 **Tests.** The planted case, and "a retry is told that it ran as new" in `TestRejectsMutatedHistories`.
 
 **Cost.** None.
+
+**Later.** Once answers [waited for a second replica's hash](protocol-flipped-bit-gives-wrong-receipt.md), the case missed again, at 9c06aae. The replicas had forgotten different ids, so they diverged and repaired
+themselves, and no second receipt left. The checker reported the differing states, but not `once`. The case now plants `forgotten-ids-reach-clients`, which is the same bug with that wait removed.
+Its scenario, seed and promise are unchanged.

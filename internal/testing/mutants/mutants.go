@@ -192,6 +192,10 @@ var mutants = []mutant{
 	}},
 	{name: "bookmark-redoes-refusals", patches: []patch{{"ledger/execute.go", `r.Outcome != Applied`, `!r.Parties.Known()`}}},
 	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `r.openIDs = reopened.IDs`, `r.openIDs = make([][16]byte, len(reopened.IDs))`}}},
+	{name: "forgotten-ids-reach-clients", patches: []patch{ // the same, and no peer's hash is awaited to stop the second receipts
+		{"storage/bookmark.go", `r.openIDs = reopened.IDs`, `r.openIDs = make([][16]byte, len(reopened.IDs))`},
+		{"replica/crosscheck.go", `if index <= c.confirmed {`, `if true {`},
+	}},
 	{name: "bookmark-moves-the-checkpoint", patches: []patch{{"statemachine/bookmark.go", `s.entryBytes = b.EntryBytes`, `s.entryBytes = 0`}}},
 	{name: "bookmark-outlives-checkpoint", patches: []patch{{"storage/bookmark.go", `b.From != s.Status().Checkpoint.Manifest`, `false`}}},
 	{name: "checkpoint-forgets-the-account-limit", patches: []patch{{"statemachine/restore.go", "\treturn replicatedState{\n", "\tsettings.MaxAccounts = 0\n\treturn replicatedState{\n"}}},
