@@ -192,7 +192,7 @@ var mutants = []mutant{
 	}},
 	{name: "bookmark-redoes-refusals", patches: []patch{{"ledger/execute.go", `r.Outcome != Applied`, `!r.Parties.Known()`}}},
 	{name: "bookmark-forgets-ids", patches: []patch{{"storage/bookmark.go", `r.openIDs = reopened.IDs`, `r.openIDs = make([][16]byte, len(reopened.IDs))`}}},
-	{name: "forgotten-ids-reach-clients", patches: []patch{ // the same, and no peer's hash is awaited to stop the second receipts
+	{name: "forgotten-ids-reach-clients", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{ // the same, and no peer's hash is awaited to stop the second receipts
 		{"storage/bookmark.go", `r.openIDs = reopened.IDs`, `r.openIDs = make([][16]byte, len(reopened.IDs))`},
 		{"replica/crosscheck.go", `if index <= c.confirmed {`, `if true {`},
 	}},

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// submit sends one operation, and ignores the answer.
+func (m *machine) submit(op ledger.Op) {
+	m.after(0, func() {
+		m.replica.Submit(m.replica.Prepare(Write{Ops: op.Append(nil), Count: 1}), func([]ledger.Receipt, error) {})
+	})
+}
+
+// openAccounts opens accounts, and waits until their ordinals are confirmed.
+func (c *restartable) openAccounts(ids ...ledger.ID) {
+	for _, id := range ids {
+		c.primary().submit(ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 100})
+		c.pay(1)
+	}
+}
+
+// Two clusters have one founding, and so one log id. They open different accounts, and then a
+// follower of the one hears the other's primary while a transfer is waiting.
+func TestNoBranchReadsTheAccountsOfAnotherAsItsOwn(t *testing.T) {
+	knownbug.Open(t, "protocol-fork-pays-the-wrong-accounts")
+	one, other := newRestartable(t), newRestartable(t)
+	other.restart(other.images(), 0) // for a later view
+	other.pay(1)
+	sent := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{9}, Debit: ledger.ID{10}, Credit: ledger.ID{11}, Amount: 1}
+	one.openAccounts(sent.Debit, sent.Credit)
+	other.openAccounts(ledger.ID{20}, ledger.ID{21})
+	one.runFor(other.now - one.now)
+
+	stranger := one.machines[4]
+	other.machines[4].distance = away
+	stranger.c, other.machines[4] = &other.cluster, stranger
+	stranger.tick()
+	stranger.submit(sent)
+	primary := other.primary().replica
+	before := primary.Position()
+	other.within(time.Second, func() bool { return primary.Position() > before || stranger.knowsOfFork() })
+
+	stranger.distance = away
+	other.runFor(time.Second)
+	records, _ := primary.Records(before+1, 1<<20) // there are none if the transfer was refused
+	for _, r := range records {
+		if r.Op.Debit != sent.Debit || r.Op.Credit != sent.Credit {
+			t.Errorf("a transfer from %v to %v was executed as one from %v to %v", sent.Debit, sent.Credit, r.Op.Debit, r.Op.Credit)
+		}
+	}
+}
