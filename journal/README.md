@@ -305,6 +305,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   After the fixes, only the run that aims at an open bug lost a write. Three other rules still fail. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
+- [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
+  None hides a lost write or a wrong answer. The old forms of three tests fail, by design. **Current.**
 
 ## Adding an entry
 

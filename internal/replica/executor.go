@@ -57,7 +57,7 @@ type executor struct {
 	progressedAt time.Duration // when an entry was last executed, or there was none to execute
 	round        catchUpRound
 	busy         busyClock
-	lookahead    *settingsLookahead // nil until it is needed, and again once a checkpoint has replaced the log
+	lookahead    *settingsLookahead // nil until it is needed, and again after an install or a rollback
 }
 
 // An execution is what one job did.
@@ -288,6 +288,7 @@ func (x *executor) refreshStored() {
 func (x *executor) restart() {
 	x.machineState = x.machine.State()
 	x.crossCheck.restart()
+	x.lookahead = nil
 	x.prefetched = 0
 	x.blocked = false
 	x.progressedAt = x.now

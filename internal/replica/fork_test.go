@@ -214,3 +214,13 @@ func TestALostBranchMakesNoSoundReplicaDoubtItsState(t *testing.T) {
 		}
 	}
 }
+
+// A replica that returns from a lost branch may have executed a removal that the cluster never made.
+func TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary(t *testing.T) {
+	c := newRestartable(t)
+	for _, m := range c.machines[:4] {
+		roster := m.replica.state.Roster
+		m.after(0, func() { m.replica.OnRemoval(4, vsr.Removal{Slot: m.slot, Log: roster.Log, Epoch: roster.Epoch + 2}) })
+	}
+	c.pay(1) // fails the test if a replica stops
+}

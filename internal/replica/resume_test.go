@@ -44,3 +44,23 @@ func TestAReplicaThatCannotExecuteOverlooksNoRevocationOnItsDisk(t *testing.T) {
 		t.Errorf("the list is empty: the replica has executed %d entries of the %d that are committed", r.applied(), r.state.Commit.Index)
 	}
 }
+
+// The settings in memory may be what was corrupt, so nothing that was derived from them may outlast a rollback.
+func TestARollbackForgetsTheRevocationsThatWereLookedUpBeforeIt(t *testing.T) {
+	c := newRestartable(t)
+	c.restart(c.images(), vsr.FirstSlots(5))
+	c.runFor(2 * time.Second)
+	m := c.machines[0]
+	m.after(0, func() {
+		r := m.replica
+		r.machineState.Settings.Revoked, _ = statemachine.NewRevocations(map[string]time.Time{"admin": time.Unix(1, 0)})
+		if list, err := r.LoggedRevocations(); err != nil || len(list.Cutoffs()) == 0 {
+			t.Errorf("the corrupt list was not read: %v", err)
+		}
+		r.divergence.beginRepair("the settings are corrupt", false)
+	})
+	c.runFor(2 * time.Second)
+	if list, err := m.replica.LoggedRevocations(); err != nil || len(list.Cutoffs()) > 0 {
+		t.Errorf("after the rollback, the list is %v, with error %v", list.Cutoffs(), err)
+	}
+}

@@ -124,9 +124,15 @@ type Removal struct {
 // OnRemoval stops this process on a peer's evidence. The peer may be behind, so the evidence is ignored if this
 // log has a later change of members, which may have added the slot again. A disk without history may have yet
 // to copy that change, so its process stops only once a quorum of the members have given such evidence.
+//
+// A replica that has a working primary has not been removed, or soon will have no primary. The evidence
+// may then be from a lost branch of the log, and true evidence comes again with each dial.
 func (r *Replica) OnRemoval(from Slot, removal Removal) {
 	sameLog := r.logID == removal.Log || r.logID == LogID{} && !r.hardState.EverSeated
 	if removal.Slot != r.slot || !sameLog || removal.Epoch < r.log.latestRoster().Epoch {
+		return
+	}
+	if r.inTouch() {
 		return
 	}
 	r.recovery.removedBy |= SetOf(from)

@@ -89,7 +89,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-resume-awaits-an-outsider](protocol-resume-awaits-an-outsider.md) | fixed | `resume` never restarted the cluster while a machine ran that was in the cluster file but not in the cluster |
 | [stall-hung-donor-blocks-a-rebuild](stall-hung-donor-blocks-a-rebuild.md) | fixed | While one replica's disk is hung or very slow, another replica's rebuild asks only that replica for its next entry, and never ends |
 | [protocol-distant-replica-repairs-for-ever](protocol-distant-replica-repairs-for-ever.md) | fixed | A distant replica that needs an expired segment asks its peers for it for ever, and never copies a checkpoint or votes again |
-| [known-full-replica-never-votes-again](known-full-replica-never-votes-again.md) | fixed | A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied |
+| [known-full-replica-never-votes-again](known-full-replica-never-votes-again.md) | partly fixed | A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied |
 | [known-distant-replica-never-regains-its-vote](known-distant-replica-never-regains-its-vote.md) | fixed | With a small `window`, a replica that was away for 2 s never regains its vote under load, although it kept up as a voter |
 | [operator-demote-leaves-lagging-quorum](operator-demote-leaves-lagging-quorum.md) | fixed | `member demote` was accepted although the remaining members lagged, and writes stopped until they had caught up |
 | [protocol-new-primary-promotes-lagging-standby](protocol-new-primary-promotes-lagging-standby.md) | fixed | Just after an election, the primary promoted a standby that was seconds behind |

@@ -1,6 +1,6 @@
 # A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** Two minutes after retention was put back, the replica was still `full`. This showed only on disks that are little larger than the
 headroom. `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` passed because it wiped that replica itself.
@@ -21,4 +21,10 @@ It votes only after it has installed a checkpoint.
 **Cost.** The replica restarts within its process, and indexes its retained history again, which takes an hour or more at 2 TB. Until it has installed a checkpoint, it knows no revocations, like a blank replica.
 `wal/base` is a new file. An older build ignores it, and so takes such a disk for a blank one.
 
-**What remains.** A replica discards nothing until some of its history has expired, or while its disk has not even four blocks free.
+**Review.** An independent review lost no write. A replica discards only for a checkpoint that a quorum of *other* replicas holds, so the newest such checkpoint always keeps its quorum.
+The seeds do not reach this path, so `TestNoWriteIsLostIfTwoReplicasDiscardAndTwoAreWiped` does: it leaves one disk with state, and cuts the power at random moments.
+`TestADiscardedReplicaThatLosesItsBaseClaimsNoHistory` covers the loss of `wal/base`, of which there is one copy. The documents had promised more than the fix gives, and now state what remains.
+
+**What remains.** A replica discards nothing until some of its history has expired, while a peer still has the entries that it lacks, or while its disk has not even four blocks free.
+So a disk that is enlarged by just enough for a blank replica can stay `full`. `TestAFullReplicaCatchesUpWhereABlankOneFitsThoughNothingExpires` shows the first case, and is expected to fail.
+Dropping that condition would make every replica whose disk is simply too small delete a state that `salvage` could still use, and gain nothing. The replica would first have to know that the copy will then fit.

@@ -11,3 +11,5 @@
 **Test.** `TestAClientThatExpects100ContinueIsInvitedOnce` in `internal/h2`.
 
 **Cost.** One search of the headers for each request.
+
+**Review.** An independent review read the fix, and found no fault.

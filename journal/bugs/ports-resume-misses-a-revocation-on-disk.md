@@ -18,3 +18,7 @@ That mended a second fault: a replica that had not executed its founding entry t
 
 **The cost.** On such a replica, `resume` waits while the log since the last checkpoint is read. If an entry there has become unreadable since the replica started, it may be a revocation,
 so `resume` is refused until that replica is started again, which finds the damage.
+
+**Review.** An independent review found that the list outlived a rollback, so settings that were corrupt in memory could go on refusing a sound admin, or admitting a revoked one.
+A rollback now drops it: see `TestARollbackForgetsTheRevocationsThatWereLookedUpBeforeIt`. A replica that [has discarded its state](known-full-replica-never-votes-again.md) has no list, and answers
+"not ready" until it has a checkpoint. The command then goes to the next replica. Within the fault budget, a discarded log is never the best one.

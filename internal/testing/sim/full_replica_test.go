@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // smallDiskRetainBytes is the retention with which a blank replica fits on a smallDisk.
@@ -22,26 +26,35 @@ type smallDisk struct {
 }
 
 // overfill has a blank replica rebuild onto the disk, fill it without retention, and fall far behind.
-func (d smallDisk) overfill(c *finiteCluster) *machine {
+func (d smallDisk) overfill(c *finiteCluster) *machine { return d.overfillSeveral(c, 1)[0] }
+
+// overfillSeveral does so for some replicas at once, each with a disk of this size.
+func (d smallDisk) overfillSeveral(c *finiteCluster, count vsr.Slot) (smalls []*machine) {
 	c.next = func() *operation { return c.transfer(d.memoBytes) }
-	small := c.machines[(c.primary().slot+1)%5]
+	for k := range count {
+		smalls = append(smalls, c.machines[(c.primary().slot+1+k)%5])
+	}
 	stored := func(p *process) statemachine.State { return p.replica.Store().State() }
 	last := c.primary().replica.Position()
 	c.retain(smallDiskRetainBytes)
 	c.loadUntil("all earlier history has expired", d.rate, func() bool { return stored(c.primary()).Oldest > last })
 
-	capacity := small.process.replica.Status().Disk.HeadroomBytes + small.disk.fs.Bytes()*d.percentOfUse/100
-	c.wipe(small)
-	small.disk.fs.SetCapacity(capacity)
-	c.start(small, 0)
-	c.loadUntil("a blank replica has rebuilt", 0, serves(small))
+	for _, small := range smalls {
+		capacity := small.process.replica.Status().Disk.HeadroomBytes + small.disk.fs.Bytes()*d.percentOfUse/100
+		c.wipe(small)
+		small.disk.fs.SetCapacity(capacity)
+		c.start(small, 0)
+		c.loadUntil("a blank replica has rebuilt", 0, serves(small))
+	}
 
 	c.retain(0)
-	c.loadUntil("the disk is full", d.rate, c.diskIs(small, status.DiskFull))
-	c.loadUntil("the replica has missed all that will be retained", d.rate, func() bool {
-		return stored(c.primary()).RetainedBytes > stored(small.process).RetainedBytes+2*smallDiskRetainBytes
-	})
-	return small
+	for _, small := range smalls {
+		c.loadUntil("the disk is full", d.rate, c.diskIs(small, status.DiskFull))
+		c.loadUntil("the replica has missed all that will be retained", d.rate, func() bool {
+			return stored(c.primary()).RetainedBytes > stored(small.process).RetainedBytes+2*smallDiskRetainBytes
+		})
+	}
+	return smalls
 }
 
 func serves(m *machine) func() bool {
@@ -73,18 +86,9 @@ func TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain(t *testing.T) {
 func TestAFullReplicaForgetsNothingWhenItMakesRoom(t *testing.T) {
 	c := newFiniteCluster(t, 0)
 	small := smallDisk{1024, fillRate, 0}.overfill(c)
-	c.retain(smallDiskRetainBytes)
 	space, err := small.disk.fs.Space()
 	must(err)
-	begun := func() bool {
-		// Another program takes whatever expiry frees, so that the replica surely needs more.
-		small.disk.fs.SetCapacity(small.disk.fs.Bytes() + 256<<10)
-		base, err := wal.StoredBase(small.disk.contents())
-		return err == nil && base.Index > 0
-	}
-	if !c.runUntil(10*time.Second, begun) {
-		t.Fatal("the replica has not begun to discard its old state")
-	}
+	c.discardAll([]*machine{small})
 	before := small.process.replica.Protocol().State()
 	c.kill(small, killed)
 	image := small.disk.fs
@@ -114,4 +118,110 @@ func TestAFullReplicaForgetsNothingWhenItMakesRoom(t *testing.T) {
 		c.start(m, 0)
 	}
 	c.require("all five vote", c.every(func(p *process) bool { return p.state.Voter }))
+}
+
+// discardAll has another program take whatever expiry frees on some full disks, until their replicas have
+// begun to discard their old state. It then gives the space back.
+func (c *finiteCluster) discardAll(smalls []*machine) {
+	c.t.Helper()
+	c.retain(smallDiskRetainBytes)
+	begun := func() bool {
+		all := true
+		for _, m := range smalls {
+			base, err := wal.StoredBase(m.disk.contents())
+			all = all && err == nil && base.Index > 0
+			m.disk.fs.SetCapacity(m.disk.fs.Bytes() + 256<<10)
+		}
+		return all
+	}
+	if !c.runUntil(10*time.Second, begun) {
+		c.t.Fatal("not every full replica has begun to discard its old state")
+	}
+	for _, m := range smalls {
+		m.disk.fs.SetCapacity(0)
+	}
+}
+
+// Two replicas discard their state, and two of the other three are wiped. So one disk holds the only state,
+// and the cold start needs both of the disks that hold none. The power then fails again at random moments.
+func TestNoWriteIsLostIfTwoReplicasDiscardAndTwoAreWiped(t *testing.T) {
+	seeds := uint64(8)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			c.rand = rand.New(rand.NewPCG(seed, 2))
+			smalls := smallDisk{1024, fillRate, 0}.overfillSeveral(c, 2)
+			c.discardAll(smalls)
+			saved := c.lastCommitted()
+			others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(smalls, m) })
+			survivor := pick(c.rand, others...)
+			for _, m := range others {
+				if m != survivor {
+					c.wipe(m)
+				}
+			}
+			for range 1 + seed%4 {
+				for _, m := range c.machines {
+					c.kill(m, powerLost)
+				}
+				for _, m := range c.machines {
+					c.start(m, 0)
+				}
+				c.offer(fillRate, c.upTo(3*election))
+			}
+			c.require("all five serve", c.every(func(p *process) bool { return p.replica.Ready() }))
+			for p := range c.running {
+				if retry := c.write(p, saved); c.answer(retry) != nil || !retry.receipts[0].Duplicate {
+					t.Errorf("at %v, a retry got %v and %v", p, retry.receipts, retry.err)
+				}
+			}
+		})
+	}
+}
+
+// A disk that has discarded its state and then loses the base of its log must count as blank.
+func TestADiscardedReplicaThatLosesItsBaseClaimsNoHistory(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	small := smallDisk{1024, fillRate, 0}.overfill(c)
+	c.discardAll([]*machine{small})
+	c.kill(small, killed)
+	c.start(small, 0)
+	c.kill(small, killed)
+	stored, err := statemachine.Verify(small.disk.contents())
+	if err != nil || len(stored.Problems) > 0 {
+		t.Errorf("verify finds %q and %v", stored.Problems, err)
+	}
+
+	must(wal.DropBase(small.disk.fs))
+	c.forget(small.slot)
+	c.start(small, 0)
+	if state := small.process.replica.Protocol().State(); state.EverSeated {
+		t.Errorf("the replica claims history, with a log that ends at %v", state.Head)
+	}
+	c.require("the replica serves", serves(small))
+}
+
+// No history ever expires here. The small disk is enlarged until it holds as much as the primary's does.
+func TestAFullReplicaCatchesUpWhereABlankOneFitsThoughNothingExpires(t *testing.T) {
+	knownbug.Open(t, "known-full-replica-never-votes-again")
+	c := newFiniteCluster(t, 0)
+	small := c.machines[(c.primary().slot+1)%5]
+	c.resize(small, 0)
+	c.loadUntil("the disk is full", fillRate, c.diskIs(small, status.DiskFull))
+	c.offer(fillRate, 2*time.Second)
+	c.runFor(time.Second)
+	capacity := c.primary().disk.fs.Bytes()
+	small.disk.fs.SetCapacity(capacity)
+	if c.runUntil(10*time.Second, serves(small)) {
+		return
+	}
+	c.wipe(small)
+	small.disk.fs.SetCapacity(capacity)
+	c.start(small, 0)
+	if c.runUntil(10*time.Second, serves(small)) {
+		t.Error("the replica stayed full, and served once it was wiped")
+	}
 }
