@@ -20,7 +20,8 @@ var ErrMakingRoom = errors.New("the disk has no room for a peer's checkpoint bes
 const discardAfterStalls = 2
 
 // A discarder lets a full replica that has lost history to retention catch up wherever a blank one would fit.
-// If a copy keeps waiting for space, the replica restarts without its own checkpoints, its id index and its committed entries.
+// If a copy keeps waiting for space, the replica restarts without its own checkpoints, its id index
+// and its committed entries.
 //
 // The disk does not forget: it keeps its hard state, the last committed entry's point and roster, and every
 // entry after that. So its answers to a roll call do not change. It only cannot execute or supply the

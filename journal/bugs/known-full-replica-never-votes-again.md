@@ -17,6 +17,7 @@ It votes only after it has installed a checkpoint.
 
 **Tests.** `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` no longer wipes anything, and has small transfers too. `TestAFullReplicaForgetsNothingWhenItMakesRoom` cuts the power at every step, and then needs that disk for a cold start.
 `hostile/full-disks` has its disks of 55 and 115 MB again. The small one is enlarged only for the last part, in which another program takes every byte: a disk below its headroom has no ballast, whether or not it began blank.
+A review accepted that step: the last part keeps the 95 MB that it had, and `hostile/no-ballast` tests a smaller disk.
 
 **Cost.** The replica restarts within its process, and indexes its retained history again, which takes an hour or more at 2 TB. Until it has installed a checkpoint, it knows no revocations, like a blank replica.
 `wal/base` is a new file. An older build ignores it, and so takes such a disk for a blank one.

@@ -16,3 +16,4 @@ Members count first, and a move toward a nearer quorum may not lose a standby ei
 An older build does not send it, so during an upgrade of a cluster with standbys the primary does not move to such a build merely because it is nearer to a quorum.
 
 **Review.** It held. An independent review gave a standby thin links in 25 ways, under load in the simulator. The primary moved once in one of them, and no write failed.
+Nor did a slow primary get its office back because it alone reached the standby. That standby then has no primary, which is the lesser harm.

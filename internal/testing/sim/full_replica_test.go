@@ -194,6 +194,9 @@ func TestADiscardedReplicaThatLosesItsBaseClaimsNoHistory(t *testing.T) {
 	if err != nil || len(stored.Problems) > 0 {
 		t.Errorf("verify finds %q and %v", stored.Problems, err)
 	}
+	if log, err := wal.Inspect(small.disk.contents(), stored.Checkpoint.Base); err != nil || !log.Detached || log.LacksFiles() || log.Stranded > 0 {
+		t.Errorf("verify finds %+v and %v", log, err)
+	}
 
 	must(wal.DropBase(small.disk.fs))
 	c.forget(small.slot)
