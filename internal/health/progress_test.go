@@ -203,9 +203,10 @@ func TestAPrimaryHandsOverOnlyIfItsDiskAloneHasStalled(t *testing.T) {
 	}
 }
 
-// awaitTrain runs until the monitor sends probes, and returns their size together.
+// awaitTrain runs until the monitor sends probes, for at most a minute, and returns their size together.
 func (b *bench) awaitTrain(each func()) (bytes int) {
-	for b.probes = nil; len(b.probes) == 0; {
+	b.probes = nil
+	for end := b.now + time.Minute; len(b.probes) == 0 && b.now < end; {
 		b.run(tick, each)
 	}
 	for _, send := range b.probes {
