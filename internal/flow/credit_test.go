@@ -271,3 +271,16 @@ func TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLongStepOfASlowSpareReleasesNoBurst(t *testing.T) {
+	m := newModel(0, 1, 1, 0.3, 0.3)
+	m.run(30)
+	m.followers[2].rate, m.followers[3].rate = 0, 0
+	if got := m.run(5); slices.Max(got) > 35 {
+		t.Errorf("writes go at %v", got)
+	}
+	m.run(5)
+	if got := m.run(5); slices.Min(got) < 99 {
+		t.Errorf("once the spares have stalled for good, writes go at %v", got)
+	}
+}

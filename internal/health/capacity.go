@@ -27,6 +27,10 @@ const (
 	trainTime   = 100 * time.Millisecond
 	// packetTime is how long the first packet may take. A train would then take under half a second.
 	packetTime = 40 * time.Millisecond
+	// After a failover, a follower's backlog may have to cross the link within backlogTime. That can
+	// shorten a train's time to leastTrainTime, which is 13 Mbit/s. A shorter time would be lost in noise.
+	backlogTime    = 3 * time.Second
+	leastTrainTime = 10 * time.Millisecond
 	// thinAfter is how many tests in a row must be slow. One or two may meet a pause or a retransmission.
 	thinAfter = 4
 	// firstCapacityProbe keeps these probes' numbers apart from those of trials.
@@ -40,20 +44,37 @@ const (
 type capacityTest struct {
 	first, last uint64        // the numbers of the probes that were sent last
 	beganAt     time.Duration // when the first was answered; zero if it has not been, or once the last has
-	allowed     time.Duration // from then until the last is answered
+	slack       time.Duration // how much of the time until the last is answered may be due to other traffic
+	allowed     time.Duration // how much may be due to the link
 	promptUntil time.Duration // by when a first packet must be answered
 	busy        bool          // an end of the link was behind the primary
 	train       bool          // those probes were a train, and not the first packet
 	trainDue    bool          // the first packet was prompt
 	sentAt      time.Duration // when those probes were sent; zero if never
 	passedAt    time.Duration // when the last train that was fast was sent; zero if none was
+	passedIn    time.Duration // how long that train took, less its slack
 	hurry       bool          // the next probes follow at once; a probe that is lost proves nothing, and is not repeated
 	slow        int           // rises with each slow test, and is halved by a fast one
 }
 
+// A LinkLoad says what the primary's stream means for a link between two followers.
+type LinkLoad struct {
+	Busy     bool    // one of them is behind the primary
+	GapBytes float64 // by about how much their logs differ
+}
+
+// trainTime returns how long the link itself may take over a train.
+func (l LinkLoad) trainTime() time.Duration {
+	if !l.Busy {
+		return trainTime
+	}
+	forBacklog := time.Duration(float64(backlogTime) * trainPieces * pieceBytes / max(l.GapBytes, 1))
+	return min(max(forBacklog, leastTrainTime), busyFactor*trainTime)
+}
+
 // DueCapacityProbes returns the probes to send now. Call it with each round of beacons, while there is a primary.
-// among and needed are as for [Monitor.DueLargePings], and behind are the followers that have a backlog.
-func (m *Monitor) DueCapacityProbes(now time.Duration, primary vsr.Slot, among, behind vsr.SlotSet, needed bool) (sends []ProbeSend) {
+// among and needed are as for [Monitor.DueLargePings].
+func (m *Monitor) DueCapacityProbes(now time.Duration, primary vsr.Slot, among vsr.SlotSet, needed bool, load func(vsr.Slot) LinkLoad) (sends []ProbeSend) {
 	self := m.config.Slot
 	for slot := range m.otherMembers().All {
 		p := &m.peers[slot]
@@ -65,7 +86,7 @@ func (m *Monitor) DueCapacityProbes(now time.Duration, primary vsr.Slot, among, 
 		usable := among.Has(self) && among.Has(slot) && m.exchangesBeacons(now, slot) && now < p.largeHeardUntil
 		welcome := !needed || p.capacity.thin() && !m.queues(slot)
 		if slot > self && usable && welcome && p.capacity.due(now) {
-			sends = append(sends, p.capacity.send(now, slot, p.RTT(), p.jitter(), behind.Has(slot) || behind.Has(self))...)
+			sends = append(sends, p.capacity.send(now, slot, p.RTT(), p.jitter(), load(slot))...)
 		}
 	}
 	return sends
@@ -79,22 +100,24 @@ func (m *Monitor) CapacityProbeAnswered(now time.Duration, from vsr.Slot, reply 
 	case reply.Trial == firstCapacityProbe+t.last && t.beganAt != 0:
 		// Probes that have waited in a queue may arrive together, and seem fast. So the first packet must
 		// also be prompt, counted from when it was sent, unless a slow processor may be the cause.
-		fast, prompt := now-t.beganAt <= t.allowed, t.train || now <= t.promptUntil
+		took := now - t.beganAt - t.slack
+		fast, prompt := took <= t.allowed, t.train || now <= t.promptUntil
 		if excused := t.busy || m.CPUStarved(now); prompt || !fast || !excused {
-			t.judge(fast && prompt)
+			t.judge(fast && prompt, took)
 		}
 		t.beganAt = 0
 	}
 }
 
 // judge notes a result. The next probes follow at once while the link is in doubt.
-func (t *capacityTest) judge(fast bool) {
+func (t *capacityTest) judge(fast bool, took time.Duration) {
 	switch {
 	case !fast:
 		t.slow = min(t.slow+1, 2*thinAfter)
 		t.hurry = !t.thin()
 	case t.train:
-		t.slow, t.passedAt = t.slow/2, t.sentAt
+		t.slow /= 2
+		t.passedAt, t.passedIn = t.sentAt, took
 	default:
 		t.trainDue, t.hurry = true, true
 	}
@@ -106,22 +129,23 @@ func (t *capacityTest) due(now time.Duration) bool {
 
 // send returns the first packet or the train. Each probe may wait for other traffic for as long as a
 // beacon usually does. A train is also allowed a round trip, for TCP's slow start.
-func (t *capacityTest) send(now time.Duration, to vsr.Slot, rtt, jitter time.Duration, busy bool) (sends []ProbeSend) {
-	spared := busy && t.slow == 0 && t.passedAt != 0 && now-t.passedAt < busyInterval
-	if t.trainDue && spared {
+func (t *capacityTest) send(now time.Duration, to vsr.Slot, rtt, jitter time.Duration, load LinkLoad) (sends []ProbeSend) {
+	proven := t.slow == 0 && t.passedAt != 0 && now-t.passedAt < busyInterval && t.passedIn <= load.trainTime()
+	if t.trainDue && load.Busy && proven {
 		t.trainDue, t.hurry = false, false
 		return nil
 	}
+	lenience := time.Duration(1)
+	if load.Busy {
+		lenience = busyFactor
+	}
 	sizes := []int{0, largeFrameBytes}
-	t.allowed = packetTime + jitter
+	t.allowed, t.slack = lenience*packetTime, lenience*jitter
 	if t.trainDue {
 		sizes = append(sizes[:1], slices.Repeat([]int{pieceBytes}, trainPieces)...)
-		t.allowed = trainTime + rtt + trainPieces*jitter
+		t.allowed, t.slack = load.trainTime(), lenience*(rtt+trainPieces*jitter)
 	}
-	if busy {
-		t.allowed *= busyFactor
-	}
-	t.busy, t.promptUntil = busy, now+rtt+2*packetTime
+	t.busy, t.promptUntil = load.Busy, now+rtt+2*packetTime
 	t.train, t.trainDue = t.trainDue, false
 	t.first, t.beganAt = t.last+1, 0
 	t.sentAt, t.hurry = now, false

@@ -13,13 +13,14 @@ writes are being slowed. Status errs on the safe side.
 3. The limit went whenever the follower came within half a second, and the burst that followed put it far behind. The limit now stays until the follower has caught up.
 4. A follower whose every sync takes 1.6 s keeps up with any load, but always seems too far behind. Its pace was the log's own, so the limit dragged itself down to 1%. If small steps take as long as large ones, that time
    is now latency, for which nothing is slowed (`Lag.Latency`).
+5. One step of over 3 s counted as a stall and lifted the limit, which made the next steps longer still. The lab's `lagging-spare` showed that. A follower that has long been behind now has 9 s.
 
 The controller's gain is also half of what it was.
 
-**Test.** `TestSlowSparesAreNotWaitedForInVain`, and `TestSlowSparesSetASteadyPaceOrAreShownAsLagging`. That test again has seven replicas with disks at 35%, and now asks status 50 times, where it asked once.
+**Test.** `TestOneLongStepOfASlowSpareReleasesNoBurst`, `TestSlowSparesAreNotWaitedForInVain`, and `TestSlowSparesSetASteadyPaceOrAreShownAsLagging`. That test again has seven replicas with disks at 35%, and now asks status 50 times, where it asked once.
 CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and the 140 of `TestStatusKeepsItsWordBesideThinLinks`.
 
-**Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same.
+**Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same. If slow spares hang, writes stay at their old pace for 9 s, and not 3.
 
 **What remains.** Seven points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
 

@@ -17,12 +17,14 @@
 6. A follower sends little, so a thin link *out of* it, or between two followers, did not show until that follower was elected. Each pair of followers now times a packet train of 16 KiB
    every two seconds (`internal/health/capacity.go`), and a link that fails four times in a row is bad. One full packet goes first, so a very thin link never gets the train.
    A first version timed the train from when it was sent, and took slow processors for thin links. The time now runs from the reply to an empty probe.
+7. A follower's time to catch up is measured on its link from the primary, but after a failover its backlog comes from another follower. So while their logs differ, the train must show a rate
+   that would carry the difference in three seconds, up to 13 Mbit/s.
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
 fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not. With fix 6 the seeds thin outbound links too.
 Fix 2 has `TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft`, fix 3 `TestAcknowledgementsOvertakeAFollowersForwardedWrites`, and fix 4 `TestABareQuorumSendsNoTrialThatCannotPass`.
-Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`.
+Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`, and fix 7 `TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog`.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
 Under overload, spares whose pace is very near 1.3 Mbit/s may be waited for and given up by turns, so that the rate of writes swings.
@@ -30,7 +32,8 @@ The trains take about 9 KB/s each way between each pair of followers, which is 1
 
 ## What remains
 
-A follower's time to catch up is measured on its link from the primary. After a failover its backlog comes from another replica, over a link that has only shown 1.3 Mbit/s.
-`TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog` shows that, and is expected to fail.
+Fix 7 is only as good as a train of 16 KiB. It cannot tell rates above 13 Mbit/s apart, nor a link whose round trip is longer than about a third of the train's time. A backlog may need more than that link carries.
+`TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog` shows it, and is expected to fail. Trains in proportion to the backlog would find such a link. They were not tried, since they would take bandwidth
+from a follower that is already behind.
 
 A shaper that lets a burst of 16 KiB pass at full speed also hides a thin link from the train.

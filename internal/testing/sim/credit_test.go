@@ -281,8 +281,11 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 				t.Fatal("it has no vote")
 			}
 			c.offer(rate, 2*time.Second)
-			if spare := c.askStatus().Spare; spare != 1 {
-				t.Errorf("status says that %d more may fail", spare)
+			// If the distant replica has the faster link, an overload now commits more than the third replica's link carries.
+			said := c.askStatus()
+			outpaced := point.load > 100 && point.utilisation <= 50 && slices.ContainsFunc(said.Members, func(m status.Member) bool { return m.Lagging })
+			if own := said.Members[far.slot]; !own.Counts || own.Lagging || said.Spare != 1 && !outpaced {
+				t.Errorf("status says that %d more may fail, and advises %q", said.Spare, said.Advice)
 			}
 		})
 	}

@@ -328,17 +328,29 @@ func TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin(t *testing.T) {
 	}
 }
 
-// One follower is over a second behind, and its links to the others carry a tenth of what its link to the primary does.
+// Two followers are over a second behind, and their links from the other followers carry a sixth of what their links from the primary do.
 func TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	failBesideThinFollowerLinks(t, 0)
+}
+
+func failBesideThinFollowerLinks(t *testing.T, delay time.Duration) {
 	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
 	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
 	for slot := range slow.each {
 		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
 		c.thinLink(route{c.everyone() &^ primary, only(slot), allClasses}, linkBytes/8)
+		for other := range (c.everyone() &^ primary).each {
+			c.net.links[other][slot].delay, c.net.links[slot][other].delay = delay, delay
+		}
 	}
 	c.offer(2*linkCapacity, 20*time.Second)
 	c.failAsStatusAllows(t, 2*linkCapacity, false)
+}
+
+// The same, with round trips of 40 ms between the followers.
+func TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	failBesideThinFollowerLinks(t, 20*time.Millisecond)
 }
 
 // Heartbeats and beacons alone fill this link.
