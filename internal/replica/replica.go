@@ -381,6 +381,7 @@ func (r *Replica) Tick() {
 	r.scrubber.tick(r.maintenance.checkpoint)
 	r.divergence.tick(r.executor.idle() && !r.maintenance.compaction.running)
 	r.tickBusyTime()
+	r.sequencer.tick()
 	r.tickStandIn()
 
 	// Beacons report this replica's condition, so they follow everything that can change it.

@@ -37,6 +37,8 @@ type sequencer struct {
 	pipeline    pipeline
 	unconfirmed []time.Duration // when the first batch arrived, for each executed entry whose receipts are held
 
+	awaitsWitness bool // nothing may be proposed until some follower has executed more
+
 	lastProposedAt time.Duration
 	lastTook       time.Duration // from the proposal of an entry to its execution, for the latest
 	lastSettings   vsr.Point     // the last change of settings that this replica proposed
@@ -113,9 +115,16 @@ func (s *sequencer) step(diverged bool) {
 	}
 }
 
+// tick checks that some follower executes entries not much later than this primary does.
+// No commit waits for a follower's execution, but every answer does; see [crossCheck]. So if the log went on
+// growing faster than any follower executes, every write would commit and end as unknown.
+func (s *sequencer) tick() {
+	s.awaitsWitness = s.state.Leading && s.flowControl.everyFollowerIsBehind(s.lastTook+s.limits.QueueDelayTarget)
+}
+
 // mayPropose reports whether the protocol, this disk and flow control all have room for another entry.
 func (s *sequencer) mayPropose() bool {
-	backpressure := s.room() <= 0 || s.state.UnwrittenBytes >= maxUnwrittenBytes
+	backpressure := s.room() <= 0 || s.awaitsWitness || s.state.UnwrittenBytes >= maxUnwrittenBytes
 	return s.protocol.Accepting() && !backpressure
 }
 

@@ -22,7 +22,7 @@
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
-fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not. With fix 6 the seeds thin outbound links too.
+fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not. With fix 6 the seeds thin outbound links too, and 3,000 runs of that phase pass.
 Fix 2 has `TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft`, fix 3 `TestAcknowledgementsOvertakeAFollowersForwardedWrites`, and fix 4 `TestABareQuorumSendsNoTrialThatCannotPass`.
 Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`, and fix 7 `TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog`.
 

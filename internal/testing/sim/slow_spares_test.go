@@ -104,3 +104,21 @@ func TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge(t *testing.T) {
 		})
 	}
 }
+
+// An answer waits until a second replica has executed its entry. The only follower that is left executes half of the load.
+func TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution(t *testing.T) {
+	const rate = linkCapacity / 2
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c.slowDown(c.follower(1), "execution", 25)
+	c.offer(rate, time.Second)
+	if said := c.askStatus(); said.Spare != 1 {
+		t.Fatalf("the test needs a spare, and status advises %q", said.Advice)
+	}
+	c.kill(c.follower(2), powerLost)
+	c.offer(rate, failoverLimit)
+	for range 4 {
+		if g := c.offer(rate, 3*time.Second); g.timely+g.late < rate/2 {
+			t.Errorf("at %v: %+v", c.now, g)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# If every running follower executed more slowly than the log grew, writes went on committing and none was answered
+
+**Status: fixed.**
+
+**How it showed.** In about one run of a hundred of the seeds' check of spares, status said that one replica of three may fail, and then no write was answered for five seconds. The follower that was left executed slowly.
+
+**Cause.** An answer now [waits until a second replica has executed its entry](protocol-flipped-bit-gives-wrong-receipt.md). But no commit waits for a follower's execution, and replication credit slows writes only for a spare.
+So the follower fell ever further behind, and every answer expired.
+
+**Fix.** The primary proposes nothing while every follower that is working is more than 0.3 s behind its own execution (`awaitsWitness` in `internal/replica/sequencer.go`). Followers that have stalled stop nothing.
+
+**Test.** `TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution` in the simulator.
+
+**Cost.** Writes go no faster than the fastest follower executes them, and at that limit they go in bursts. In the test, a quarter of the answers take between 1 and 1.5 s.
