@@ -22,6 +22,16 @@ const (
 	smallFlight = 128 << 10
 )
 
+// largeRuns bounds the long overloads that run at once. Each keeps its log in memory, which takes up to 3 GB.
+var largeRuns = make(chan struct{}, 4)
+
+// parallelLargeRun is [testing.T.Parallel] for such a run.
+func parallelLargeRun(t *testing.T) {
+	t.Parallel()
+	largeRuns <- struct{}{}
+	t.Cleanup(func() { <-largeRuns })
+}
+
 // newCreditCluster returns an overloadCluster of any size.
 func newCreditCluster(replicas int, maxFollowerLag time.Duration, changes ...func(*vsr.Tuning)) *overloadCluster {
 	return newOverloadCluster(func(p *plan) {
@@ -121,7 +131,7 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 			if slices.Contains(unsteadySpares, point) {
 				t.Skip("expected to fail: see TestVerySlowSparesSetASteadyPaceAndStaySpares")
 			}
-			t.Parallel()
+			parallelLargeRun(t)
 			point.run(t, i/2%2 == 0)
 		})
 	}
@@ -255,7 +265,7 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	}
 	for _, point := range points {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
-			t.Parallel()
+			parallelLargeRun(t)
 			// Both windows are half as large again as a voter needs at this round trip and load.
 			logRate := int64(linkBytes * min(point.load, 100) / 100)
 			flight := max(int64(1.5*float64(logRate)*point.roundTrip.Seconds()), smallFlight)

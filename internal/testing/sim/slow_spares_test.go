@@ -27,7 +27,7 @@ func TestVerySlowSparesSetASteadyPaceAndStaySpares(t *testing.T) {
 	knownbug.Open(t, "known-slow-spares-swing-and-stop-counting")
 	for _, point := range unsteadySpares {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
-			t.Parallel()
+			parallelLargeRun(t)
 			point.run(t, false)
 		})
 	}
