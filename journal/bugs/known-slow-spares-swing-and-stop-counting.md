@@ -22,8 +22,10 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 
 **Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same. If slow spares hang, writes stay at their old pace for 9 s, and not 3.
 
-**What remains.** Seven points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
+**What remains.** Eight points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
 
 - Disks at 10% stall for over two seconds at each segment, whatever the rate of writes.
 - Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
 - Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. This point passed when status was asked once, before followers timed their links.
+- So are five replicas with links at 10%. That point began to fail with [the gateways' send window](known-flood-refuses-modest-writes-at-first.md), but depends on chance either way:
+  of three other timings, two ended with both spares when there was a window, and one when there was none.
