@@ -37,6 +37,16 @@ func newGreyCluster(slots int, electionTimeout time.Duration) *greyCluster {
 	return &greyCluster{c, c.everyone()}
 }
 
+// greyPoints bounds the points of a sweep that run at once. Each keeps its logs in memory, which takes up to 2 GB.
+var greyPoints = make(chan struct{}, 8)
+
+// parallelGreyPoint is [testing.T.Parallel] for such a point.
+func parallelGreyPoint(t *testing.T) {
+	t.Parallel()
+	greyPoints <- struct{}{}
+	t.Cleanup(func() { <-greyPoints })
+}
+
 // serve offers a load for a while. It returns when the last write was sent that was not answered
 // within its deadline, counted from the start; zero if there was none.
 func (c *greyCluster) serve(rate int, span time.Duration) (lastFailure time.Duration) {
@@ -131,7 +141,7 @@ func sweepGrey(t *testing.T, test func(*testing.T, *greyCluster, greyCase)) {
 			}
 			slots, timeout := sizes[j%len(sizes)], timeouts[j/len(sizes)]
 			t.Run(fmt.Sprintf("%s/%d replicas/election %v", fault.name, slots, timeout), func(t *testing.T) {
-				t.Parallel()
+				parallelGreyPoint(t)
 				c := newGreyCluster(slots, timeout)
 				c.serve(greyLoad, time.Second)
 				if violation := c.catchViolation(func() { test(t, c, fault) }); violation != nil {
@@ -199,7 +209,7 @@ func TestOverloadChangesNoPrimary(t *testing.T) {
 	for name, limit := range limits {
 		for _, slots := range sizes {
 			t.Run(fmt.Sprintf("%s/%d replicas", name, slots), func(t *testing.T) {
-				t.Parallel()
+				parallelGreyPoint(t)
 				c := newGreyCluster(slots, 0)
 				view := c.view()
 				for _, m := range c.machines {
