@@ -8,6 +8,7 @@
 So the follower fell ever further behind, and every answer expired.
 
 **Fix.** The primary proposes nothing while every follower that is working is more than 0.3 s behind its own execution (`awaitsWitness` in `internal/replica/sequencer.go`). Followers that have stalled stop nothing.
+One follower must also report that its execution is late. Without that condition, a primary with a thin link stopped proposing, and was replaced too late (seed 390).
 
 **Test.** `TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution` in the simulator.
 
