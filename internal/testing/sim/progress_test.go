@@ -37,8 +37,8 @@ func newGreyCluster(slots int, electionTimeout time.Duration) *greyCluster {
 	return &greyCluster{c, c.everyone()}
 }
 
-// greyPoints bounds the points of a sweep that run at once. Each keeps its logs in memory, which takes up to 2 GB.
-var greyPoints = make(chan struct{}, 8)
+// greyPoints bounds the points of a sweep that run at once. Each keeps its logs in memory, which takes up to 3 GB.
+var greyPoints = make(chan struct{}, 6)
 
 // parallelGreyPoint is [testing.T.Parallel] for such a point.
 func parallelGreyPoint(t *testing.T) {
