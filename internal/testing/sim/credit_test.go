@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +30,21 @@ var largeRuns = make(chan struct{}, 4)
 func parallelLargeRun(t *testing.T) {
 	t.Parallel()
 	largeRuns <- struct{}{}
-	t.Cleanup(func() { <-largeRuns })
+	t.Cleanup(func() {
+		// A pooled object keeps its world in use for one collection more, so the heap would grow with every run.
+		runtime.GC()
+		runtime.GC()
+		<-largeRuns
+	})
+}
+
+// abandon ends a world's coroutines, which would keep all its memory in use until the last test has run.
+func (w *world) abandon() {
+	w.stopTasks()
+	for p := range w.running {
+		p.dead = true
+		_ = w.catchViolation(p.abandonJobs)
+	}
 }
 
 // newCreditCluster returns an overloadCluster of any size.
@@ -140,6 +155,7 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 // run requires a steady rate and a spare, and then takes status at its word.
 func (s slowSpares) run(t *testing.T, sparePrimary bool) {
 	c := newCreditCluster(s.replicas, s.maxLag)
+	defer c.abandon()
 	for k := s.replicas/2 + 1; k < s.replicas; k++ {
 		c.slowDown(c.follower(k), s.by, s.percent)
 	}
@@ -270,6 +286,7 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 			logRate := int64(linkBytes * min(point.load, 100) / 100)
 			flight := max(int64(1.5*float64(logRate)*point.roundTrip.Seconds()), smallFlight)
 			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
+			defer c.abandon()
 			far := c.follower(2)
 			for slot := range c.machines {
 				c.net.links[slot][far.slot] = link{delay: point.roundTrip / 2}
