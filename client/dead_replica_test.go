@@ -48,7 +48,7 @@ func TestOtherClientsFailedDialsDoNotKeepAClientFromItsReplica(t *testing.T) {
 		time.Sleep(time.Second)
 		m.kill()
 		m.start()
-		_, err := c.Transfer(w.within(11*time.Second), payment())
+		_, err := c.Transfer(w.within(2*time.Second), payment())
 		w.must(err)
 	})
 }

@@ -52,7 +52,7 @@ func inWorld(t *testing.T, roundTrips []float64, test func(*world)) {
 		w := &world{T: t, log: apitest.NewLog(1)}
 		for i, ms := range roundTrips {
 			m := &machine{
-				Replica: &apitest.Replica{Log: w.log}, address: fmt.Sprintf("localhost:%d", i+1),
+				Replica: &apitest.Replica{Log: w.log, Slot: i}, address: fmt.Sprintf("localhost:%d", i+1),
 				roundTrip: time.Duration(ms * float64(time.Millisecond)), credentials: credentials, thawed: make(chan struct{}),
 			}
 			close(m.thawed)

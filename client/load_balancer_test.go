@@ -71,3 +71,25 @@ func TestAClientWithTheReplicasOwnAddressesSeldomDialsThemAgain(t *testing.T) {
 		}
 	})
 }
+
+// While no replica was ready, all three load balancers led the client to the two that are still not ready.
+func TestAClientBehindSeveralLoadBalancersFindsAReplicaThatIsReady(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		var dials, firstBackend atomic.Int32
+		for _, m := range w.machines[:2] {
+			m.Set(apitest.Recovering)
+		}
+		c, err := client.New(client.Options{
+			Addresses: []string{"localhost:7401", "localhost:7402", "localhost:7403"}, FixedAddresses: true, InOrder: true,
+			Dial: func(context.Context, string) (net.Conn, error) {
+				return w.machines[firstBackend.Load()+dials.Add(1)%2].dial()
+			},
+		})
+		w.must(err)
+		w.Cleanup(func() { c.Close() })
+		time.Sleep(time.Second)
+		firstBackend.Store(2)
+		_, err = c.Transfer(w.within(5*time.Second), payment())
+		w.must(err)
+	})
+}

@@ -107,21 +107,6 @@ func TestAPromptAnswerRestoresTheUsualTimeouts(t *testing.T) {
 	})
 }
 
-func TestAReplicaThatFreezesInTheMiddleOfAResponseIsLeft(t *testing.T) {
-	inWorld(t, []float64{1, 1}, func(w *world) {
-		c := w.connected(client.Options{InOrder: true})
-		ops := payments(client.MaxRead)
-		_, err := c.Submit(w.Context(), ops)
-		w.must(err)
-		w.machines[0].thinTo(2e6)
-		time.AfterFunc(500*time.Millisecond, w.machines[0].freeze)
-		enough := errors.New("enough")
-		if err := c.Tail(w.within(time.Second), 1, func([]client.Record) error { return enough }); !errors.Is(err, enough) {
-			w.Error(err)
-		}
-	})
-}
-
 // overloadAll has every replica refuse a client for a moment.
 func (w *world) overloadAll(c *client.Client) {
 	for _, m := range w.machines {
@@ -234,5 +219,47 @@ func TestABusyClientOfASlowClusterReturnsAfterTwoFaults(t *testing.T) {
 			}
 		})
 		w.stream(c, 10*time.Second)
+	})
+}
+
+// The last answer before the faults came late, as it does after an election.
+func TestAfterALateAnswerTwoFaultyReplicasStopWritesForUnderFiveSeconds(t *testing.T) {
+	faults := map[string]func(*machine){
+		"frozen": (*machine).freeze, "hung": hang, "adrift": func(m *machine) { m.Set(apitest.Electing) },
+	}
+	for name, inject := range faults {
+		for _, pause := range []time.Duration{500 * time.Millisecond, 800 * time.Millisecond, 1200 * time.Millisecond} {
+			for _, traffic := range []time.Duration{time.Millisecond, 600 * time.Millisecond} {
+				inWorld(t, threeSites, func(w *world) {
+					c := w.connected(client.Options{InOrder: true})
+					w.stream(c, traffic)
+					for _, m := range w.machines {
+						hang(m)
+						time.AfterFunc(pause, func() { m.Set(apitest.Healthy) })
+					}
+					w.stream(c, time.Millisecond)
+					time.Sleep(time.Millisecond)
+					inject(w.machines[0])
+					hang(w.machines[1])
+					if s := w.stream(c, time.Millisecond); s.slowest > 5*time.Second {
+						w.Errorf("%s, after %v of calls and a pause of %v: a call took %v", name, traffic, pause, s.slowest)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAQuietClientReplacesTheSpareThatItLostDuringAnOverload(t *testing.T) {
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		c := w.connected(client.Options{InOrder: true, KeepSpare: true})
+		time.Sleep(time.Minute)
+		w.overloadAll(c)
+		w.machines[1].kill()
+		w.stream(c, time.Millisecond)
+		time.Sleep(2 * time.Minute)
+		if w.machines[2].dials() == 0 {
+			w.Error("it has no spare")
+		}
 	})
 }

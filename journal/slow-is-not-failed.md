@@ -8,7 +8,7 @@ request that is slow everywhere, that remedy made the cause worse. Five rules no
 | Rule | Where, in `client/internal/balancer` | Bugs |
 |---|---|---|
 | While writes are late or requests are refused, the client makes no fast failover, and neither opens nor replaces a spare. It leaves a live replica only for one that has just committed an empty write. | `overload.go` | [The dial storm](bugs/stall-go-clients-turn-overload-into-a-dial-storm.md) |
-| Bytes that arrive are progress. After two replicas in a row have left the oldest request unanswered, the timeouts double with each further one. | `patience.go` | [A thin link](bugs/client-slow-link-livelock.md), [a slow batch](bugs/client-slow-retry-is-resent-for-ever.md) |
+| Bytes that arrive are progress: for a second, or for longer if other replicas were no quicker. After two replicas in a row have left the oldest request unanswered, the timeouts double with each further one. | `patience.go` | [A thin link](bugs/client-slow-link-livelock.md), [a slow batch](bugs/client-slow-retry-is-resent-for-ever.md) |
 | The clients of one process share each address's queueing delay, and a circuit breaker for its dials. | `host.go` | [A dead replica](bugs/known-clients-hammer-a-dead-replica.md) |
 | A handshake has a timeout of its own, which backs off. After a slow one, a quiet client makes no other for a while unless it must. | `connect.go` | [A crowd that reconnects](bugs/stall-go-clients-never-finish-reconnecting.md) |
 | An address may lead to another replica next time. | `dialer.go` | [A load balancer](bugs/client-sticks-behind-a-load-balancer.md) |

@@ -14,3 +14,7 @@ ms, and the frame starts again on the next.
 
 **Cost.** The first large batch on a thin link is sent in part several times, and takes three to four times as long as the link needs. Until the next prompt answer, or 10 s without calls,
 a failover takes up to twice as long as that batch did. The back-off ends at two minutes for one request, which is 70 kbit/s for the largest.
+
+**Review.** An independent review found that the fix kept a client for ever on one replica whose responses trickled, with all its other calls behind them, although the other replicas were quick.
+A response now counts as progress for one second, and for longer only after two replicas have been as slow. That costs a client whose own link is thin about 3 s, once for each spell of large responses.
+`TestAReplicaWhoseResponseTricklesIsLeftForOneThatIsQuick` and `TestAClientWhoseOwnLinkIsThinStaysForItsResponses` show both sides. The test of a replica that freezes in the middle of a response now uses a large response, which it did not before.

@@ -10,6 +10,8 @@
 through to an address that is down. They also share each address's queueing delay, so that a quiet client does not take a queue for a fault.
 
 **Tests.** `TestManyClientsSeldomDialADeadReplica` in `client` has the old limit of 250 dials, and `TestManyClientsSettleAtWhatAReplicaCanTake` the old limit of 10.
-`TestOtherClientsFailedDialsDoNotKeepAClientFromItsReplica` checks that the breaker holds no client back for over 10 s. So the 500 clients make about 20 dials in the first 5 s, and later 50 a second.
+`TestOtherClientsFailedDialsDoNotKeepAClientFromItsReplica` checks that the breaker holds no waiting call back for much over a second. It holds an idle client for up to 10 s. So the 500 clients make about 20 dials in the first 5 s, and later 50 a second.
 
-**Cost.** A process with many clients may find a restarted replica one back-off later, which is at most 0.25 s if a client has no other. Clients in separate processes each still dial a dead replica, up to four times a second while they have no other, and otherwise every 1 to 2 s.
+**Cost.** A process with many clients may find a restarted replica one back-off later, or about a second later if calls are waiting. Clients in separate processes each still dial a dead replica, up to four times a second while they have no other, and otherwise every 1 to 2 s.
+
+**Review.** An independent review found that clients with a broken `Options.Dial` could keep another client from a healthy replica for 10 s, while its calls failed. That is now a second.

@@ -20,3 +20,9 @@ The promise check runs `retry-storm`, which has its limits on the slowest write 
 The half-size copy of that scenario is gone, since a test of throughput in real time can't be reliable among the unit tests.
 
 **Cost.** For 2 s after a refusal, and for four times a late write's delay, a busy client fails over only as fast as a quiet one. After a refusal it waits a second longer for a replica that answers only pings.
+
+**Review.** An independent review found two new bugs, and fixed both.
+
+- After one answer that was a second late, as after an election, two faulty replicas stopped a client's writes for 6.4 s. A queue that has stood still for a second now adds at most a second to each timeout,
+  so those faults cost 4.1 s, and a single frozen replica 2.3 s. Before the first fix a busy client needed 2 s and 0.1 s. The test is `TestAfterALateAnswerTwoFaultyReplicasStopWritesForUnderFiveSeconds`.
+- A quiet client with `KeepSpare` that lost its spare during an overload never opened another, because its timer had stopped. The test is `TestAQuietClientReplacesTheSpareThatItLostDuringAnOverload`.

@@ -24,6 +24,8 @@ const (
 	// crowdHandshakes is how many handshakes with a replica a process must complete during a head start,
 	// to conclude that its dial only waits for its turn.
 	crowdHandshakes = 4
+	// maxUrgentHold is the longest that the circuit breaker holds back a client whose calls are waiting.
+	maxUrgentHold = time.Second
 )
 
 // connect opens a connection to a replica, and takes in its first report. It takes the lock.
@@ -70,18 +72,27 @@ func (b *Balancer) openSocket(ctx context.Context, r *replica) (net.Conn, error)
 }
 
 // checkBreaker asks the circuit breaker of a replica's address. A client that has never dialled the
-// address, or has been held back for abandonAfter, dials in any case. It takes the lock.
+// address, or has been held back for too long, dials in any case. It takes the lock.
 func (b *Balancer) checkBreaker(r *replica) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := b.clock.Now()
 	err := r.host.checkDial()
-	if err == nil || !r.dialled || r.heldSince != 0 && now.Since(r.heldSince) > abandonAfter {
+	if err == nil || !r.dialled || r.heldSince != 0 && now.Since(r.heldSince) > b.maxHold() {
 		r.dialled, r.heldSince = true, 0
 		return nil
 	}
 	r.heldSince = cmp.Or(r.heldSince, now)
 	return err
+}
+
+// maxHold returns how long the failed dials of other clients may keep this client from dialling.
+func (b *Balancer) maxHold() time.Duration {
+	callsWait := !b.sender.QueueEmpty() || b.active != nil && b.active.requests > 0
+	if callsWait && b.state != healthy {
+		return maxUrgentHold
+	}
+	return abandonAfter
 }
 
 // calmDown records how long it took to connect to the replica of a new link.

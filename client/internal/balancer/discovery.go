@@ -16,6 +16,9 @@ import (
 // discover takes in what a replica has said about the cluster.
 func (b *Balancer) discover(from *replica, health *pb.Health) {
 	from.slot, from.slotKnown = health.GetSlot(), true
+	b.sawBalancer = b.sawBalancer || !from.learned && slices.ContainsFunc(b.replicas, func(r *replica) bool {
+		return r != from && !r.learned && r.slotKnown && r.slot == from.slot
+	})
 	otherLog := len(b.logID) > 0 && !slices.Equal(health.GetLogId(), b.logID)
 	if b.closed || b.mayDial == nil || !isReady(health) || otherLog {
 		return

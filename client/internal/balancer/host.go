@@ -31,8 +31,9 @@ type host struct {
 	handshakes atomic.Int64 // that have succeeded
 	users      int          // guarded by the lock of hosts
 
-	mu      sync.Mutex
-	latency [Verbs]clientflow.Latency
+	mu       sync.Mutex
+	latency  [Verbs]clientflow.Latency
+	answered [Verbs]timing.Instant // when the last response came
 	// A circuit breaker. While fault is set, a dial is made only once in each trialInterval.
 	fault     error
 	nextTrial timing.Instant
@@ -70,18 +71,23 @@ func releaseHost(address string) {
 func (h *host) observe(verb pb.Verb, latency time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.latency[verb].Observe(latency, h.clock.Now().Reading())
+	h.answered[verb] = h.clock.Now()
+	h.latency[verb].Observe(latency, h.answered[verb].Reading())
 }
 
-// queueDelay returns the longest queueing delay of any verb.
-func (h *host) queueDelay() (delay time.Duration) {
+// queueAllowance returns the time to add to a timeout, for the longest queueing delay of any verb.
+func (h *host) queueAllowance() (longest time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := h.clock.Now().Reading()
+	now := h.clock.Now()
 	for verb := range h.latency {
-		delay = max(delay, h.latency[verb].QueueDelay(now))
+		allowance := 2 * h.latency[verb].QueueDelay(now.Reading())
+		if now.Since(h.answered[verb]) >= maxQueueAllowance {
+			allowance = min(allowance, maxQueueAllowance)
+		}
+		longest = max(longest, allowance)
 	}
-	return delay
+	return longest
 }
 
 // setFault records what has just happened to a connection to the address: nil if a dial succeeded.

@@ -55,6 +55,19 @@ func (b *Balancer) isCautious(now timing.Instant) bool {
 	return now < max(l.writesSlowUntil, l.refusingUntil) || b.patience.extra > 0
 }
 
+// watchCaution returns when to look whether a client that keeps a spare may open one again. A quiet
+// client's timer would otherwise stop, and nothing would notice that the reason for caution has passed.
+func (b *Balancer) watchCaution(now timing.Instant) (next timing.Instant) {
+	b.spareDeferred = b.keepSpare && b.isCautious(now)
+	if !b.spareDeferred {
+		return timing.Never
+	}
+	if b.active.requests == 0 {
+		b.patience.expire(now)
+	}
+	return now.Add(time.Second)
+}
+
 // needsProof reports whether the active replica stopped serving during an overload, and expects to serve again.
 func (b *Balancer) needsProof(now timing.Instant) bool {
 	l := b.active

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"net"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,9 @@ func (b *Balancer) awaitsSlowRequest() bool { return b.patience.extra > 0 && b.a
 
 // abandon drops the active link, because its requests were not answered in time.
 func (b *Balancer) abandon(now timing.Instant) {
+	if began := b.active.arrivals.began; began != 0 && now.Since(began) > maxTransit {
+		b.active.replica.ejectFor(abandonAfter, now) // long enough for two others to be tried
+	}
 	b.patience.backOff(now)
 	b.drop(b.active)
 }
@@ -86,21 +90,33 @@ func (c meteredConn) Read(b []byte) (int, error) {
 // largeMessage is a size, in bytes, that only the response to a request reaches.
 const largeMessage = 4 << 10
 
+// maxTransit is how long a response may take to arrive, before the client tries whether another replica is quicker.
+const maxTransit = time.Second
+
 // arrivals tracks the message that is arriving on a link.
 type arrivals struct {
 	lastMessage timing.Instant // when the last whole message came
 	atMessage   int64          // the connection's count of bytes at that time
 	atLook      int64          // the same count, when noteArrivals last saw it grow
+	began       timing.Instant // when noteArrivals first saw the message, or zero
 }
 
 // noteArrivals takes more bytes of a large response as a sign of life. The responses to the ping and
 // to all other requests are behind that response, so if it is slow it excuses them too.
-func (l *Link) noteArrivals(now timing.Instant) {
+func (b *Balancer) noteArrivals(l *Link, now timing.Instant) {
 	a, count := &l.arrivals, l.conn.received.Load()
 	if count == a.atLook || count-a.atMessage < largeMessage {
 		return
 	}
 	a.atLook = count
+	a.began = cmp.Or(a.began, now)
+	if now.Since(a.began) > maxTransit {
+		// The thin link is the client's own only if other replicas have been no quicker.
+		if b.patience.extra == 0 && now > b.ownLinkThinUntil {
+			return
+		}
+		b.ownLinkThinUntil = now.Add(abandonAfter)
+	}
 	l.lastHeard = now
 	l.challenged = 0
 	if now.Since(a.lastMessage) < pingAfter {

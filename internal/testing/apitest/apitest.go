@@ -205,6 +205,8 @@ type Replica struct {
 	Predecessor *status.Predecessor
 	// WriteDelay is how long a write that holds any operation takes. Set it before the first write.
 	WriteDelay time.Duration
+	// Slot is the slot that the replica reports.
+	Slot int
 	// Announced are the replicas that operators have added or moved.
 	Announced []status.Address
 	// BeforeRecords, if set, is called before each read of history. It may block, as a disk would.
@@ -371,7 +373,7 @@ func (r *Replica) Status() status.Replica {
 	settings := r.Log.currentSettings()
 	report := status.Replica{Role: status.Follower, Ready: true, RetainBytes: settings.RetainBytes, RetainAge: settings.RetainAge}
 	report.Rebuild.MaxRate, report.Predecessor = r.maxRate, r.Predecessor
-	report.Announced = r.Announced
+	report.Slot, report.Announced = r.Slot, r.Announced
 	switch r.mode {
 	case Recovering:
 		report.Role, report.Ready = status.Recovering, false
