@@ -70,7 +70,12 @@ func finalSize(h statemachine.Growth) (bytes float64, bounded bool) {
 		bytes = min(bytes, float64(h.RetainBytes))
 	}
 	if h.RetainAge > 0 && h.BytesPerSecond > 0 {
-		bytes = min(bytes, h.BytesPerSecond*h.RetainAge.Seconds())
+		byAge := h.BytesPerSecond * h.RetainAge.Seconds()
+		if h.UntilExpiry > 0 {
+			// What was written at a higher pace stays until it is old enough.
+			byAge = max(byAge, float64(h.Bytes)+h.BytesPerSecond*h.UntilExpiry.Seconds())
+		}
+		bytes = min(bytes, byAge)
 	}
 	return bytes, bytes < maxHistoryBytes
 }

@@ -58,3 +58,12 @@ func TestTheForecastKnowsWhetherRetentionStopsTheGrowthInTime(t *testing.T) {
 		t.Errorf("1 TB of room: %+v", disk)
 	}
 }
+
+// An import has filled most of the disk, and nothing expires for another five days.
+func TestTheForecastCountsHistoryThatWasWrittenAtAHigherPace(t *testing.T) {
+	const day = 24 * time.Hour
+	h := statemachine.Growth{Bytes: 900e9, BytesPerSecond: 1e6, RetainAge: 7 * day, UntilExpiry: 5 * day}
+	if o := Forecast(h, 100e9); !o.Disk.Expected || o.FinalBytes != 1332e9 {
+		t.Errorf("got %+v", o)
+	}
+}

@@ -73,10 +73,11 @@ func (t *Trends) Add(now time.Duration, usedBytes, historyBytes int64) {
 // only the growth that history cannot explain goes on.
 func (t *Trends) TimeToUse(bytes, finalBytes int64) time.Duration {
 	straight := t.disk.TimeToUse(bytes)
-	if finalBytes == 0 || t.history.bytesPerSecond <= 0 {
+	limited := finalBytes > 0 && t.historyBytes <= finalBytes // history that is beyond its limit may grow on
+	if !limited || t.history.bytesPerSecond <= 0 {
 		return straight
 	}
-	growingSeconds := float64(max(finalBytes-t.historyBytes, 0)) / t.history.bytesPerSecond
+	growingSeconds := float64(finalBytes-t.historyBytes) / t.history.bytesPerSecond
 	if straight.Seconds() <= growingSeconds {
 		return straight
 	}

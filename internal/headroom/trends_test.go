@@ -15,6 +15,7 @@ func TestTheForecastEndsTheGrowthOfHistoryAtItsLimit(t *testing.T) {
 		{"no retention", 200, 0, 5000 * time.Second},
 		{"retention fits", 200, 110_000, 0},
 		{"retention has just ended the growth", 200, 10_000, 0},
+		{"history grows on beyond its limit", 200, 9_000, 5000 * time.Second},
 		{"retention does not fit", 200, 900_000, 5000 * time.Second},
 		{"another program fills the disk first", 2000, 110_000, 500 * time.Second},
 		{"another program fills the disk afterwards", 500, 110_000, 6000 * time.Second},

@@ -22,7 +22,8 @@ type Growth struct {
 
 	RetainBytes      int64
 	RetainAge        time.Duration
-	IndexMemoryBytes int64 // 0 if it is left to the index's default
+	UntilExpiry      time.Duration // how long until the oldest history reaches RetainAge; 0 if it has, or there is no such limit
+	IndexMemoryBytes int64         // 0 if it is left to the index's default
 }
 
 // Growth returns the figures from which the size of history is forecast.
@@ -36,6 +37,8 @@ func (m *Machine) Growth() Growth {
 	if span := snap.applied.Age - since; span >= leastPaceSpan {
 		g.BytesPerSecond = float64(bytes) / span.Seconds()
 	}
+	_, oldest := snap.history.BytesSince(0)
+	g.UntilExpiry = max(g.RetainAge-(snap.applied.Age-oldest), 0)
 	g.RandomShare = m.IndexStats().RandomShare
 	return g
 }

@@ -91,6 +91,19 @@ func TestAQuietLogForgetsByAge(t *testing.T) {
 	}
 }
 
+func TestGrowthSaysHowLongNothingWillExpireByAge(t *testing.T) {
+	settings := DefaultSettings()
+	settings.RetainAge = 10 * time.Hour
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	applyAll(t, s, payments(log, settings, 1)...)
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	log.head.Age += 3 * time.Hour
+	applyAll(t, s, log.next(vsr.KindNoop, nil))
+	if got := s.Growth().UntilExpiry.Round(time.Minute); got != 7*time.Hour {
+		t.Errorf("got %v", got)
+	}
+}
+
 // TestPowerCutAtEveryCall includes the cuts between a checkpoint and the deletion
 // of what it expires.
 func TestPowerCutAtEveryCall(t *testing.T) {

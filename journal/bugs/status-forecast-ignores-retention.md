@@ -12,3 +12,7 @@ status said that every disk would be full, and advised keeping less history. `Le
 **The tests** are `TestStatusForecastsNoFullDiskIfRetentionFits` in the simulator, and `TestTheForecastEndsTheGrowthOfHistoryAtItsLimit` in `internal/headroom`.
 
 **The cost.** While history is growing, another program that writes slowly is reported later, if the disk would outlast that growth.
+
+**Review.** An independent review found that the fix could hide a disk that really fills. With a limit on age, the outlook multiplied the last day's pace by that age. After an import, or any busier days,
+history was already beyond that size and still growing, so the forecast said "never". The outlook now adds what will be written before the oldest history expires, and history that grows beyond its limit
+is extrapolated in a straight line. The tests are `TestTheForecastCountsHistoryThatWasWrittenAtAHigherPace`, and a new case in the test above.
