@@ -35,7 +35,7 @@ func (w *world) downgrade(_ *task, m *machine) {
 
 	config := w.plan.replica
 	config.Slot, config.FS, config.Logger = m.slot, image.fs, slog.New(slog.DiscardHandler)
-	config.Release = m.release()
+	config.Release = w.releaseOn(m)
 	config.Unlisted &^= vsr.SetOf(m.slot)
 	config.Rand = rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64()))
 	offline := &process{w: w, machine: m, slot: m.slot, disk: image, fs: image.fs, dead: true}

@@ -174,8 +174,9 @@ func TestVacantSeatsNameTheirDisksOnceAnUpgradeFromTheFirstVersionIsFinalised(t 
 	s := &script{t: t}
 	installOnAll := func(first bool) {
 		s.playLines("power-cut all")
+		s.plan.firstVersion = true
 		for _, m := range s.machines {
-			m.firstRelease = first
+			m.upgraded = !first
 		}
 		s.playLines("start all")
 	}

@@ -27,6 +27,7 @@ type plan struct {
 
 	watermarks bool // each machine keeps a watermark
 
+	firstVersion    bool    // until a machine is upgraded, its build supports only the first cluster version
 	upgradedAtFirst slotSet // the machines that begin with the next release
 
 	network      networkConditions

@@ -28,7 +28,6 @@ type machine struct {
 	idle      idleMachine // the machine that this one has replaced, if any
 
 	upgraded     bool // the next release is installed
-	firstRelease bool // the build supports only the first cluster version
 	corruptsBulk bool // the machine flips bits in the bulk data that it sends
 	wall         wallClock
 	slowness     [work.Lanes]time.Duration
@@ -137,7 +136,7 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	if device := w.watermarkDevice(m); device != nil {
 		config.WatermarkFS, config.WatermarkName = watchedFS{device, p}, watermarkName
 	}
-	config.Release = m.release()
+	config.Release = w.releaseOn(m)
 	p.newestVersion = config.Release.Versions().Newest
 	checkRefusal := w.checkRefusal(m)
 	opened, err := replica.Open(config, p)

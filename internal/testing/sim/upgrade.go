@@ -15,11 +15,13 @@ import (
 )
 
 // drawUpgrade gives a quarter of the seeds an operator who moves machines between this release and
-// the next, and finalises the upgrade at any moment. It has a random stream of its own, like
-// [plan.drawThresholds].
+// the next, and finalises the upgrade at any moment. Another quarter begin at the first cluster version,
+// and half of those have the same operator. It has a random stream of its own, like [plan.drawThresholds].
 func (p *plan) drawUpgrade(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0x7570677261646521))
-	if r.IntN(4) != 0 {
+	quarter := r.IntN(4)
+	p.firstVersion = quarter == 1
+	if upgrades := quarter == 0 || p.firstVersion && r.IntN(2) == 0; !upgrades {
 		return
 	}
 	for slot := range vsr.Slot(p.slots) {
@@ -53,15 +55,22 @@ type upgrades struct {
 	appended  bool                            // some log has held the next version
 }
 
-// release returns the release that is installed on a machine.
-func (m *machine) release() *statemachine.Release {
-	if m.upgraded {
-		return nextversion.Release()
+// nextVersion returns the cluster version that only an upgraded machine supports.
+func (p *plan) nextVersion() vsr.Version {
+	if p.firstVersion {
+		return vsr.FirstVersion + 1
 	}
-	release := statemachine.ThisRelease()
-	if m.firstRelease {
-		release.Rules = release.Rules[:1]
+	return nextversion.Version
+}
+
+// releaseOn returns the release that is installed on a machine.
+func (w *world) releaseOn(m *machine) *statemachine.Release {
+	newest := w.plan.nextVersion()
+	if !m.upgraded {
+		newest--
 	}
+	release := nextversion.Release()
+	release.Rules = release.Rules[:newest-release.Oldest+1]
 	return release
 }
 
@@ -69,7 +78,7 @@ func (m *machine) release() *statemachine.Release {
 func (w *world) install(m *machine, next bool) {
 	w.kill(m, pick(w.rand, killed, killed, powerLost))
 	m.upgraded = next
-	w.note("machine %d has a build for versions up to %d", m.slot, m.release().Versions().Newest)
+	w.note("machine %d has a build for versions up to %d", m.slot, w.releaseOn(m).Versions().Newest)
 }
 
 func (w *world) upgradeMachine(t *task, m *machine) {
@@ -106,9 +115,9 @@ func (w *world) finalize(t *task, allowAbsent bool) (done bool) {
 			continue
 		}
 		p.input(func() {
-			p.replica.ChangeMembership(vsr.Change{Version: nextversion.Version, AllowAbsent: allowAbsent}, func(err error) {
+			p.replica.ChangeMembership(vsr.Change{Version: w.plan.nextVersion(), AllowAbsent: allowAbsent}, func(err error) {
 				w.after(0, func() { // the oracle learns of a commit only once the step that made it is over
-					if err == nil && w.oracle.committed.Roster.Version != nextversion.Version {
+					if err == nil && w.oracle.committed.Roster.Version != w.plan.nextVersion() {
 						violate(order, "an upgrade was reported as finalised, and has not committed")
 					}
 					done = done || err == nil
@@ -260,12 +269,12 @@ func (w *world) holdsNextVersion(d *disk) bool {
 	must(err)
 	markers, err := checkpoint.Markers(fs)
 	must(err)
-	isNext := func(e *vsr.Entry) bool { return e.Roster != nil && e.Roster.Version == nextversion.Version }
-	holds := log.Disk.Base.Roster.Version == nextversion.Version || slices.ContainsFunc(log.Disk.Tail, isNext) ||
+	isNext := func(e *vsr.Entry) bool { return e.Roster != nil && e.Roster.Version == w.plan.nextVersion() }
+	holds := log.Disk.Base.Roster.Version == w.plan.nextVersion() || slices.ContainsFunc(log.Disk.Tail, isNext) ||
 		slices.ContainsFunc(markers, func(m checkpoint.Marker) bool {
-			return w.oracle.reference.after[m.Index].Applied.Roster.Version == nextversion.Version
+			return w.oracle.reference.after[m.Index].Applied.Roster.Version == w.plan.nextVersion()
 		})
-	if label, err := datadir.Read(fs); holds && (err != nil || label.Version != nextversion.Version) {
+	if label, err := datadir.Read(fs); holds && (err != nil || label.Version != w.plan.nextVersion()) {
 		violate(durability, "a disk holds the next version, and its label says %+v (%v)", label, err)
 	}
 	return holds
@@ -277,13 +286,13 @@ func (w *world) observeVersion(p *process) {
 	if p.state.Roster.Version > p.newestVersion {
 		violate(soundness, "%v holds entries of version %d, which it does not support", p, p.state.Roster.Version)
 	}
-	w.upgrades.appended = w.upgrades.appended || p.state.Roster.Version == nextversion.Version
+	w.upgrades.appended = w.upgrades.appended || p.state.Roster.Version == w.plan.nextVersion()
 }
 
 // checkSeatedBuilds checks the invariant of upgrades on an entry that a primary sends, whether or
 // not that entry will commit.
 func (w *world) checkSeatedBuilds(e *vsr.Entry) {
-	w.upgrades.appended = w.upgrades.appended || e.Roster.Version == nextversion.Version
+	w.upgrades.appended = w.upgrades.appended || e.Roster.Version == w.plan.nextVersion()
 	for slot := range seatsOf(e.Roster).each {
 		if newest := w.upgrades.builds[e.Roster.Seats[slot]]; newest != 0 && newest < e.Roster.Version {
 			violate(noEarlyVote, "the %v entry %v has version %d, and seats a build in slot %d that supports only %d",
@@ -298,6 +307,9 @@ func (w *world) checkVersion(e *vsr.Entry) {
 	switch {
 	case e.Kind == vsr.KindUpgrade:
 		w.probes["sim: upgrade commits"]++
+		if before == vsr.FirstVersion {
+			w.probes["sim: upgrade from the first version commits"]++
+		}
 		if e.Roster.Version != before+1 || !w.upgrades.requested {
 			violate(order, "entry %v goes from version %d to %d, and nobody asked for that", e.Point, before, e.Roster.Version)
 		}
