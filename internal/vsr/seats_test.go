@@ -34,3 +34,30 @@ func TestLateMessagesOfADeadProcessDoNotUnseatAVoter(t *testing.T) {
 		})
 	}
 }
+
+// Each of these delays C's campaign beyond the time after which A vacates a silent seat.
+func TestAVoterThatIsSlowToCampaignKeepsItsSeatBehindACutLink(t *testing.T) {
+	for name, delay := range map[string]func(*Replica){
+		"a timeout that jitter has raised, on a slow replica": func(r *Replica) {
+			r.SetElectionTimeout(3 * r.tuning.Election)
+			r.SetReluctant(true)
+		},
+		"the backoff after failed elections": func(r *Replica) {
+			r.election.attempts = 6
+			r.beginAttempt()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{Vacate: 2 * time.Second}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+			c.step("init", []string{"A"})
+			c.step("run", []string{"200ms"})
+			c.step("drop", []string{"C>A"})
+			c.step("drop", []string{"A>C"})
+			c.input(c.nodes[2], delay)
+			c.step("run", []string{"5s"})
+			if roster := c.nodes[0].replica.State().Roster; roster.Seated() != FirstSlots(3) {
+				t.Errorf("only %v have seats", roster.Seated())
+			}
+		})
+	}
+}

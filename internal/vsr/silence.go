@@ -6,7 +6,8 @@ import "time"
 // Tuning.Vacate. The primary's own word is not enough: its links may be the ones that have failed,
 // and the voters that it cannot reach are needed to replace it.
 //
-//   - A voter that does not hear the primary polls every peer, to campaign.
+//   - A voter that does not hear the primary polls every peer, to campaign. If its turn to campaign
+//     is slow to come, it polls only to show that it is alive.
 //   - A voter that the primary does not hear learns of that from the heartbeats, and polls too.
 //   - Each follower tells the primary which voters have polled it.
 //
@@ -22,6 +23,8 @@ type Silence struct {
 // hearing is the failure detector for peers that the primary cannot reach.
 type hearing struct {
 	receivedAt  time.Duration           // when the latest message came from any peer
+	contactAt   time.Duration           // when the primary last restarted the election timeout
+	shownAt     time.Duration           // when this replica last polled only to show that it is alive
 	polledUntil [MaxSlots]time.Duration // the slot's voter counts as alive until this time, because it has polled
 	silentFor   [MaxSlots]time.Duration // as the latest heartbeat said; zero if the slot has polled since
 }
@@ -75,7 +78,7 @@ func (r *Replica) silences() (silences []Silence) {
 }
 
 // noteSilences takes in a heartbeat's list. A voter that finds itself on the list, and halfway to
-// losing its seat, shows its peers that it is alive. It ignores their answers.
+// losing its seat, shows its peers that it is alive.
 func (r *Replica) noteSilences(silences []Silence) {
 	r.hearing.silentFor = [MaxSlots]time.Duration{}
 	for _, silence := range silences {
@@ -83,9 +86,24 @@ func (r *Replica) noteSilences(silences []Silence) {
 	}
 	if r.voter && r.hearing.silentFor[r.slot] > r.tuning.Vacate/2 {
 		r.probe("voter that the primary does not hear polls")
-		for slot := range r.others {
-			r.send(slot, Poll{View: r.hardState.View})
-		}
+		r.showAlive()
+	}
+}
+
+// keepSeat is for a voter whose turn to campaign has not come. That turn may take many election timeouts,
+// each longer than the primary's, and the primary may meanwhile be counting toward a vacancy.
+func (r *Replica) keepSeat() {
+	if r.now-r.hearing.contactAt > r.tuning.Vacate/2 && r.now-r.hearing.shownAt >= r.tuning.Heartbeat {
+		r.probe("voter polls before its turn to campaign")
+		r.showAlive()
+	}
+}
+
+// showAlive sends every peer a poll with no nonce. The answers are ignored.
+func (r *Replica) showAlive() {
+	r.hearing.shownAt = r.now
+	for slot := range r.others {
+		r.send(slot, Poll{View: r.hardState.View, Deaf: r.deaf()})
 	}
 }
 

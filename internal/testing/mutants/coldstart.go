@@ -37,6 +37,7 @@ func init() {
 		{name: "replaced-disk-is-seated", patches: []patch{{"vsr/rollcall.go", `answers.where(r.hasOwnHistory)`, `answers.where(func(a peerReport) bool { return a.History })`}}},
 		{name: "vacant-seat-names-no-disk", patches: []patch{{"vsr/types.go", `if r.Version < vacanciesNameDisks {`, `if true {`}}},
 		{name: "new-disk-forgets-its-seat", stalls: true, patches: []patch{{"vsr/primary.go", `r.rememberNewDisk(through)`, ``}}},
+		{name: "voter-polls-only-to-campaign", stalls: true, tests: []string{"./internal/vsr"}, patches: []patch{{"vsr/poll.go", `r.keepSeat()`, ``}}},
 		{name: "any-start-takes-the-seats-id", tests: []string{"./internal/vsr"}, patches: []patch{{"vsr/watermark.go", `(!state.LastingID || state.Disk == 0)`, `true`}}},
 		{name: "call-ignores-a-later-primary", patches: []patch{{"vsr/rollcall.go", `if r.hearsOfLaterPrimary() {`, `if false {`}}},
 		{name: "copied-disk-has-history", patches: []patch{{"vsr/trust.go", `return report.Vouched && `, `return false && `}}},
