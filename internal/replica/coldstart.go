@@ -24,6 +24,7 @@ func (s *shared) describeColdStart(out *status.Replica) {
 	known := s.protocol.ColdStart()
 	out.ColdStart = status.ColdStart{Trust: status.Trust(s.protocol.DiskState().String()), HeadView: uint64(s.state.Head.View)}
 	out.ColdStart.HeardOfLog = s.state.Log == vsr.LogID{} && s.protocol.HeardOfLog()
+	out.ColdStart.WaitIgnored = s.config.ColdStartWaitIgnored
 	if known.Waiting {
 		out.ColdStart.WaitLeft = &known.TimeLeft
 	}
@@ -44,6 +45,21 @@ func (s *shared) answersWithoutHistory() (count int) {
 		}
 	}
 	return count
+}
+
+// replacedMembers returns the members that have lately reported a disk which this log shows to be replaced.
+func (s *shared) replacedMembers() (slots []int) {
+	for _, answer := range s.protocol.ColdStart().Answers {
+		if answer.Disk == vsr.Replaced && s.state.Membership.Members.Has(answer.Slot) {
+			slots = append(slots, int(answer.Slot))
+		}
+	}
+	return slots
+}
+
+func replacedNotice(slots []int) string {
+	return fmt.Sprintf("too few disks count toward a restart, because other disks have since taken the place of those on %s: "+
+		"bring back the disks that were last in service, or as a last resort see `ledgerlog salvage`", status.Name(slots))
 }
 
 // tooManySilent returns the silent slots, if they are so many that no roll call goes on without an operator.

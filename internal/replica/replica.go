@@ -100,6 +100,8 @@ type Config struct {
 	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
 	WatermarkFS   vfs.FS
 	WatermarkName string
+	// ColdStartWaitIgnored is for status: see [status.ColdStart.WaitIgnored].
+	ColdStartWaitIgnored bool
 	// AwaitWatermark, if set, runs the first read of the watermark, and returns false if it has
 	// given up waiting for that read. The watermark then counts as missing.
 	AwaitWatermark func(read func()) (ended bool)

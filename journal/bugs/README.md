@@ -180,7 +180,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
 | [protocol-resume-counts-a-replaced-disk](protocol-resume-counts-a-replaced-disk.md) | fixed | `resume` counted a disk that its own log showed to be replaced, and could lose writes |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
-| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
+| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign |
 | [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |

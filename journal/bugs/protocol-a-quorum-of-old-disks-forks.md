@@ -35,3 +35,6 @@ A cluster at version 1 keeps the case with no image until `ledgerlog upgrade fin
 
 **Review.** An independent review found the case with no image, and mended three things, which the scripts `changes-that-old-disks-miss` and `old-images-hear-of-a-primary` show. Two were gaps in when the primary asked.
 The third was that old disks went on although a peer with a working primary told them of a commit that they lacked.
+
+A second review agreed that no rule can close the last case. It added the plainest form to the marked test: three disks that are exactly those of one earlier moment, and two blank ones, which P5 obliges to restart.
+It made `status` name the replicas that ignore `cold_start_wait` (the command's script `ignored-wait`), since only their logs said so. And a quarter of the seeds run at version 1 again, as every cluster does until its upgrade is finalised.

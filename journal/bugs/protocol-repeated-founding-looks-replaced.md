@@ -26,3 +26,5 @@ The specification needs no change: there a replica knows of every commit that le
 **Tests.** The scripts `repeated-founding-seats-new-disks` and `new-disk-remembers-its-seat`, and `TestARepeatedFoundingNamesTheSameDisks`. CI excuses no seed any more.
 
 **Cost.** At most one more write of the control file before a new disk votes. A founder whose own disk is new hands over to an election. The control file has a new field, which an earlier build ignores.
+
+**Review.** An independent review found no way to break it, and saw the last test fail without its fix.

@@ -12,3 +12,5 @@
 **Test.** The script `resume-counts-no-replaced-disk`.
 
 **Cost.** With fewer than three other disks, `resume` refuses, and only `salvage` is left.
+
+**Review.** An independent review found that it holds, also when the replaced disk has the best log and calls the roll: see the script `resume-from-a-replaced-disk`.

@@ -1,6 +1,6 @@
 # Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it shows.** An independent review ran three replicas on a build from before [the rule on replaced disks](../old-machines.md), with the watermarks' devices full.
 It stopped them all, and started the present build. No roll call began, although `status` said "restarting by roll call". No write was lost.
@@ -20,3 +20,7 @@ Nothing on that disk tells it from a sound one. The first release counted every 
 The specification has no builds, and leaves this out.
 
 **What remains.** A disk that the earlier build stopped in the middle of getting a new seat may still look replaced, until it is seated again. If that stalls a restart, start the earlier build once more.
+`resume` does not count such a disk either. `TestADiskThatAnEarlierBuildWasSeatingHelpsToRestartTheCluster` shows the stall, and is expected to fail. The disk holds just what a replaced disk would hold, so the cluster stalls rather than guess.
+
+**Review.** An independent review accepted the cost: the disk that passes for its successor is no worse than an old image, and so is one of the two that may have forgotten.
+It found that `status` still said "restarting by roll call" for ever when too many disks were replaced. It now names them: see the script `replaced-disks-stall-a-restart`.

@@ -250,6 +250,9 @@ func (c *cluster) start(m *member) error {
 	if c.scenario.Watermarks {
 		argv = append(argv, "--watermark", m.dir+".mark", "--watermark-on-data-device")
 	}
+	if c.scenario.Replica.Protocol.ColdStartWait.Limit > 0 && !m.faultyDisk { // `ledgerlab replica` needs no flag
+		argv = append(argv, "--allow-old-disks")
+	}
 	if err := c.restorePower(m); err != nil {
 		return err
 	}

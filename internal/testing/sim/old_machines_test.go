@@ -11,7 +11,7 @@ import (
 
 // In each case at most f members are faulty, and a quorum of the members runs on. But the other machines hold
 // exactly what they would hold after a power cut, so no rule of theirs can tell the difference. In all
-// but the last case, an operator has accepted that risk by name.
+// but the last two cases, an operator has accepted that risk by name.
 func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
 	for name, lines := range map[string]string{
@@ -64,6 +64,19 @@ func TestAQuorumOfOldDisksStartsNoSecondCluster(t *testing.T) {
 			restore 0,1,2
 			start 0,1,2,3,4
 			never leader 0,1,2,3,4`,
+		"two images, a replaced machine and two blank ones, with the default settings": `
+			cluster 5
+			wait 2
+			image 0,1
+			replace-machine 2
+			start 2
+			await votes all
+			write w at 0
+			restore 0,1
+			switch-machine 2
+			replace-machine 3,4
+			start all
+			never leader all`,
 		"two images and three replaced machines, with the default settings": `
 			cluster 5
 			wait 2
@@ -163,6 +176,23 @@ func TestDisksWhoseIDsAnEarlierBuildNeverStoredRestartTheCluster(t *testing.T) {
 		}
 		s.playLines("start all", "expect votes all", "heal")
 	}
+}
+
+// The earlier build drew an id for replica 1's new seat, and the entry with that seat never reached its disk.
+func TestADiskThatAnEarlierBuildWasSeatingHelpsToRestartTheCluster(t *testing.T) {
+	knownbug.Open(t, "protocol-upgraded-disks-look-replaced")
+	s := &script{t: t}
+	storeID := func(id vsr.DiskID) {
+		log, found, err := wal.Open(s.machines[1].disk.fs, vsr.Base{}, s.plan.replica.Log)
+		must(err)
+		must(log.Write(vsr.Write{HardState: vsr.HardState{View: found.View, EverSeated: true, Disk: id, LastingID: id != 0}}))
+		must(log.Close())
+	}
+	s.playLines("cluster 3", "write w at 0", "wait 2", "power-cut 1")
+	storeID(7 << 32)
+	s.playLines("start 1", "await probe seat", "power-cut 1", "wait 1", "power-cut all")
+	storeID(0)
+	s.playLines("wipe 2", "start all", "expect votes all")
 }
 
 const powerCutWithAStandby = `cluster 5 standbys=1 short-wait
