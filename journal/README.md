@@ -303,6 +303,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   No promise was broken once the machine had disk space, but one scenario no longer fills its disks. **Current.**
 - [The outside checker, before and during the first fixes](checks/outside-checks-during-the-fixes.md).
   After the fixes, only the run that aims at an open bug lost a write. Three other rules still fail. **Current.**
+- [The outside checker and the promise check, during the later fixes](checks/checks-during-the-later-fixes.md).
+  Five more bugs, the cause of each failed run, and the limits that had never been run. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
