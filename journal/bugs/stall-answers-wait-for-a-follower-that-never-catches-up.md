@@ -10,6 +10,7 @@ So the follower fell ever further behind, and every answer expired.
 **Fix.** The primary proposes nothing while every follower that is working is more than 0.3 s behind its own execution (`awaitsWitness` in `internal/replica/sequencer.go`). Followers that have stalled stop nothing.
 One follower must also report that its execution is late. Without that condition, a primary with a thin link stopped proposing, and was replaced too late (seed 390).
 
-**Test.** `TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution` in the simulator.
+**Test.** `TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution` in the simulator, but it passes without the fix too. What shows the bug is the seeds' check of spares:
+run alone, it failed 6 times in 1,000 without the fix, and never with it.
 
 **Cost.** Writes go no faster than the fastest follower executes them, and at that limit they go in bursts. In the test, a quarter of the answers take between 1 and 1.5 s.

@@ -18,8 +18,8 @@ The election timeout grows with jitter, but just after a failure the jitter stil
 - A follower that the quorum waits for is not ready until it has caught up. For five seconds more it holds at most 64 KiB of its clients' writes (`internal/replica/stand_in.go`).
 - A primary's timeout also grows with the worst recent delay of the quorum that still runs (`quorumDelay` in `internal/health/monitor.go`).
 
-**Test.** `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow`, `TestStatusKeepsItsWordBesideSlowProcessorsInASurge`, and `TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge`, which fails without either
-of the last two changes. At six to eight times the links' capacity, writes stop for about three seconds, and there is one election.
+**Test.** `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow`, `TestStatusKeepsItsWordBesideSlowProcessorsInASurge`, and `TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge`, which failed without either
+of the last two changes. Since gateways have had a send window it passes without the stand-in's rule, which so has no test of its own. At six to eight times the links' capacity, writes stop for about three seconds, and there is one election.
 
 **Cost.** After such a failover, the window needs a few round trips to grow, and the stand-in's clients are refused or move. A primary whose quorum has just been slow to answer may take
 up to 0.8 s longer to step down, which is the bound that the timeout already had.

@@ -16,8 +16,6 @@ func init() {
 		{name: "primary-evicts-what-a-pull-leaves", tests: sim("DistantReplica"), patches: []patch{{"vsr/flight.go", `return r.lead.pin.index`, ``}}},
 		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}, {"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
 		{name: "overload-leaves-no-time", tests: sim("VoteUnderOverload"), patches: []patch{{"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
-		{name: "log-outruns-every-follower", tests: sim("OnlyFollowersExecution"), patches: []patch{{"replica/sequencer.go", ` s.awaitsWitness ||`, ``}}},
 		{name: "idle-links-are-not-timed", tests: sim("OutboundLinkIsThin"), patches: []patch{{"health/mesh.go", ` || p.capacity.thin()`, ``}}},
-		{name: "stand-in-takes-clients", tests: sim("NewPrimaryKeepsFollowers"), patches: []patch{{"replica/replica.go", "\tr.tickStandIn()\n", ""}}},
 	}...)
 }
