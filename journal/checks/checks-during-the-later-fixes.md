@@ -27,6 +27,7 @@ Each seed ran once with `-every`, and with no episode skipped. All but the first
 | 01bfa57 | 9412 | 2 | 66 | 282 | 105,575 | 66,445 | `served` in `thin-to-two` |
 | 97eb6ae | 9411 | 1 | 65 | 292 | 112,360 | 66,126 | `crash` in `lost-branch` |
 | e6a7c2e | 9414 | 0 | 63 | 295 | 227,549 | 132,388 | None |
+| 0bd56d4 | 9416 | 1 | 66 | 283 | 249,794 | 153,620 | `standby-awaited` in `cold-start` |
 | 6e467b4 | 9407, only `images-before-shrink` | 0 | 1 | 6 | 7,326 | 4,781 | `lost-write`, 2,771 times, and ten more rules |
 | cb12b02 | 9413, the same | 0 | 1 | 8 | 11,920 | 7,310 | `lost-write`, 547 times, `phantom`, and six more rules |
 | cb12b02 | 9413, by the checker as it was before any fix | 0 | 20 | 128 | 71,362 | 42,355 | None. It needs `LEDGERLOG_ALLOW_OLD_DISKS=1`. |
