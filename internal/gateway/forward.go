@@ -98,9 +98,17 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		b.LogBytes = replicatedBytes(state)
 		g.host.Forward(Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
-			Horizon: b.horizon, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count,
+			Horizon: b.horizon, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count, Basis: basis(state),
 		}, b.parts)
 	}
+}
+
+// basis returns the [Forward.Basis]. A log that has an entry of the current view is a prefix of the primary's.
+func basis(state *vsr.State) vsr.Point {
+	if state.Head.View == state.View {
+		return vsr.Point{}
+	}
+	return state.Commit
 }
 
 // OnNewView makes the next [Gateway.SendDue] send every unanswered batch to the new primary.

@@ -28,6 +28,9 @@ type Forward struct {
 	Kind     vsr.Kind
 	Count    int // of operations; it is not sent, but counted again from Body
 	Body     []byte
+	// Basis is an entry that the primary's log must hold, because Body names accounts by their ordinals
+	// in the log through that entry. It is zero once the gateway's log is known to be a prefix of the primary's.
+	Basis vsr.Point
 }
 
 // A Verdict is what became of an attempt. All but Committed mean that the attempt was never proposed.
@@ -80,6 +83,7 @@ func (m *Forward) Walk(c *wire.Codec) {
 	wire.Number(c, 4, &m.Horizon)
 	wire.Number(c, 5, &m.TimeLeft)
 	wire.Number(c, 6, &m.Kind)
+	m.Basis.Walk(c, 7)
 	c.End()
 	if !c.Decoding() {
 		return

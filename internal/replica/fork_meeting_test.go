@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // submit sends one operation, and ignores the answer.
@@ -26,7 +25,6 @@ func (c *restartable) openAccounts(ids ...ledger.ID) {
 // Two clusters have one founding, and so one log id. They open different accounts, and then a
 // follower of the one hears the other's primary while a transfer is waiting.
 func TestNoBranchReadsTheAccountsOfAnotherAsItsOwn(t *testing.T) {
-	knownbug.Open(t, "protocol-fork-pays-the-wrong-accounts")
 	one, other := newRestartable(t), newRestartable(t)
 	other.restart(other.images(), 0) // for a later view
 	other.pay(1)

@@ -61,6 +61,10 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 	case m.View != s.state.View:
 		// Its gateway may have sent it again in a later view, and that attempt may have committed long ago.
 		s.answer(p, gateway.NotPrimary, nil)
+	case m.Basis.Index > 0 && !s.protocol.Holds(m.Basis) && !s.log.Has(m.Basis):
+		// The gateway is far behind, or on another branch of a fork, whose ordinals name other accounts.
+		s.probe("batch from a log that may differ is refused")
+		s.answer(p, gateway.Overloaded, nil)
 	case s.queuedBytes > maxQueuedBytes:
 		s.answer(p, gateway.Overloaded, nil)
 	default:

@@ -83,6 +83,9 @@ func (r *Replica) readableThrough() Index {
 	return min(r.log.durable, r.log.committed.Index)
 }
 
+// Holds reports whether the entries in memory include p, or begin just after p.
+func (r *Replica) Holds(p Point) bool { return r.log.has(p) }
+
 // HeadTime returns the last entry's timestamp, which is the highest in the log.
 func (r *Replica) HeadTime() int64 { return r.log.headTime() }
 

@@ -174,7 +174,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
-| [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | open | When the two sides of a fork meet, a transfer can move money between accounts that its client never named |
+| [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | fixed | When the two sides of a fork meet, a transfer could move money between accounts that its client never named |
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay |
 | [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes |
