@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -16,12 +17,27 @@ type HashSample struct {
 	Index    vsr.Index
 	Hash     uint64
 	Position ledger.Position // the last operation that the hash covers
+	// Era is the entry's. Entries of different eras are on different branches of the log, so their states may rightly differ.
+	Era vsr.Era
 }
+
+// unknownEra stands for the era of a sample from a build that names none. Such a sample is always compared.
+const unknownEra vsr.Era = math.MaxUint64
 
 // HashSamples are what a replica tells its peers about one series of hashes.
 type HashSamples struct {
 	Latest    HashSample
 	Confirmed HashSample // the latest that another replica has computed too
+}
+
+// WithoutEras returns the samples of a peer whose build names no eras, marked as such.
+func (s HashSamples) WithoutEras() HashSamples {
+	for _, sample := range []*HashSample{&s.Latest, &s.Confirmed} {
+		if sample.Index != 0 {
+			sample.Era = unknownEra
+		}
+	}
+	return s
 }
 
 // A Comparison checks a series of state hashes against the peers', as in modular redundancy.
@@ -104,8 +120,11 @@ func (c *Comparison) check(waiting *HashSample, differs *vsr.Index) {
 	}
 	*waiting = HashSample{}
 	i, found := slices.BinarySearchFunc(c.own, theirs.Index, func(s HashSample, index vsr.Index) int { return cmp.Compare(s.Index, index) })
+	if found && theirs.Era == unknownEra {
+		theirs.Era = c.own[i].Era
+	}
 	switch {
-	case !found:
+	case !found || c.own[i].Era != theirs.Era:
 	case c.own[i] == theirs:
 		*differs = 0
 		c.AddConfirmed(theirs)

@@ -8,6 +8,7 @@ import (
 
 func TestComparison(t *testing.T) {
 	right, wrong, later := HashSample{Index: 32, Hash: 1}, HashSample{Index: 32, Hash: 2}, HashSample{Index: 64, Hash: 3}
+	ofLaterEra := HashSample{Index: 32, Hash: 4, Era: 7}
 	for _, test := range []struct {
 		name      string
 		own       []HashSample
@@ -22,6 +23,9 @@ func TestComparison(t *testing.T) {
 		{"a third replica ends it", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: right}}, Unchallenged, right},
 		{"two that are differently wrong outvote nobody", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: HashSample{Index: 32, Hash: 9}}}, Disputed, HashSample{}},
 		{"a confirmed sample outvotes", []HashSample{wrong}, []HashSamples{{Latest: later, Confirmed: right}}, Outvoted, HashSample{}},
+		{"another branch outvotes nobody", []HashSample{ofLaterEra}, []HashSamples{{right, right}}, Unchallenged, HashSample{}},
+		{"a build that names no era outvotes", []HashSample{ofLaterEra}, []HashSamples{HashSamples{right, right}.WithoutEras()}, Outvoted, HashSample{}},
+		{"and confirms", []HashSample{ofLaterEra}, []HashSamples{HashSamples{Latest: HashSample{Index: 32, Hash: 4}}.WithoutEras()}, Unchallenged, ofLaterEra},
 		{
 			"no number of peers outvotes a confirmed state",
 			[]HashSample{right},

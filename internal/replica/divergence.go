@@ -91,8 +91,12 @@ func (d *divergence) agreement() health.Agreement {
 }
 
 func (d *divergence) onBeacon(from vsr.Slot, m *health.Beacon) {
-	d.hashes.Receive(from, m.Hashes)
-	d.checkpoints.Receive(from, m.Checkpoints)
+	hashes, checkpoints := m.Hashes, m.Checkpoints
+	if !m.CrossChecks {
+		hashes, checkpoints = hashes.WithoutEras(), checkpoints.WithoutEras()
+	}
+	d.hashes.Receive(from, hashes)
+	d.checkpoints.Receive(from, checkpoints)
 }
 
 // fillBeacon puts this replica's hash samples in a beacon.
@@ -110,11 +114,11 @@ func (d *divergence) fillBeacon(m *health.Beacon) {
 }
 
 func hashSample(s statemachine.State) health.HashSample {
-	return health.HashSample{Index: s.Applied.Index, Hash: s.Hash, Position: s.Position}
+	return health.HashSample{Index: s.Applied.Index, Hash: s.Hash, Position: s.Position, Era: s.Applied.View.Era()}
 }
 
 func checkpointSample(c storage.Checkpoint) health.HashSample {
-	return health.HashSample{Index: c.Base.Index, Hash: binary.LittleEndian.Uint64(c.Manifest.Hash[:]), Position: c.Last}
+	return health.HashSample{Index: c.Base.Index, Hash: binary.LittleEndian.Uint64(c.Manifest.Hash[:]), Position: c.Last, Era: c.Base.View.Era()}
 }
 
 // disputeIsOverdue reports whether to stop waiting for a dispute to be settled. Repairing a sound

@@ -200,7 +200,6 @@ func TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks(t *testing.T) 
 
 // The two returning replicas confirm each other's state, at an entry that the cluster's branch reaches later.
 func TestALostBranchMakesNoSoundReplicaDoubtItsState(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-outvotes-sound-replicas")
 	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 1, payments)
 	f.restart(f.withLost(f.images()), vsr.SetOf(2)) // there is no primary yet to contradict the two
 	f.runFor(2 * time.Second)

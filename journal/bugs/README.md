@@ -196,7 +196,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice |
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | open | A lost branch that had a resume of its own outranks the cluster's, if the clocks were set back between the two |
-| [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | open | Two replicas that return from a lost branch make the sound replicas take their own state for corrupt |
+| [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | partly fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |
