@@ -18,3 +18,6 @@ Only a second sync for every commit could tell the two apart. `TestInspectNotice
 whose control file is older than its missing entries, or one on which a replica has since been started.
 
 **Until then,** salvage the original directory, or compare the sizes of the copy's files with it.
+
+**Review.** An independent review found a false alarm. An earlier build that opened the log and wrote nothing trimmed the file, and left the recorded size as it was. A file that ends exactly with
+an entry, in the middle of a block, now counts as trimmed: `TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort`.

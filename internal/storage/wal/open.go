@@ -116,7 +116,15 @@ func (l *Log) lacksNewestFile() bool {
 		return false
 	}
 	superseded := len(l.locations) > 0 && l.locations[len(l.locations)-1].file.number > newest
-	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest && f.size >= l.control.state.newestBytes })
+	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest && !l.isCutShort(f) })
+}
+
+// isCutShort reports whether the newest file is smaller than the control file says. An earlier build trims that file to
+// its last entry without saying so. An interrupted copy is most unlikely to end just there, unless a block ends there too.
+func (l *Log) isCutShort(newest *logFile) bool {
+	endsFile := func(entry location) bool { return entry.file == newest && entry.end() == newest.size }
+	trimmed := newest.size%vfs.BlockSize != 0 && slices.ContainsFunc(l.locations, endsFile)
+	return newest.size < l.control.state.newestBytes && !trimmed
 }
 
 // load reads the control file and replays the log's files. It writes nothing.

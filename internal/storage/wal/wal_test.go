@@ -454,6 +454,18 @@ func TestInspectNoticesThatTheNewestFileIsCutShort(t *testing.T) {
 	}
 }
 
+// An earlier build trims the newest file when it opens the log, and leaves the file's size in the control file as it was.
+func TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 64<<10)
+	prepare(t, l)
+	check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: chain(vsr.Point{View: 1}, 3, 3000)}))
+	check(t, l.current.Truncate(l.locations[2].end()))
+	if lacksFiles(t, disk) {
+		t.Error("a file with all of its entries is said to be cut short")
+	}
+}
+
 func TestInspectNoticesThatAGrowingFileIsCutShort(t *testing.T) {
 	knownbug.Open(t, "operator-salvage-accepts-a-log-file-cut-short")
 	if !lacksFilesIfHalved(t, false) {
