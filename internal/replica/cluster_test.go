@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -26,6 +27,9 @@ type cluster struct {
 	events   []event // in order of time, and then of scheduling
 	machines []*machine
 	lastID   int
+
+	cutOff  vsr.SlotSet // these machines and the others lose each other's frames
+	mayStop bool        // a replica that sets its data aside stops, and that is no failure
 
 	clockError time.Duration // of every machine's wall clock
 }
@@ -101,9 +105,12 @@ func (m *machine) after(delay time.Duration, input func()) {
 	c, at := m.c, m.c.now+delay
 	i := sort.Search(len(c.events), func(i int) bool { return c.events[i].at > at })
 	c.events = slices.Insert(c.events, i, event{at, func() {
+		if m.replica.Err() != nil || c.machines[m.slot] != m {
+			return
+		}
 		input()
 		m.replica.Step()
-		if err := m.replica.Err(); err != nil {
+		if err := m.replica.Err(); err != nil && !(c.mayStop && errors.Is(err, vsr.ErrReplaced)) {
 			c.t.Fatalf("slot %d: %v", m.slot, err)
 		}
 	}})
@@ -144,6 +151,9 @@ func (m *machine) Go(_ work.Lane, job work.Job) {
 }
 
 func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
+	if m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
+		return
+	}
 	frame, peer := bytes.Join(parts, nil), m.c.machines[to]
 	_, message, _ := DecodeFrame(m.slot, frame)
 	if _, ok := message.(gateway.Forward); ok {

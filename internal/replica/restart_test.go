@@ -42,24 +42,29 @@ func clones(disks []*memfs.FS) (copies []*memfs.FS) {
 
 // restart ends every process, and starts new ones on the given disks. Some machines are away.
 func (c *restartable) restart(disks []*memfs.FS, absent vsr.SlotSet) {
-	c.events, c.machines, c.disks = nil, nil, disks
+	c.events, c.machines, c.disks = nil, make([]*machine, len(disks)), disks
 	for slot, disk := range disks {
-		m := &machine{c: &c.cluster, slot: vsr.Slot(slot), distance: ms}
-		if absent.Has(m.slot) {
-			m.distance = away
-		}
-		config := Config{
-			Cluster: "test", Slot: m.slot, Sites: []string{"a", "b", "c", "d", "e"},
-			FS: disk, Rand: rand.New(rand.NewPCG(uint64(c.now), uint64(slot))),
-		}
-		var err error
-		if m.replica, err = Open(config, m); err != nil {
-			c.t.Fatal(err)
-		}
-		c.t.Cleanup(func() { m.replica.Close() })
-		c.machines = append(c.machines, m)
-		m.tick()
+		c.start(vsr.Slot(slot), disk)
 	}
+	for slot := range absent.All {
+		c.machines[slot].distance = away
+	}
+}
+
+// start ends a slot's process, and starts a new one on the given disk.
+func (c *restartable) start(slot vsr.Slot, disk *memfs.FS) {
+	m := &machine{c: &c.cluster, slot: slot, distance: ms}
+	config := Config{
+		Cluster: "test", Slot: slot, Sites: []string{"a", "b", "c", "d", "e"},
+		FS: disk, Rand: rand.New(rand.NewPCG(uint64(c.now), uint64(slot))),
+	}
+	var err error
+	if m.replica, err = Open(config, m); err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { m.replica.Close() })
+	c.machines[slot], c.disks[slot] = m, disk
+	m.tick()
 }
 
 // within runs the cluster until a condition holds, and reports whether it did so in time.

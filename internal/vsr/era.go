@@ -43,6 +43,19 @@ func (w *logTail) supersedes(committed Point) bool {
 	return committed.View.Era() < w.committed.View.Era() && committed.Index >= w.committed.Index
 }
 
+// holdsLongerBranch reports whether a peer has committed more than this log, on a branch that this log supersedes.
+func (r *Replica) holdsLongerBranch(report peerReport) bool {
+	return report.Commit.Index > r.log.committed.Index && r.log.supersedes(report.Commit)
+}
+
+// seesRivalCluster reports whether the disks with a longer, superseded branch are a quorum of their own members. The call
+// that began the later era cannot have heard a quorum of those members. So this log may be the work of old
+// disks, and the other branch the real cluster's. Only an operator can tell.
+func (r *Replica) seesRivalCluster(reports *peerReports) bool {
+	rivals := reports.where(func(report peerReport) bool { return report.History && r.holdsLongerBranch(report) })
+	return rivals.Where(func(slot Slot) bool { return reports[slot].Membership.HasQuorum(rivals) }) != 0
+}
+
 // noteCommitted records that some replica knows an entry of a view to be committed.
 func (r *Replica) noteCommitted(view View) { r.latestEra = max(r.latestEra, view.Era()) }
 

@@ -57,13 +57,17 @@ func (r *Replica) Contradicted(peer Slot, cause error) {
 func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	u := &r.upstream
 	c := &u.contradiction
+	u.commit = max(u.commit, m.Commit)
 	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
 	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
-		*c = contradiction{} // the primary holds all that this replica has committed
+		*c, r.excludedFrom = contradiction{}, 0 // the primary holds all that this replica has committed
 	}
 	if c.cause == nil {
 		return
+	}
+	if r.defendsBranch() {
+		r.loseContact()
 	}
 	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter {
 		c.since, c.sinceSent = r.now, m.Sent
@@ -72,6 +76,13 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 		r.probe("replica finds its committed entries replaced")
 		r.err = c.cause
 	}
+}
+
+// defendsBranch reports whether this voter should try to replace a primary that contradicts it, because that
+// primary has committed less. Old disks that start a second cluster get the later era, and so the higher view. But
+// the real cluster still has a quorum of voters, and so can elect a primary in a yet higher view. A lost branch cannot.
+func (r *Replica) defendsBranch() bool {
+	return r.voter && r.upstream.contradiction.cause != nil && r.upstream.commit < r.log.committed.Index
 }
 
 // comparableCommit returns a Prepare's last entry that both replicas call committed, or else the entry before its

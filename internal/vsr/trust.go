@@ -87,7 +87,8 @@ func (r *Replica) rememberNewDisk(through Index) {
 // lacks. Such a peer would ignore a call, and so counts as silent, but it proves that the log is out of date.
 func (r *Replica) hearsOfLaterPrimary() bool {
 	recent := r.recentReports()
-	return recent.where(func(report peerReport) bool { return report.InTouch && r.lacks(report.Commit) }) != 0
+	holdsMore := func(report peerReport) bool { return r.lacks(report.Commit) || r.holdsLongerBranch(report) }
+	return recent.where(func(report peerReport) bool { return report.InTouch && holdsMore(report) }) != 0
 }
 
 // lacksWatermark reports whether a report's watermark names a commit that this replica's log lacks.

@@ -198,5 +198,6 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | open | A lost branch that had a resume of its own outranks the cluster's, if the clocks were set back between the two |
 | [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | partly fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost |
+| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | fixed | With eras, a second cluster on old disks always displaced the real one when they met |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |

@@ -28,3 +28,6 @@ The skip has a drawback of its own: a call that never committed outranks the wri
 A replica that is behind such a call is no donor of entries or checkpoints until it has caught up. A fork that an earlier build made has no era, and gains nothing.
 
 **What remains.** If the lost branch has begun an era too, [the clocks decide](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) which era is the later.
+
+**Review.** An independent review found that eras [let a second cluster displace the real one](storage-second-cluster-outranks-the-real-one.md), and mended that. It found no harm within the fault budget.
+The specification now checks that views never fall along a log, and that cold starts are safe if they ignore commits. Fourteen cold starts under load, with this build beside the last, lost nothing.

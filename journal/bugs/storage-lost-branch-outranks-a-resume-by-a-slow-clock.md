@@ -6,7 +6,7 @@
 
 - a cold start that has [already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine);
 - among the lost entries, an earlier roll call that also went without some disk;
-- a clock that showed a later time at that earlier call than at the later one;
+- a clock that showed a later time at that earlier call than at the later one, or one that was far ahead at a call before the fork, since eras then count on from there;
 - a replica that returns with the lost entries.
 
 The five cases on that page can then happen as before, including the loss of a write since the resume.

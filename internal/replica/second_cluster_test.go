@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A secondCluster runs on old images, cut off from the real one. The real one has shrunk to slots 0 to 2, so
+// only one of its members is faulty. No client reaches the second cluster, so no write need be lost.
+type secondCluster struct {
+	*restartable
+	acknowledged vsr.Point // the real cluster's last write
+}
+
+func newSecondCluster(t *testing.T) secondCluster {
+	c := newRestartable(t)
+	old := c.images()
+	for range 2 { // the real cluster has had more views
+		c.restart(c.images(), 0)
+		c.pay(0)
+	}
+	primary := c.primary()
+	shrink := vsr.Change{Demote: vsr.SetOf(3) | vsr.SetOf(4), AllowOldDisks: true}
+	primary.after(0, func() {
+		primary.replica.ChangeMembership(shrink, func(err error) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
+	c.pay(20)
+	acknowledged := c.primary().replica.state.Commit
+
+	c.cutOff, c.mayStop = vsr.FirstSlots(2), true
+	for slot := vsr.Slot(2); slot < 5; slot++ {
+		c.start(slot, old[slot])
+	}
+	c.resume(c.cutOff) // as a short cold start would
+	if !c.machines[2].replica.state.Voter {
+		t.Fatal("there is no second cluster")
+	}
+	return secondCluster{c, acknowledged}
+}
+
+// requireNoLoss runs the two clusters together. No primary may take writes without the real cluster's.
+func (c secondCluster) requireNoLoss() {
+	c.cutOff = 0
+	c.runFor(20 * time.Second)
+	for _, m := range c.machines {
+		r := m.replica
+		if r.Err() == nil && r.protocol.Accepting() && !r.log.Has(c.acknowledged) {
+			c.t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, c.acknowledged)
+		}
+		if r.Err() != nil && m.slot < 2 {
+			c.t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
+		}
+	}
+}
+
+func TestASecondClusterDoesNotDisplaceARunningOne(t *testing.T) {
+	c := newSecondCluster(t)
+	c.requireNoLoss()
+	if primary := c.machines[0].replica.state.Primary; !c.machines[primary].replica.protocol.Accepting() {
+		t.Error("the real cluster takes no writes")
+	}
+}
+
+func TestASecondClusterDoesNotDisplaceTheRealOneAfterAPowerCut(t *testing.T) {
+	c := newSecondCluster(t)
+	c.restart(c.images(), 0)
+	c.requireNoLoss()
+	if _, err := c.machines[2].replica.Resume(0, ""); err == nil || !strings.Contains(err.Error(), "two branches") {
+		t.Errorf("a plan to resume gives the error %v", err)
+	}
+
+	c.cutOff = vsr.FirstSlots(2) // an operator stops the old machines
+	c.runFor(10 * time.Second)
+	c.resume(vsr.SetOf(2) | vsr.SetOf(3) | vsr.SetOf(4))
+	if primary := c.machines[0].replica; !primary.protocol.Accepting() || !primary.log.Has(c.acknowledged) {
+		t.Error("the real cluster has not resumed")
+	}
+}
+
+func TestASecondClusterDoesNotDisplaceOneOfALaterEra(t *testing.T) {
+	c := newSecondCluster(t)
+	for slot := range c.cutOff.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+	c.resume(vsr.SetOf(2) | vsr.SetOf(3) | vsr.SetOf(4))
+	if s := c.machines[0].replica.state; s.Commit.View.Era() <= c.machines[2].replica.state.View.Era() {
+		t.Fatal("the real cluster has not begun an era")
+	}
+	c.requireNoLoss()
+}
+
+// Replicas that have restarted have no votes, and so can elect nobody. They look just like a lost branch.
+func TestASecondClusterDoesNotDisplaceOneThatRestartsBesideIt(t *testing.T) {
+	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+	c := newSecondCluster(t)
+	for slot := range c.cutOff.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+	c.requireNoLoss()
+}
