@@ -150,6 +150,22 @@ func TestAColdStartEndsAlthoughABlankReplicaHadStoodInForTheLostBranch(t *testin
 	f.requireSurvivesReturn()
 }
 
+// No roll call awaits a slot whose seat is vacant in the images, or a standby. Yet it may hold the lost branch.
+func TestAColdStartEndsAlthoughTheLostBranchWasInAVacantSlot(t *testing.T) {
+	f := &forked{restartable: newRestartable(t), absent: vsr.SetOf(4)}
+	f.restart(f.images(), f.absent)
+	f.resume(f.absent)
+	f.pay(1)
+	f.old = f.images()
+	for range 2 {
+		f.restart(f.images(), 0)
+		checkpoints(f.restartable)
+	}
+	f.lost = f.images()
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.requireSurvivesReturn()
+}
+
 // resumedCheckpoints gives the lost branch a resume of its own.
 func resumedCheckpoints(c *restartable) {
 	c.pay(1)

@@ -2,7 +2,7 @@ package vsr
 
 import "time"
 
-// A roll call that goes without the history of a listed slot may, beyond the fault budget, lose committed entries.
+// A roll call that goes without the history of some slot may, beyond the fault budget, lose committed entries.
 // The disk that it went without can return with them, on a branch that is longer and has had more elections.
 // So such a call skips to a view that the lost branch has not reached: the first of a new era. Every entry, report
 // and checkpoint names its view, and so shows which of two branches the cluster went on with.
@@ -28,8 +28,9 @@ func (v View) Era() Era { return Era(v / viewsPerEra) }
 func (e Era) Start() View { return View(e) * viewsPerEra }
 
 // newEra returns the start of the era that a roll call begins, given who will answer. It is zero if the call begins none.
+// A standby or a vacant slot counts too: no call awaits it, but it may hold entries that this log lacks.
 func (r *Replica) newEra(reports *peerReports) View {
-	if (^reports.where(r.hasOwnHistory)).Where(r.log.listed) == 0 {
+	if r.Membership().Slots()&^reports.where(r.hasOwnHistory) == 0 {
 		return 0
 	}
 	r.probe("roll call begins an era")

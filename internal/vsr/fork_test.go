@@ -180,3 +180,21 @@ func TestOnlyAPlausibleStartOfAnEraExcludesAReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrimaryThatHoldsEveryCommitEndsAnExclusion(t *testing.T) {
+	r := newForkedReplica()
+	r.excludedFrom = 2
+	r.hear(Prepare{Previous: ownEntries[4].Point, Commit: 6}, 1)
+	if era := r.State().ExcludedFrom; era != 0 {
+		t.Errorf("the replica would still refuse the checkpoints of era %d", era)
+	}
+}
+
+func TestALaterEraDoesNotHideALongerBranchWithAWorkingPrimary(t *testing.T) {
+	r := newForkedReplica()
+	r.log.resetTo(Base{Point: Point{Index: 6, View: Era(1).Start()}})
+	r.recordAttendance(peerReport{r.primary, Report{InTouch: true, Commit: Point{Index: 9, View: laterView}}})
+	if !r.hearsOfLaterPrimary() {
+		t.Error("the replica may call the roll")
+	}
+}

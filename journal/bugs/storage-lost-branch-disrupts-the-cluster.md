@@ -14,7 +14,7 @@ that had [already lost acknowledged writes](../../docs/guarantees.md#a-cold-star
 **The cause.** Logs are ranked by view and length, and committed entries were taken from any peer. A resume from old images used the lost branch's views again,
 so that branch could rank higher, and nothing in a report or a checkpoint told the branches apart. The simulator never lets a cold start lose a write, so it could not show this.
 
-**The fix** is [eras](../../docs/protocol.md#eras) (`internal/vsr/era.go`). A roll call that goes without the history of a listed slot skips far ahead in views. The cluster's branch then always
+**The fix** is [eras](../../docs/protocol.md#eras) (`internal/vsr/era.go`). A roll call that goes without the history of some slot skips far ahead in views. The cluster's branch then always
 ranks higher, and the rule that views never fall along a log exposes the other. A commit of the lost branch no longer holds up a cold start. And no replica copies from
 a peer whose log ends before the latest era in which a commit is known. This also covers a blank replica that stood in for the absent one.
 
@@ -29,5 +29,7 @@ A replica that is behind such a call is no donor of entries or checkpoints until
 
 **What remains.** If the lost branch has begun an era too, [the clocks decide](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) which era is the later.
 
-**Review.** An independent review found that eras [let a second cluster displace the real one](storage-second-cluster-outranks-the-real-one.md), and mended that. It found no harm within the fault budget.
+**Review.** An independent review found that eras [let a second cluster displace the real one](storage-second-cluster-outranks-the-real-one.md), and mended that.
+It also found that a call began no era if the absent slot was a standby, or vacant in the images, so the bug remained for those. Now every slot counts: `TestAColdStartEndsAlthoughTheLostBranchWasInAVacantSlot`.
+A machine that was added after the images is still unknown to the call. The review found no harm to a single cluster within the fault budget.
 The specification now checks that views never fall along a log, and that cold starts are safe if they ignore commits. Fourteen cold starts under load, with this build beside the last, lost nothing.
