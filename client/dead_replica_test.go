@@ -24,6 +24,9 @@ func TestManyClientsSeldomDialADeadReplica(t *testing.T) {
 			before := dead.attempts()
 			time.Sleep(5 * time.Second)
 			dials = append(dials, dead.attempts()-before)
+			for _, c := range clients {
+				w.must(c.Connect(w.within(time.Millisecond)))
+			}
 		}
 		w.Logf("dials of the dead replica in each 5 s of the first minute: %v", dials)
 		w.Logf("dials of the live replicas: %d and %d", w.machines[1].attempts(), w.machines[2].attempts())

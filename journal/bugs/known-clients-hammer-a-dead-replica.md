@@ -15,3 +15,5 @@ through to an address that is down. They also share each address's queueing dela
 **Cost.** A process with many clients may find a restarted replica one back-off later, or about a second later if calls are waiting. Clients in separate processes each still dial a dead replica, up to four times a second while they have no other, and otherwise every 1 to 2 s.
 
 **Review.** An independent review found that clients with a broken `Options.Dial` could keep another client from a healthy replica for 10 s, while its calls failed. That is now a second.
+The review also restored the old check that every client is connected again 5 s after the death. One old check remains lost: 500 clients that start together, with no limit in `Options.Dial`,
+make 1,000 needless dials of other replicas if handshakes are slow, where it allowed 100. With such a limit they meet it.

@@ -26,3 +26,5 @@ The half-size copy of that scenario is gone, since a test of throughput in real 
 - After one answer that was a second late, as after an election, two faulty replicas stopped a client's writes for 6.4 s. A queue that has stood still for a second now adds at most a second to each timeout,
   so those faults cost 4.1 s, and a single frozen replica 2.3 s. Before the first fix a busy client needed 2 s and 0.1 s. The test is `TestAfterALateAnswerTwoFaultyReplicasStopWritesForUnderFiveSeconds`.
 - A quiet client with `KeepSpare` that lost its spare during an overload never opened another, because its timer had stopped. The test is `TestAQuietClientReplacesTheSpareThatItLostDuringAnOverload`.
+
+After those fixes `retry-storm` met all its targets, and the deleted half-size copy met its target too. Undoing either rule of `overload.go` fails one of the tests on the simulated clock.
