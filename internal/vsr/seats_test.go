@@ -61,3 +61,16 @@ func TestAVoterThatIsSlowToCampaignKeepsItsSeatBehindACutLink(t *testing.T) {
 		})
 	}
 }
+
+// C stays in touch by keepalives, which do not tell it that its answers are being lost.
+func TestAVoterThatHearsOnlyKeepalivesKeepsItsSeat(t *testing.T) {
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{Vacate: 2 * time.Second}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c.step("init", []string{"A"})
+	c.step("run", []string{"200ms"})
+	c.step("drop", []string{"C>A"})
+	c.step("drop", []string{"A>C", "Prepare"})
+	c.step("run", []string{"5s"})
+	if roster := c.nodes[0].replica.State().Roster; roster.Seated() != FirstSlots(3) || !c.nodes[2].replica.inTouch() {
+		t.Errorf("%v have seats, and C is in touch: %t", roster.Seated(), c.nodes[2].replica.inTouch())
+	}
+}

@@ -23,7 +23,7 @@ type Silence struct {
 // hearing is the failure detector for peers that the primary cannot reach.
 type hearing struct {
 	receivedAt  time.Duration           // when the latest message came from any peer
-	contactAt   time.Duration           // when the primary last restarted the election timeout
+	informedAt  time.Duration           // when this replica last had a primary's list of silences; a keepalive has none
 	shownAt     time.Duration           // when this replica last polled only to show that it is alive
 	polledUntil [MaxSlots]time.Duration // the slot's voter counts as alive until this time, because it has polled
 	silentFor   [MaxSlots]time.Duration // as the latest heartbeat said; zero if the slot has polled since
@@ -80,6 +80,9 @@ func (r *Replica) silences() (silences []Silence) {
 // noteSilences takes in a heartbeat's list. A voter that finds itself on the list, and halfway to
 // losing its seat, shows its peers that it is alive.
 func (r *Replica) noteSilences(silences []Silence) {
+	if r.inTouch() {
+		r.hearing.informedAt = r.now
+	}
 	r.hearing.silentFor = [MaxSlots]time.Duration{}
 	for _, silence := range silences {
 		r.hearing.silentFor[silence.Slot] = silence.For
@@ -92,8 +95,9 @@ func (r *Replica) noteSilences(silences []Silence) {
 
 // keepSeat is for a voter whose turn to campaign has not come. That turn may take many election timeouts,
 // each longer than the primary's, and the primary may meanwhile be counting toward a vacancy.
+// While keepalives arrive in place of the heartbeats, the turn does not come at all.
 func (r *Replica) keepSeat() {
-	if r.now-r.hearing.contactAt > r.tuning.Vacate/2 && r.now-r.hearing.shownAt >= r.tuning.Heartbeat {
+	if r.now-r.hearing.informedAt > r.tuning.Vacate/2 && r.now-r.hearing.shownAt >= r.tuning.Heartbeat {
 		r.probe("voter polls before its turn to campaign")
 		r.showAlive()
 	}

@@ -8,8 +8,10 @@ When the third member then failed, the two healthy ones stalled until it returne
 **Cause.** A voter that does not hear the primary showed that it was alive only by polling to campaign. Its turn to campaign comes after its own election timeout, which jitter can triple. A slow replica waits two more timeouts,
 and a failed election adds a backoff of up to ten. The primary waits for `vacate`, or for four of its *own* timeouts. So the bug needed a `vacate` of a few seconds, which the cluster file allows. The default of a minute hid it.
 
-**Fix.** A voter that has not heard the primary for half of `vacate` polls once a heartbeat, whether or not its turn has come. Such a poll does not make the voter a rival candidate. The simulator's check was right, and is unchanged.
+Another seed showed a sibling. The follower's answers and the primary's heartbeats were lost, but keepalives arrived. So the follower neither campaigned, nor learned that it counted as silent.
 
-**Test.** `TestAVoterThatIsSlowToCampaignKeepsItsSeatBehindACutLink`, and the mutant `voter-polls-only-to-campaign`.
+**Fix.** A voter that has had no heartbeat for half of `vacate`, keepalives aside, polls once a heartbeat, whether or not its turn has come. Such a poll does not make the voter a rival candidate. The simulator's check was right, and is unchanged.
+
+**Tests.** `TestAVoterThatIsSlowToCampaignKeepsItsSeatBehindACutLink`, `TestAVoterThatHearsOnlyKeepalivesKeepsItsSeat`, and the mutant `voter-polls-only-to-campaign`.
 
 **Cost.** Those polls. No format or message changes.
