@@ -37,3 +37,6 @@ Fix 7 is only as good as a train of 16 KiB. It cannot tell rates above 13 Mbit/s
 from a follower that is already behind.
 
 A shaper that lets a burst of 16 KiB pass at full speed also hides a thin link from the train.
+
+**Review.** An independent review looked for links that are wrongly judged thin. In the simulator, slow processors and the loss of 1% of the frames lowered the count of spares about as often as they did before the trains.
+When every round trip suddenly grows to 140 ms, status allows too few failures for 2.5 s, and then recovers. Full links of 1.8 Mbit/s [can fail the trains](known-slow-spares-swing-and-stop-counting.md).

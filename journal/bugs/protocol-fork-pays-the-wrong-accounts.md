@@ -14,4 +14,7 @@ It needs two branches that both serve clients, and the only known way to get the
 
 **The test** is `TestNoBranchReadsTheAccountsOfAnotherAsItsOwn` in `internal/replica`.
 
-**The cost.** One wire field, just after a change of view, which earlier builds ignore. In that moment, a follower that is behind the primary's whole write-ahead log has its writes refused as overloaded.
+**The cost.** One wire field, just after a change of view, which earlier builds ignore. A follower that is behind the primary's whole write-ahead log has its writes refused as overloaded, until it has come within that log.
+A gateway or a primary of an earlier build makes no such check.
+
+**Review.** An independent review read the rule, and found no ordinary failover that it disturbs. Two branches in the same view do not get past it, since a voter follows only one process in a view.

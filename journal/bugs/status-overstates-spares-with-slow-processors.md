@@ -19,9 +19,12 @@ The election timeout grows with jitter, but just after a failure the jitter stil
 - A primary's timeout also grows with the worst recent delay of the quorum that still runs (`quorumDelay` in `internal/health/monitor.go`).
 
 **Test.** `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow`, `TestStatusKeepsItsWordBesideSlowProcessorsInASurge`, and `TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge`, which failed without either
-of the last two changes. Since gateways have had a send window it passes without the stand-in's rule, which so has no test of its own. At six to eight times the links' capacity, writes stop for about three seconds, and there is one election.
+of the last two changes. Since gateways have had a send window it passes without the stand-in's rule. That rule has `TestAFollowerThatTheQuorumAwaitsTakesFewWrites`, and the mutants
+`stand-in-takes-clients` and `stand-in-takes-a-burst`. At six to eight times the links' capacity, writes stop for about three seconds, and there is one election.
 
 **Cost.** After such a failover, the window needs a few round trips to grow, and the stand-in's clients are refused or move. A primary whose quorum has just been slow to answer may take
 up to 0.8 s longer to step down, which is the bound that the timeout already had.
 
 In such a surge most writes are still refused as overloaded, so one client may need over five seconds for its own answer.
+
+**Review.** An independent review tried twelve more surges, and none needed the stand-in's rule to stay within five seconds. The rule shortened the longest stop from 3.3 to 2.9 s, and was kept for that margin.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Five equal replicas, whose inbound links are the bottleneck. One follower restarts, and is away for 3 s.
@@ -13,29 +15,40 @@ func TestARestartedReplicaRegainsItsVoteUnderOverload(t *testing.T) {
 	for _, percent := range []int{70, 150} {
 		t.Run(fmt.Sprintf("load at %d%% of capacity", percent), func(t *testing.T) {
 			t.Parallel()
-			c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-			for _, m := range c.machines {
-				clear(c.net.links[m.slot][:])
-				c.thinLink(c.into(m.slot), linkBytes/4)
-			}
-			rate, away := linkCapacity/4*percent/100, c.follower(4)
-			c.offer(rate, 5*time.Second)
-			spare := c.askStatus().Spare
-			c.kill(away, killed)
-			c.offer(rate, 3*time.Second)
-			c.start(away, 0)
-			var gaps []int
-			began := c.now
-			for !c.seated(away.slot) && c.now-began < 90*time.Second {
-				c.offer(rate, 3*time.Second)
-				gaps = append(gaps, max(int(c.oracle.committed.Index)-int(away.process.state.Durable), 0))
-			}
-			report := fmt.Sprintf("before the restart %d replicas could fail; entries behind, every 3 s: %v; status advises %q", spare, gaps, c.askStatus().Advice)
-			if !c.seated(away.slot) {
-				t.Error("it has no vote after 90 s; " + report)
-			} else {
-				t.Log(report)
-			}
+			restartUnderLoad(t, percent)
 		})
+	}
+}
+
+// The same, with windows that take a third of a second of a link.
+func TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows(t *testing.T) {
+	knownbug.Open(t, "known-restarted-replica-never-votes-under-overload")
+	restartUnderLoad(t, 150, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = 200<<10, 200<<10 })
+}
+
+// restartUnderLoad offers some percent of what links of 4 Mbit/s carry.
+func restartUnderLoad(t *testing.T, percent int, changes ...func(*vsr.Tuning)) {
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag, changes...)
+	for _, m := range c.machines {
+		clear(c.net.links[m.slot][:])
+		c.thinLink(c.into(m.slot), linkBytes/4)
+	}
+	rate, away := linkCapacity/4*percent/100, c.follower(4)
+	c.offer(rate, 5*time.Second)
+	spare := c.askStatus().Spare
+	c.kill(away, killed)
+	c.offer(rate, 3*time.Second)
+	c.start(away, 0)
+	var gaps []int
+	began := c.now
+	for !c.seated(away.slot) && c.now-began < 90*time.Second {
+		c.offer(rate, 3*time.Second)
+		gaps = append(gaps, max(int(c.oracle.committed.Index)-int(away.process.state.Durable), 0))
+	}
+	report := fmt.Sprintf("before the restart %d replicas could fail; entries behind, every 3 s: %v; status advises %q", spare, gaps, c.askStatus().Advice)
+	if !c.seated(away.slot) {
+		t.Error("it has no vote after 90 s; " + report)
+	} else {
+		t.Log(report)
 	}
 }

@@ -106,6 +106,50 @@ func TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge(t *testing.T) {
 	}
 }
 
+// A follower that the quorum waits for takes no writes, and when it has caught up it takes only a few at a time.
+func TestAFollowerThatTheQuorumAwaitsTakesFewWrites(t *testing.T) {
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	standIn := c.follower(1)
+	c.slowDown(standIn, "link", 25)
+	for range 2000 { // only the primary has clients, so the follower's own admission control sees no overload
+		c.write(c.primary(), c.next())
+		c.runFor(time.Millisecond)
+	}
+	if !standIn.process.replica.Ready() {
+		t.Fatal("a follower that the quorum does not need is not ready")
+	}
+	c.kill(c.follower(2), powerLost)
+	for _, ready := range []bool{false, true} {
+		for began := c.now; standIn.process.replica.Ready() != ready; c.runFor(tick) {
+			if c.now-began > failoverLimit {
+				t.Fatalf("its readiness never became %t", ready)
+			}
+		}
+	}
+
+	const burst, allowed = 100, 64 << 10 / 1024
+	accepted := func() (n int) {
+		var calls []*request
+		for range burst {
+			calls = append(calls, c.write(standIn.process, c.next()))
+		}
+		c.runFor(callDeadline)
+		for _, call := range calls {
+			if call.ended && call.err == nil {
+				n++
+			}
+		}
+		return n
+	}
+	if n := accepted(); n == 0 || n > allowed {
+		t.Errorf("just after catching up, it took %d writes of %d", n, burst)
+	}
+	c.runFor(failoverLimit)
+	if n := accepted(); n < burst {
+		t.Errorf("later it took %d writes of %d", n, burst)
+	}
+}
+
 // An answer waits until a second replica has executed its entry. The only follower that is left executes half of the load.
 func TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution(t *testing.T) {
 	const rate = linkCapacity / 2
@@ -122,4 +166,27 @@ func TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution(t *testing.T) {
 			t.Errorf("at %v: %+v", c.now, g)
 		}
 	}
+}
+
+// requireAnswersBesideSlowExecution leaves one follower, whose execution is slow, and offers over three times what it executes.
+func requireAnswersBesideSlowExecution(t *testing.T, opsPerSecond int) {
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c.kill(c.follower(2), powerLost)
+	c.follower(1).executeRate = int64(opsPerSecond * largeOpBytes)
+	for range 5 {
+		if g := c.offer(opsPerSecond*10/3, failoverLimit); g.timely+g.late < opsPerSecond {
+			t.Errorf("at %v: %+v", c.now, g)
+		}
+	}
+}
+
+// At this pace, the little that the gateways admit in any overload is more than the follower executes.
+func TestTheLogWaitsForTheOnlyFollowersExecution(t *testing.T) {
+	requireAnswersBesideSlowExecution(t, 60)
+}
+
+// At this pace, what the primary proposes between two waits takes the follower longer than an answer is held.
+func TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes(t *testing.T) {
+	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
+	requireAnswersBesideSlowExecution(t, 15)
 }
