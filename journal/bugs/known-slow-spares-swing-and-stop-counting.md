@@ -26,6 +26,7 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 
 - Disks at 10% stall for over two seconds at each segment, whatever the rate of writes.
 - Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
-- Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. This point passed when status was asked once, before followers timed their links.
+- Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. An independent review found that this point is a cost of [timing the links between followers](known-status-overstates-spares-on-thin-links.md).
+  Before that, and with the trains switched off, status allows a failure 50 times of 50. With their traffic on those links it never does, even if their verdicts are ignored. The trains stay, since they prevent a wrong answer.
 - So are five replicas with links at 10%. That point began to fail with [the gateways' send window](known-flood-refuses-modest-writes-at-first.md), but depends on chance either way:
   of three other timings, two ended with both spares when there was a window, and one when there was none.

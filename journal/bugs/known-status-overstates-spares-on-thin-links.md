@@ -39,4 +39,5 @@ from a follower that is already behind.
 A shaper that lets a burst of 16 KiB pass at full speed also hides a thin link from the train.
 
 **Review.** An independent review looked for links that are wrongly judged thin. In the simulator, slow processors and the loss of 1% of the frames lowered the count of spares about as often as they did before the trains.
-When every round trip suddenly grows to 140 ms, status allows too few failures for 2.5 s, and then recovers. Full links of 1.8 Mbit/s [can fail the trains](known-slow-spares-swing-and-stop-counting.md).
+When every round trip suddenly grows to 140 ms, status allows too few failures for 2.5 s, and then recovers. In a cluster of seven, the trains [cost spares on full links of 1.8 Mbit/s their place](known-slow-spares-swing-and-stop-counting.md).
+Five idle real processes, on a machine with five runnable threads for each core, showed two spares in all of 534 answers.
