@@ -45,6 +45,28 @@ func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
 	}
 }
 
+// The primary's entries reach one of its two followers, which can then be elected. The other never gets the whole log.
+func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
+	for name, begin := range map[string]func(*world, route, int) func(){
+		"lost":    (*world).loseLargeFrames,
+		"blocked": (*world).blockLargeFrames,
+	} {
+		for _, cut := range []int{1, 2} {
+			t.Run(fmt.Sprintf("large frames to follower %d are %s", cut, name), func(t *testing.T) {
+				const rate = 200
+				c := newGreyCluster(5, 0)
+				c.kill(c.follower(3), powerLost)
+				c.kill(c.follower(4), powerLost)
+				c.serve(rate, time.Second)
+				begin(c.world, route{only(c.primary().slot), only(c.follower(cut).slot), allClasses}, 1500)
+				if took := c.serve(rate, 3*progressBound); took > progressBound {
+					t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+				}
+			})
+		}
+	}
+}
+
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 	c := newGreyCluster(5, 0)
