@@ -19,6 +19,8 @@ const (
 	// of one probe more, for the way back. That is less than the margin of [clearlyMore], so a full link fails.
 	pilotDivisor = 8
 	pilotProbes  = 4
+	// A gateway's pilot has one target, so a single late reply fails it. It gets slackPerJitter times the jitter beyond normalJitter.
+	slackPerJitter = 4
 )
 
 // padding is the content of every probe. Nothing writes to it.
@@ -79,7 +81,8 @@ type trial struct {
 	request TrialRequest // its Number is zero if the replica is testing itself
 	ends    *linkFault   // the fault that ends if a replica passes its own test
 	targets []target
-	needed  int // how many targets must reply in time
+	needed  int           // how many targets must reply in time
+	slack   time.Duration // extra time for the stages before the whole train, which are too short to absorb jitter
 
 	stage     stage                       // of the train on its way
 	train     uint64                      // that train's [Probe.Trial]
@@ -137,7 +140,7 @@ func (t *trial) shape(tuning Tuning) (count, bytes int, span time.Duration) {
 		return count, bytes, span
 	}
 	bytes = count * bytes / pilotDivisor / pilotProbes
-	span = span / pilotDivisor * (pilotProbes + 1) / pilotProbes
+	span = span/pilotDivisor*(pilotProbes+1)/pilotProbes + t.slack
 	if t.stage == firstProbe {
 		return 1, bytes, span
 	}

@@ -15,3 +15,5 @@ Such a follower forwards nothing, so the trial that ends a fault of its gateway 
 
 **Cost.** After a partition heals, a replica may be ready one round of beacons later, which is about 0.2 s. If only the connection for beacons is broken,
 a follower that once loses its primary stays unready until that connection is mended.
+
+**Review.** It held in an independent review. With one follower's beacons cut in either direction, the others served, and that follower was ready again once its connection was mended.

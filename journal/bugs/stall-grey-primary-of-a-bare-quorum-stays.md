@@ -10,9 +10,13 @@ Writes failed for as long as the fault lasted, although the same replicas carry 
 **Fix.** If there are too few other voters, the primary counts, and need only receive. It answers each probe with an empty receipt that says when the probe arrived.
 That test is easier, and at the usual margin an overloaded bare quorum changed its primary. So the margin is applied twice, and the successor's links must be 2.25 times as fast.
 Overload also comes in waves, so once the links have long been late, the rate to beat is at least the average of the last 1.8 s.
-A handover in a bare quorum also waits until the successor has the whole log, since nothing could commit before that anyway.
+A handover in a bare quorum also waits until some follower has the whole log, since until then only the old primary could be elected.
 
 **Tests.** `TestAGreyPrimaryOfABareQuorumIsReplaced` and `TestOverloadChangesNoPrimaryOfABareQuorum` in the simulator, and `TestATroughInAnOverloadDeposesNoPrimary` in `internal/health`.
 
-**Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for up to 15 s.
+**Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for about 15 s. They failed for 31 s on a link of 55 KB/s, over which the primary also lost its quorum once.
+If the backlog reaches no follower at all, they fail until the link is mended or another member returns.
 No quorum is sound here, so the bound of 5 s does not apply.
+
+**Review.** An independent review found that the wait was at first for the named successor alone, and for every entry to commit. If large frames to one of two followers were lost, it never ended,
+although the other follower had the whole log. That had stopped writes for 1.6 s before there was a wait, and does again. `TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog` shows it.

@@ -21,3 +21,5 @@ Once a quorum has passed the pilot, the whole train goes to every peer, also ove
 During an upgrade, a follower of an older build sends whole trains, up to three times as often as before.
 
 The loss in a flood's first two seconds is [another bug](known-flood-refuses-modest-writes-at-first.md).
+
+**Review.** An independent review found that [jitter alone can fail a pilot](stall-jitter-fails-every-pilot.md).

@@ -47,3 +47,16 @@ func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
 		}
 	}
 }
+
+// Each frame is delayed by 50 ms on average, which is longer than a whole pilot may take.
+func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
+	knownbug.Open(t, "stall-jitter-fails-every-pilot")
+	const rate = 300
+	c := newGreyCluster(5, 0)
+	c.net.jitter = 50 * time.Millisecond
+	c.serve(rate, 4*time.Second)
+	c.thinLink(c.outOf(c.primary().slot), 2*rate*largeOpBytes)
+	if took := c.serve(rate, 3*progressBound); took > progressBound {
+		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
+	}
+}

@@ -32,3 +32,26 @@ func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
 		})
 	}
 }
+
+// A pilot is allowed only a few tens of milliseconds, which jitter alone can exceed.
+func TestAMendedGatewayServesAgainDespiteJitter(t *testing.T) {
+	const rate, ms = 300, time.Millisecond
+	for _, jitter := range []time.Duration{18 * ms, 30 * ms} {
+		t.Run(jitter.String(), func(t *testing.T) {
+			c := newGreyCluster(5, 0)
+			c.net.jitter = jitter
+			c.serve(rate, 4*time.Second)
+			gateway := c.follower(1)
+			mend := c.thinLink(c.outOf(gateway.slot), 20<<10)
+			c.serve(rate, 8*time.Second)
+			if gateway.process.replica.Ready() {
+				t.Fatal("the thin link was not noticed")
+			}
+			mend()
+			c.serve(rate, 2*progressBound)
+			if !gateway.process.replica.Ready() {
+				t.Errorf("the gateway still refuses clients: %+v", gateway.process.replica.Status().Progress)
+			}
+		})
+	}
+}
