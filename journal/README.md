@@ -309,6 +309,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
   None hides a lost write or a wrong answer. The old forms of three tests fail, by design. **Current.**
+- [A review of the tests that changed with the later fixes](checks/review-of-the-later-fixes.md).
+  Each changed test with its reviewer's verdict, and a second attack on the reviewers' own fixes. **Current.**
 
 ## Adding an entry
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 const fullBatch = 8192
@@ -112,6 +113,26 @@ func TestWritesDoNotWaitBehindAStormOfOldRetries(t *testing.T) {
 			}
 			c.write.Tenant = c.tenant
 			o := f.submit(c.write)
+			if took := f.runOnSlowDisk(o); o.err != nil || took > 200*time.Millisecond {
+				t.Errorf("the write ended after %v, with the error %v", took, o.err)
+			}
+		})
+	}
+}
+
+func TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries(t *testing.T) {
+	knownbug.Open(t, "client-old-retries-crowd-out-some-new-transfers")
+	mixed := oldRetries(fullBatch, 100)
+	mixed.Ops, mixed.Count = append(mixed.Ops, prepare(1).Ops...), mixed.Count+1
+	for name, write := range map[string]PreparedWrite{
+		"it shares a request with many old retries": mixed,
+		"a Bloom filter matches it by chance":       prepare(1, 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for f.submit(oldRetries(0, 1)).calls == 0 {
+			}
+			o := f.submit(write)
 			if took := f.runOnSlowDisk(o); o.err != nil || took > 200*time.Millisecond {
 				t.Errorf("the write ended after %v, with the error %v", took, o.err)
 			}

@@ -239,3 +239,40 @@ func TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary(t *testing.T) {
 	}
 	c.pay(1) // fails the test if a replica stops
 }
+
+func TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary(t *testing.T) {
+	knownbug.Open(t, "operator-lost-removal-stops-a-sound-replica")
+	c := newRestartable(t)
+	roster := c.primary().replica.state.Roster
+	c.restart(c.images(), 0)
+	m := c.machines[0]
+	m.after(0, func() { m.replica.OnRemoval(4, vsr.Removal{Slot: m.slot, Log: roster.Log, Epoch: roster.Epoch + 2}) })
+	c.pay(1) // fails the test if a replica stops
+}
+
+// Replica 3 was blank when a machine of another log answered it. Later it is behind, and the only one that reaches a quorum.
+func TestAnEraOfAnotherLogKeepsNoReplicaFromCatchingUp(t *testing.T) {
+	other := newRestartable(t)
+	other.restart(other.images(), vsr.SetOf(0))
+	other.resume(vsr.SetOf(0))
+	other.pay(1)
+
+	c := newRestartableAt(t, other.now)
+	own := c.disks[4].Clone()
+	c.cutOff = vsr.SetOf(3) | vsr.SetOf(4)
+	c.start(4, other.disks[4].Clone())
+	c.start(3, memfs.New())
+	c.runFor(time.Second)
+	c.start(4, own)
+	c.cutOff = 0
+	if !c.within(time.Minute, func() bool { return c.machines[3].replica.state.Voter && c.machines[4].replica.state.Voter }) {
+		t.Fatal("the two replicas do not vote")
+	}
+
+	c.cutOff = vsr.SetOf(3)
+	checkpoints(c)
+	c.cutOff, c.hubs = vsr.SetOf(c.primary().slot), vsr.SetOf(3)
+	if !c.within(time.Minute, c.machines[3].replica.protocol.Accepting) {
+		t.Error("the replica reaches three other voters, and has not been elected")
+	}
+}

@@ -20,8 +20,11 @@ type restartable struct {
 	disks []*memfs.FS
 }
 
-func newRestartable(t *testing.T) *restartable {
-	c := &restartable{cluster: cluster{t: t, now: time.Second}}
+func newRestartable(t *testing.T) *restartable { return newRestartableAt(t, time.Second) }
+
+// newRestartableAt founds a cluster at a given time, which decides the log's id.
+func newRestartableAt(t *testing.T, now time.Duration) *restartable {
+	c := &restartable{cluster: cluster{t: t, now: now}}
 	c.restart([]*memfs.FS{memfs.New(), memfs.New(), memfs.New(), memfs.New(), memfs.New()}, 0)
 	c.runFor(time.Second)
 	founder := c.machines[0]

@@ -57,13 +57,16 @@ func (r *Replica) seesRivalCluster(reports *peerReports) bool {
 	return rivals.Where(func(slot Slot) bool { return reports[slot].Membership.HasQuorum(rivals) }) != 0
 }
 
-// noteCommitted records that some replica knows an entry of a view to be committed.
-func (r *Replica) noteCommitted(view View) { r.latestEra = max(r.latestEra, view.Era()) }
+// noteCommitted records that some replica knows an entry of a view to be committed. A blank replica
+// does not know its log yet, and may hear from several.
+func (r *Replica) noteCommitted(log LogID, view View) {
+	r.latestEras[log] = max(r.latestEras[log], view.Era())
+}
 
 // donorEra returns the era that a peer's log must have reached, for this replica to copy from that peer. A log that
 // ends earlier is either behind, or on a lost branch. A working primary always qualifies.
 func (r *Replica) donorEra() Era {
-	era := max(r.latestEra, r.log.committed.View.Era())
+	era := max(r.latestEras[r.logID], r.log.committed.View.Era())
 	if r.inTouch() {
 		return min(era, r.hardState.View.Era())
 	}

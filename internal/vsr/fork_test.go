@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // branch returns count entries of one view that follow a point.
@@ -196,5 +198,27 @@ func TestALaterEraDoesNotHideALongerBranchWithAWorkingPrimary(t *testing.T) {
 	r.recordAttendance(peerReport{r.primary, Report{InTouch: true, Commit: Point{Index: 9, View: laterView}}})
 	if !r.hearsOfLaterPrimary() {
 		t.Error("the replica may call the roll")
+	}
+}
+
+// A resume goes on from entry 2. The power fails once a disk has stored the era's start, but before any entry shows the
+// commit. So the next roll call undoes the resume, and goes on from entry 7.
+func TestTheStartOfAnEraThatWasUndoneExcludesNobody(t *testing.T) {
+	knownbug.Open(t, "storage-undone-resume-excludes-a-sound-replica")
+	var state HardState
+	var peer *Replica
+	for _, tail := range [][]*Entry{
+		branch(sharedEntries[1].Point, Era(1).Start(), 1),
+		slices.Concat(ownEntries, branch(ownEntries[4].Point, Era(2).Start(), 1)),
+	} {
+		disk := Disk{HardState: state, Base: Base{Point: sharedEntries[1].Point}, Tail: tail}
+		peer = New(Config{Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, disk, 0)
+		peer.commit(peer.log.head().Index)
+		state = peer.hardState
+	}
+	r := newForkedReplica()
+	r.compareEraStarts(peerReport{r.primary, Report{Commit: peer.log.committed.Point, Eras: state.Eras}})
+	if era := r.State().ExcludedFrom; era != 0 {
+		t.Errorf("the replica holds a prefix of its peer's log, and is excluded from era %d", era)
 	}
 }

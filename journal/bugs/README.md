@@ -15,7 +15,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-snapshots-from-before-growth-fork](protocol-snapshots-from-before-growth-fork.md) | partly fixed | With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own |
 | [protocol-replaced-machines-restart-old-log](protocol-replaced-machines-restart-old-log.md) | fixed | Machines that had been replaced restarted the log without its acknowledged writes |
 | [protocol-blank-stand-in-loses-write](protocol-blank-stand-in-loses-write.md) | fixed | A blank stand-in counted as a holder of a change of members, and a later cold start lost writes |
-| [operator-init-founds-over-history](operator-init-founds-over-history.md) | fixed | `init` founded an empty ledger beside running replicas that held the old one |
+| [operator-init-founds-over-history](operator-init-founds-over-history.md) | partly fixed | `init` founded an empty ledger beside running replicas that held the old one |
 | [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another |
 | [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files |
 | [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them |
@@ -163,10 +163,12 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
+| [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | open | During a certificate's own storm of old retries, some of its new transfers are delayed or refused |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
+| [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | open | A removal that a cold start has lost stops a sound replica that has no primary, and tells the operator to erase it |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | partly fixed | `salvage` and `verify` accept a copy of a directory whose newest log file is cut short |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
-| [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
+| [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | partly fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
 | [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out |
@@ -183,6 +185,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign |
 | [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
+| [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum |
@@ -201,4 +204,5 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | partly fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost |
 | [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | fixed | With eras, a second cluster on old disks always displaced the real one when they met |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
+| [storage-undone-resume-excludes-a-sound-replica](storage-undone-resume-excludes-a-sound-replica.md) | open | The stored start of an era outlives a resume that is undone, and can make a sound replica set its data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |

@@ -16,7 +16,7 @@ Turns in the primary's queue would have needed a new field in each forward, and 
 - `TestCertificatesShareCapacityFairly` and `TestClientsThatResendAtOnceCauseNoCollapse` judge a flood from its first moment, at every point of `-sweep-admission`. So does `TestAFloodOnSharedLinksCostsModestCertificatesNothing`.
 - `TestATenantMayHoldThreeQuartersOfWhatALargerOneHolds` has the holding of 900,000 bytes that the test of equal shares had lost, and states the allowance that applies there.
 - `TestNewTransfersSurviveTheirOwnCertificatesOldRetries` passes because [the pre-check serves requests that are mostly new first](client-full-batch-of-old-retries-is-always-refused.md).
-  A request is still refused whole, and [flow control](../../docs/flow-control.md#what-must-hold) says what that leaves unprotected.
+  A request is still refused whole, and what that leaves unprotected is [an open bug](client-old-retries-crowd-out-some-new-transfers.md).
 
 On real processes, one run of `noisy-neighbour` met all five targets, and its modest certificates lost no transfer in the first two seconds.
 

@@ -1,6 +1,6 @@
 # `init` founded an empty ledger beside running replicas that held the old one
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** A cluster had grown from three to five, and the first three still had their first cluster file. They lost their disks. `status` advised `init`, and `init` succeeded.
 
@@ -14,4 +14,4 @@ In both cases `status` says that the cluster has had a log, and does not advise 
 **Cost.** To discard a ledger on purpose, the watermarks must be deleted too. The cluster files of a new cluster must agree on its slots.
 
 **What remains.** Blank replicas with no watermarks, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds. `init` founds a log for them.
-A test that asked `init` to refuse them would forbid every new cluster, so there is none. The new log has its own id, and changes nothing on the survivors' disks.
+`TestInitFoundsNoLogBesideSurvivorsThatItCannotReach` shows that, and is expected to fail: to refuse them would forbid every new cluster. The new log has its own id, and changes nothing on the survivors' disks.

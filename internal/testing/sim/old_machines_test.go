@@ -232,3 +232,21 @@ func TestVacantSeatsNameTheirDisksOnceAnUpgradeFromTheFirstVersionIsFinalised(t 
 	}
 	s.playLines("heal")
 }
+
+// The three blank replicas hold what a new cluster holds, so this cannot pass while a new cluster can be founded.
+func TestInitFoundsNoLogBesideSurvivorsThatItCannotReach(t *testing.T) {
+	knownbug.Open(t, "operator-init-founds-over-history")
+	(&script{t: t}).playAll(`cluster 3 late=2
+		admit
+		await votes all
+		wait 1
+		change at 0 promote=3,4 unvouched
+		await members 0,1,2,3,4
+		write w at 0
+		wipe 0,1,2 over-budget
+		isolate 0,1,2
+		start 0,1,2
+		wait 3
+		init 0
+		never leader 0,1,2`)
+}
