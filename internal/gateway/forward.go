@@ -182,6 +182,7 @@ func (g *Gateway) remove(i int) {
 func (g *Gateway) complete(now time.Duration, state *vsr.State, b *batch, receipts []ledger.Receipt) {
 	latency := b.queuedFor + now - b.arrivedAt
 	g.admission.Answered(now, b.Batch, g.log(state))
+	g.committedSentAt = max(g.committedSentAt, b.SentAt)
 	g.worstLatency = max(g.worstLatency, latency)
 	g.counters.Committed += int64(b.count)
 	g.counters.CommitLatency.Observe(latency, b.count)

@@ -73,6 +73,8 @@ type Gateway struct {
 	unsent     bool     // some batch may need sending
 	lastSentAt time.Duration
 
+	committedSentAt time.Duration // the latest time at which a batch that has committed was sent
+
 	sendQueues []*sendQueue
 	batched    flow.FairQuota[flow.Tenant] // bytes in the batches that count against their tenants' shares
 

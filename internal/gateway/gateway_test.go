@@ -123,6 +123,24 @@ func (f *fixture) expect(o *outcome, err error, positions ...ledger.Position) {
 	}
 }
 
+// The first result waits behind entries, in a stream that the primary has since found congested.
+func TestABatchThatALaterAnswerHasOvertakenDoesNotMakeTheRouteLate(t *testing.T) {
+	f := newFixture(t)
+	f.submit(prepare(1))
+	f.forward()
+	f.now += time.Second
+	f.submit(prepare(1))
+	second := f.forward()
+	f.now += 10 * time.Millisecond
+	if wait := f.OldestWait(f.now); wait != 1010*time.Millisecond {
+		t.Errorf("before any answer, the wait is %v", wait)
+	}
+	f.answer(second, Committed, 102)
+	if wait := f.OldestWait(f.now); wait != 10*time.Millisecond {
+		t.Errorf("after the second answer, the wait is %v", wait)
+	}
+}
+
 func TestWritesShareABatchAndGetTheirOwnReceipts(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.submit(prepare(2)), f.submit(prepare(1))

@@ -14,7 +14,7 @@ type ProgressReport struct {
 	BusyShare     float64       // of the time, for which the sender's execution is busy
 	ExecutionLate bool          // committed entries are queueing for execution at the sender
 
-	GatewayWait time.Duration // since the sender's gateway sent its oldest unanswered batch
+	GatewayWait time.Duration // for how long the sender's gateway has waited for an answer
 	RTTRise     time.Duration // how much longer the sender's round trip to a quorum has just become
 	Unanswered  bool          // writes have waited long at the sender, and none has been answered
 	Answering   bool          // the sender has lately answered a write

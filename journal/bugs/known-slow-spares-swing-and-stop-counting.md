@@ -22,11 +22,15 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 
 **Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same. If slow spares hang, writes stay at their old pace for 9 s, and not 3.
 
-**What remains.** Eight points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
+**What remains.** Seven points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
 
 - Disks at 10% stall for over two seconds at each segment, whatever the rate of writes.
 - Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
 - Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. An independent review found that this point is a cost of [timing the links between followers](known-status-overstates-spares-on-thin-links.md).
   Before that, and with the trains switched off, status allows a failure 50 times of 50. With their traffic on those links it never does, even if their verdicts are ignored. The trains stay, since they prevent a wrong answer.
-- So are five replicas with links at 10%. That point began to fail with [the gateways' send window](known-flood-refuses-modest-writes-at-first.md), but depends on chance either way:
-  of three other timings, two ended with both spares when there was a window, and one when there was none.
+- A spare that has been blamed for late writes stays uncounted while the overload lasts. Its link is kept full, so it fails each trial.
+
+**Review.** Five replicas with links at 10% began to fail with [the gateways' send window](known-flood-refuses-modest-writes-at-first.md). An independent review found the cause.
+One result entered a spare's stream just before the primary saw the congestion, and waited there for a second while later results overtook it. That one batch had the spare blamed for late writes.
+A gateway's wait now runs at most from the sending of its latest batch that has committed (`internal/gateway/wait.go`), and the point is back in the sweep.
+`TestABatchThatALaterAnswerHasOvertakenDoesNotMakeTheRouteLate` shows the rule. It costs nothing.

@@ -20,7 +20,6 @@ var unsteadySpares = []slowSpares{
 	{7, "processor", 10, flow.DefaultMaxFollowerLag},
 	{5, "processor", 25, flow.DefaultMaxFollowerLag},
 	{7, "processor", 25, flow.DefaultMaxFollowerLag},
-	{5, "link", 10, flow.DefaultMaxFollowerLag},
 	{7, "link", 10, flow.DefaultMaxFollowerLag},
 }
 
