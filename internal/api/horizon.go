@@ -52,12 +52,14 @@ func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
 	if horizon, stamped := h2.StampOf(r.Context()); stamped {
 		return origin{socket, ledger.Position(horizon)}
 	}
-	horizon := ledger.Position(socket.horizon.Load())
-	if s.backend.DueToExpire(horizon) {
+	horizon, next := ledger.Position(socket.horizon.Load()), horizonOf(s.backend)
+	// A replica that lags behind the primary's horizon cannot tell by its own history whether a request is late.
+	lagging := next > max(horizon, s.backend.LocalHorizon())
+	if lagging || s.backend.DueToExpire(horizon) {
 		// This request may be very late, and so may one that the client has pipelined behind it.
 		w.Header().Set("Connection", "close")
 	} else {
-		socket.horizon.Store(uint64(horizonOf(s.backend)))
+		socket.horizon.Store(uint64(next))
 	}
 	return origin{socket, horizon}
 }

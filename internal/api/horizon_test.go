@@ -123,7 +123,24 @@ func TestASingleCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 
 // Two requests were sent together. The first is refused, and its arrival must not vouch for the second.
 func TestAPipelinedCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
-	d := open(t, api.Options{Plaintext: true})
+	pipelineLateCalls(open(t, api.Options{Plaintext: true}))
+}
+
+// A laggingReplica has heard its primary's horizon, but has yet to expire anything itself.
+type laggingReplica struct{ *apitest.Replica }
+
+func (laggingReplica) DueToExpire(ledger.Position) bool { return false }
+func (laggingReplica) LocalHorizon() ledger.Position    { return 1 }
+
+// A replica that was frozen with both requests in its socket cannot tell by its own history that they are late.
+func TestAPipelinedCallThatReachesALaggingReplicaLateDoesNotRun(t *testing.T) {
+	fake := &apitest.Replica{Log: apitest.NewLog(1)}
+	d := open(t, api.Options{Plaintext: true, Backend: laggingReplica{fake}})
+	d.replica = fake
+	pipelineLateCalls(d)
+}
+
+func pipelineLateCalls(d *harness) {
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
 	defer conn.Close()
@@ -144,7 +161,7 @@ func TestAPipelinedCallThatArrivesAfterItsIDHasExpiredDoesNotRun(t *testing.T) {
 		}
 		d.must(response.Body.Close())
 		if response.StatusCode == http.StatusOK {
-			t.Fatalf("a late call ran, and the repeated id is at position %d", d.replica.Log.Position(ledger.ID{'w'}))
+			d.Fatalf("a late call ran, and the repeated id is at position %d", d.replica.Log.Position(ledger.ID{'w'}))
 		}
 	}
 }

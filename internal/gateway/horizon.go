@@ -24,7 +24,7 @@ import (
 // retained, and a late copy would then run anew. So a sender that has a copy unanswered must
 // remember that copy's horizon, and must not trust a receipt from before it.
 type horizon struct {
-	local       ledger.Position // by this replica's history, as of the last tick or later
+	local       atomic.Uint64   // by this replica's history, as of the last tick or later
 	primary     ledger.Position // by the primary's history, which may be well ahead
 	recommended atomic.Uint64   // the later of the two
 }
@@ -33,14 +33,16 @@ type horizon struct {
 func (g *Gateway) Horizon() ledger.Position { return ledger.Position(g.horizon.recommended.Load()) }
 
 // LocalHorizon returns the horizon by this replica's history alone. The primary puts it in each [Result].
-func (g *Gateway) LocalHorizon() ledger.Position { return g.horizon.local }
+// It may be called from any goroutine.
+func (g *Gateway) LocalHorizon() ledger.Position { return ledger.Position(g.horizon.local.Load()) }
 
 // RenewHorizon brings the horizon up to date. It runs at each tick, and should also be called
 // before a request is refused as stale, so that the refusal can name a better horizon.
 func (g *Gateway) RenewHorizon() {
 	h := &g.horizon
-	h.local = g.host.LocalHorizon()
-	h.recommended.Store(uint64(max(h.local, h.primary)))
+	local := g.host.LocalHorizon()
+	h.local.Store(uint64(local))
+	h.recommended.Store(uint64(max(local, h.primary)))
 }
 
 func (g *Gateway) observePrimaryHorizon(p ledger.Position) {

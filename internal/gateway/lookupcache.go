@@ -19,8 +19,22 @@ const (
 // A record never changes, so an entry cannot become wrong. Its record may expire, but the pre-check
 // treats a cached receipt like any other, and relies on it only from the request's horizon on.
 type lookupCache struct {
-	current, previous map[opDigest]ledger.Receipt
+	current, previous map[opDigest]cachedReceipt
 	began             time.Duration // of the current generation
+}
+
+// A cachedReceipt has a check word, because no peer confirms it again. A corrupt receipt counts as absent.
+type cachedReceipt struct {
+	ledger.Receipt
+	check uint64
+}
+
+func checkWordOf(r ledger.Receipt) uint64 {
+	word := uint64(r.Position) ^ uint64(r.Time) ^ uint64(r.Outcome)
+	if r.Duplicate {
+		return ^word
+	}
+	return word
 }
 
 // An opDigest covers a whole operation, since an id with another body gets another receipt.
@@ -30,9 +44,9 @@ func digestOf(op *ledger.Op) opDigest { return sha256.Sum256(op.Append(nil)) }
 
 func (c *lookupCache) add(op *ledger.Op, receipt ledger.Receipt) {
 	if c.current == nil {
-		c.current = map[opDigest]ledger.Receipt{}
+		c.current = map[opDigest]cachedReceipt{}
 	}
-	c.current[digestOf(op)] = receipt
+	c.current[digestOf(op)] = cachedReceipt{receipt, checkWordOf(receipt)}
 }
 
 func (c *lookupCache) get(op *ledger.Op) (receipt ledger.Receipt, found bool) {
@@ -40,11 +54,11 @@ func (c *lookupCache) get(op *ledger.Op) (receipt ledger.Receipt, found bool) {
 		return receipt, false
 	}
 	digest := digestOf(op)
-	receipt, found = c.current[digest]
+	cached, found := c.current[digest]
 	if !found {
-		receipt, found = c.previous[digest]
+		cached, found = c.previous[digest]
 	}
-	return receipt, found
+	return cached.Receipt, found && cached.check == checkWordOf(cached.Receipt)
 }
 
 // age begins a new generation if one is due, and so forgets the one before the current.

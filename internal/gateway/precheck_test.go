@@ -96,6 +96,25 @@ func TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon(t *testing.T) 
 	}
 }
 
+func TestAFlippedBitInTheCacheGivesNoWrongReceipt(t *testing.T) {
+	for name, flip := range map[string]func(*ledger.Receipt){
+		"position":  func(r *ledger.Receipt) { r.Position ^= 1 << 20 },
+		"time":      func(r *ledger.Receipt) { r.Time ^= 1 },
+		"outcome":   func(r *ledger.Receipt) { r.Outcome ^= 1 },
+		"duplicate": func(r *ledger.Receipt) { r.Duplicate = !r.Duplicate },
+	} {
+		var cache lookupCache
+		op := &oldRetries(0, 1).PossibleDuplicates[0].Op
+		cache.add(op, ledger.Receipt{Position: 1000})
+		cached := cache.current[digestOf(op)]
+		flip(&cached.Receipt)
+		cache.current[digestOf(op)] = cached
+		if receipt, found := cache.get(op); found {
+			t.Errorf("with a flipped bit in the %s, the cache answers %+v", name, receipt)
+		}
+	}
+}
+
 // Each storm fills its quota. A new transfer needs a look-up if a Bloom filter matches it by chance.
 func TestWritesDoNotWaitBehindAStormOfOldRetries(t *testing.T) {
 	for name, c := range map[string]struct {

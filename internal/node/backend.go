@@ -112,6 +112,9 @@ func (n *Node) HorizonAndPosition() (horizon, last ledger.Position) {
 	return n.replica.Horizon(), n.replica.Store().Last()
 }
 
+// LocalHorizon returns [replica.Replica.LocalHorizon].
+func (n *Node) LocalHorizon() ledger.Position { return n.replica.LocalHorizon() }
+
 // Store returns [replica.Replica.Store].
 func (n *Node) Store() *statemachine.Machine { return n.replica.Store() }
 

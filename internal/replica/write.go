@@ -58,6 +58,9 @@ func (r *Replica) CountBacklogRefusal(count int) { r.gateway.CountBacklogRefusal
 // Horizon returns the position that requests should name now. It may be called from any goroutine.
 func (r *Replica) Horizon() ledger.Position { return r.gateway.Horizon() }
 
+// LocalHorizon returns [Replica.Horizon] by this replica's history alone. It may be called from any goroutine.
+func (r *Replica) LocalHorizon() ledger.Position { return r.gateway.LocalHorizon() }
+
 // submitWithoutSpace refuses a write, unless all of its operations are retries of committed
 // operations. Retries need no space, and their sender may have no other way to learn their
 // outcome. A linearizable look-up answers them as the log would have.

@@ -17,5 +17,8 @@ the writes of the batch's own certificate were refused meanwhile. That included 
 **Tests.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered`, `TestWritesDoNotWaitBehindAStormOfOldRetries` and `TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon`, in `internal/gateway`, and `TestAClientSendsAWriteAgainForAsLongAsItIsPartlyDone` in `client`.
 The first used to expect an answer to the first attempt, after 3.5 s. It now allows further attempts within 4 s, and also requires that none is held past its deadline.
 
-**Cost.** Up to about 6 MB for the cache, and a hash of each possible duplicate while the cache holds anything. Up to three times as many look-ups may be queued.
+**Review.** An independent review found that the cached receipts had no checksum, so one flipped bit gave a wrong receipt. Each now has a check word (`TestAFlippedBitInTheCacheGivesNoWrongReceipt`).
+No stale receipt was found: an expired one is before the request's horizon, only confirmed receipts are cached, and a replica whose history is replaced restarts.
+
+**Cost.** Up to about 7 MB for the cache, and a hash of each possible duplicate while the cache holds anything. Up to three times as many look-ups may be queued.
 `Failure` has a new field. A caller that ignores it sees an ordinary overload, and succeeds when it tries again.

@@ -28,6 +28,9 @@ On real processes with a window of 4 s, idle and busy grpc-go and Node connectio
 A second review found that one of the admitted cases could be closed. If two pipelined HTTP/1 requests arrived late together, the first was refused, but its arrival gave the second a fresh horizon.
 A request whose horizon has expired now renews nothing, and its response closes the connection. `TestAPipelinedCallThatArrivesAfterItsIDHasExpiredDoesNotRun` shows it.
 
+An independent review of that fix found that it judged lateness by the replica's own history. A replica that had been frozen, or that lagged, still renewed the horizon, with the one that it had heard from the primary.
+Such a replica now closes the connection too (`TestAPipelinedCallThatReachesALaggingReplicaLateDoesNotRun`). The cost is that while a replica lags, its HTTP/1 clients reconnect each time that the horizon moves.
+
 **What no replica can fix.** Take two runs. In the first, a proxy holds an attempt until its id has expired, and then connects and sends it. In the second, the application uses the expired id
 for a new payment with the same terms. The replicas receive the same bytes at the same times, and have deleted all trace of the id. So they must treat both alike, and to refuse
 both they would have to remember every id for ever, which is what `retain_age` and `retain_size` turn off. A caller behind such a proxy must set `after`.

@@ -393,6 +393,12 @@ func (r *Replica) HorizonAndPosition() (horizon, last ledger.Position) {
 	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records))
 }
 
+// LocalHorizon implements api.Backend.
+func (r *Replica) LocalHorizon() ledger.Position {
+	horizon, _ := r.HorizonAndPosition()
+	return horizon
+}
+
 // LogID implements api.Backend.
 func (r *Replica) LogID() vsr.LogID { return r.Log.id }
 
