@@ -38,25 +38,29 @@ func recordedAt(op *ledger.Op) ledger.Position {
 func (f *fixture) runOnSlowDisk(o *outcome) time.Duration {
 	began := f.now
 	for o.calls == 0 {
-		f.StartPrecheck(f.now)
-		for range 5 {
-			f.now += 11 * time.Millisecond
-			f.Tick(f.now, &f.state, Route{})
-		}
-		for i, done := range f.lookups {
-			var receipts []ledger.Receipt
-			for _, op := range f.searched[i] {
-				receipts = append(receipts, ledger.Receipt{Position: recordedAt(op)})
-			}
-			done(receipts)
-		}
-		f.lookups, f.searched, f.sent = nil, nil, nil
-		f.SendDue(f.now, &f.state, true)
-		for _, m := range f.sent {
-			f.answer(m, Committed, make([]ledger.Position, m.Count)...)
-		}
+		f.runSlowJob()
 	}
 	return f.now - began
+}
+
+func (f *fixture) runSlowJob() {
+	f.StartPrecheck(f.now)
+	for range 5 {
+		f.now += 11 * time.Millisecond
+		f.Tick(f.now, &f.state, Route{})
+	}
+	for i, done := range f.lookups {
+		var receipts []ledger.Receipt
+		for _, op := range f.searched[i] {
+			receipts = append(receipts, ledger.Receipt{Position: recordedAt(op)})
+		}
+		done(receipts)
+	}
+	f.lookups, f.searched, f.sent = nil, nil, nil
+	f.SendDue(f.now, &f.state, true)
+	for _, m := range f.sent {
+		f.answer(m, Committed, make([]ledger.Position, m.Count)...)
+	}
 }
 
 // The look-ups take 3.5 s in all, which is longer than a replica may hold a write.
@@ -78,6 +82,34 @@ func TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered(t *testing.T) {
 		for place, position := range o.positions {
 			if position != ledger.Position(1000+place) {
 				t.Fatalf("operation %d got position %d", place, position)
+			}
+		}
+	}
+}
+
+// The cache cannot hold all the receipts. The look-ups take 42 s in all.
+func TestFullBatchesOfOldRetriesFromManyTenantsAreAnswered(t *testing.T) {
+	const tenants = 12
+	f := newFixture(t)
+	send := func(tenant int) *outcome {
+		w := oldRetries(0, fullBatch)
+		w.Tenant = flow.Tenant(tenant)
+		for i := range w.PossibleDuplicates {
+			w.PossibleDuplicates[i].Op.Amount += int64(tenant) // each tenant needs receipts of its own
+		}
+		return f.submit(w)
+	}
+	var outcomes [tenants]*outcome
+	for began, answered := f.now, 0; answered < tenants; f.runSlowJob() {
+		if f.now-began > time.Minute {
+			t.Fatalf("after a minute, %d of %d batches have been answered", answered, tenants)
+		}
+		answered = 0
+		for tenant, o := range outcomes {
+			if o == nil || o.err != nil {
+				outcomes[tenant] = send(tenant)
+			} else {
+				answered += o.calls
 			}
 		}
 	}

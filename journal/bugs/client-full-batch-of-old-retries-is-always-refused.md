@@ -18,6 +18,8 @@ the writes of the batch's own certificate were refused meanwhile. That included 
 The first used to expect an answer to the first attempt, after 3.5 s. It now allows further attempts within 4 s, and also requires that none is held past its deadline.
 
 **Review.** An independent review found that the cached receipts had no checksum, so one flipped bit gave a wrong receipt. Each now has a check word (`TestAFlippedBitInTheCacheGivesNoWrongReceipt`).
+It also found that with nine or more certificates at once, each with a full batch, the cache lost every batch's receipts before that batch ended. None was ever answered.
+When the cache is too small for all, half of each job now goes to the batch that is nearest its end (`TestFullBatchesOfOldRetriesFromManyTenantsAreAnswered`), and the certificates share the other half.
 No stale receipt was found: an expired one is before the request's horizon, only confirmed receipts are cached, and a replica whose history is replaced restarts.
 
 **Cost.** Up to about 7 MB for the cache, and a hash of each possible duplicate while the cache holds anything. Up to three times as many look-ups may be queued.

@@ -42,10 +42,13 @@ The pre-check of old retries uses only confirmed history. The simulator no longe
   So status no longer counts a diverged voter in "k more may fail" (`TestStatusDoesNotCountADivergedVoter`).
 - *Protocol.* There are two new messages, and new fields in results and beacons. The messages and early results go only to a peer whose beacon says that it understands them. [Upgrade the primary last.](../../docs/upgrades.md)
 
+**Review.** An independent review found no wrong or lost answer, also with every disk full. It ran an older build beside this one, on real processes. A new primary with only old followers answered
+all of 80,000 transfers a second, with a median latency of 62 ms. With one new follower the median at 20,000 a second fell from 66 ms to 7 ms.
+
 ## What remains
 
 - The hash covers a balance only when a transfer touches it. The simulator's fault `money` changes two idle balances and both check words, without any operation, and a read of those accounts is then wrong.
   That takes errors in four words that match each other. `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` shows it, and is expected to fail. To close it, a second replica would have to read the same accounts.
   That has not been tried. Every read would then cross a link that commits need, and an account that changes between the two readings would need a third.
-- An answer can be corrupted after the comparison, in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
+- An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
