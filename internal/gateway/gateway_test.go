@@ -124,7 +124,7 @@ func (f *fixture) expect(o *outcome, err error, positions ...ledger.Position) {
 }
 
 // The first result waits behind entries, in a stream that the primary has since found congested.
-func TestABatchThatALaterAnswerHasOvertakenDoesNotMakeTheRouteLate(t *testing.T) {
+func TestTheWaitOfAnOvertakenBatchRunsFromTheLaterBatch(t *testing.T) {
 	f := newFixture(t)
 	f.submit(prepare(1))
 	f.forward()
@@ -132,11 +132,11 @@ func TestABatchThatALaterAnswerHasOvertakenDoesNotMakeTheRouteLate(t *testing.T)
 	f.submit(prepare(1))
 	second := f.forward()
 	f.now += 10 * time.Millisecond
-	if wait := f.OldestWait(f.now); wait != 1010*time.Millisecond {
+	if wait := f.WaitSinceOvertaken(f.now); wait != 1010*time.Millisecond {
 		t.Errorf("before any answer, the wait is %v", wait)
 	}
 	f.answer(second, Committed, 102)
-	if wait := f.OldestWait(f.now); wait != 10*time.Millisecond {
+	if wait := f.WaitSinceOvertaken(f.now); wait != 10*time.Millisecond {
 		t.Errorf("after the second answer, the wait is %v", wait)
 	}
 }

@@ -27,7 +27,7 @@ type progress struct {
 func (r *Replica) sampleProgress() health.Sample {
 	s := health.Sample{
 		State: &r.state, Serving: r.fitToServe(), Applied: r.applied(), ExecutionBusy: r.executor.busy.total(r.now),
-		GatewayWait: r.gateway.OldestWait(r.now), Answered: r.gateway.WorstLatency() > 0,
+		GatewayWait: r.gatewayWait(), Answered: r.gateway.WorstLatency() > 0,
 		ForwardedBytes: r.progress.forwardedBytes, ReceivedBytes: r.progress.receivedBytes,
 	}
 	if r.state.Leading {
@@ -39,6 +39,16 @@ func (r *Replica) sampleProgress() health.Sample {
 		}
 	}
 	return s
+}
+
+// gatewayWait returns how late the gateway's route is. A batch that a later answer has overtaken usually shows a loss.
+// But at a follower that lags, its result may have entered the stream just before the primary found
+// that stream congested. Later results go by the urgent connection, so the route is sound.
+func (r *Replica) gatewayWait() time.Duration {
+	if r.flowControl.lag(r.config.Slot).CatchUp > r.config.Flow.QueueDelayTarget {
+		return r.gateway.WaitSinceOvertaken(r.now)
+	}
+	return r.gateway.OldestWait(r.now)
 }
 
 func (p *progress) tick(sample health.Sample) {

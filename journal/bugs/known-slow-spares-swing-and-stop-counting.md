@@ -32,5 +32,5 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 
 **Review.** Five replicas with links at 10% began to fail with [the gateways' send window](known-flood-refuses-modest-writes-at-first.md). An independent review found the cause.
 One result entered a spare's stream just before the primary saw the congestion, and waited there for a second while later results overtook it. That one batch had the spare blamed for late writes.
-A gateway's wait now runs at most from the sending of its latest batch that has committed (`internal/gateway/wait.go`), and the point is back in the sweep.
-`TestABatchThatALaterAnswerHasOvertakenDoesNotMakeTheRouteLate` shows the rule. It costs nothing.
+At a follower that lags, the gateway's wait now runs at most from the sending of its latest batch that has committed (`gatewayWait` in `internal/replica/progress.go`), and the point is back in the sweep.
+`TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed` shows it. The same rule at every follower hid a primary that loses forwarded writes. The cost is that such losses go unnoticed at a follower while it lags.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -188,4 +189,17 @@ func TestTheLogWaitsForTheOnlyFollowersExecution(t *testing.T) {
 func TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes(t *testing.T) {
 	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
 	requireAnswersBesideSlowExecution(t, 15)
+}
+
+// In an overload's first moments, a result enters a spare's stream and waits there for a second. Later results overtake it.
+func TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed(t *testing.T) {
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c.slowDown(c.follower(3), "link", 10)
+	c.slowDown(c.follower(4), "link", 10)
+	c.offer(2*linkCapacity, 3*time.Second)
+	for p := range c.running {
+		if fault := p.replica.Status().Progress.Fault; fault != status.NoFault {
+			t.Errorf("%v has the fault %q", p, fault)
+		}
+	}
 }
