@@ -12,7 +12,7 @@ A test that only lost its mark as expected to fail, or only gained cases, is lef
 | First half of `…DialOnceEach` | Still not restored | **Looser:** 1,000 dials against 100, without a limiter. Its last check is restored. |
 | `TestAReplicaStopsBeforeARollCallWithoutItReplacesItsLastWrite` (marked) | Replaced: the write is kept in a file, and the replica does not stop | **Looser** in form, and only for a later era. Accepted. |
 | `TestADistantReplicaRegainsItsVote` | At twice the capacity on thin links, the third replica may lag | **Looser.** Accepted: the old assertion held by timing. The returning replica is checked more strictly. |
-| `TestSlowSpares…` | Asks status 50 times, and not once; some points are marked | Stricter, but **a marked point is not checked.** The points with a link at 10%, with five and with seven replicas, were regressions. [The bug's page](../bugs/known-slow-spares-swing-and-stop-counting.md) says which are still marked. |
+| `TestSlowSpares…` | Asks status 50 times, and not once; some points are marked | Stricter, but **a marked point is not checked.** The points with a link at 10%, with five and with seven replicas, were regressions. The first is fixed and checked again, and the second is [still marked](../bugs/known-slow-spares-swing-and-stop-counting.md). |
 | `TestAnOverloadedPrimaryStays…` | 40 trials a minute, and not 22 | **Looser.** Accepted: that is two candidates' pauses, and another test bounds a failed trial's bytes. |
 | The new test of a grey primary in a bare quorum | Its bound went from 15 to 20 s after it failed | **Looser.** Accepted, since no promise applies there. |
 | `TestThePrimarySpacesEntriesUnderLoad` | 10 ms, and not 6 | **Looser,** by the 4 ms round trip that confirms a receipt. Accepted as that fix's cost. |
@@ -36,7 +36,7 @@ A test that only lost its mark as expected to fail, or only gained cases, is lef
 | The marked test of old disks | Lost the fixed case, and gained open ones | Sound. |
 | The simulator's `greyDelay` | Follows the election timeout | Accepted: it is the same in the seeds. |
 | Gateway tests that answer a pilot; the monitor's encoding test; the surge test; `sim/spare.go`; `salvage.txtar` | Follow the fixes | As strict, or stricter. |
-| The harnesses of `replica`, `client` and `apitest`; `overfill` | More faults, shared helpers | The same assertions. |
+| The harnesses of `replica`, `client` and `apitest`; `overfill`, `runOnSlowDisk`, the test of a late pipelined call | More faults, shared helpers | The same assertions. |
 | Mutants that follow a changed line, such as `compaction-outlives-its-input`, `grey-primary-stays`, `diverged-replica-answers`, `read-spans-a-repair`, `returning-replica-gets-no-time` | New patch text | The same bugs, by reading. |
 | `grey-primary` with five replicas | Now a quick case of the promise check | Stricter. Nobody had seen it pass there. |
 | `overload-then-failure`, `retry-storm`, `noisy-neighbour`; the grey sweep | No longer excused; two more targets; 30 s, and not 7 | Stricter. |
@@ -55,7 +55,7 @@ A further review attacked the fixes that the reviewers had made.
 - **Eras held.** 24 runs of three rounds each had a resume, a wiped or restored disk, partitions, restarts and wrong clocks, within the fault budget. In 16 more, two running voters of a longer, lost branch
   returned while the primary failed. None lost a write or stalled. The two rules that resist a second cluster need a contradiction, which one log cannot give.
 - **Both suspects were real.** [An era of another log](../bugs/stall-era-of-another-log-blocks-catching-up.md) could stall an election, and is fixed. [An undone resume](../bugs/storage-undone-resume-excludes-a-sound-replica.md) is open.
-- **By reading only,** nothing was found in the polls that keep a seat, the Go client's bounds, or the forecast of a full disk.
+- **By reading only,** nothing was found in the polls that keep a seat, a handover's wait, the Go client's bounds, or the forecast of a full disk.
 - **Four remainders got a marked test:** [a lost removal](../bugs/operator-lost-removal-stops-a-sound-replica.md), [a storm of old retries](../bugs/client-old-retries-crowd-out-some-new-transfers.md),
   [`salvage` behind a firewall](../bugs/operator-salvage-takes-a-firewall-for-a-stopped-replica.md), and [`init` beside unknown survivors](../bugs/operator-init-founds-over-history.md).
 - **A flood from a client's own address** can break that client's new connections. It breaks no promise: connections that have authenticated are served, and
