@@ -6,7 +6,8 @@ An independent check ran [the outside checker](../../blackbox/README.md) with ne
 Its author wrote none of the fixes. The machine was starved: its load average had a median of 124 and reached 231, on 32 processors. Its time of day did not step.
 
 **The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a write that was promised, or gave a wrong answer.
-The check found five more bugs. **The promise check has still not been run whole on one commit, nor on an idle machine.**
+The check found five more bugs. **The promise check has still not been run whole on one commit, nor on an idle machine,** and 14 of its runs were never taken.
+[The last check](#the-last-check), after the fixes, found no new bug.
 
 | Bug | Found by |
 |---|---|
@@ -44,8 +45,16 @@ never failed, so they are not known to show a bug: the first probably needs a sl
 
 ## The promise check
 
-The first 32 runs were taken at d22cf1e, and acknowledged 292,716,480 writes. None was lost, and 25 runs passed. Of the 129 runs from `hostile/chaos` on, the first 60 had ended at cb12b02 when this was written, and 59 passed.
-The 30 runs between those two parts, which include the overloads, had not been taken.
+It was taken in three parts. No run lost a write or gave a wrong answer, unless a fault had been planted.
+
+| Commit | Runs | Passed | Broke a promise | Inconclusive | Planted faults caught | Receipts checked |
+|---|---|---|---|---|---|---|
+| d22cf1e | 32, and then it was stopped | 25 | 7 | 0 | None was run | 292,716,480 |
+| cb12b02 | 129 | 120 | 1 | 0 | 6 of 8 | 86,849,676 |
+| 7e0537f5 | 21, of which 4 repeat earlier runs | 14 | 5 | 1 | 1 of 1 | 77,972,781 |
+
+**Fourteen runs were in no part,** and they include most of the overloads: `overload`, `noisy-neighbour`, `reconnect-storm`, `retry-storm` (and `-stock`), `hostile/crowd`,
+`hostile/starved-restarts` (and `-1g`) with seven replicas, and all three sizes of `hostile/straggler` and `promises/calm-after-overload`.
 
 | Run that failed | What happened | Cause |
 |---|---|---|
@@ -56,11 +65,50 @@ The 30 runs between those two parts, which include the overloads, had not been t
 | `rolling-upgrade` | Writes stopped for 12 s in a power cut, of which opening a directory took 6.5 to 9.5 s. | Probably the same, but that was not measured. The median write took 3.7 s before any fault. |
 | `chaos-with-short-wait`, five replicas, at cb12b02 | For 5 s status said "available", and no client got a receipt within its 300 ms. | Entries committed throughout. The seed delays the primary so that a write needs at least 244 ms, and the load generator ran up to 300 ms late. [The wait for a second hash](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) may have added to that. |
 | `grey-primary`, five replicas, run alone at cfaaa01 | In one second, a quarter of the writes were not carried. | Probably the machine: one step of execution took 504 ms on the sound primary, at a load average of 170. |
+| `power-cut-with-watermarks`, at 7e0537f5 | Writes stopped for 24 s. | The machine, as in `long-darkness`: opening the directories took 14 s. |
+| `hostile/storm`, all three sizes, at 7e0537f5 | Status said "available" while no client got a receipt. With three replicas, writes stopped for 5.8 s after a failure that status allowed, and with five for 10.4 s. | Probably the machine. The load average reached 330, and the load generator ran up to 1.7 to 2.3 s late, against a deadline of 300 ms. They were not repeated. |
+| `promises/three-in-a-crowd`, at 7e0537f5 | Writes stopped for 18 s, and for 5 s of that status said "available". | Probably the machine. The median write took 10 s before any fault, the load generator ran up to 13 s late, and restarts took 9 and 13 s. It was not repeated. |
 
-These all count as failures, and need a run on an idle machine.
+These all count as failures, and need a run on an idle machine. At 7e0537f5, `lagging-spare` and `chaos-with-short-wait` with five replicas passed.
 
 **Two faults of the check were mended.** The quick check now runs `grey-primary`, so it tests `progress`. And at 9c06aae seven planted faults were caught, but
-`bookmark-forgets-ids` [was missed](../bugs/check-misses-a-second-receipt.md). Its replacement was caught in one run. The outside checker also records steps of the time of day, and allows for just those.
+`bookmark-forgets-ids` [was missed](../bugs/check-misses-a-second-receipt.md). The old case was missed again at cb12b02. Its replacement was caught in both its runs. The outside checker also records steps of the time of day, and allows for just those.
+
+## The last check
+
+A second independent check, whose author also wrote none of the fixes, ran the outside checker at b401e7af. Each seed ran once, with no episode skipped, at a load average of about 160 to 330.
+The three new seeds together played every episode but `images-before-shrink`. They are half of the six that cover every kind of cluster.
+
+| Seed | Standbys | Episodes | Faults | Writes acknowledged | Reads | Rules that failed |
+|---|---|---|---|---|---|---|
+| 9417 | 1 | 65 | 284 | 104,157 | 62,997 | None |
+| 9418 | 0 | 64 | 269 | 141,749 | 80,362 | None |
+| 9419 | 0 | 64 | 279 | 127,817 | 71,852 | None |
+| 9420, by the checker as it was before any fix | 1 | 22 | 117 | 74,392 | 45,532 | None. It needs `LEDGERLOG_ALLOW_OLD_DISKS=1`. |
+| 9413, only `images-before-shrink` | 0 | 1 | 8 | 11,203 | 7,210 | `lost-write`, 502 times, `phantom`, 15 times, and six more rules |
+
+**The open fork still loses writes, but no transfer reached the wrong accounts.** Each of the 15 phantoms is a retry that the checker itself had sent with a changed amount, to provoke a conflict.
+It ran as it was sent, because the fork had lost the original. Seed 9419 has `cold_start_wait` but no standby, so these runs say little about the silent standbys.
+
+### Two cases that could no longer conclude
+
+**`promises/slow-pair-then-failure` found no victim** at 7e0537f5. The primary now moves to south, where it has no neighbour. The victim is now a follower in east, which is the same replica
+whenever the primary stays there. Nothing else changed. From south, though, the pair is no slower than the others. So the new case `promises/slow-pair-from-everywhere` thins that link too.
+Each ran twice, at b401e7af:
+
+| When | `slow-pair-then-failure` | `slow-pair-from-everywhere` |
+|---|---|---|
+| Beside two more lab runs, at a load average of up to 330. The load generator ran up to 1.9 and 1.5 s late, against a deadline of 1 s. | **Failed:** a gap of 13.5 s, before the power cut. | **Failed:** a gap of 7.3 s, before the power cut, while status said "available". |
+| One at a time, at about 200, to tell the machine from a regression. The load generator ran at most 23 ms late. | Passed, with a gap of 0.1 s. The primary was in south. | Passed, with a gap of 3.4 s. The primary stayed in east. |
+
+The first two stalled in the same seconds as `hostile/storm` did on other code, which points to the machine. They still count as failures.
+
+**`planted/horizon-is-ignored` was missed** at cb12b02, and had been caught at 9c06aae. Neither the gateway nor the client's retries changed between the two, so the catch depended on timing.
+Only one step of `hostile/late-copies` cuts clients off for longer than history lasts. In the run that missed, it hit a replica that had been cut off three seconds earlier, and its clients had probably left.
+The fault is now planted in `hostile/late-copies-at-each-replica`, which cuts off all five in turn, for 6 s each. In one run each, it caught the fault and passed without it. `hostile/late-copies` is unchanged.
+The catch rested on two late copies, in the starved minute above. A call that ends unknown may run late, so a starved machine could still hide the fault.
+
+**The promise check does not yet list the two new scenarios,** and still plants the fault in `hostile/late-copies`.
 
 ## Limits that had been admitted, and never run
 
