@@ -108,8 +108,6 @@ Only one step of `hostile/late-copies` cuts clients off for longer than history 
 The fault is now planted in `hostile/late-copies-at-each-replica`, which cuts off all five in turn, for 6 s each. In one run each, it caught the fault and passed without it. `hostile/late-copies` is unchanged.
 The catch rested on two late copies, in the starved minute above. A call that ends unknown may run late, so a starved machine could still hide the fault.
 
-**The promise check does not yet list the two new scenarios,** and still plants the fault in `hostile/late-copies`.
-
 ## Limits that had been admitted, and never run
 
 | Limit | Verdict |
