@@ -72,3 +72,4 @@ the new p99 during that rebuild, 16.8 ms, is twice the new p99 of `steady`. That
 
 We have not traced why the neighbour's rebuild now costs more. During it, p50 in the primary's site is about the same as in the near site (9.3 and 9.5 ms), where it used to be 3 ms lower (4.8 and 7.9 ms).
 That would fit clients that leave the primary's site for a gateway in the near site, but we did not record which gateways they used.
+It would also fit [the wait for a second replica's hash](bugs/protocol-flipped-bit-gives-wrong-receipt.md), which costs a round trip to the near site while the neighbour is away.

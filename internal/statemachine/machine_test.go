@@ -587,6 +587,24 @@ func TestWhatIsSureToBeRetainedIs(t *testing.T) {
 	}
 }
 
+// The seeds reach this case only about once in 20,000 runs.
+func TestARecordThatIsStillInFlightMayExpireByAge(t *testing.T) {
+	settings := DefaultSettings()
+	settings.RetainAge = time.Hour
+	s, log := open(t, memfs.New(), tiny), &chain{}
+	applyAll(t, s, payments(log, settings, 1)...)
+	next := s.State().Position + 1
+	inFlight := []*vsr.Entry{log.operations(transfer(100, 0, 1))}
+	log.head.Age += 2 * time.Hour
+	inFlight = append(inFlight, log.next(vsr.KindCheckpoint, nil))
+
+	sure := s.Retains(next, int64(len(inFlight[0].Body)), inFlight[1].Age)
+	applyAll(t, s, inFlight...)
+	if oldest := s.State().Oldest; sure || oldest <= next {
+		t.Errorf("position %d was sure to be retained: %v; the oldest is now %d", next, sure, oldest)
+	}
+}
+
 func TestLargeSegmentsAreIndexedSeveralAtATime(t *testing.T) {
 	const entries = 10_000
 	donor, s := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})

@@ -25,7 +25,7 @@ The four tests in `client/reconnect_test.go` show one rule each, on a simulated 
 **Cost.** After a slow connection, a quiet client stays at a more distant replica for up to a minute. A client finds a replica that was frozen for long up to 30 s after it wakes, if the client has another.
 
 **Review.** An independent review ran `reconnect-storm` once, on a machine with five to seven times as much work as it had cores. Every write was served within 5 s, but p99 missed its target again, with 1.8 s.
-So the scenario has passed one run of three, and has not yet run on a quiet machine. Without the load generator's limit on dials it was worse, at 4.8 s, so that limit is not the cause.
+So the scenario passed one run of three on a busy machine. It passed its one run on a quiet machine. Without the load generator's limit on dials it was worse, at 4.8 s, so that limit is not the cause.
 With `drop-clients` and 8,000 clients the slowest write took 26 s. The emulator itself then added 1 s to a crossing at p99, and each new connection waits for a whole turn of one of its loops.
 When it accepted connections concurrently, it ran out of open files and was no faster. So that run says little about the client, and a crowd that reconnects over real links remains untested.
 The scenario's rate was halved, to 10,000 a second, while it was written.

@@ -90,6 +90,13 @@ The three new seeds together played every episode but `images-before-shrink`. Th
 **The open fork still loses writes, but no transfer reached the wrong accounts.** Each of the 15 phantoms is a retry that the checker itself had sent with a changed amount, to provoke a conflict.
 It ran as it was sent, because the fork had lost the original. Seed 9419 has `cold_start_wait` but no standby, so these runs say little about the silent standbys.
 
+### Nine runs on a quieter machine
+
+At 81639180, with little else running, nine runs of the promise check were taken once each, and all passed. Five had failed on the starved machine, and those failures stay on record:
+`hostile/storm` at three sizes, `promises/three-in-a-crowd` and `power-cut-with-watermarks`. The others were `reconnect-storm`, `retry-storm`, `noisy-neighbour`, and `promises/calm-after-overload` with five replicas.
+
+The mutant `entries-in-flight-never-expire-by-age` was caught only by seed 23,426 of the 50,000 allowed, so any change could have let it survive. It now has a test of its own.
+
 ### Two cases that could no longer conclude
 
 **`promises/slow-pair-then-failure` found no victim** at 7e0537f5. The primary now moves to south, where it has no neighbour. The victim is now a follower in east, which is the same replica

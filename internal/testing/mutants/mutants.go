@@ -153,7 +153,7 @@ var mutants = []mutant{
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"statemachine/horizon.go", `recordBytes >= kept.Bytes || `, ``}}},
-	{name: "entries-in-flight-never-expire-by-age", patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age`, ``}}},
+	{name: "entries-in-flight-never-expire-by-age", tests: []string{"./internal/statemachine", "-run=StillInFlight"}, patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age`, ``}}},
 
 	// Mechanisms that only affect speed.
 	{name: "entries-are-not-spaced", tests: []string{"./internal/replica", "-run=SpacesEntries"}, patches: []patch{
