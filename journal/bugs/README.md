@@ -166,7 +166,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | open | During a certificate's own storm of old retries, some of its new transfers are delayed or refused |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | open | A removal that a cold start has lost stops a sound replica that has no primary, and tells the operator to erase it |
-| [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | partly fixed | `salvage` and `verify` accept a copy of a directory whose newest log file is cut short |
+| [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | partly fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |

@@ -1,23 +1,25 @@
-# `salvage` and `verify` accept a copy of a directory whose newest log file is cut short
+# `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** It was left over from [the fix for a missing file](operator-salvage-misses-the-newest-log-file.md). A copy that was interrupted within that file looked like a shorter log,
 so `salvage` dropped the latest payments without a warning.
 
-**The cause.** The control file named the newest file, but not its size.
+**The cause.** The control file named the newest file, but not its size. A first fix stored the size once for each file. That missed a file that grows with each write,
+which happens if no prepared file was ready, or if writes are large.
 
-**The fix.** The size is stored with the name, and again at each start. Most files have their full size before their first entry, so any cut is noticed.
+**The fix.** No entry is acknowledged beyond the size that the control file gives. A file that must grow is extended in a large step, by a hole, and the new size is stored
+after the write's own sync. So no power cut leaves a file smaller than its recorded size. If the disk has no room for the step, the file grows by the write alone, and that size is stored.
 
-**The tests** are `TestInspectNoticesThatTheNewestFileIsCutShort` and `TestNoPowerCutDuringOpenLooksLikeAFileCutShort` in `internal/storage/wal`.
+**The tests** are in `internal/storage/wal`: `TestInspectNoticesThatAGrowingFileIsCutShort`, `TestEveryCutOfAGrowingFileIsNoticed`, `TestAFileGrowsByEachWriteIfTheDiskHasNoRoomForMore`,
+`TestInspectNoticesThatTheNewestFileIsCutShort`, and the two that cut the power, `TestNoPowerCutWhileAFileGrowsLooksLikeACut` and `TestNoPowerCutDuringOpenLooksLikeAFileCutShort`.
+`TestWriteRefusesAndStaysFailed` now has files of one block, because the simulated disk counts a hole as used space, and so its write to a full disk had room.
 
-**The cost.** One more sync at most starts. The size lies in bytes that were zero. A copy that lacks only the file's unused space is reported too.
+**The cost.** One more sync at most starts, and for each step. A step is as large as the log, from 1 MiB up to `wal_file_size`, so a busy log pays at most once more for each file: for the write that passes the file's end.
+The size lies in bytes that were zero, and an earlier build reads a hole as it reads a prepared file. A copy that lacks only the file's unused space is reported too.
 
-**What remains.** A file can also grow with each write, if no prepared file was ready, or if writes are large. A cut in the part that has grown leaves exactly the disk that an earlier power cut would have left.
-Only a second sync for every commit could tell the two apart. `TestInspectNoticesThatAGrowingFileIsCutShort` shows that, and is expected to fail. Nor can anything expose a copy
-whose control file is older than its missing entries, or one on which a replica has since been started.
-
-**Until then,** salvage the original directory, or compare the sizes of the copy's files with it.
+**What no check of a directory can show.** A copy may be an exact image of an earlier moment, for example if its control file was copied while the replica ran, or if a replica has since been started on it.
+A tool that gives a file its full size before it copies the contents leaves what looks like a prepared file. And the rule holds only for entries that this build wrote.
 
 **Review.** An independent review found a false alarm. An earlier build that opened the log and wrote nothing trimmed the file, and left the recorded size as it was. A file that ends exactly with
 an entry, in the middle of a block, now counts as trimmed: `TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort`.

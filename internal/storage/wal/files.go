@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -45,7 +46,7 @@ type logFile struct {
 	vfs.File
 	name   string
 	number uint64
-	size   int64 // bytes; once the file is in use, only Write changes this, under Log.mu
+	size   int64 // bytes, without the hole that extend adds; once the file is in use, only Write changes this, under Log.mu
 	closed bool
 }
 
@@ -107,6 +108,28 @@ func (l *Log) makeRoom(size int64) error {
 	}
 	l.current, l.offset = file, 0
 	return l.assignNumber(file, number)
+}
+
+// extend prepares the current file for a write that ends at this offset, and returns the size that
+// the file will have after that write. Each new size costs a sync of the control file, so the file
+// grows in large steps. A step is a hole, which most file systems store in no space.
+func (l *Log) extend(end int64) (size int64, err error) {
+	size = l.current.size
+	if state := l.control.state; state.newestFile == l.current.number {
+		size = max(size, state.newestBytes)
+	}
+	if end <= size {
+		return size, nil
+	}
+	size = min(end+l.nextFileBytes(), l.fileBytes)
+	if size <= end {
+		return end, nil
+	}
+	err = l.current.Truncate(size)
+	if errors.Is(err, syscall.ENOSPC) { // the write alone may still fit
+		return end, nil
+	}
+	return size, err
 }
 
 // takeNumber returns an unused file number. The caller holds l.mu.
@@ -220,10 +243,18 @@ func (l *Log) growSpare() (err error) {
 // spareBytes returns the size up to which the next file is filled with zeros.
 func (l *Log) spareBytes() int64 {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.meanWriteBytes > heavyWriteBytes {
+	heavy := l.meanWriteBytes > heavyWriteBytes
+	l.mu.Unlock()
+	if heavy {
 		return 0
 	}
+	return l.nextFileBytes()
+}
+
+// nextFileBytes returns how much room to make for later entries; see firstFileBytes.
+func (l *Log) nextFileBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	var used int64
 	for _, file := range l.files {
 		used += file.size

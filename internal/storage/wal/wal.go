@@ -203,8 +203,9 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 	}
 }
 
-// append stores the entries with one write and one sync. After a file's first entries it also stores
-// the file's number and size in the control file.
+// append stores the entries with one write and one sync. If the file is new or has been extended,
+// append then stores the file's number and size in the control file. So no entry is acknowledged
+// beyond the size that the control file gives, and no power cut leaves the file smaller than that.
 func (l *Log) append(entries []*vsr.Entry) error {
 	size := 0
 	for _, e := range entries {
@@ -215,6 +216,10 @@ func (l *Log) append(entries []*vsr.Entry) error {
 		return err
 	}
 	file, start := l.current, l.offset
+	fileSize, err := l.extend(start + int64(size))
+	if err != nil {
+		return err
+	}
 	blocks := l.blocks(size)
 	at := 0
 	for _, e := range entries {
@@ -227,8 +232,8 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	if err := syncNamed(file); err != nil {
 		return err
 	}
-	if state := l.control.state; state.newestFile != file.number {
-		state.newestFile, state.newestBytes = file.number, max(file.size, start+int64(size))
+	if state := l.control.state; state.newestFile != file.number || state.newestBytes != fileSize {
+		state.newestFile, state.newestBytes = file.number, fileSize
 		if err := l.control.store(state); err != nil {
 			return err
 		}

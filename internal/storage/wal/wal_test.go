@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -234,7 +233,7 @@ func TestWriteRefusesAndStaysFailed(t *testing.T) {
 		"gap": entries[2:], "inner gap": {entries[1], entries[3]}, "other parent": chain(vsr.Point{Index: 1}, 1, 0), "full disk": entries[1:],
 	} {
 		disk := memfs.New()
-		l, _ := open(t, disk, vsr.Base{}, 0)
+		l, _ := open(t, disk, vsr.Base{}, vfs.BlockSize) // so that each write needs more space
 		check(t, l.Write(vsr.Write{Entries: entries[:1]}))
 		if name == "full disk" {
 			disk.SetCapacity(disk.Bytes())
@@ -467,10 +466,67 @@ func TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort(t *testing.T) {
 }
 
 func TestInspectNoticesThatAGrowingFileIsCutShort(t *testing.T) {
-	knownbug.Open(t, "operator-salvage-accepts-a-log-file-cut-short")
 	if !lacksFilesIfHalved(t, false) {
 		t.Error("the last entries are not missed")
 	}
+}
+
+// The file is extended several times, and the last write takes it beyond its full size.
+func TestEveryCutOfAGrowingFileIsNoticed(t *testing.T) {
+	const fileBytes, bodyBytes = 4 << 20, 300 << 10
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, fileBytes)
+	entries := chain(vsr.Point{View: 1}, fileBytes/bodyBytes+1, bodyBytes)
+	for _, e := range entries {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: []*vsr.Entry{e}}))
+		checkThatACutIsNoticed(t, l, disk)
+	}
+	if len(l.files) != 1 || l.control.version > 5 {
+		t.Errorf("%d writes took %d files, and %d versions of the control file", len(entries), len(l.files), l.control.version)
+	}
+}
+
+func TestAFileGrowsByEachWriteIfTheDiskHasNoRoomForMore(t *testing.T) {
+	disk := memfs.New()
+	disk.SetCapacity((controlBlocks + 3) * vfs.BlockSize)
+	l, _ := open(t, disk, vsr.Base{}, 0)
+	for _, e := range chain(vsr.Point{View: 1}, 3, 3000) {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: []*vsr.Entry{e}}))
+		checkThatACutIsNoticed(t, l, disk)
+	}
+}
+
+// checkThatACutIsNoticed inspects a whole copy of a disk, and a copy that lacks the last block written.
+func checkThatACutIsNoticed(t *testing.T, l *Log, disk *memfs.FS) {
+	t.Helper()
+	partial := disk.Clone()
+	whole := !lacksFiles(t, partial)
+	file, err := partial.Open(l.current.name, vfs.Direct)
+	check(t, err)
+	check(t, file.Truncate(l.offset-vfs.BlockSize))
+	if noticed := lacksFiles(t, partial); !whole || !noticed {
+		t.Fatalf("after entry %d, the whole file passes: %t, and the cut is noticed: %t", l.Last(), whole, noticed)
+	}
+}
+
+func TestNoPowerCutWhileAFileGrowsLooksLikeACut(t *testing.T) {
+	entries := chain(vsr.Point{View: 1}, 4, 9000)
+	var acknowledged vsr.Index
+	eachCut(memfs.New(), 20, func(disk vfs.FS) error {
+		acknowledged = 0
+		l, _, err := Open(disk, vsr.Base{}, Options{FileBytes: 32 << 10})
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: entries[i : i+1]})
+			acknowledged = l.Last()
+		}
+		return err
+	}, func(disk vfs.FS) {
+		before := lacksFiles(t, disk)
+		l, _ := open(t, disk, vsr.Base{}, 32<<10)
+		if after := lacksFiles(t, disk); before || after || l.Last() < acknowledged {
+			t.Fatalf("%d of %d entries are left; a cut is reported before Open: %t, and after Open: %t", l.Last(), acknowledged, before, after)
+		}
+	})
 }
 
 func TestNoPowerCutLooksLikeAMissingFile(t *testing.T) {
