@@ -112,7 +112,8 @@ func (c *cluster) salvage() {
 	c.use(c.others(survivor)...)
 	c.mark("lost")
 	old := c.awaitRecords(c.anywhere(), kept)
-	c.expectNoSalvage(dir, "while the cluster runs", "--accept-data-loss")
+	without := "--without=" + strings.ReplaceAll(strings.Trim(fmt.Sprint(upTo(slots)), "[]"), " ", ",")
+	c.expectNoSalvage(dir, "while the cluster runs", "--accept-data-loss", without)
 
 	c.kill(c.all()...)
 	c.unlisten() // salvage rightly takes an open peer port for a running replica
@@ -121,10 +122,11 @@ func (c *cluster) salvage() {
 	}
 	copyDir(dir, c.data(twin))
 	must(os.RemoveAll(filepath.Join(c.data(twin), "wal")))
-	c.expectNoSalvage(c.data(twin), "of a directory without its write-ahead log", "--accept-data-loss")
-	c.expectNoSalvage(dir, "without its flag")
+	c.expectNoSalvage(c.data(twin), "of a directory without its write-ahead log", "--accept-data-loss", without)
+	c.expectNoSalvage(dir, "without its flag", without)
+	c.expectNoSalvage(dir, "that does not name the silent replicas", "--accept-data-loss")
 
-	code, text := c.command(context.Background(), "salvage", dir, "--accept-data-loss", "--timeout", "1s")
+	code, text := c.command(context.Background(), "salvage", dir, "--accept-data-loss", without, "--timeout", "1s")
 	c.observe("salvage", 0, code, "the exit code of salvage: %s", text)
 	must(c.listen())
 	c.reset()

@@ -24,12 +24,13 @@ import (
 
 // A census finds out, before a salvage, which of the other replicas are running and what they hold.
 //
-// Every slot must be accounted for in one of three ways: its replica answers, its machine says that
-// nothing listens at its addresses, or the operator names it. Any other error proves nothing. The slots
-// and their addresses come from the cluster file, from the salvaged disk, and from the replicas that answer.
+// Before anything is changed, each replica must answer, or the operator must name its slot. No error
+// proves that a replica is stopped, since a firewall refuses a connection just as an idle machine does.
+// The slots and their addresses come from the cluster file, from the salvaged disk, and from the
+// replicas that answer.
 //
-// The peer address counts too. A firewall between the replicas' machines may well reject connections
-// to the client port, but it must let them through to the peer port.
+// A refusal at both the client and the peer address only ends the wait for an answer, and lets a
+// plan be printed.
 type census struct {
 	options   client.Options
 	cluster   string                 // the cluster's name
@@ -87,7 +88,7 @@ func (c *census) expect(slot int, clientAddress, peerAddress string) {
 	}
 }
 
-// take asks round after round, until every slot is accounted for or the time is up. It fails only
+// take asks round after round, until no more answers are to be expected or the time is up. It fails only
 // if ctx ends: the errors of an interrupted round say nothing about the replicas.
 func (c *census) take(ctx context.Context, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
@@ -222,7 +223,7 @@ func (c *census) denial() error {
 	return nil
 }
 
-// checkComplete returns an error unless every slot is accounted for.
+// checkComplete returns an error unless every replica has answered, has refused its connections, or has been named.
 func (c *census) checkComplete() error {
 	if err := c.denial(); err != nil {
 		return err
@@ -231,12 +232,30 @@ func (c *census) checkComplete() error {
 		return fmt.Errorf("running replicas are in touch with %s, which cannot be compared from here: check the network and the cluster file", status.Name(heard.Ints()))
 	}
 	inDoubt := c.silent().Where(func(slot vsr.Slot) bool { return c.whyMayRun(slot) != "" })
-	if unnamed := inDoubt.Where(func(slot vsr.Slot) bool { return !slices.Contains(c.without, int(slot)) }); unnamed != 0 {
-		list := strings.ReplaceAll(strings.Trim(inDoubt.String(), "[]"), " ", ",")
-		return fmt.Errorf("%s may be running, and may hold more of the log: check the network; only if you know otherwise, give --without %s",
-			status.Name(unnamed.Ints()), list)
+	if unnamed := inDoubt & c.unnamed(); unnamed != 0 {
+		return fmt.Errorf("%s may be running, and may hold more of the log: check the network; only if you know otherwise, give %s",
+			status.Name(unnamed.Ints()), c.withoutFlag())
 	}
 	return nil
+}
+
+// checkNamed returns an error unless the operator has named every replica that has not answered.
+func (c *census) checkNamed() error {
+	if c.unnamed() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s may be running behind a firewall: look at each machine; only if its replica is stopped, give %s",
+		status.Name(c.unnamed().Ints()), c.withoutFlag())
+}
+
+// unnamed returns the silent slots that the operator has not named.
+func (c *census) unnamed() vsr.SlotSet {
+	return c.silent().Where(func(slot vsr.Slot) bool { return !slices.Contains(c.without, int(slot)) })
+}
+
+// withoutFlag returns the flag that names every silent slot.
+func (c *census) withoutFlag() string {
+	return "--without " + strings.ReplaceAll(strings.Trim(c.silent().String(), "[]"), " ", ",")
 }
 
 func (c *census) print() {
