@@ -64,6 +64,7 @@ type Accounts struct {
 	snapshots     []*Snapshot    // not yet seen to be released, oldest first
 	spare         []*balancePage // free pages, for copies
 	attributesSum uint64         // see [checksum]
+	tree          hashTree
 
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]
@@ -81,6 +82,9 @@ func (a *Accounts) Get(id ID) *Account {
 	o := a.find(&id)
 	if o == 0 {
 		return nil
+	}
+	if !a.addsUp(o) {
+		a.directory.table.corrupt.Store(true)
 	}
 	t := a.directory.attributes(o)
 	return &Account{ID: id, Currency: t.currency, Overdraft: t.overdraft, Balance: a.Balance(o)}
@@ -130,8 +134,9 @@ func (a *Accounts) add(t attributes) {
 	o := Ordinal(a.directory.count)
 	t.check = t.checkWord()
 	*a.directory.attributes(o) = t
-	a.setBalance(o, 0)
 	a.attributesSum += t.checksum(o)
+	a.tree.insert(o, t.checksum(o)+balanceHash(o, 0))
+	a.setBalance(o, 0)
 }
 
 // Prefix returns the directory as it was when it had at most count accounts.

@@ -171,6 +171,9 @@ func TestRestore(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if restored.Hash() != want.Hash() {
+			t.Errorf("%d accounts have another hash once restored", count)
+		}
 		for n := 1; n <= count; n++ {
 			if got := restored.Get(numbered(n)); *got != *want.Get(numbered(n)) {
 				t.Fatalf("restored %+v", got)

@@ -34,3 +34,12 @@ func BenchmarkTransfer(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkGet reads random accounts among ten million.
+func BenchmarkGet(b *testing.B) {
+	const count = 10_000_000
+	a, rng := populated(count), rand.New(rand.NewPCG(1, 2))
+	for b.Loop() {
+		a.Get(numbered(1 + rng.IntN(count)))
+	}
+}

@@ -13,7 +13,7 @@ import (
 // A read that fails its check still returns a value, and sets a flag that stays set. Whoever answers a client
 // must call [Directory.Corruption] after the reads, and before the answer leaves.
 
-var errCheckWord = errors.New("an account in memory fails its check word")
+var errCheckWord = errors.New("an account in memory fails its check word or its hash")
 
 // Corruption returns an error if any read of these accounts has failed its check.
 func (d Directory) Corruption() error {
@@ -51,13 +51,15 @@ func (a *Accounts) addToBalance(o Ordinal, amount int64) {
 	page, row := o.locate()
 	balance := a.writable(o)
 	a.checks[page][row] ^= balanceCheck(*balance ^ (*balance + amount))
+	a.tree.update(o, *balance, *balance+amount)
 	*balance += amount
 }
 
-// setBalance gives an account its first balance.
+// setBalance gives its first balance to an account that holds nothing.
 func (a *Accounts) setBalance(o Ordinal, balance int64) {
 	page, row := o.locate()
 	*a.writable(o), a.checks[page][row] = balance, balanceCheck(balance)
+	a.tree.update(o, 0, balance)
 }
 
 // cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.

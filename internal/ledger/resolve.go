@@ -111,8 +111,8 @@ func (a *Accounts) warmRecord(r *StoredRecord) {
 	}
 }
 
-// touch loads an account's balance and its check word. No branch depends on them, so many loads can overlap.
+// touch loads an account's balance, its check word and its parent in the hash tree. No branch depends on them, so many loads can overlap.
 func (a *Accounts) touch(o Ordinal) int64 {
 	page, row := o.locate()
-	return a.balances[page][row] + int64(a.checks[page][row])
+	return a.balances[page][row] + int64(a.checks[page][row]) + int64(a.tree.levels[0][(o-1)>>treeFanoutBits])
 }

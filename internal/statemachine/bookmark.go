@@ -72,6 +72,7 @@ func (s *replicatedState) skipTo(b *checkpoint.Bookmark) error {
 	}
 	s.applied = b.Manifest.Base
 	s.hash = runningHash(b.Manifest.Hash)
+	s.onAccountsRestored(&b.Manifest)
 	s.checkpointAge = b.CheckpointAge
 	s.entryBytes = b.EntryBytes
 	s.history.Adopt(replay, s.chunkBytes())

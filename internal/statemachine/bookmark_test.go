@@ -231,3 +231,24 @@ func TestABookmarkOfCorruptSettingsIsPassedOver(t *testing.T) {
 		t.Errorf("the restart resumed from entry %d, and reached %v", state.Applied.Index, reached)
 	}
 }
+
+// No entry is executed after the restart, so the running hash, which peers confirm, does not show the error.
+func TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance(t *testing.T) {
+	fs, log := memfs.New(), &chain{version: 3}
+	s := open(t, fs, tiny)
+	applyAll(t, s, payments(log, DefaultSettings(), 1)...)
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	s.Bookmark()
+	applyAll(t, s, log.operations(transfer(1000, 0, 1)))
+	settle(t, s)
+	for _, wrong := range []bool{false, true} {
+		s = open(t, fs.Clone(), tiny)
+		if wrong {
+			s.state.accounts.Execute(new(transfer(1001, 0, 1)), new(ledger.Resolved), ledger.NoAccountLimit)
+		}
+		check(t, s.SkipToBookmark(func(vsr.Point) bool { return true }))
+		if _, _, err := s.Accounts([]ledger.ID{numbered(0)}); (err != nil) != wrong || s.State().Applied.Index != log.head.Index {
+			t.Errorf("with an error (%t), a read at entry %d gave %v", wrong, s.State().Applied.Index, err)
+		}
+	}
+}

@@ -44,12 +44,15 @@ func check(t testing.TB, err error) {
 }
 
 // A chain makes consecutive entries.
-type chain struct{ head vsr.Base }
+type chain struct {
+	head    vsr.Base
+	version vsr.Version // of every roster
+}
 
 func (c *chain) next(kind vsr.Kind, body []byte) *vsr.Entry {
 	e := vsr.Entry{Point: vsr.Point{Index: c.head.Index + 1}, Parent: c.head.Hash, Kind: kind, Time: c.head.Time + 1000, Age: c.head.Age + 1000}
 	if kind.SetsRoster() {
-		e.Roster = &vsr.Roster{Log: vsr.LogID{1}, Seats: [vsr.MaxSlots]vsr.Incarnation{vsr.Incarnation(e.Index)}}
+		e.Roster = &vsr.Roster{Log: vsr.LogID{1}, Seats: [vsr.MaxSlots]vsr.Incarnation{vsr.Incarnation(e.Index)}, Version: c.version}
 	}
 	sealed := e.Seal(body)
 	c.head.Advance(sealed)

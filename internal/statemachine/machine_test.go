@@ -40,13 +40,18 @@ func payments(log *chain, settings Settings, count int) []*vsr.Entry {
 // TestFormatIsStable fails if stored bytes or the state hash change. Replicas of
 // two releases would then disagree, so such a change needs a new format version.
 func TestFormatIsStable(t *testing.T) {
-	s, log := open(t, memfs.New(), tiny), &chain{}
+	requireManifest(t, &chain{}, "7431fe632113c8e736cc43a4b63ae776ba71be1e4c3263cde9e3ad002a9709ea")
+	requireManifest(t, &chain{version: 3}, "18e1df5502e3bf498d15e9d75b4e3227c7e62bef67f142a38eccfac3cf3204e2")
+}
+
+func requireManifest(t *testing.T, log *chain, want string) {
+	s := open(t, memfs.New(), tiny)
 	load := &workload{rng: rand.New(rand.NewPCG(1, 1)), accounts: 100}
 	applyAll(t, s, log.next(vsr.KindFounding, small.Encode()))
 	for range 500 {
 		applyAll(t, s, log.operations(load.next(), load.next(), load.next()))
 	}
-	if got, want := s.State().Checkpoint.Manifest.Hash.String(), "7431fe632113c8e736cc43a4b63ae776ba71be1e4c3263cde9e3ad002a9709ea"; got != want {
+	if got := s.State().Checkpoint.Manifest.Hash.String(); got != want {
 		t.Errorf("the manifest's hash is %s, want %s", got, want)
 	}
 }

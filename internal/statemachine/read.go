@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"errors"
 	"math"
 	"sync"
 
@@ -20,7 +21,12 @@ func (m *Machine) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position,
 	for i, id := range ids {
 		accounts[i] = m.state.accounts.Get(id)
 	}
-	if m.snapshot.Load().corruption() != nil {
+	// Peers confirm the accounts as the last entry left them, so nothing may have changed them since.
+	snap := m.snapshot.Load()
+	if m.state.accountsHash != m.state.accounts.Hash() {
+		snap.history.Corruption().Report(errors.New("the accounts in memory have changed without an operation"))
+	}
+	if snap.corruption() != nil {
 		return nil, 0, storage.ErrDamaged
 	}
 	return accounts, m.Last(), nil

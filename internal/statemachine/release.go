@@ -17,6 +17,9 @@ type Rules struct {
 	Appendix func(vsr.Base) []byte
 	// CheckpointKind is the kind of entry that asks for a checkpoint.
 	CheckpointKind vsr.Kind
+	// HashesAccounts says that the running hash takes in the hash of all accounts after each entry,
+	// and that a manifest's appendix begins with that hash.
+	HashesAccounts bool
 }
 
 // A Release has the rules of every cluster version that one build supports.
@@ -29,7 +32,9 @@ type Release struct {
 func ThisRelease() *Release {
 	// Version 2 changes only the protocol: a vacant seat names its last disk.
 	first := Rules{CheckpointKind: vsr.KindCheckpoint}
-	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first}}
+	third := first
+	third.HashesAccounts = true
+	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first, third}}
 }
 
 // Versions returns the cluster versions that the release supports.

@@ -44,8 +44,11 @@ func (m *Machine) load(c *storage.OpenCheckpoint) (replicatedState, error) {
 		return state, err
 	}
 	state.unloaded = nil
-	state.accounts, err = loadAccounts(c.Loader, c.Contents, m.options)
-	return state, err
+	if state.accounts, err = loadAccounts(c.Loader, c.Contents, m.options); err != nil {
+		return state, err
+	}
+	state.onAccountsRestored(c.Contents)
+	return state, nil
 }
 
 // resume sets the state from the best checkpoint on the disk.
@@ -86,6 +89,7 @@ func (m *Machine) ensureAccounts() error {
 	m.executing.Lock()
 	defer m.executing.Unlock()
 	m.state.accounts, m.state.unloaded = accounts, nil
+	m.state.onAccountsRestored(manifest)
 	m.publish()
 	return nil
 }

@@ -20,6 +20,8 @@ type replicatedState struct {
 	hash     runningHash
 	settings Settings
 	accounts *ledger.Accounts
+	// accountsHash is [ledger.Accounts.Hash] as the last entry left it, which is what peers confirm.
+	accountsHash uint64
 	// unloaded is normally nil. Otherwise accounts is empty, and the real accounts have yet to be
 	// loaded from this checkpoint, perhaps after a repair.
 	unloaded *checkpoint.Manifest
@@ -96,6 +98,10 @@ func (s *replicatedState) advance(e *vsr.Entry, shortOps int) {
 	fullBytes := int64(len(e.Encoded()) + shortOps*ledger.ShortFormSavingBytes)
 	s.entryBytes += max(fullBytes, min(vfs.BlockSize, s.settings.CheckpointBytes/vfs.BlockSize))
 	s.hashSchedule()
+	s.accountsHash = s.accounts.Hash()
+	if s.rules().HashesAccounts {
+		s.hash.add(s.accountsHash)
+	}
 }
 
 // hashSchedule adds to the running hash the numbers that decide when segments end, checkpoints
@@ -149,17 +155,29 @@ func (s *replicatedState) beginCheckpoint() {
 // manifest returns the fields of a manifest that the store can't fill in.
 func (s *replicatedState) manifest() checkpoint.Manifest {
 	manifest := checkpoint.Manifest{Base: s.applied, Hash: uint64(s.hash), Settings: s.settings.Encode()}
+	if s.rules().HashesAccounts {
+		manifest.Appendix = binary.LittleEndian.AppendUint64(nil, s.accountsHash)
+	}
 	if appendix := s.rules().Appendix; appendix != nil {
-		manifest.Appendix = appendix(s.applied)
+		manifest.Appendix = append(manifest.Appendix, appendix(s.applied)...)
 	}
 	return manifest
+}
+
+// onAccountsRestored takes the accounts' hash from the manifest that they were restored to, so that a read
+// finds an error of the restoration. A manifest from before [Rules.HashesAccounts] has no such hash.
+func (s *replicatedState) onAccountsRestored(manifest *checkpoint.Manifest) {
+	s.accountsHash = s.accounts.Hash()
+	if s.rules().HashesAccounts && len(manifest.Appendix) >= 8 {
+		s.accountsHash = binary.LittleEndian.Uint64(manifest.Appendix)
+	}
 }
 
 func (s *replicatedState) chunkBytes() int { return int(s.settings.ChunkBytes) }
 
 // A runningHash is the checksum by which replicas detect divergence. It covers every entry's hash,
-// every receipt, the balances that every transfer leaves, and the schedule of checkpoints. Each
-// step is one-to-one in both the hash and the word, so a single wrong word changes all later
+// every receipt, the balances that every transfer leaves, the hash of all accounts, and the schedule of checkpoints.
+// Each step is one-to-one in both the hash and the word, so a single wrong word changes all later
 // values. It guards against bugs and failing memory, but not against an attacker.
 type runningHash uint64
 

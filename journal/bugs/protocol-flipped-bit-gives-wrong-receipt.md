@@ -45,10 +45,32 @@ The pre-check of old retries uses only confirmed history. The simulator no longe
 **Review.** An independent review found no wrong or lost answer, also with every disk full. It ran an older build beside this one, on real processes. A new primary with only old followers answered
 all of 80,000 transfers a second, with a median latency of 62 ms. With one new follower the median at 20,000 a second fell from 66 ms to 7 ms.
 
+## An idle balance
+
+The running hash covered a balance only when a transfer touched it. So a fault that changed an idle balance together with its check word gave a wrong balance, until the next checkpoint.
+No better check word can close that: if the ledger's own code makes the wrong change, it also makes the check word.
+
+**The fix** ties every account to what peers compare. The accounts have a hash tree (`internal/ledger/hashtree.go`), and a read adds up the path from its account to the root.
+It then compares the root with the root that the last entry left. From cluster version 3, the running hash takes in that root after every entry, and each manifest and bookmark records it.
+
+| The fault changes | What finds it before a balance leaves |
+|---|---|
+| An account, its check words, and any part of its path below the root | The read's own sums |
+| The whole path, as a stray call of the ledger's code would, since the last entry | The read's comparison of the root |
+| The same, before or during the last entry | No peer confirms the running hash (version 3) |
+| The accounts as they are loaded from a checkpoint, or replayed to a bookmark | The root differs from the manifest's (version 3) |
+
+We did not have a second replica read the same accounts. Every read would then send its ids over a link that commits need.
+
+**The tests.** `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` passes as it stood. `TestAStrayTransferGivesNoWrongBalance` uses a new fault, `transfer`, which moves money by the ledger's own code. The seeds use that fault too,
+and no longer excuse any balance. See also `hashtree_test.go` in `internal/ledger`, and `TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance` in `internal/statemachine`.
+
+**The cost** is cluster version 3, a quarter of a byte for each account, and no message. Each transfer updates ten more words, and each read of an account adds up 32 accounts and about a hundred nodes.
+
 ## What remains
 
-- The hash covers a balance only when a transfer touches it. The simulator's fault `money` changes two idle balances and both check words, without any operation, and a read of those accounts is then wrong.
-  That takes errors in four words that match each other. `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` shows it, and is expected to fail. To close it, a second replica would have to read the same accounts.
-  That has not been tried. Every read would then cross a link that commits need, and an account that changes between the two readings would need a third.
+- Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
+  `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
+- The tree does not cover the table that finds an account by its id. Two flipped bits in one cell pass its parity, and a read can then call an account unknown, until the next full check, within 30 s.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.

@@ -23,7 +23,7 @@ import (
 // A Target is a part of the state.
 type Target string
 
-// The targets. Every target but Money has one bit flipped.
+// The targets. Every target but Money and Transfer has one bit flipped.
 const (
 	Balance Target = "balance"
 	Terms   Target = "terms"  // an account's attributes: id, currency or overdraft
@@ -32,12 +32,16 @@ const (
 	Hash    Target = "hash"   // the running state hash, which stands for any wrong outcome
 	// Schedule is a counter or a setting that decides where the next checkpoint falls.
 	Schedule Target = "schedule"
-	// Money moves from one account to another. No checksum shows that, so only peers can.
+	// Money moves from one account to another, and the check words change to match.
+	// Only a read of those accounts or their neighbours shows that, or a peer.
 	Money Target = "money"
+	// Transfer moves money by the ledger's own code, as a stray call would. So all that the ledger
+	// keeps about its accounts changes to match.
+	Transfer Target = "transfer"
 )
 
 // Targets lists them all.
-var Targets = []Target{Balance, Terms, Table, Record, Hash, Schedule, Money}
+var Targets = []Target{Balance, Terms, Table, Record, Hash, Schedule, Money, Transfer}
 
 // An Injector corrupts the replicas of one cluster. The zero value is ready for use.
 //
@@ -97,6 +101,12 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 		amount := 1 + random.Int64N(1<<40)
 		miscalculate(accounts, one, -amount)
 		miscalculate(accounts, other, amount)
+	case Transfer:
+		stray := ledger.StoredRecord{Parties: ledger.Parties{Debit: one, Credit: other}}
+		stray.Op, stray.Outcome = ledger.Op{Kind: ledger.Transfer, Amount: 1 + random.Int64N(1<<40)}, ledger.Applied
+		if !(*pointer[*ledger.Accounts](accounts)).Redo([]ledger.StoredRecord{stray}) {
+			return errors.New("a balance would overflow")
+		}
 	case Terms:
 		terms := row(field(accounts, "directory", "pages"), one)
 		term := field(terms, []string{"id", "overdraft", "currency"}[random.IntN(3)])

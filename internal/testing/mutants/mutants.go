@@ -68,6 +68,7 @@ var mutants = []mutant{
 	{name: "one-peer-outvotes", patches: []patch{{"health/comparison.go", `worst = max(worst, Disputed)`, `worst = Outvoted`}}},
 	{name: "accounts-are-not-verified", patches: []patch{{"storage/flush.go", `f.corruption.Report(f.State.Verify(part.Rows))`, ``}}},
 	{name: "any-hash-releases-answers", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/crosscheck.go", `known && hash == m.Hash && `, `known && hash != 0 && `}}},
+	{name: "accounts-are-not-hashed", tests: []string{"./internal/testing/sim", "-run=StrayTransfer"}, patches: []patch{{"statemachine/state.go", `s.hash.add(s.accountsHash)`, ``}}},
 	{name: "any-claim-is-believed", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/crosscheck.go", `known && hash == m.Hash {`, `known && hash != 0 {`}}},
 	{name: "unconfirmed-history-answers-retries", tests: []string{"./internal/testing/sim", "-run=WrongComputation"}, patches: []patch{{"replica/hosts.go", `.Position > confirmed {`, `.Position > confirmed && false {`}}},
 	{name: "diverged-replica-answers", patches: []patch{

@@ -20,7 +20,9 @@ var KindCheckpoint = vsr.DefineKind(128, "next-checkpoint")
 // Release returns the release.
 func Release() *statemachine.Release {
 	release := statemachine.ThisRelease()
-	release.Rules = append(release.Rules, statemachine.Rules{Decline: decline, Appendix: appendix, CheckpointKind: KindCheckpoint})
+	next := release.Rules[len(release.Rules)-1]
+	next.Decline, next.Appendix, next.CheckpointKind = decline, appendix, KindCheckpoint
+	release.Rules = append(release.Rules, next)
 	return release
 }
 

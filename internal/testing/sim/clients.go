@@ -259,7 +259,7 @@ func (w *world) checkRead(r *request, query replica.Query, floor ledger.Position
 	}
 	for i, id := range query.Accounts {
 		reference.oldestAt(a.AccountsAt)
-		if got, want := a.Accounts[i], reference.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want && !r.excused() {
+		if got, want := a.Accounts[i], reference.account(id, a.AccountsAt); (got == nil) != (want == nil) || got != nil && *got != *want {
 			violate(order, "%v read account %v at position %d as %+v, not %+v", r.at, id, a.AccountsAt, got, want)
 		}
 	}

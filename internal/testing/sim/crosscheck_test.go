@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
 // newMiscomputingCluster returns a cluster in which one replica declines to open any further account.
@@ -115,7 +116,6 @@ func TestBeaconsAloneConfirmAnswers(t *testing.T) {
 
 // Two idle balances change together with their check words, and no operation is executed.
 func TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "write x at 0", "wait 1", "corrupt 0 money")
 	r := s.read(s.process("0"), replica.Query{Accounts: []ledger.ID{s.writes["w"].ID}})
@@ -123,4 +123,39 @@ func TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance(t *testing.T) {
 	if r.ended && r.err == nil && r.answer.Accounts[0].Balance != 0 {
 		t.Errorf("an account that was never paid has a balance of %d", r.answer.Accounts[0].Balance)
 	}
+}
+
+// The ledger's own code moves the money, so the accounts are consistent. Once another entry has been executed,
+// nothing on that replica shows the fault. The held beacons keep the replica from learning of it.
+func TestAStrayTransferGivesNoWrongBalance(t *testing.T) {
+	for name, then := range map[string]string{"at rest": "wait 1", "after another entry": "write y at 0"} {
+		t.Run(name, func(t *testing.T) {
+			s := &script{t: t}
+			s.playLines("cluster 3", "write w at 0", "write x at 0", "wait 1", "hold marks Beacon all -> 1", "corrupt 1 transfer", then, "expect executed 1")
+			query := replica.Query{Accounts: []ledger.ID{s.writes["w"].ID}}
+			s.read(s.process("1"), query) // the oracle checks any answer
+			s.playLines("wait 2", "lift marks", "expect probe diverged replica is repaired", "expect ready 1")
+			r := s.read(s.process("1"), query)
+			s.runUntil(election, func() bool { return r.ended })
+			if !r.ended || r.err != nil {
+				t.Errorf("after the repair, the read has ended: %t, with the error %v", r.ended, r.err)
+			}
+		})
+	}
+}
+
+// An earlier cluster version fixes what the state hash covers, and that lacks the accounts' hash.
+func TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	s := &script{t: t}
+	s.playLines("cluster 3 blank", "power-cut all")
+	s.plan.firstVersion = true
+	s.playLines("start all", "init 0", "await votes all", "write w at 0", "write x at 0", "wait 1")
+	p := s.process("1")
+	if err := s.memoryFaults.Corrupt(p.replica.Store(), memfault.Transfer, s.rand); err != nil {
+		t.Fatal(err)
+	}
+	s.playLines("write y at 0", "expect executed 1")
+	s.read(p, replica.Query{Accounts: []ledger.ID{s.writes["w"].ID}}) // the oracle checks any answer
+	s.playLines("wait 2")
 }

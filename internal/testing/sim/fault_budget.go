@@ -21,7 +21,6 @@ type disk struct {
 	damage              []damagedFile // corruption that may not have been repaired yet
 	everDamaged         bool          // a sector has been corrupted or made unreadable
 	memoryEverCorrupted bool          // a process on this disk had corrupt memory, and may have left a wrong bookmark
-	everExcusable       bool          // one of those faults was excusable; see memoryCorruption
 	copied              bool          // a rebuild has begun to copy a peer's checkpoint to this disk
 	promised            vsr.View      // the highest view that a process has claimed to have stored on this disk
 }

@@ -1,23 +1,19 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
+	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A memoryCorruption is what the simulator knows to be wrong with a process's memory.
 //
-// No fault excuses a wrong receipt or look-up. After money has moved without an operation, which no
-// hash covers until the accounts are next used, the process may give a wrong balance until that is found.
-// The oracle allows nothing else: no replica may commit a wrong checkpoint, no other replica's
-// state may become wrong, and the process must detect the fault before it commits a later
-// checkpoint.
+// No fault excuses a wrong receipt, balance or look-up. No replica may commit a wrong checkpoint, no
+// other replica's state may become wrong, and the process must detect the fault before it commits
+// a later checkpoint.
 type memoryCorruption struct {
 	undetected bool
-	excusable  bool // no check can find the fault before a balance leaves
 	// wrong says that the state may be wrong. It stays true after detection, until the state is
 	// rolled back.
 	wrong bool
@@ -29,8 +25,6 @@ type memoryCorruption struct {
 	// foundWithoutCheckpoint says that the fault must be detected even if no checkpoint is ever
 	// made.
 	foundWithoutCheckpoint bool
-
-	foundAt time.Duration // when the last excusable fault was found
 }
 
 // corruptMemory changes one part of a replica's state. It often wipes a disk soon afterwards, so
@@ -55,14 +49,15 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 	if c.wrong {
 		return false
 	}
+	if version := store.State().Applied.Roster.Version; target == memfault.Transfer && !nextversion.Release().At(version).HashesAccounts {
+		target = memfault.Money // the most that an earlier cluster version withstands
+	}
 	if w.memoryFaults.Corrupt(store, target, w.rand) != nil {
 		return false
 	}
 	w.note("%v's memory is corrupted: %s", p, target)
 	w.probes["sim: memory is corrupted"]++
 	c.undetected, c.wrong, c.after = true, true, store.State().Applied.Index
-	c.excusable = target == memfault.Money
-	p.disk.everExcusable = p.disk.everExcusable || c.excusable
 	c.foundWithoutCheckpoint = target == memfault.Balance || target == memfault.Terms || target == memfault.Table
 	if target == memfault.Record {
 		c.after = 0 // the bytes may be on the disk already, or be about to expire
@@ -75,7 +70,7 @@ func (w *world) corrupt(p *process, target memfault.Target) bool {
 func (p *process) inheritCorruption() {
 	state := p.replica.Store().State()
 	if p.disk.memoryEverCorrupted && state.Applied.Index > state.Checkpoint.Base.Index {
-		p.corruption = memoryCorruption{undetected: true, wrong: true, excusable: p.disk.everExcusable}
+		p.corruption = memoryCorruption{undetected: true, wrong: true}
 	}
 }
 
@@ -86,9 +81,6 @@ func (p *process) followCorruption(probe string) {
 	switch probe {
 	case "replica finds that it has diverged":
 		c.undetected = false
-		if c.excusable {
-			c.foundAt = w.now
-		}
 	case "replica is outvoted":
 		if !c.wrong {
 			violate(order, "%v was outvoted, and its state is right", p)
@@ -98,9 +90,6 @@ func (p *process) followCorruption(probe string) {
 			violate(soundness, "%v is in a dispute, and no memory was ever corrupted", p)
 		}
 	case "store: rolled back", "store: installed a checkpoint":
-		if c.undetected && c.excusable {
-			c.foundAt = w.now
-		}
 		c.undetected, c.wrong, c.after = false, false, 0
 	}
 }
@@ -112,12 +101,6 @@ func (w *world) checkDetection(p *process, checkpoint vsr.Index) {
 	if overdue && p.replica.Store().State().Corruption == nil {
 		violate(order, "%v committed checkpoint %d, and has not noticed that its memory was corrupted at %d", p, checkpoint, c.after)
 	}
-}
-
-// excused reports whether a request was under way while its replica had an undetected, excusable fault.
-func (r *request) excused() bool {
-	c := &r.at.corruption
-	return c.undetected && c.excusable || c.foundAt != 0 && r.began <= c.foundAt
 }
 
 // checkNotDiverged is called when a process has answered a read.
@@ -137,7 +120,7 @@ func (w *world) requireMemoryRepair() {
 	if !w.memoryEverCorrupted {
 		return
 	}
-	// The other faults show at the next checkpoint. After that, no answer is excused.
+	// The other faults show at the next checkpoint.
 	after := w.oracle.committed.Index
 	w.require("a checkpoint is made", w.retryUntilAnswered(0, func(p *process) *request {
 		r, change := w.begin(p), w.newSettingsChange(func(*statemachine.Settings) {})

@@ -1,0 +1,83 @@
+package ledger
+
+// Each node of a hash tree has treeFanout children. With treeLevels levels below the root, a read
+// of one among 100 million accounts adds up 32 accounts and fewer than 200 nodes.
+const (
+	treeFanoutBits = 5
+	treeFanout     = 1 << treeFanoutBits
+	treeLevels     = 4
+)
+
+// A hashTree is a Merkle tree over all accounts, built on an incremental hash: a node is the sum of
+// its children, modulo 2⁶⁴. So a transfer updates one word on each level, and reads no other account.
+//
+// The tree ties an idle account to something that peers compare. A check word cannot do that, since
+// a fault may change an account and its check word together. However many words a fault changes, either
+// the account no longer adds up to the root, which [Accounts.Get] finds, or the root differs from the peers' root.
+type hashTree struct {
+	levels [treeLevels][]uint64 // the children of the first level are accounts
+	root   uint64
+}
+
+// Hash returns a hash of all accounts, with their balances. It depends only on the accounts, and not
+// on how they came to be. It is part of the state hash, so it must never change.
+func (a *Accounts) Hash() uint64 { return a.tree.root }
+
+// balanceHash is SplitMix64's finaliser. For one account, no two balances have the same hash.
+func balanceHash(o Ordinal, balance int64) uint64 {
+	h := uint64(balance) + uint64(o)*0x9e3779b97f4a7c15
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>27) * 0x94d049bb133111eb
+	return h ^ h>>31
+}
+
+// insert adds the hash of a new account, whose ordinal is the next.
+func (t *hashTree) insert(o Ordinal, hash uint64) {
+	node := int(o - 1)
+	for level := range t.levels {
+		node >>= treeFanoutBits
+		if node == len(t.levels[level]) {
+			t.levels[level] = append(t.levels[level], 0)
+		}
+	}
+	t.add(o, hash)
+}
+
+// update takes in a change of an account's balance.
+func (t *hashTree) update(o Ordinal, before, after int64) {
+	t.add(o, balanceHash(o, after)-balanceHash(o, before))
+}
+
+func (t *hashTree) add(o Ordinal, difference uint64) {
+	node := int(o - 1)
+	for level := range t.levels {
+		node >>= treeFanoutBits
+		t.levels[level][node] += difference
+	}
+	t.root += difference
+}
+
+// addsUp reports whether an account and its siblings add up to their parent, and so on up to the root.
+func (a *Accounts) addsUp(o Ordinal) bool {
+	node := int(o-1) >> treeFanoutBits
+	var sum uint64
+	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
+		sibling := Ordinal(i + 1)
+		page, row := sibling.locate()
+		sum += a.directory.attributes(sibling).checksum(sibling) + balanceHash(sibling, a.balances[page][row])
+	}
+	for level, siblings := range a.tree.levels {
+		if siblings[node] != sum {
+			return false
+		}
+		node >>= treeFanoutBits
+		if level < treeLevels-1 {
+			siblings = siblings[node*treeFanout : min((node+1)*treeFanout, len(siblings))]
+		}
+		sum = 0
+		for _, hash := range siblings {
+			sum += hash
+		}
+	}
+	return sum == a.tree.root
+}

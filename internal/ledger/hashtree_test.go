@@ -1,0 +1,41 @@
+package ledger
+
+import "testing"
+
+// A fault may change any number of the words between an account and the root, and change them to match.
+func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
+	const count = 2*treeFanout*treeFanout*treeFanout + 1
+	for _, o := range []Ordinal{1, treeFanout, treeFanout + 1, count - 1, count} {
+		a := openedAccounts(count)
+		id, sound := a.directory.ID(o), a.Hash()
+		if a.Get(id); a.directory.Corruption() != nil {
+			t.Fatalf("sound account %d fails its check", o)
+		}
+		page, row := o.locate()
+		before := a.Balance(o)
+		a.balances[page][row], a.checks[page][row] = before+1, balanceCheck(before+1)
+		difference := balanceHash(o, before+1) - balanceHash(o, before)
+		for level := 0; level <= treeLevels; level++ {
+			if a.Get(id); !a.directory.table.corrupt.Swap(false) {
+				t.Errorf("account %d passes its check, with %d levels changed to match", o, level)
+			}
+			if level < treeLevels {
+				a.tree.levels[level][(o-1)>>(treeFanoutBits*(level+1))] += difference
+			}
+		}
+		a.tree.root += difference
+		if a.Get(id); a.directory.Corruption() != nil || a.Hash() == sound {
+			t.Errorf("a tree that matches account %d fails its check, or has the old hash", o)
+		}
+	}
+}
+
+func TestAWrongOverdraftWithAMatchingCheckWordFailsItsRead(t *testing.T) {
+	a := openedAccounts(100)
+	wrong := a.directory.attributes(50)
+	wrong.overdraft += 1000
+	wrong.check = wrong.checkWord()
+	if a.Get(wrong.id); a.directory.Corruption() == nil {
+		t.Error("the account passes its check")
+	}
+}
