@@ -109,7 +109,7 @@ type Write struct {
 // A PreparedWrite is a write for which the work that needs no loop has been done.
 type PreparedWrite struct {
 	Write // with Ops in the log's short form
-	// ArrivedAt is the time from which the write's timeout runs.
+	// ArrivedAt is the time from which the write's timeout runs. It was read before Ops were shortened.
 	ArrivedAt time.Duration
 	// PossibleDuplicates are the operations that may be retries of old operations, in order.
 	PossibleDuplicates []statemachine.PossibleDuplicate
@@ -273,8 +273,8 @@ func replicatedBytes(state *vsr.State) int64 {
 	return state.AppendedBytes - state.UnwrittenBytes
 }
 
-// Close fails every unanswered write.
-func (g *Gateway) Close() {
+// FailAll fails every unanswered write.
+func (g *Gateway) FailAll() {
 	for _, q := range g.leavePrecheck(anyRequest) {
 		g.enqueueUnanswered(q)
 	}

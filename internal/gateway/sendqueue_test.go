@@ -36,7 +36,7 @@ func TestAWriteThatNeverLeavesItsSendQueueIsRefused(t *testing.T) {
 	}{
 		"its deadline passes": {func(f *fixture) { f.tick(time.Second) }, ErrDeadline},
 		"the primary is lost": {func(f *fixture) { f.Tick(f.now, &f.state, Route{Lost: true}) }, ErrNotReady},
-		"the gateway closes":  {(*fixture).Close, ErrNotReady},
+		"the gateway closes":  {(*fixture).FailAll, ErrNotReady},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -47,6 +47,8 @@ type machine struct {
 	replica  *Replica
 	distance time.Duration // a frame takes the sum of its two ends' distances
 	forwards int           // how many batches it has sent to the primary
+
+	losesForwards bool
 }
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
@@ -160,6 +162,9 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 	_, message, _ := DecodeFrame(m.slot, frame)
 	if _, ok := message.(gateway.Forward); ok {
 		m.forwards++
+		if m.losesForwards {
+			return
+		}
 	}
 	peer.after(m.distance+peer.distance, func() { peer.replica.Receive(m.slot, frame, nil) })
 }

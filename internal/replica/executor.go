@@ -45,6 +45,7 @@ type executor struct {
 	flowControl *flowControl
 	admission   *flow.Admission
 	afterJob    func() // starts the maintenance that a job has made due
+	failWrites  func() // fails the writes that this replica's gateway holds
 
 	jobs       int       // queued or running; at most two
 	offered    vsr.Index // the last entry given to a job
@@ -54,6 +55,7 @@ type executor struct {
 	waiting    bool      // the store took less than it was offered; try again after maintenance or a tick
 	blocked    bool      // execution needs data that is corrupt
 
+	installedAt  time.Duration // when a copied checkpoint last replaced the state; zero if none has
 	progressedAt time.Duration // when an entry was last executed, or there was none to execute
 	round        catchUpRound
 	busy         busyClock
@@ -294,7 +296,15 @@ func (x *executor) restart() {
 	x.progressedAt = x.now
 }
 
+// mayHaveInstalledSince reports whether a copied checkpoint may have replaced the state at or after a time.
+func (x *executor) mayHaveInstalledSince(t time.Duration) bool {
+	return x.installing || x.installedAt != 0 && t <= x.installedAt
+}
+
 // install switches to a checkpoint that the rebuild agent has copied.
+//
+// If retention has left nothing to compare, that checkpoint may be from another branch of a fork, whose
+// ordinals name other accounts. So no write that was put in short form before the switch may be sent after it.
 func (x *executor) install(c storage.Checkpoint, done func(error)) {
 	if err := x.protocol.CheckInstall(c.Base); err != nil {
 		done(err)
@@ -317,6 +327,8 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 				x.divergence.onInstalled()
 				x.crossCheck.restart()
 				x.sequencer.dropThrough(c.Base.Index)
+				x.installedAt = x.now
+				x.failWrites()
 				x.logEvent("installed a checkpoint", "entry", c.Base.Index, "bytes", c.Bytes)
 			}
 			done(err)

@@ -265,7 +265,7 @@ func (r *Replica) wire() {
 	r.sequencer = sequencer{shared: s, limits: limits, gateway: r.gateway, flowControl: &r.flowControl, space: &r.space, crossCheck: &r.crossCheck}
 	r.executor = executor{
 		shared: s, sequencer: &r.sequencer, divergence: &r.divergence, crossCheck: &r.crossCheck, space: &r.space, label: &r.label,
-		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run,
+		flowControl: &r.flowControl, admission: r.gateway.Admission(), afterJob: r.maintenance.run, failWrites: r.gateway.FailAll,
 	}
 	r.reader = reader{
 		shared: s, gateway: r.gateway, epoch: &r.divergence.epoch, crossCheck: &r.crossCheck,
@@ -287,7 +287,7 @@ func (r *Replica) Close() error {
 	var errs []error
 	if r.agent != nil {
 		r.stopping = true
-		r.gateway.Close()
+		r.gateway.FailAll()
 		r.crossCheck.dropAll()
 		r.reader.abandon(func(*read) bool { return true })
 		r.agent.Close()

@@ -16,18 +16,19 @@ type Write = gateway.Write
 // be old retries, and puts all operations in the log's short form. It reads only memory, and may
 // be called from any goroutine.
 func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
+	arrivedAt := r.env.Now()
 	if w.RenewUpTo > w.Horizon {
 		w.Horizon = min(r.machine.RenewHorizon(w.Horizon, w.Ops), w.RenewUpTo)
 	}
 	possible := r.machine.PossibleDuplicates(w.Ops)
 	w.Ops = r.machine.Shorten(w.Ops)
-	return gateway.PreparedWrite{Write: w, ArrivedAt: r.env.Now(), PossibleDuplicates: possible}
+	return gateway.PreparedWrite{Write: w, ArrivedAt: arrivedAt, PossibleDuplicates: possible}
 }
 
 // Submit commits a write from [Replica.Prepare], and calls done with a receipt for each operation.
 func (r *Replica) Submit(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
 	switch {
-	case !r.Ready():
+	case !r.Ready(), r.executor.mayHaveInstalledSince(w.ArrivedAt):
 		r.refuse(w.Count, ErrNotReady, done)
 	case w.Horizon != 0 && r.machine.DueToExpire(w.Horizon):
 		r.gateway.RenewHorizon()

@@ -12,9 +12,12 @@ It needs two branches that both serve clients, and the only known way to get the
 
 **The fix.** A log that has an entry of the current view is a prefix of the primary's. Until then, a gateway names its last committed entry in each `Forward`, and the primary refuses the batch unless its own log has that entry.
 
-**The test** is `TestNoBranchReadsTheAccountsOfAnotherAsItsOwn` in `internal/replica`.
+That entry is taken when a batch is sent, and the ordinals earlier. In between, a process can change branches in only one way: it installs the other branch's checkpoint, after retention has left nothing
+in it to contradict the process's own history. A test showed that a waiting transfer then paid the wrong accounts. So an install now fails every write that was shortened before it ended.
+
+**The tests** are `TestNoBranchReadsTheAccountsOfAnotherAsItsOwn` and `TestNoWriteOutlivesTheBranchThatNamedItsAccounts` in `internal/replica`.
 
 **The cost.** One wire field, just after a change of view, which earlier builds ignore. A follower that is behind the primary's whole write-ahead log has its writes refused as overloaded, until it has come within that log.
-A gateway or a primary of an earlier build makes no such check.
+A gateway or a primary of an earlier build makes no such check. The writes that a replica still holds when it installs a checkpoint are refused, or end as unknown.
 
 **Review.** An independent review read the rule, and found no ordinary failover that it disturbs. Two branches in the same view do not get past it, since a voter follows only one process in a view.
