@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"unsafe"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // memoryOf returns every part of memory that belongs to one account.
@@ -62,6 +64,16 @@ func TestAFlippedTagIsFoundAfterTheTableHasGrown(t *testing.T) {
 	for i := range 20_000 {
 		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
 	}
+	if a.Get(id) == nil && a.directory.Corruption() == nil {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestTwoFlippedBitsInACellHideNoAccount(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	a := openedAccounts(10)
+	id := a.directory.ID(5)
+	*(*cell)(unsafe.Pointer(&memoryOf(a, 5)["cell"][0])) ^= 3 << 62
 	if a.Get(id) == nil && a.directory.Corruption() == nil {
 		t.Error("the account is gone, and no check has failed")
 	}

@@ -8,7 +8,8 @@ func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
 	for _, o := range []Ordinal{1, treeFanout, treeFanout + 1, count - 1, count} {
 		a := openedAccounts(count)
 		id, sound := a.directory.ID(o), a.Hash()
-		if a.Get(id); a.directory.Corruption() != nil {
+		a.Get(id)
+		if a.directory.Corruption() != nil {
 			t.Fatalf("sound account %d fails its check", o)
 		}
 		page, row := o.locate()
@@ -16,7 +17,8 @@ func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
 		a.balances[page][row], a.checks[page][row] = before+1, balanceCheck(before+1)
 		difference := balanceHash(o, before+1) - balanceHash(o, before)
 		for level := 0; level <= treeLevels; level++ {
-			if a.Get(id); !a.directory.table.corrupt.Swap(false) {
+			a.Get(id)
+			if !a.directory.table.corrupt.Swap(false) {
 				t.Errorf("account %d passes its check, with %d levels changed to match", o, level)
 			}
 			if level < treeLevels {
@@ -24,7 +26,8 @@ func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
 			}
 		}
 		a.tree.root += difference
-		if a.Get(id); a.directory.Corruption() != nil || a.Hash() == sound {
+		a.Get(id)
+		if a.directory.Corruption() != nil || a.Hash() == sound {
 			t.Errorf("a tree that matches account %d fails its check, or has the old hash", o)
 		}
 	}
@@ -35,7 +38,8 @@ func TestAWrongOverdraftWithAMatchingCheckWordFailsItsRead(t *testing.T) {
 	wrong := a.directory.attributes(50)
 	wrong.overdraft += 1000
 	wrong.check = wrong.checkWord()
-	if a.Get(wrong.id); a.directory.Corruption() == nil {
+	a.Get(wrong.id)
+	if a.directory.Corruption() == nil {
 		t.Error("the account passes its check")
 	}
 }

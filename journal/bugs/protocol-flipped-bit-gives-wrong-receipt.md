@@ -66,11 +66,13 @@ We did not have a second replica read the same accounts. Every read would then s
 and no longer excuse any balance. See also `hashtree_test.go` in `internal/ledger`, and `TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance` in `internal/statemachine`.
 
 **The cost** is cluster version 3, a quarter of a byte for each account, and no message. Each transfer updates ten more words, and each read of an account adds up 32 accounts and about a hundred nodes.
+On a very busy machine, with ten million accounts, the medians of three runs of `BenchmarkTransfer` rose from 447 to 564 ns (uniform) and from 441 to 464 ns (Zipf). That is within their noise. `BenchmarkGet` rose from 1.2 to 2.3 µs.
 
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
 - The tree does not cover the table that finds an account by its id. Two flipped bits in one cell pass its parity, and a read can then call an account unknown, until the next full check, within 30 s.
+  `TestTwoFlippedBitsInACellHideNoAccount` shows it, and is expected to fail. No path in a tree ordered by ordinals can prove that an id is absent.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
