@@ -192,6 +192,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link is not replaced |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s |
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
+| [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | open | After a failover beside two followers with thin links, the two sound members depose each other for ever, and nothing commits |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |
