@@ -82,7 +82,7 @@ func sound() *Record {
 // observed lists the rules that compare one observation with its documented value.
 var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
-	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered",
+	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
 }
 
 func everyLog(r *Record, change func([]Entry) []Entry) {

@@ -318,9 +318,13 @@ type standing struct {
 	Roster            []string
 	Ready             bool
 	Epoch             float64
-	ChangePending     bool                   `json:"change_pending"`
-	ColdStart         struct{ Trust string } `json:"cold_start"`
-	Disk              struct {
+	ClusterVersion    float64 `json:"cluster_version"`
+	Build             struct {
+		Newest float64 `json:"newest_version"`
+	}
+	ChangePending bool                   `json:"change_pending"`
+	ColdStart     struct{ Trust string } `json:"cold_start"`
+	Disk          struct {
 		Total    float64 `json:"total_bytes"`
 		Free     float64 `json:"free_bytes"`
 		Headroom float64 `json:"headroom_bytes"`

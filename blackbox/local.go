@@ -109,6 +109,7 @@ type cluster struct {
 	imageDamaged      [slots]bool
 	asideDamaged      [slots]bool
 	squeezed          bool
+	earlier           [machines]bool // which run the earlier build
 }
 
 type process struct {
@@ -206,8 +207,11 @@ func (c *cluster) found() {
 		}
 	}
 	c.members, c.standbys = []int{0, 1, 2, 3, 4}, []int{5, 6}[2-c.shape.standbys:]
+	for _, slot := range c.all() {
+		c.earlier[slot] = *earlierPath != ""
+	}
 	c.writeConfig()
-	run(*binaryPath, "certs", "--config", c.config())
+	run(c.binary(0), "certs", "--config", c.config())
 	run(*binaryPath, "certs", "--config", c.config(), "client", "surge", "--role", "write")
 	endpoints, err := dial(addresses, filepath.Join(c.root, "certs"), "write")
 	must(err)
@@ -216,7 +220,7 @@ func (c *cluster) found() {
 	record := &Record{Began: time.Now(), Retention: c.retainAge}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
-	run(*binaryPath, "init", "--config", c.config())
+	run(c.binary(0), "init", "--config", c.config())
 	l, err := startLoad(record, endpoints, c.all())
 	must(err)
 	c.load = l
@@ -260,6 +264,15 @@ func (c *cluster) start(slots ...int) {
 	}
 }
 
+func (c *cluster) startArgs(p, slot int, config string) []string {
+	args := []string{"start", "--config", config, "--slot", fmt.Sprint(slot), "--dir", c.data(p),
+		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p)}
+	if c.watermarks {
+		args = append(args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
+	}
+	return args
+}
+
 func (c *cluster) launch(p, slot int, config string) {
 	if old := c.processes[p]; old != nil && old.Signal(syscall.SIGCONT) == nil {
 		return
@@ -267,12 +280,8 @@ func (c *cluster) launch(p, slot int, config string) {
 	log, err := os.OpenFile(c.file("log", p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(*binaryPath, "start", "--config", config, "--slot", fmt.Sprint(slot), "--dir", c.data(p),
-		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p))
-	if c.watermarks {
-		cmd.Args = append(cmd.Args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
-	}
-	if c.coldWait {
+	cmd := exec.Command(c.binary(p), c.startArgs(p, slot, config)...)
+	if c.coldWait && !c.earlier[p] { // the first release lacks the flag
 		cmd.Args = append(cmd.Args, "--allow-old-disks")
 	}
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

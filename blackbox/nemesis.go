@@ -374,17 +374,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	// The runbook's restart, as soon as it is allowed, and then one failure more.
 	"maintenance": func(c *cluster, s []int) {
 		for _, slot := range s[:2] {
-			began := c.now()
-			for code := 1; code != 0; {
-				code, _ = c.command(context.Background(), "status", "--safe-to-stop", fmt.Sprint(slot))
-				if c.now() > began+3*resumeLimit {
-					c.stuck("replica %d never became safe to stop", slot)
-				}
-			}
-			c.note(fault, "terminate %d", slot)
-			c.excuse(terminated, slot)
-			c.signal(syscall.SIGTERM, slot)
-			c.observe("sigterm", 0, c.exitCode(slot, 25*time.Second), "the exit code of replica %d", slot)
+			c.stopWhenSafe(slot)
 			if slot == s[0] {
 				c.start(slot)
 			}
@@ -572,6 +562,8 @@ func (s shape) fits(name string) bool {
 		return s.tmpfs
 	case "watermark":
 		return s.watermarks
+	case upgradeEpisode:
+		return *earlierPath != ""
 	case "late-copies":
 		return s.retainAge > 0
 	}
@@ -579,7 +571,7 @@ func (s shape) fits(name string) bool {
 }
 
 func episodeNames() []string {
-	return append(slices.Sorted(maps.Keys(episodes)), salvageEpisode, lostBranchEpisode)
+	return append(slices.Sorted(maps.Keys(episodes)), upgradeEpisode, salvageEpisode, lostBranchEpisode)
 }
 
 func splitList(list string) []string {
@@ -633,6 +625,10 @@ func (c *cluster) nemesis(ctx context.Context) bool {
 		return c.now() < *duration
 	}
 	c.heal()
+	if c.fits(upgradeEpisode) {
+		c.upgrade()
+		c.endExcuses()
+	}
 	for i := 0; ctx.Err() == nil && more(i); i++ {
 		// Each episode has draws of its own, so that timing in one can't change those that follow.
 		c.draw = rand.New(rand.NewPCG(*seed, uint64(i+1)))
@@ -657,11 +653,15 @@ func (c *cluster) nemesis(ctx context.Context) bool {
 		if !c.swappable && len(c.Changes) == changes && len(c.standbys) > 0 {
 			c.observe("swap", epoch, c.known.Epoch, "the epoch after faults that were shorter than vacate, and lost no data")
 		}
-		for p := range c.excuses {
-			c.excuses[p].Store(nil)
-		}
+		c.endExcuses()
 	}
 	return true
+}
+
+func (c *cluster) endExcuses() {
+	for p := range c.excuses {
+		c.excuses[p].Store(nil)
+	}
 }
 
 func (c *cluster) takeImages() {

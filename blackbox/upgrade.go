@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// This file has the upgrade from an earlier build, which -earlier names. That build founds the cluster, so the
+// upgrade is played first, and every other episode then meets disks that the earlier build wrote.
+
+const upgradeEpisode = "upgrade"
+
+// binary returns the build that a process runs at its next start.
+func (c *cluster) binary(p int) string {
+	if c.earlier[p] {
+		return *earlierPath
+	}
+	return *binaryPath
+}
+
+// upgrade follows the runbook: it upgrades, rolls back, upgrades again, and finalises.
+func (c *cluster) upgrade() {
+	c.note(episode, "%s of %v, with load %s", upgradeEpisode, c.all(), loadAverage())
+	c.swappable = true
+	upgraded, rolledBack, upgradedAgain := c.roll(false), c.roll(true), c.roll(false)
+	defer func() {
+		for _, slot := range c.all() {
+			c.excuseShortPages(slot, 0, upgraded[slot])
+			c.excuseShortPages(slot, rolledBack[slot], upgradedAgain[slot])
+		}
+	}()
+	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
+		c.finalize(s.ClusterVersion + 1)
+	}
+	c.startTooLate(c.others()[0])
+}
+
+// roll restarts every replica on one build: standbys first, and the primary last. Faults strike while the builds are mixed.
+// It returns when each replica changed its build.
+func (c *cluster) roll(earlier bool) (changedAt [slots]time.Duration) {
+	for i, slot := range slices.Concat(c.standbys, c.followers(c.shuffled(c.members)), []int{c.primary}) {
+		if i > 0 {
+			c.expectNoFinalize()
+			c.harmAny()
+			c.heal()
+		}
+		c.stopWhenSafe(slot)
+		c.note(fault, "start %d, on the earlier build: %v", slot, earlier)
+		c.earlier[slot], changedAt[slot] = earlier, c.now()
+		c.start(slot)
+		c.expect(prompt)
+		c.settle()
+	}
+	return changedAt
+}
+
+// excuseShortPages is for the time in which a replica ran the earlier build. The first release gave short pages even with no fault.
+func (c *cluster) excuseShortPages(slot int, from, to time.Duration) {
+	c.Record.mu.Lock()
+	defer c.Record.mu.Unlock()
+	for i, call := range c.Calls {
+		if call.Kind == page && strings.HasSuffix(call.Via, fmt.Sprint(slot)) && from <= call.Start && call.End <= to {
+			c.Calls[i].HadRoom = false
+		}
+	}
+}
+
+// stopWhenSafe stops a replica as the runbook for routine work does.
+func (c *cluster) stopWhenSafe(slot int) {
+	began := c.now()
+	for code := 1; code != 0; {
+		code, _ = c.command(context.Background(), "status", "--safe-to-stop", fmt.Sprint(slot))
+		if c.now() > began+3*resumeLimit {
+			c.stuck("replica %d never became safe to stop", slot)
+		}
+	}
+	c.note(fault, "terminate %d", slot)
+	c.excuse(terminated, slot)
+	c.signal(syscall.SIGTERM, slot)
+	c.observe("sigterm", 0, c.exitCode(slot, 25*time.Second), "the exit code of replica %d", slot)
+}
+
+// harmAny harms the primary or another replica, or cuts the power.
+func (c *cluster) harmAny() {
+	if c.draw.IntN(4) == 0 {
+		c.kill(c.all()...)
+		c.start(c.all()...)
+		c.expect(able)
+		return
+	}
+	victim := []int{c.primary, c.others()[0]}[c.draw.IntN(2)]
+	c.harm(victim, []int{victim})
+	c.expect(prompt)
+}
+
+func (c *cluster) clusterVersion() float64 { return c.endpoints[c.primary].standing().ClusterVersion }
+
+// expectNoFinalize asks for the next version while some replica runs the earlier build.
+func (c *cluster) expectNoFinalize() {
+	code, text := c.command(context.Background(), "upgrade", "finalize", "--allow-absent")
+	c.observe("finalize", 1, code, "the exit code of finalize, while builds are mixed: %s", text)
+}
+
+// finalize raises the version amid faults. The exit code must say whether it rose.
+func (c *cluster) finalize(to float64) {
+	for attempt := 0; c.clusterVersion() < to; attempt++ {
+		if attempt == 10 {
+			c.stuck("a healthy cluster does not go to version %v", to)
+		}
+		var code int
+		var text string
+		done := make(chan struct{})
+		c.note(fault, "finalize version %v", to)
+		go func() {
+			defer close(done)
+			code, text = c.command(context.Background(), "upgrade", "finalize", "--to", fmt.Sprint(to), "--timeout", "3s")
+		}()
+		if attempt < 5 {
+			c.wait(60 + 8*int(c.delay.Milliseconds()))
+			c.harmAny()
+		}
+		<-done
+		c.note(role, "the command exits with %d: %q", code, text)
+		c.heal()
+		if code != 3 {
+			c.observe("finalize", code == 0, c.clusterVersion() == to, "the version is %v, after finalize exited with %d: %s", to, code, text)
+		}
+	}
+}
+
+// startTooLate starts the earlier build on a finalised disk. It must exit, and change nothing.
+func (c *cluster) startTooLate(slot int) {
+	c.stopWhenSafe(slot)
+	before := digestOf(c.data(slot))
+	ctx, cancel := context.WithTimeout(context.Background(), resumeLimit)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, *earlierPath, c.startArgs(slot, slot, c.config())...)
+	text, _ := cmd.CombinedOutput() // the exit code says the same
+	c.observe("finalize", 1, cmd.ProcessState.ExitCode(), "the exit code of the earlier build, on a finalised disk: %s", text)
+	c.observe("finalize", false, digestOf(c.data(slot)) != before, "the earlier build changed a finalised disk: %s", text)
+	c.heal()
+}
