@@ -274,6 +274,9 @@ func (r *Receiver) startPlanning() {
 
 func (r *Receiver) onPlanned(plan copyPlan, err error) {
 	c := &r.copy
+	if err == nil {
+		err = checkComparable(c.target, plan.Oldest, &r.local)
+	}
 	if err != nil {
 		c.enter(fetchingManifest)
 		r.onCopyError(err)

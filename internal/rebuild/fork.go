@@ -22,11 +22,11 @@ func (s *peerSet) exclude(now time.Duration, p *peer) {
 	p.excludedUntil = now + excludeTimeouts*s.timeout
 }
 
-// usableIn returns an inventory without its entries and checkpoints, if the donor's log ends before an era. That
+// usableBy returns an inventory without its entries and checkpoints, if the donor is shunned or its log ends in too early an era. That
 // log may be a lost branch, and a replica that is behind the fork could not tell. Blobs are asked for by their
 // hashes, so the donor may still serve those.
-func (m inventory) usableIn(era vsr.Era) inventory {
-	if m.HeadView == 0 || m.HeadView.Era() >= era {
+func (m inventory) usableBy(local *Local, donor vsr.Slot) inventory {
+	if !local.Shunned.Has(donor) && (m.HeadView == 0 || m.HeadView.Era() >= local.DonorEra) {
 		return m
 	}
 	m.Leading = false
@@ -62,6 +62,15 @@ func checkViews(c storage.Checkpoint, local *Local) error {
 		return fmt.Errorf("%w: the cluster's checkpoint at entry %v is of an earlier view than this disk's entry %d", storage.ErrReplaced, c.Base.Point, committed)
 	}
 	return nil
+}
+
+// checkComparable returns [storage.ErrReplaced] if nothing can show that a checkpoint continues this replica's history.
+// That is so if it retains none of this replica's records, and no peer remembers where this replica's era ended.
+func checkComparable(c storage.Checkpoint, oldest storage.Position, local *Local) error {
+	if local.UnprovenFrom == 0 || c.Base.View.Era() < local.UnprovenFrom || oldest <= max(local.Store.Last, 1) {
+		return nil
+	}
+	return fmt.Errorf("%w, or else it has lost nothing: it has had too many cold starts since this disk's entry %d to tell", storage.ErrReplaced, local.Commit)
 }
 
 func (r *Receiver) abandonCopy() {

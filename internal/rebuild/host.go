@@ -79,11 +79,13 @@ type Local struct {
 	Log vsr.LogID // the log that the replica belongs to; while it is zero, nothing is fetched
 	// Membership is the cluster as the replica's log shows it.
 	Membership   vsr.Membership
-	Commit       vsr.Index // the last entry that the replica holds and knows to be committed
-	CommitView   vsr.View  // that entry's view
-	HeadView     vsr.View  // the view of the log's last entry
-	DonorEra     vsr.Era   // see [vsr.State]
-	ExcludedFrom vsr.Era   // see [vsr.State]
+	Commit       vsr.Index   // the last entry that the replica holds and knows to be committed
+	CommitView   vsr.View    // that entry's view
+	HeadView     vsr.View    // the view of the log's last entry
+	DonorEra     vsr.Era     // see [vsr.State]
+	ExcludedFrom vsr.Era     // see [vsr.State]
+	UnprovenFrom vsr.Era     // see [vsr.State]
+	Shunned      vsr.SlotSet // see [vsr.State]
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index
@@ -115,6 +117,7 @@ type Local struct {
 type StoreState struct {
 	Applied    vsr.Index        // the last entry executed
 	Oldest     storage.Position // the first position that is retained
+	Last       storage.Position // the last position that has been executed
 	HasHistory bool             // at least one operation has been executed
 	Damaged    int              // the number of blobs that need repair
 

@@ -90,7 +90,7 @@ func (r *Receiver) tick(commitsSlow bool) {
 func (r *Receiver) onReply(from *peer, m any) {
 	switch m := m.(type) {
 	case inventory:
-		r.peers.onInventory(r.now, from, m.usableIn(r.local.DonorEra))
+		r.peers.onInventory(r.now, from, m.usableBy(&r.local, from.slot))
 	case pieceReply:
 		r.onPiece(from, m)
 	case logReply:

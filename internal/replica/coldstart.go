@@ -62,6 +62,11 @@ func replacedNotice(slots []int) string {
 		"bring back the disks that were last in service, or as a last resort see `ledgerlog salvage`", status.Name(slots))
 }
 
+func twoBranchesNotice(others []int) string {
+	return fmt.Sprintf("the replicas hold two branches of the log, and this one cannot go on with %s: if this lasts, keep every data directory, "+
+		"stop the machines of the branch that should not go on, and run `ledgerlog resume` without them", status.Name(others))
+}
+
 // tooManySilent returns the silent slots, if they are so many that no roll call goes on without an operator.
 func (r *Replica) tooManySilent() []int {
 	// A replica that is answering a roll call does not poll, so the beacons must agree.

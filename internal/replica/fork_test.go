@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -187,7 +186,6 @@ func TestAResumeOutranksALostBranchWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay(t *testing.T) {
-	knownbug.Open(t, "storage-lost-branch-outranks-a-resume-by-a-slow-clock")
 	f := newLostBranch(t, vsr.SetOf(4), 2, resumedCheckpoints)
 	f.clockError = -time.Hour
 	f.restart(f.withLost(clones(f.old)), f.absent)
@@ -241,7 +239,6 @@ func TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary(t *testing.T) {
 }
 
 func TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary(t *testing.T) {
-	knownbug.Open(t, "operator-lost-removal-stops-a-sound-replica")
 	c := newRestartable(t)
 	roster := c.primary().replica.state.Roster
 	c.restart(c.images(), 0)

@@ -124,7 +124,7 @@ func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
 		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, CommitView: s.Commit.View,
-		HeadView: s.Head.View, DonorEra: s.DonorEra, ExcludedFrom: s.ExcludedFrom,
+		HeadView: s.Head.View, DonorEra: s.DonorEra, ExcludedFrom: s.ExcludedFrom, UnprovenFrom: s.UnprovenFrom, Shunned: s.Shunned,
 		ReadableThrough: s.ReadableThrough, Leading: s.Leading,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying || r.awaitsCheckpoint(), Diverged: r.divergence.unresolved(),
@@ -141,7 +141,7 @@ func (r *Replica) rebuildStoreState() rebuild.StoreState {
 		s.IndexBacklog = idindex.Backlog{} // a copy would wait for it in vain
 	}
 	return rebuild.StoreState{
-		Applied: max(s.Applied.Index, r.discardedThrough), Oldest: s.Oldest, HasHistory: s.Position > 0, Damaged: s.Damaged,
+		Applied: max(s.Applied.Index, r.discardedThrough), Oldest: s.Oldest, Last: s.Position, HasHistory: s.Position > 0, Damaged: s.Damaged,
 		Checkpoint: s.Checkpoint, Checkpointing: s.Checkpointing,
 		SinceCheckpoint: s.SinceCheckpoint, CheckpointBytes: s.Settings.CheckpointBytes,
 		IndexCrowded: s.IndexBacklog.Waits(), IndexBacklogBytes: s.IndexBacklog.Bytes,

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -100,7 +99,6 @@ func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
 }
 
 func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
-	knownbug.Open(t, "storage-returning-replica-keeps-nothing-aside")
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	f.pay(25)
 	for range len(vsr.EraStarts{}) {
@@ -121,6 +119,23 @@ func TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt(t *testi
 	returning := c.machines[4]
 	returning.distance = ms
 	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter || returning.knowsOfFork() }) || returning.knowsOfFork() {
+		t.Error("the replica does not vote again, although nothing was lost")
+	}
+}
+
+func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) {
+	c := newRestartable(t)
+	for range len(vsr.EraStarts{}) + 1 {
+		c.restart(c.images(), vsr.SetOf(4))
+		c.resume(vsr.SetOf(4))
+		checkpoints(c)
+	}
+	returning := c.machines[4]
+	returning.distance = ms
+	if !c.within(time.Second, func() bool { return returning.replica.state.UnprovenFrom != 0 }) {
+		t.Fatal("a peer remembers where the replica's era ended")
+	}
+	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter }) {
 		t.Error("the replica does not vote again, although nothing was lost")
 	}
 }

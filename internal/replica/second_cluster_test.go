@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -99,10 +98,31 @@ func TestASecondClusterDoesNotDisplaceOneOfALaterEra(t *testing.T) {
 
 // Replicas that have restarted have no votes, and so can elect nobody. They look just like a lost branch.
 func TestASecondClusterDoesNotDisplaceOneThatRestartsBesideIt(t *testing.T) {
-	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
 	c := newSecondCluster(t)
 	for slot := range c.cutOff.All {
 		c.start(slot, c.disks[slot].Clone())
 	}
 	c.requireNoLoss()
+}
+
+func TestAnOperatorChoosesBetweenASecondClusterAndOneThatRestartsBesideIt(t *testing.T) {
+	for _, keepsReal := range []bool{true, false} {
+		c := newSecondCluster(t)
+		for slot := range c.cutOff.All {
+			c.start(slot, c.disks[slot].Clone())
+		}
+		c.requireNoLoss()
+		c.requireTwoBranchesAreReported()
+
+		c.cutOff = vsr.FirstSlots(2) // to each side, the other has been stopped
+		c.runFor(10 * time.Second)
+		if !keepsReal {
+			c.pay(1)
+			continue
+		}
+		c.resume(vsr.SetOf(2) | vsr.SetOf(3) | vsr.SetOf(4))
+		if primary := c.machines[0].replica; !primary.protocol.Accepting() || !primary.log.Has(c.acknowledged) {
+			t.Error("the real cluster has not resumed")
+		}
+	}
 }

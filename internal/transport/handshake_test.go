@@ -234,7 +234,7 @@ func TestOnlyARemovedPeerIsToldOfItsRemoval(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		var removed atomic.Bool
 		var told atomic.Pointer[vsr.Removal]
-		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12}
+		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12, Serving: true}
 		a := n.start(0, func(c *Config) {
 			c.RemovalOf = func(vsr.Slot) (vsr.Removal, bool) { return removal, removed.Load() }
 		})

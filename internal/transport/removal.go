@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -10,6 +11,9 @@ import (
 // removal from the protocol. A listener therefore gives the removal as its reason for refusing the hello.
 // An older build only logs that reason. This build also parses it, so its wording must never change.
 const removalFormat = "slot %d is not in epoch %d of log %x, because it has been removed"
+
+// servingSuffix follows that reason if [vsr.Removal.Serving] is set.
+const servingSuffix = ", and the cluster is serving"
 
 // explainRevocation returns the reason to give a replica whose certificate is revoked.
 func (t *Transport) explainRevocation(slot vsr.Slot, revoked error) error {
@@ -20,7 +24,11 @@ func (t *Transport) explainRevocation(slot vsr.Slot, revoked error) error {
 	if !removed {
 		return revoked
 	}
-	return fmt.Errorf(removalFormat, removal.Slot, removal.Epoch, removal.Log[:])
+	suffix := ""
+	if removal.Serving {
+		suffix = servingSuffix
+	}
+	return fmt.Errorf(removalFormat+"%s", removal.Slot, removal.Epoch, removal.Log[:], suffix)
 }
 
 // reportRemoval calls [Config.Removed] if an authenticated peer's reason for refusing us is a removal.
@@ -29,7 +37,7 @@ func (t *Transport) reportRemoval(from vsr.Slot, reason string) {
 	var log []byte
 	_, err := fmt.Sscanf(reason, removalFormat, &removal.Slot, &removal.Epoch, &log)
 	if err == nil && len(log) == len(removal.Log) && t.config.Removed != nil {
-		removal.Log = vsr.LogID(log)
+		removal.Log, removal.Serving = vsr.LogID(log), strings.HasSuffix(reason, servingSuffix)
 		t.config.Removed(from, removal)
 	}
 }

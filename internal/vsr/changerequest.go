@@ -97,8 +97,8 @@ func (r *Replica) endChange(err error) {
 }
 
 // ErrRemoved reports that this replica's slot is no longer part of the cluster.
-var ErrRemoved = errors.New("this replica has been removed from the cluster; stop it for good and erase its directory, " +
-	"and add its slot again only with a blank one")
+var ErrRemoved = errors.New("this replica has been removed from the cluster; stop it for good, " +
+	"keep its directory until `ledgerlog status` shows a primary and no longer lists it, and add its slot again only with a blank one")
 
 // stopIfRemoved stops a process that has been part of the cluster, if a report shows a working
 // primary whose log lacks this slot. A blank process goes on waiting, because it may be about to be added.
@@ -119,11 +119,14 @@ type Removal struct {
 	Slot  Slot
 	Log   LogID
 	Epoch uint64 // of that roster
+	// Serving says that the peer votes and follows a working primary, so its log is not a lost branch.
+	Serving bool
 }
 
 // OnRemoval stops this process on a peer's evidence. The peer may be behind, so the evidence is ignored if this
 // log has a later change of members, which may have added the slot again. A disk without history may have yet
-// to copy that change, so its process stops only once a quorum of the members have given such evidence.
+// to copy that change, and a peer that is not serving may have its evidence from a lost branch of the log. In
+// those cases the process stops only once a quorum of the members have given evidence.
 //
 // A replica that has a working primary has not been removed, or soon will have no primary. The evidence
 // may then be from a lost branch of the log, and true evidence comes again with each dial.
@@ -136,7 +139,7 @@ func (r *Replica) OnRemoval(from Slot, removal Removal) {
 		return
 	}
 	r.recovery.removedBy |= SetOf(from)
-	if r.hardState.EverSeated || r.Membership().HasQuorum(r.recovery.removedBy) {
+	if r.hardState.EverSeated && removal.Serving || r.Membership().HasQuorum(r.recovery.removedBy) {
 		r.err = ErrRemoved
 	}
 }

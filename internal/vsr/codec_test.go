@@ -77,6 +77,8 @@ func sampleMessages() []Message {
 		Report{Unchecked: true},
 		LogEnd{Head: samplePoint(5), Entries: log[1:3]},
 		ChangeRequest{Change: Change{AllowOldDisks: true}},
+		Poll{Objects: true},
+		Report{Eras: EraStarts{{Era: 3, AfterIndex: 2, AfterView: 1, Fingerprint: 1 << 31}}},
 	}
 }
 

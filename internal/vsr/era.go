@@ -8,7 +8,7 @@ import "time"
 // and checkpoint names its view, and so shows which of two branches the cluster went on with.
 //
 // Any higher view is safe, and within the fault budget there is only one branch. So the clock that numbers
-// the eras has no bearing on the promises.
+// the eras has no bearing on the promises. Nor does it choose between two branches that both began eras: see lineage.go.
 
 // An Era is a range of consecutive views.
 type Era uint64
@@ -35,7 +35,7 @@ func (r *Replica) newEra(reports *peerReports) View {
 	}
 	r.probe("roll call begins an era")
 	byClock := Era(min(max(r.wall/int64(time.Second)-eraEpoch, 0), maxClockEra))
-	return max(byClock, r.log.head().View.Era()+1).Start()
+	return max(byClock, r.eraAboveRivals(reports)).Start()
 }
 
 // supersedes reports whether a peer's committed entry is on a branch that the cluster has left: this log
@@ -51,8 +51,12 @@ func (r *Replica) holdsLongerBranch(report peerReport) bool {
 
 // seesRivalCluster reports whether the disks with a longer, superseded branch are a quorum of their own members. The call
 // that began the later era cannot have heard a quorum of those members. So this log may be the work of old
-// disks, and the other branch the real cluster's. Only an operator can tell.
+// disks, and the other branch the real cluster's. Only an operator can tell. The same holds if a quorum of other
+// disks object to this branch.
 func (r *Replica) seesRivalCluster(reports *peerReports) bool {
+	if r.branches.objectors != 0 {
+		return true
+	}
 	rivals := reports.where(func(report peerReport) bool { return report.History && r.holdsLongerBranch(report) })
 	return rivals.Where(func(slot Slot) bool { return reports[slot].Membership.HasQuorum(rivals) }) != 0
 }

@@ -69,7 +69,7 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	if r.defendsBranch() {
 		r.loseContact()
 	}
-	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter {
+	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter || r.branches.objectsTo.Has(from.Slot) {
 		c.since, c.sinceSent = r.now, m.Sent
 	}
 	if min(r.now-c.since, m.Sent-c.sinceSent) > contradictionTimeouts*r.tuning.Election {

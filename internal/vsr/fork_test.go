@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // branch returns count entries of one view that follow a point.
@@ -176,7 +174,7 @@ func TestOnlyAPlausibleStartOfAnEraExcludesAReplica(t *testing.T) {
 		{Era: 2}: 0,
 	} {
 		r := newForkedReplica()
-		r.compareEraStarts(peerReport{r.primary, Report{Commit: commit, Eras: EraStarts{start}}})
+		r.compareEraStarts(peerReport{from: r.primary, Report: Report{Commit: commit, Eras: EraStarts{start}}})
 		if got := r.State().ExcludedFrom; got != want {
 			t.Errorf("%+v excludes the replica from era %d, want %d", start, got, want)
 		}
@@ -195,7 +193,7 @@ func TestAPrimaryThatHoldsEveryCommitEndsAnExclusion(t *testing.T) {
 func TestALaterEraDoesNotHideALongerBranchWithAWorkingPrimary(t *testing.T) {
 	r := newForkedReplica()
 	r.log.resetTo(Base{Point: Point{Index: 6, View: Era(1).Start()}})
-	r.recordAttendance(peerReport{r.primary, Report{InTouch: true, Commit: Point{Index: 9, View: laterView}}})
+	r.recordAttendance(peerReport{from: r.primary, Report: Report{InTouch: true, Commit: Point{Index: 9, View: laterView}}})
 	if !r.hearsOfLaterPrimary() {
 		t.Error("the replica may call the roll")
 	}
@@ -204,7 +202,6 @@ func TestALaterEraDoesNotHideALongerBranchWithAWorkingPrimary(t *testing.T) {
 // A resume goes on from entry 2. The power fails once a disk has stored the era's start, but before any entry shows the
 // commit. So the next roll call undoes the resume, and goes on from entry 7.
 func TestTheStartOfAnEraThatWasUndoneExcludesNobody(t *testing.T) {
-	knownbug.Open(t, "storage-undone-resume-excludes-a-sound-replica")
 	var state HardState
 	var peer *Replica
 	for _, tail := range [][]*Entry{
@@ -217,7 +214,7 @@ func TestTheStartOfAnEraThatWasUndoneExcludesNobody(t *testing.T) {
 		state = peer.hardState
 	}
 	r := newForkedReplica()
-	r.compareEraStarts(peerReport{r.primary, Report{Commit: peer.log.committed.Point, Eras: state.Eras}})
+	r.compareEraStarts(peerReport{from: r.primary, Report: Report{Commit: peer.log.committed.Point, Eras: state.Eras}})
 	if era := r.State().ExcludedFrom; era != 0 {
 		t.Errorf("the replica holds a prefix of its peer's log, and is excluded from era %d", era)
 	}

@@ -2,6 +2,7 @@ package vsr
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -11,7 +12,7 @@ import (
 //
 //   - The disk does not show that its last entries had committed. They are handed to the host before they are dropped.
 //   - The cluster has trimmed and expired everything up to the disk's last entry. So each replica remembers
-//     where the latest eras began, and tells any replica that is recovering.
+//     where the latest eras began, and tells any replica that polls it.
 
 // An EraStart says where the committed log entered an era.
 type EraStart struct {
@@ -19,18 +20,34 @@ type EraStart struct {
 	// The index and the view of the last entry before the era.
 	AfterIndex Index
 	AfterView  View
+	// Fingerprint is the start of the hash of the era's first entry. Two calls from one image may choose the same era.
+	// It is zero if an earlier build recorded the start.
+	Fingerprint uint32
 }
 
 // EraStarts lists the latest starts of eras, newest first, and then zeros. Any of them may be missing.
 type EraStarts [8]EraStart
 
 func (starts *EraStarts) add(start EraStart) {
-	if slices.Contains(starts[:], start) {
+	if slices.ContainsFunc(starts[:], func(known EraStart) bool { return known.Era == start.Era }) {
 		return
 	}
 	all := append(slices.Clone(starts[:]), start)
 	slices.SortStableFunc(all, func(a, b EraStart) int { return cmp.Compare(b.Era, a.Era) })
 	copy(starts[:], all)
+}
+
+// dropAfter forgets the starts of the eras after a given one.
+func (starts *EraStarts) dropAfter(era Era) {
+	_ = slices.DeleteFunc(starts[:], func(start EraStart) bool { return start.Era > era }) // zeroes the rest of the array
+}
+
+// conflicts reports whether two logs have begun the same era with different entries.
+func (s EraStart) conflicts(other EraStart) bool {
+	if s.Fingerprint == 0 || other.Fingerprint == 0 {
+		s.Fingerprint = other.Fingerprint
+	}
+	return s.Era == other.Era && s != other
 }
 
 // excludes reports whether a committed entry is from before the era, and yet beyond the point at which the era began.
@@ -47,8 +64,10 @@ func (s EraStart) fitsBefore(committed Point) bool {
 // recordEraStarts notes each era that begins among the entries which are about to be committed.
 func (r *Replica) recordEraStarts(through Index) {
 	for i := r.log.committed.Index; i < through; i++ {
-		if last, era := r.log.pointAt(i), r.log.at(i+1).View.Era(); i > 0 && era > last.View.Era() {
-			r.hardState.Eras.add(EraStart{Era: era, AfterIndex: last.Index, AfterView: last.View})
+		if last, first := r.log.pointAt(i), r.log.at(i+1); i > 0 && first.View.Era() > last.View.Era() {
+			r.hardState.Eras.add(EraStart{
+				Era: first.View.Era(), AfterIndex: last.Index, AfterView: last.View, Fingerprint: binary.LittleEndian.Uint32(first.Hash[:]),
+			})
 		}
 	}
 }
@@ -73,6 +92,20 @@ func (r *Replica) compareEraStarts(report peerReport) {
 			r.hardState.Eras.add(start)
 		}
 	}
+}
+
+// unprovenFrom returns the era after that of this log's last commit, if peers have gone on to later eras, and
+// none of them remembers where the first of those began. Otherwise it returns zero.
+func (r *Replica) unprovenFrom(own lineage) Era {
+	era := own.commit.View.Era()
+	later := r.peersWhose(own.trailsByAnEra)
+	leavesEra := func(s EraStart) bool { return s.AfterView.Era() <= era && era < s.Era }
+	remembers := func(peer peerLineage) bool { return slices.ContainsFunc(peer.starts, leavesEra) }
+	if !r.log.founded() || later == 0 || later&r.peersWhose(remembers) != 0 {
+		return 0
+	}
+	r.probe("no peer remembers where this log's era ended")
+	return era + 1
 }
 
 // mayBeLostWrites returns those of some dropped entries that a client may have been told of. Those are the entries

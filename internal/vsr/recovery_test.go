@@ -77,7 +77,7 @@ func TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval(t *testing.T) {
 	ours, members := LogID{1}, FirstSlots(3)
 	roster := Roster{Log: ours, Members: members, Standbys: SetOf(3), Epoch: 5}
 	seated := Disk{HardState: HardState{EverSeated: true}, Base: Base{Point: Point{Index: 1}, Roster: roster}}
-	removal := Removal{Slot: 3, Log: ours, Epoch: 6}
+	removal, notServing := Removal{Slot: 3, Log: ours, Epoch: 6, Serving: true}, Removal{Slot: 3, Log: ours, Epoch: 6}
 	for name, test := range map[string]struct {
 		disk    Disk
 		removal Removal
@@ -85,6 +85,8 @@ func TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval(t *testing.T) {
 		want    error
 	}{
 		"one peer":                        {seated, removal, SetOf(0), ErrRemoved},
+		"one peer that is not serving":    {seated, notServing, SetOf(0), nil},
+		"a quorum that is not serving":    {seated, notServing, SetOf(0) | SetOf(2), ErrRemoved},
 		"before the slot was added again": {seated, Removal{Slot: 3, Log: ours, Epoch: 4}, members, nil},
 		"another log":                     {seated, Removal{Slot: 3, Log: LogID{2}, Epoch: 6}, members, nil},
 		"another slot":                    {seated, Removal{Slot: 4, Log: ours, Epoch: 6}, members, nil},

@@ -34,6 +34,14 @@ type State struct {
 	DonorEra Era
 	// ExcludedFrom, if not zero, is an era that began without some of this log's committed entries.
 	ExcludedFrom Era
+	// Contradicted says that the primary's committed history lacks some of this replica's.
+	Contradicted bool
+	// UnprovenFrom, if not zero, is an era that may have done so, for all that any peer remembers.
+	UnprovenFrom Era
+	// Shunned has the peers from which the host must fetch no entries and no checkpoint, because the log has rival branches.
+	Shunned SlotSet
+	// Disputing has the peers whose branch of the log keeps this replica's from going on, or may do so. It includes Shunned.
+	Disputing SlotSet
 	// Behind says that the replica still lacks entries that were committed before it last lost its primary.
 	Behind bool
 	// Taken says that peers have reported another live process in this slot for longer
@@ -64,6 +72,10 @@ func (r *Replica) State() State {
 		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point),
 		DonorEra:         r.donorEra(),
 		ExcludedFrom:     r.excludedFrom,
+		Contradicted:     r.upstream.contradiction.cause != nil,
+		UnprovenFrom:     r.branches.unproven,
+		Shunned:          r.branches.shunned,
+		Disputing:        r.branches.shunned | r.branches.objectsTo | r.branches.objectors,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),

@@ -20,5 +20,5 @@ A blank replica that is meant to use a removed slot again exits with 4 if it is 
 
 **Review.** An independent review found that one peer from a lost branch, which held a removal that the cluster had lost, made a sound voter or the primary exit and advise erasing its disk.
 A replica that has a working primary now ignores the evidence: see `TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary`. So a replica that is removed while it runs may exit an election timeout later.
-Without a primary, [that evidence still stops it](operator-lost-removal-stops-a-sound-replica.md), which is an open bug.
+Without a primary, [that evidence still stopped it](operator-lost-removal-stops-a-sound-replica.md), until a later fix.
 Revocation held on every path. A dialler believes only a replica's certificate of the right slot that it does not know to be revoked, and every connection that carries frames is checked and guarded.

@@ -27,7 +27,7 @@ The skip has a drawback of its own: a call that never committed outranks the wri
 **The cost.** After such a call, views have 14 digits. `RollCall` and a donor's inventory each gain a field, which an earlier build ignores. No stored format changes, and the specification already allowed any higher view.
 A replica that is behind such a call is no donor of entries or checkpoints until it has caught up. A fork that an earlier build made has no era, and gains nothing.
 
-**What remains.** If the lost branch has begun an era too, [the clocks decide](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) which era is the later.
+**A later fix.** If the lost branch had begun an era too, [the clocks decided](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) which era was the later.
 
 **Review.** An independent review found that eras [let a second cluster displace the real one](storage-second-cluster-outranks-the-real-one.md), and mended that.
 It also found that a call began no era if the absent slot was a standby, or vacant in the images, so the bug remained for those. Now every slot counts: `TestAColdStartEndsAlthoughTheLostBranchWasInAVacantSlot`.

@@ -1,22 +1,34 @@
-# A lost branch that had a resume of its own outranks the cluster's, if the clocks were set back between the two
+# A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** It is what remains of [the fix for lost branches](storage-lost-branch-disrupts-the-cluster.md), and needs all of these:
+**How it showed.** It remained from [the fix for lost branches](storage-lost-branch-disrupts-the-cluster.md), and needed all of these:
 
 - a cold start that has [already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine);
 - among the lost entries, an earlier roll call that also went without some disk;
 - a clock that showed a later time at that earlier call than at the later one, or one that was far ahead at a call before the fork, since eras then count on from there;
 - a replica that returns with the lost entries.
 
-The five cases on that page can then happen as before, including the loss of a write since the resume.
+The five cases on that page could then happen as before, including the loss of a write since the resume.
 
-**The cause.** Neither call knew of the other, so only the clocks order their [eras](../../docs/protocol.md#eras).
+**The cause.** Neither call knew of the other, so only the clocks ordered their [eras](../../docs/protocol.md#eras).
 
-**Why it is not fixed.** The two branches are symmetrical. Each went on from a shared prefix without the other's disks, and each acknowledged writes. The disks would be the same
-if the calls had come in the other order with correct clocks, so no rule can choose rightly in both histories. A stall would be right in both, but needs proof of the fork,
-which a branch with a trimmed log cannot give.
+**The fix** is in `internal/vsr/lineage.go`. The stored starts of eras prove such a fork, even between trimmed logs: one log has an era that the other has skipped, or has begun with another entry.
+Between such rivals the numbers of the eras now decide nothing.
 
-**The test,** expected to fail, is `TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay` in `internal/replica`.
+- No replica copies from a rival. A replica that is blank, or from before the fork, copies from neither side until it has a primary.
+- A roll call takes a rival's disk for a blank one, and goes on only if a quorum of the members hold the caller's branch. The rival then sets its data aside.
+- Otherwise the cluster stalls, and status says what to do. So it does if a branch has had so many eras that its list proves nothing.
 
-**Until then,** check the clocks before a `resume`. If they were wrong, move away the data of each replica that it went without, keep that data, and start the replica empty.
+This page used to argue that the two branches are symmetrical, since the same disks could come from the opposite order of calls. But in that history a quorum of disks has gone back
+once more, after the last resume. So the quorum is right whenever at most two disks have forgotten since.
+
+Two calls from one image can choose the same era. So each start now includes four bytes of the hash of the era's first entry.
+
+**The tests** are `TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay` and those in `internal/replica/rival_test.go`. The specification stops at the first lost write, so it cannot express these rules.
+The simulator never lets a cold start lose a write, and so shows only that they do no harm before that.
+
+**The cost.** Rival branches without a quorum now await an operator even if the clocks were right. A replica that has missed more than eight eras copies nothing until some peer votes, so a cold start that needs that replica's disk stalls.
+Every report carries the starts, at about 30 bytes an era. The hard state uses 32 more bytes that were zero. Earlier builds ignore both.
+
+**What the rules cannot do.** They judge only the replicas that answer. A quorum of disks that are all on the lost branch, or from before the fork, can go on before it hears the others. Those are [old machines](protocol-a-quorum-of-old-disks-forks.md).

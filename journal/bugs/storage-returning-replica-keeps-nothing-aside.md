@@ -1,6 +1,6 @@
 # A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** It was found by reading, after [the fix](storage-returning-replica-never-recovers.md) that sets such data aside. It needs a cold start that has
 [already lost acknowledged writes](../../docs/guarantees.md#a-cold-start-without-every-machine). The returning replica joined the cluster's log correctly, but
@@ -16,14 +16,14 @@ Setting everything aside on suspicion would have turned the harmless twin of eac
 **The fix** builds on [eras](../../docs/protocol.md#eras), and is in `internal/vsr/lostwrites.go`.
 
 - Before a replica drops entries from an earlier era than its own view's, or than a checkpoint's, it lists their operations in a file and logs a warning.
-- Each replica stores where the last eight eras began, and tells any replica that polls it without a vote. So the list outlives wipes. A replica that has committed beyond
+- Each replica stores where the last eight eras began, and tells any replica that polls it. So the list outlives wipes. A replica that has committed beyond
   such a point, in an earlier era, copies nothing and sets its data aside.
+- The list may not reach back far enough, after eight more eras or because an earlier build has erased it. If no peer's list shows where a replica's era ended, and a checkpoint retains none of
+  its records, the replica sets its data aside too. `TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes` shows that.
 
 **The tests** are in `internal/replica/lostwrites_test.go`, and `TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces` in `internal/vsr`. They replace two tests that
 demanded a full stop from parts that cannot tell a loss from its harmless twin.
 
-**The cost.** The hard state grows by 192 bytes that were zero, and a report to a recovering replica by about 25 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing
+**The cost.** The hard state grows by 192 bytes that were zero, and a report by about 30 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing
 was lost: no disk shows whether a client was answered.
-
-**What remains.** If retention has passed the lost writes, *and* eight more eras have begun since the loss, the replica still keeps nothing. The same holds if every replica has run an earlier build meanwhile, which erases the list.
-`TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes` shows that, and is expected to fail. A list without a bound would have to be part of each checkpoint.
+A sound replica that stays away through more than eight eras, and until retention has passed it, sets its data aside although nothing was lost. Its rebuild then needs room beside that data.

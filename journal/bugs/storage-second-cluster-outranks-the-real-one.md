@@ -15,8 +15,13 @@ Before eras the side with more views won, which is usually the real one. No rele
 
 Both rules need a fork to apply. The first only begins an election, and the second only prevents a call, so the specification already allows both.
 
+A later rule covers a real cluster that restarts beside a running second one, and so has no voters. If a quorum of its disks hold commits that the other side went on without, they object in their polls.
+The other side's primary resigns, and it elects none while the objection lasts. That rule too needs a fork, and only stops a primary.
+
 **The tests** are in `internal/replica/second_cluster_test.go`.
 
-**The cost.** If the two sides meet after a power cut that hit both, neither starts until an operator [stops one of them](../../docs/runbooks.md#a-replica-has-set-its-data-aside), and status does not say why.
-Before eras, the real cluster started by itself if it had had more views. If the second cluster has committed more entries than the real one, it wins.
-The real cluster still loses if it restarts beside a running second cluster, as it did before eras: that is part of [the open bug](protocol-a-quorum-of-old-disks-forks.md).
+**The cost.** If the two sides meet after a power cut that hit both, or only the real one, neither serves until an operator [stops one of them](../../docs/runbooks.md#a-replica-has-set-its-data-aside). Status says so.
+A cluster that was rightly resumed stops in the same way, if a quorum of the lost branch's members return together. `Poll` gains a field, which an earlier build ignores.
+
+The real cluster still loses if it is running and has committed fewer entries than the second, or if its machines restart one by one beside the second. Its replicas then set their data aside.
+That is part of [the open bug](protocol-a-quorum-of-old-disks-forks.md).

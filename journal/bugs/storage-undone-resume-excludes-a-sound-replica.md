@@ -1,18 +1,21 @@
-# The stored start of an era outlives a resume that is undone, and can make a sound replica set its data aside
+# The stored start of an era outlived a resume that was undone, and could make a sound replica set its data aside
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** An independent review found it by reading. It needs all of these:
+**How it showed.** An independent review found it by reading. It needed all of these:
 
 - a `resume` from old images, which would lose committed entries;
 - a power cut after a disk has stored the start of the new [era](../../docs/protocol.md#eras), and before any entry shows that the era has committed;
 - a restart with the disk that holds those entries, which rightly undoes the resume;
 - a replica that recovers later, and whose last commit is among those entries.
 
-That replica takes itself for part of a lost branch. If it is so far behind that it needs a checkpoint, it sets its data aside and is rebuilt. The cluster's log loses nothing.
+That replica took itself for part of a lost branch. If it was so far behind that it needed a checkpoint, it set its data aside and was rebuilt. The cluster's log lost nothing.
 
-**The cause.** A replica stores an era's start as soon as it knows of the commit, which is before the commit is durable. Nothing takes the start back.
+**The cause.** A replica stores an era's start as soon as it knows of the commit, which is before the commit is durable. Nothing took the start back.
 
-**What might fix it.** A replica could drop each start that its own later commits contradict, also when it installs a checkpoint. That has not been tried.
+**The fix.** A process never forgets a commit, so a resume can be undone only after a restart. A starting replica now drops the start of any era whose commit its disk does not show.
+If the era does commit, the replica records the start again, or learns it from a peer.
 
-**The test,** expected to fail, is `TestTheStartOfAnEraThatWasUndoneExcludesNobody` in `internal/vsr`. It shows the false exclusion between two replicas. No whole cluster has been seen to reach it.
+**The test** is `TestTheStartOfAnEraThatWasUndoneExcludesNobody` in `internal/vsr`.
+
+**The cost.** None.

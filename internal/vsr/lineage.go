@@ -1,0 +1,200 @@
+package vsr
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// If both branches of a fork have begun eras, only the clocks have numbered those eras, so the numbers must not choose
+// between the branches. Such branches are rivals. The starts of their eras prove that, even when both logs are trimmed.
+//
+// A replica copies nothing from a rival, and a roll call takes a rival's disk for a blank one. The call goes on
+// only if a quorum of the members' disks hold the caller's branch. That branch is then the one that the cluster last went
+// on with, unless more than f disks have gone back since. Otherwise the cluster stalls, and an operator chooses.
+//
+// Within the fault budget all commits are on one branch, so no rule in this file applies.
+
+// A lineage is the way that a committed log has taken through the eras.
+type lineage struct {
+	log    LogID
+	commit Point
+	head   View // the view of the last entry, which need not have committed
+	starts []EraStart
+}
+
+func lineageOf(log LogID, commit, head Point, starts EraStarts) lineage {
+	l := lineage{log: log, commit: commit, head: head.View}
+	for _, start := range starts {
+		if start.fitsBefore(commit) {
+			l.starts = append(l.starts, start)
+		}
+	}
+	return l
+}
+
+func (r *Replica) lineage() lineage {
+	return lineageOf(r.logID, r.log.committed.Point, r.log.head(), r.hardState.Eras)
+}
+
+// skips reports whether the log is known to have no entry of an era, although it has entries of a later era.
+func (l lineage) skips(era Era) bool {
+	return slices.ContainsFunc(l.starts, func(s EraStart) bool { return s.AfterView.Era() < era && era < s.Era })
+}
+
+// excludes reports whether the log began an era without a committed entry.
+func (l lineage) excludes(committed Point) bool {
+	return slices.ContainsFunc(l.starts, func(s EraStart) bool { return s.excludes(committed) })
+}
+
+// lacksEraOf reports whether another log has an era that this log has skipped, or has begun with another entry.
+func (l lineage) lacksEraOf(other lineage) bool {
+	if other.head.Era() > other.commit.View.Era() && l.excludes(other.commit) {
+		return true // the era is not known to have committed, but it follows a commit that this log lacks
+	}
+	lacks := func(theirs EraStart) bool {
+		return l.skips(theirs.Era) || slices.ContainsFunc(l.starts, theirs.conflicts)
+	}
+	return l.skips(other.commit.View.Era()) || slices.ContainsFunc(other.starts, lacks)
+}
+
+// rivals reports whether two logs have forked, and each has begun an era since.
+func (l lineage) rivals(other lineage) bool {
+	return l.log == other.log && (l.lacksEraOf(other) || other.lacksEraOf(l))
+}
+
+// trailsByAnEra reports whether a peer has committed an entry of a later era than this log has.
+func (l lineage) trailsByAnEra(peer peerLineage) bool {
+	return l.log == peer.log && l.commit.View.Era() < peer.commit.View.Era()
+}
+
+// wentOnWithout reports whether this log began an era without some commit of another log, which has begun none since.
+func (l lineage) wentOnWithout(other lineage) bool {
+	return l.log == other.log && l.excludes(other.commit) && !l.rivals(other)
+}
+
+// branches is what a replica has lately heard of its peers' lineages, and what follows from that.
+type branches struct {
+	peers [MaxSlots]peerLineage
+
+	shunned   SlotSet // see State.Shunned
+	objectsTo SlotSet // see Poll.Objects
+	unproven  Era     // see State.UnprovenFrom
+
+	objectors    SlotSet       // the peers that have lately objected to this replica's branch
+	objectionEnd time.Duration // until when their objection counts
+}
+
+type peerLineage struct {
+	lineage
+	history bool // see Report.History
+	voter   bool
+	until   time.Duration // until when this counts as recent
+}
+
+// objectionLasts is for how many election timeouts one [Poll.Objects] counts.
+const objectionLasts = 3
+
+// noteLineage takes in a report, whatever poll it answers.
+func (r *Replica) noteLineage(from Sender, m Report) {
+	theirs := lineageOf(m.Log, m.Commit, m.Head, m.Eras)
+	r.branches.peers[from.Slot] = peerLineage{theirs, m.History, from.Voter, r.now + electionsFailAfter*r.tuning.Election}
+	r.compareLineages()
+	if own := r.lineage(); own.rivals(theirs) {
+		r.probe("peer holds a rival branch")
+		r.Contradicted(from.Slot, fmt.Errorf("%w: the cluster's log and this disk's, which is committed through %v, have had different cold starts", ErrReplaced, own.commit))
+	}
+}
+
+// noteBranchOfPoller keeps a rival in mind for as long as it polls with its history, since a voter does not poll.
+// A primary resigns on an objection.
+func (r *Replica) noteBranchOfPoller(from Sender, m Poll) {
+	b := &r.branches
+	if b.shunned.Has(from.Slot) && !from.Voter && !m.Blank {
+		b.peers[from.Slot].until = r.now + electionsFailAfter*r.tuning.Election
+	}
+	if m.Objects {
+		b.objectors, b.objectionEnd = b.objectors|SetOf(from.Slot), r.now+objectionLasts*r.tuning.Election
+		if r.lead != nil {
+			r.resign(r.slot, "a quorum of other disks hold writes that this log lacks")
+		}
+	}
+}
+
+// tickBranches lets what is no longer recent lapse.
+func (r *Replica) tickBranches() {
+	b := &r.branches
+	if r.now >= b.objectionEnd {
+		b.objectors = 0
+	}
+	if b.shunned|b.objectsTo != 0 || b.unproven != 0 {
+		r.compareLineages()
+	}
+}
+
+// peersWhose returns the peers whose recent lineages meet a condition.
+func (r *Replica) peersWhose(holds func(peerLineage) bool) SlotSet {
+	peers := &r.branches.peers
+	return FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.now < peers[slot].until && holds(peers[slot]) })
+}
+
+func (r *Replica) compareLineages() {
+	b, own := &r.branches, r.lineage()
+	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) })
+	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
+	b.unproven = r.unprovenFrom(own)
+	// Peers that have had too many eras to show where they left this log's may be rivals too. But a voter
+	// among them shows that a quorum follows them.
+	later := r.peersWhose(own.trailsByAnEra)
+	if b.unproven != 0 && later&r.peersWhose(func(peer peerLineage) bool { return peer.voter }) == 0 {
+		b.shunned |= later & r.peersWhose(func(peer peerLineage) bool { return len(peer.starts) == len(EraStarts{}) })
+	}
+}
+
+// shuns reports whether this replica must not copy a peer's log. A replica that is blank, or from before
+// the fork, must not add its disk to either of two rivals. So it copies neither, until it has a primary.
+func (r *Replica) shuns(own, peer lineage) bool {
+	if own.rivals(peer) {
+		return true
+	}
+	if primary := r.branches.peers[r.primaryOf(r.hardState.View)]; r.inTouch() {
+		return r.lead == nil && r.now < primary.until && primary.rivals(peer)
+	}
+	return r.peersWhose(func(other peerLineage) bool { return other.rivals(peer) && !other.rivals(own) }) != 0
+}
+
+// objectsTo reports whether a peer's log went on without commits that a quorum of this log's members still hold. The call that
+// did so cannot have heard such a quorum, so the peer may be one of a second cluster on old disks. Voters need
+// not object, because they can elect: see defendsBranch.
+func (r *Replica) objectsTo(own, peer lineage) bool {
+	if r.voter || !r.hardState.EverSeated || !peer.wentOnWithout(own) {
+		return false
+	}
+	holders := r.peersWhose(func(other peerLineage) bool { return other.history && peer.wentOnWithout(other.lineage) })
+	return r.Membership().HasQuorum(holders | SetOf(r.slot))
+}
+
+// outnumbersRivals reports whether a quorum of the members have answered with this log's branch, and no rival has
+// a quorum of its own. It is true if no rival has answered.
+func (r *Replica) outnumbersRivals(reports *peerReports) bool {
+	peers, rivals := &r.branches.peers, reports.where(func(report peerReport) bool { return report.shunned })
+	for rival := range rivals.All {
+		holders := reports.where(r.hasOwnHistory).Where(func(slot Slot) bool {
+			return slot == r.slot || peers[slot].rivals(peers[rival].lineage)
+		})
+		isRival := r.lineage().rivals(peers[rival].lineage)
+		if !isRival || !r.Membership().HasQuorum(holders) || reports[rival].Membership.HasQuorum(rivals) {
+			return false
+		}
+	}
+	return true
+}
+
+// eraAboveRivals returns the lowest era that is later than those of this log and of each rival that has answered.
+func (r *Replica) eraAboveRivals(reports *peerReports) Era {
+	era := r.log.head().View.Era()
+	for slot := range reports.where(func(report peerReport) bool { return report.shunned }).All {
+		era = max(era, reports[slot].View.Era())
+	}
+	return era + 1
+}
