@@ -77,10 +77,10 @@ func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing
 	head := found.Head()
 	next := vsr.Entry{Point: vsr.Point{Index: head.Index + 1, View: head.View}, Parent: head.Hash, Kind: vsr.KindNoop, Commit: head.Index}
 	must(t, errors.Join(log.Write(vsr.Write{HardState: found.HardState, Entries: []*vsr.Entry{next.Seal(nil)}}), log.Close()))
-	must(t, (&verifyVerb{Dir: dir}).Run())
+	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
 
 	must(t, os.Remove(filesIn(t, dir, "wal/*.log")[1]))
-	if (&verifyVerb{Dir: dir}).Run() == nil {
+	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 		t.Error("verify passes")
 	}
 	verb := salvageOf(dir)
@@ -94,11 +94,11 @@ func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing
 func TestADirectoryThatLacksItsLogFailsVerifyAndSalvage(t *testing.T) {
 	for _, lost := range []string{"wal", "wal/*.log", "wal/promise"} {
 		dir := stoppedReplica(t)
-		must(t, (&verifyVerb{Dir: dir}).Run())
+		must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
 		for _, file := range filesIn(t, dir, lost) {
 			must(t, os.RemoveAll(file))
 		}
-		if (&verifyVerb{Dir: dir}).Run() == nil {
+		if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 			t.Errorf("verify passes without %s", lost)
 		}
 		verb := salvageOf(dir)
@@ -125,7 +125,7 @@ func corruptBlobs(t *testing.T, dir string, offset int) {
 func TestVerifyFindsACorruptTable(t *testing.T) {
 	dir := stoppedReplica(t)
 	corruptBlobs(t, dir, vfs.BlockSize) // a small blob's table is in its second block
-	if (&verifyVerb{Dir: dir}).Run() == nil {
+	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 		t.Error("verify passes")
 	}
 }

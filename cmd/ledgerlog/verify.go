@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -10,8 +11,8 @@ type verifyVerb struct {
 	Dir string `arg:"" type:"existingdir" help:"The data directory. Nothing in it is changed."`
 }
 
-func (v *verifyVerb) Run() error {
-	problems, err := examine(v.Dir, statemachine.Verify)
+func (v *verifyVerb) Run(ctx context.Context) error {
+	problems, err := examine(ctx, v.Dir, statemachine.Verify)
 	if err != nil {
 		return err
 	}

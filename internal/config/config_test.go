@@ -117,3 +117,14 @@ func TestTheDocumentationHasEveryKeyAndAValidExample(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The runbook for moving a replica begins with this step.
+func TestATableCanBeAddedToTheExampleFile(t *testing.T) {
+	text, err := os.ReadFile("../../deploy/cluster.toml")
+	if err == nil {
+		_, err = Parse(append(text, "[[replica]]\npeer = 'new:7401'\nclient = 'new:7400'\nstandby = true\n"...))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

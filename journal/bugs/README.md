@@ -165,10 +165,14 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
 | [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | open | During a certificate's own storm of old retries, some of its new transfers are delayed or refused |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
+| [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it |
+| [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving |
+| [operator-upgrade-stops-one-version-short](operator-upgrade-stops-one-version-short.md) | fixed | The runbook leaves a cluster from the first release at version 2, and `finalize` says "Done" |
+| [operator-verify-ignores-an-interrupt](operator-verify-ignores-an-interrupt.md) | fixed | `verify` and `inspect` ignore the first Ctrl-C or SIGTERM |
 | [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever |
 | [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out |
@@ -197,6 +201,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
+| [status-shows-a-size-with-an-exponent](status-shows-a-size-with-an-exponent.md) | fixed | `status` shows free space as "1e+03 MiB" |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice |
