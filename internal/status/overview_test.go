@@ -142,3 +142,20 @@ func BenchmarkObserve(b *testing.B) {
 		h.Observe(time.Duration(i%16384)*time.Microsecond, 50)
 	}
 }
+
+// Replica 0 has been salvaged, and replica 1 was started on its old directory by mistake.
+func TestASalvagedLogIsShownAndNotItsPredecessor(t *testing.T) {
+	reports := cluster("RR---")
+	salvaged := reports[0].Replica
+	salvaged.LogID, salvaged.History, salvaged.Predecessor = "new", false, &Predecessor{LogID: "log"}
+	if o := Assess(reports...); o.LogID != "new" || !strings.Contains(strings.Join(o.Advice, " "), "host1 belongs to cluster test with log log,") {
+		t.Errorf("status shows log %q, with the advice %q", o.LogID, o.Advice)
+	}
+
+	// If the old log runs after all, the operator must learn of that.
+	reports = cluster("RPFF-")
+	reports[0].Replica = salvaged
+	if o := Assess(reports...); o.LogID != "log" || !o.Available {
+		t.Errorf("status shows log %q, with the advice %q", o.LogID, o.Advice)
+	}
+}

@@ -199,6 +199,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | open | After a failover beside two followers with thin links, the two sound members depose each other for ever, and nothing commits |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
+| [status-blames-the-salvaged-replica](status-blames-the-salvaged-replica.md) | fixed | After a salvage, `status` blames the salvaged replica if another still runs on its old directory |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [status-shows-a-size-with-an-exponent](status-shows-a-size-with-an-exponent.md) | fixed | `status` shows free space as "1e+03 MiB" |
