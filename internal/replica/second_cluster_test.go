@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -125,4 +126,16 @@ func TestAnOperatorChoosesBetweenASecondClusterAndOneThatRestartsBesideIt(t *tes
 			t.Error("the real cluster has not resumed")
 		}
 	}
+}
+
+// One replica is no quorum, so it cannot object, and gives way before the next has started.
+func TestASecondClusterDoesNotDisplaceOneThatRestartsSlowlyBesideIt(t *testing.T) {
+	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+	c := newSecondCluster(t)
+	for slot := range c.cutOff.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+	c.cutOff = vsr.SetOf(1)
+	c.runFor(5 * time.Second)
+	c.requireNoLoss()
 }
