@@ -38,6 +38,16 @@ func (c *cluster) status() Status {
 	return s
 }
 
+// primary returns the slot that status calls the primary, if there is one.
+func (s Status) primary() []int {
+	for _, m := range s.Members {
+		if m.Role == "primary" {
+			return []int{m.Slot}
+		}
+	}
+	return nil
+}
+
 func (c *cluster) pollStatus() {
 	for ; c.ctx.Err() == nil; time.Sleep(400 * time.Millisecond) {
 		c.status()

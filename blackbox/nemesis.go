@@ -363,6 +363,21 @@ var episodes = map[string]func(c *cluster, s []int){
 		c.wait(2000)
 		c.spendSpares(2, promptLimit, victims)
 	},
+	// Two followers are behind on thin links, and only the primary fails. So two sound members are left to choose from.
+	"thin-failover": func(c *cluster, s []int) {
+		slow := c.followers(s)[:2]
+		defer c.surge(c.surgers, 3+c.draw.IntN(3), 16, 100*time.Millisecond, false)() // 0.5 to 0.8 MB/s
+		c.throttle(c.others(slow...), slow, *thinnest)
+		time.Sleep(2500 * time.Millisecond) // status may take two seconds to notice
+		c.wait(3000)
+		for began := c.now(); c.now() < began+resumeLimit; {
+			if said := c.status(); said.Spare > 0 {
+				c.kill(said.primary()...)
+				c.expect(spared)
+				return
+			}
+		}
+	},
 	// The primary reaches everyone, but some links between the others are down.
 	"spares-cut": func(c *cluster, s []int) {
 		followers := c.followers(s)
