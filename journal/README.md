@@ -305,6 +305,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   After the fixes, only the run that aims at an open bug lost a write. Three other rules still fail. **Current.**
 - [The outside checker and the promise check, during the later fixes](checks/checks-during-the-later-fixes.md).
   Five more bugs, the cause of each failed run, and the limits that had never been run. **Current.**
+- [The outside checker with real upgrades, and a walk through the runbooks](checks/checks-with-upgrades-and-runbooks.md).
+  One stall without end, and six small faults in commands and documents. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).

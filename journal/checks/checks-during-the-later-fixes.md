@@ -97,6 +97,12 @@ At 81639180, with little else running, nine runs of the promise check were taken
 
 The mutant `entries-in-flight-never-expire-by-age` was caught only by seed 23,426 of the 50,000 allowed, so any change could have let it survive. It now has a test of its own.
 
+### Seven more runs on an idle machine
+
+At 5bd3f7e1, seven more runs passed. Five were first runs: `hostile/crowd`, `hostile/straggler` with five replicas, `retry-storm-stock`, and `promises/calm-after-overload` with three and with seven.
+The other two were **second runs**: `grey-primary` and `chaos-with-short-wait`, each with five replicas, had failed under load, and those failures stay on record.
+This is taken from a note that was written at the time. The runs' log was not found, so their figures are not given.
+
 ### Two cases that could no longer conclude
 
 **`promises/slow-pair-then-failure` found no victim** at 7e0537f5. The primary now moves to south, where it has no neighbour. The victim is now a follower in east, which is the same replica
