@@ -47,7 +47,7 @@ The walk began from `deploy/cluster.toml`. Each replica had its own address, clu
 | The commands of the README and the tutorial, with a built binary and a shorter `bench` | No | As written. |
 | A dead disk, a lost site whose old machine returns, a power cut with and without `resume`, a replica's leaked key, nearly full disks, a rolling restart | Yes: 22,972 writes, and no rule failed | As written. |
 | Moving a replica | In the same run | [Step 1 broke the example file](../bugs/operator-example-file-takes-no-table.md). |
-| An upgrade from bb8dd17, a rollback, `finalize`, and an old build that starts too late | Yes: 88,224 writes, and only `short-page` failed, in the 29 s before the last replica had left bb8dd17 for good | With version 3, [the runbook stopped one version short](../bugs/operator-upgrade-stops-one-version-short.md). |
+| An upgrade from bb8dd17, a rollback, `finalize`, and an old build that starts too late | Yes: 88,224 writes, and only `short-page` failed, while some replicas still ran bb8dd17 | With version 3, [the runbook stopped one version short](../bugs/operator-upgrade-stops-one-version-short.md). |
 | Growing, shrinking, using a slot again, a move while stalled, a move to a larger disk, leaked keys of clients and admins, a new authority, reading data that was set aside | No | As written. |
 | Three lost disks, also with a directory that bb8dd17 wrote | No | As written. With one old directory left in place, [status blamed the salvaged replica](../bugs/status-blames-the-salvaged-replica.md). |
 | Mistakes and interrupts in `init`, `resume`, `salvage`, `verify`, `member` and `set`; a directory restored from a copy | No | Nothing was destroyed. A salvage that was killed at eight moments finished when it was run again. [`verify` ignored Ctrl-C](../bugs/operator-verify-ignores-an-interrupt.md), [a reversed swap said "Done"](../bugs/operator-reversed-swap-says-done.md), and [a size had an exponent](../bugs/status-shows-a-size-with-an-exponent.md). |
