@@ -25,6 +25,13 @@ func oldRetries(first, count int) (w PreparedWrite) {
 	return w
 }
 
+// amongOldRetries returns a write of 100 old retries and one new transfer.
+func amongOldRetries() PreparedWrite {
+	w := oldRetries(fullBatch, 100)
+	w.Ops, w.Count = append(w.Ops, prepare(1).Ops...), w.Count+1
+	return w
+}
+
 // recordedAt returns the position of a transfer from oldRetries, and zero for any other.
 func recordedAt(op *ledger.Op) ledger.Position {
 	if op.ID[0] != 2 {
@@ -156,6 +163,7 @@ func TestWritesDoNotWaitBehindAStormOfOldRetries(t *testing.T) {
 	}{
 		"the storm's tenant sends a batch of new transfers": {1, prepare(16, 3), 0},
 		"the storm's tenant sends one new transfer":         {fullBatch, prepare(1, 0), 0},
+		"the storm's tenant mixes new and old transfers":    {1, amongOldRetries(), 0},
 		"another tenant sends old retries":                  {fullBatch, oldRetries(fullBatch, lookupsPerJob+1), 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -171,19 +179,35 @@ func TestWritesDoNotWaitBehindAStormOfOldRetries(t *testing.T) {
 	}
 }
 
+// The storm never ends, and always has enough single old retries to fill a job.
+func TestAStormOfSmallRequestsDoesNotStarveALargeOne(t *testing.T) {
+	f := newFixture(t)
+	o := f.submit(oldRetries(0, 4*lookupsPerJob))
+	for o.calls == 0 {
+		for f.submit(oldRetries(fullBatch, 1)).calls == 0 {
+		}
+		f.runSlowJob()
+	}
+	if o.err != nil {
+		t.Error(o.err)
+	}
+}
+
+// In each case, the write looks just like the requests of the storm.
 func TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries(t *testing.T) {
 	knownbug.Open(t, "client-old-retries-crowd-out-some-new-transfers")
-	mixed := oldRetries(fullBatch, 100)
-	mixed.Ops, mixed.Count = append(mixed.Ops, prepare(1).Ops...), mixed.Count+1
-	for name, write := range map[string]PreparedWrite{
-		"it shares a request with many old retries": mixed,
-		"a Bloom filter matches it by chance":       prepare(1, 0),
+	for name, c := range map[string]struct {
+		stormOps int
+		write    PreparedWrite
+	}{
+		"it shares a request with many old retries": {100, amongOldRetries()},
+		"a Bloom filter matches it by chance":       {1, prepare(1, 0)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			for f.submit(oldRetries(0, 1)).calls == 0 {
+			for f.submit(oldRetries(0, c.stormOps)).calls == 0 {
 			}
-			o := f.submit(write)
+			o := f.submit(c.write)
 			if took := f.runOnSlowDisk(o); o.err != nil || took > 200*time.Millisecond {
 				t.Errorf("the write ended after %v, with the error %v", took, o.err)
 			}

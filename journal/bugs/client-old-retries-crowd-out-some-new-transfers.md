@@ -1,15 +1,21 @@
 # During a certificate's own storm of old retries, some of its new transfers are delayed or refused
 
-**Status: open.**
+**Status: partly fixed.**
 
-**How it shows.** [Flow control](../../docs/flow-control.md#what-must-hold) promises that old retries do not crowd out new transfers. Two cases remain from [the fix for floods](known-flood-refuses-modest-writes-at-first.md).
+**How it showed.** [Flow control](../../docs/flow-control.md#what-must-hold) promises that old retries do not crowd out new transfers. Two cases remained from [the fix for floods](known-flood-refuses-modest-writes-at-first.md).
 Both need a storm that fills the certificate's own quota of look-ups. On a slow disk, a transfer that shared a request with 100 old retries waited for 1.8 s. A single transfer whose id a Bloom filter matched by chance was refused.
 Nothing is lost or paid twice, and other certificates are not affected.
 
-**The cause.** A request is answered or refused whole. And only the disk can tell a chance match from a retry, so that transfer waits in the storm's queue.
+**The cause.** A certificate's small requests had strict priority over its requests with many old retries. So a lasting storm of single retries even starved a large request: it got no look-up, and was refused every time.
+Also, a request is answered or refused whole, and only the disk can tell a chance match from a retry.
 
-**Why it is not fixed.** The first case needs answers to parts of a request, which would change the API. In the second, the gateway has nothing to tell the transfer from the storm by.
+**The fix.** Small and large requests of old retries go first in alternate jobs. Requests that are mostly new still go before both.
 
-**The test,** expected to fail, is `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` in `internal/gateway`.
+**The tests** are `TestAStormOfSmallRequestsDoesNotStarveALargeOne`, and a new case of `TestWritesDoNotWaitBehindAStormOfOldRetries`, in `internal/gateway`.
 
-**Until then,** replay old transfers with a certificate of their own.
+**The cost.** While both kinds are queued, a small request may wait for one more job of 128 look-ups, and small requests get half of the certificate's look-ups.
+
+**What remains.** A write that looks just like the storm's requests shares their fate: a mixed request in a storm of large requests, or a chance match in a storm of single calls.
+The first needs answers to parts of a request, which would change the API. In the second, the gateway has nothing to tell the transfer from the storm by. A lasting storm would fill a reserved share too,
+and serving the newest request first would change only which requests are refused. `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` shows both, and is expected to fail.
+Replay old transfers with a certificate of their own.
