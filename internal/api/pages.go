@@ -63,7 +63,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 	defer cancel(nil)
 	defer context.AfterFunc(s.draining, func() { cancel(replica.ErrNotReady) })()
 
-	err := s.checkSeen(ctx, q.seen, memory.tenant.id)
+	err := s.checkSeen(ctx, q.seen, memory.tenant)
 	var end ledger.Position // the page must not stop short of this for lack of records
 	if err == nil && !q.follow {
 		end, err = s.endOfLog(ctx, memory.tenant.id)
@@ -162,12 +162,7 @@ func newPageScheduler() *pageScheduler {
 func (p *pageScheduler) read(ctx context.Context, t *tenant, format pageFormat, readPage func() ([]ledger.Record, error)) ([]ledger.Record, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, readWait, errNoTurn)
 	defer cancel()
-	// Only one reader of each tenant waits for a turn, so the tenants alternate.
-	if t.nextReader.Acquire(ctx, 1) != nil {
-		return nil, context.Cause(ctx)
-	}
-	err := p.turns.Acquire(ctx, 1)
-	t.nextReader.Release(1)
+	err := awaitTurn(ctx, t.nextReader, p.turns)
 	if err != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -184,6 +179,16 @@ func (p *pageScheduler) read(ctx context.Context, t *tenant, format pageFormat, 
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+}
+
+// awaitTurn acquires one of the turns that all tenants share. Only the caller that holds its tenant's
+// gate waits in the queue for those turns, so the tenants alternate.
+func awaitTurn(ctx context.Context, gate, turns *semaphore.Weighted) error {
+	if err := gate.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer gate.Release(1)
+	return turns.Acquire(ctx, 1)
 }
 
 // endTurn releases a turn once its read is done and the time for encoding has passed, or once the

@@ -81,7 +81,7 @@ func (s *Server) checkSeenWithin(timeout time.Duration, seen *pb.Seen, t *tenant
 	if !memory.Take(seenCost + bytes) {
 		return 0, errCheckEvicted
 	}
-	err = s.checkSeen(ctx, seen, t.id)
+	err = s.checkSeen(ctx, seen, memory.tenant)
 	if err != nil && !errors.Is(err, errWentBack) && !errors.Is(err, replica.ErrOverloaded) {
 		return 0, fmt.Errorf("%w: cannot check what the caller has seen: %w", replica.ErrNotReady, err)
 	}
@@ -99,13 +99,13 @@ func (cancel checkCloser) Close() error {
 }
 
 // checkSeen returns errWentBack if the cluster's log lacks what a caller has seen.
-func (s *Server) checkSeen(ctx context.Context, seen *pb.Seen, tenant flow.Tenant) error {
+func (s *Server) checkSeen(ctx context.Context, seen *pb.Seen, t *tenant) error {
 	if seen == nil {
 		return nil
 	}
 	// This replica may only be late. A linearizable read shows where the cluster's log ends.
 	if position := max(seen.GetPosition(), seen.GetRecordPosition()); !s.hasExecuted(position) {
-		end, err := s.endOfLog(ctx, tenant)
+		end, err := s.endOfLog(ctx, t.id)
 		if err != nil {
 			return err
 		}
@@ -116,14 +116,14 @@ func (s *Server) checkSeen(ctx context.Context, seen *pb.Seen, tenant flow.Tenan
 	if seen.GetRecordPosition() == 0 {
 		return nil
 	}
-	return s.checkRecord(ctx, ledger.Position(seen.GetRecordPosition()), seen.GetRecordTime())
+	return s.checkRecord(ctx, t, ledger.Position(seen.GetRecordPosition()), seen.GetRecordTime())
 }
 
 // checkRecord returns errWentBack if the record at a position is retained, and has another time.
-func (s *Server) checkRecord(ctx context.Context, at ledger.Position, want int64) error {
+func (s *Server) checkRecord(ctx context.Context, t *tenant, at ledger.Position, want int64) error {
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
-	if s.seenChecks.Acquire(ctx, 1) != nil {
+	if awaitTurn(ctx, t.nextSeenCheck, s.seenChecks) != nil {
 		return errNoTurn
 	}
 	got, err := s.backend.TimeAt(at)

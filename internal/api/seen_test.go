@@ -1,0 +1,48 @@
+package api
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// slowHistory is a replica whose disk takes 10 ms to read a record's time.
+type slowHistory struct{ *apitest.Replica }
+
+func (r slowHistory) TimeAt(at ledger.Position) (int64, error) {
+	time.Sleep(10 * time.Millisecond)
+	return r.Replica.TimeAt(at)
+}
+
+// The crowd's checks need the disk for 10 s, and they stay within the quota of memory.
+func TestOneCertificatesChecksOfWhatItHasSeenHoldUpNoOthers(t *testing.T) {
+	const crowdChecks = 8000
+	synctest.Test(t, func(t *testing.T) {
+		log, op := apitest.NewLog(1), ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{1}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+		first := log.Commit(op.Append(nil))[0]
+		seen := &pb.Seen{Position: 1, RecordPosition: 1, RecordTime: first.Time}
+		s := New(Options{Backend: slowHistory{&apitest.Replica{Log: log}}})
+		defer s.Close(t.Context())
+
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		crowd := s.quota.open("crowd", nil).tenant
+		checks.Add(crowdChecks)
+		for range crowdChecks {
+			s.read(crowd, seen, replica.Query{}, func(replica.Answer, error) { checks.Done() })
+		}
+		synctest.Wait()
+
+		began, ended := time.Now(), make(chan error)
+		s.submit(s.quota.open("payer", nil).tenant, seen, replica.Write{}, func(_ []ledger.Receipt, err error) { ended <- err })
+		if err := <-ended; err != nil || time.Since(began) > 50*time.Millisecond {
+			t.Errorf("the other certificate's write ended after %v, with the error %v", time.Since(began), err)
+		}
+	})
+}
