@@ -90,3 +90,29 @@ func TestAForkIsNamedAtTheDeadlineIfTheRealClusterIsUnreachable(t *testing.T) {
 		}
 	})
 }
+
+// Receipts and records are confirmed by a second replica. The position that comes with them is not.
+func TestOneReplicasWrongPositionMakesNoClientRefuseTheCluster(t *testing.T) {
+	for name, use := range map[string]func(*world, *client.Client){
+		"a write": func(w *world, c *client.Client) {
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+		},
+		"a page": func(w *world, c *client.Client) { w.firstPage(c, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, []float64{1, 2, 3}, func(w *world) {
+				paid(w)
+				wrong := w.machines[0]
+				wrong.kill()
+				wrong.Replica = &apitest.Replica{Log: w.log, Overcount: 1}
+				wrong.start()
+				c := w.connected(client.Options{InOrder: true})
+				use(w, c)
+				wrong.kill()
+				_, err := c.Transfer(w.Context(), payment())
+				w.must(err)
+			})
+		})
+	}
+}

@@ -17,6 +17,7 @@ A stock client sets `after`: see [the API](../../docs/api.md#a-cluster-that-has-
 so may a write with `after`. If an operator resumes a cluster that has lost writes, the clients that saw those writes refuse it until they are restarted. `StreamRequest` has a new field, `seen`.
 
 **Review.** An independent review restored every disk of a real cluster from a copy. The client refused it, also once it had grown longer, and accepted sound restarts.
+A second review found that [one replica's wrong position](client-wrong-position-refuses-a-sound-cluster.md) could make the client refuse a sound cluster, and that [the checks were not shared fairly](ports-checks-of-seen-records-are-not-shared.md). Both are fixed.
 
 **What remains.** A client cannot refuse on evidence that it does not have. A new client, and each run of the command line, accepts any cluster with the right log id. Once the record has expired, and for
 `after`, only the position is compared.

@@ -207,6 +207,8 @@ type Replica struct {
 	WriteDelay time.Duration
 	// Slot is the slot that the replica reports.
 	Slot int
+	// Overcount is added to the last position that the replica reports, as if it had executed a retry anew.
+	Overcount ledger.Position
 	// Announced are the replicas that operators have added or moved.
 	Announced []status.Address
 	// BeforeRecords, if set, is called before each read of history. It may block, as a disk would.
@@ -390,7 +392,7 @@ func (r *Replica) Status() status.Replica {
 func (r *Replica) HorizonAndPosition() (horizon, last ledger.Position) {
 	r.Log.mu.Lock()
 	defer r.Log.mu.Unlock()
-	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records))
+	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records)) + r.Overcount
 }
 
 // LocalHorizon implements api.Backend.
