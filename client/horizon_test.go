@@ -203,6 +203,7 @@ func TestARetryWhoseIDExpiresBeforeANewClientConnectsIsNotSent(t *testing.T) {
 
 func TestAClientThatWasIdleForLongerThanTheWindowFailsOver(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
+		w.log.LimitHistory()
 		c, _ := paid(w)
 		_, err := w.connected(client.Options{}).Submit(w.Context(), []client.Op{payment().Op(), payment().Op()})
 		w.must(err)
@@ -212,4 +213,91 @@ func TestAClientThatWasIdleForLongerThanTheWindowFailsOver(t *testing.T) {
 		_, err = c.Transfer(w.Context(), payment())
 		w.must(err)
 	})
+}
+
+// payAcrossSuspension makes a call after a quiet spell. Its first attempt commits, and then the client's machine
+// is suspended, with its clock, until that attempt's id has expired. The second replica plays the cluster of that
+// later time, in which the horizon last moved 5 s before the client resumed.
+func payAcrossSuspension(w *world, quiet time.Duration) {
+	w.log.LimitHistory()
+	earlier, transfer := payment(), payment()
+	later := apitest.NewLog(1)
+	for _, id := range []client.ID{earlier.ID, transfer.ID, client.NewID()} {
+		later.Commit((&ledger.Op{Kind: ledger.Transfer, ID: ledger.ID(id), Debit: ledger.ID{'a'}, Credit: ledger.ID{'b'}, Amount: 1}).Append(nil))
+	}
+	w.machines[1].kill()
+	w.machines[1].Replica = &apitest.Replica{Log: later, Slot: 1}
+	w.machines[1].start()
+	time.AfterFunc(15*time.Second, func() { later.Expire(3) })
+
+	time.Sleep(20*time.Second - quiet)
+	c := w.connected(client.Options{InOrder: true})
+	_, err := c.Transfer(w.Context(), earlier)
+	w.must(err)
+	time.Sleep(quiet)
+	w.machines[0].Set(apitest.LosesOutcomes)
+	_, err = c.Transfer(w.Context(), transfer)
+	if first, second := w.position(transfer.ID), later.Position(ledger.ID(transfer.ID)); first != 2 || second != 2 {
+		w.Fatalf("one call ran at position %d, and then at %d", first, second)
+	}
+	w.wantFailure(err, client.ErrUnknown, client.ErrStale)
+}
+
+func TestACallDoesNotRunTwiceIfTheClientsClockStandsStill(t *testing.T) {
+	for _, quiet := range []time.Duration{0, 10 * time.Second} {
+		inWorld(t, []float64{1, 2}, func(w *world) { payAcrossSuspension(w, quiet) })
+	}
+}
+
+func TestAQuietClientPingsBeforeAWriteOnlyIfHistoryExpires(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, _ := paid(w)
+		wantRoundTrips := func(quiet, want time.Duration) {
+			w.Helper()
+			time.Sleep(quiet)
+			began := time.Now()
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+			if took := time.Since(began); took != want*time.Millisecond {
+				w.Errorf("after %v, a write took %v, want %d round trips", quiet, took, want)
+			}
+		}
+		wantRoundTrips(2*time.Second, 1)
+		w.log.LimitHistory()
+		wantRoundTrips(2*time.Second, 2)
+		wantRoundTrips(900*time.Millisecond, 1)
+	})
+}
+
+// The write waits for a ping, and that must not slow the failover.
+func TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"frozen":                    func(w *world) { w.machines[0].freeze() },
+		"hung":                      func(w *world) { hang(w.machines[0]) },
+		"a frozen site":             func(w *world) { w.machines[0].freeze(); w.machines[1].freeze() },
+		"dead, and the next frozen": func(w *world) { w.machines[0].kill(); w.machines[1].freeze() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			failOver := func(limited, keepSpare bool) (took time.Duration) {
+				inWorld(t, []float64{1, 1, 2}, func(w *world) {
+					if limited {
+						w.log.LimitHistory()
+					}
+					c := w.connected(client.Options{InOrder: true, KeepSpare: keepSpare})
+					time.Sleep(25 * time.Second) // for the spare to open
+					fault(w)
+					began := time.Now()
+					_, err := c.Transfer(w.Context(), payment())
+					w.must(err)
+					took = time.Since(began)
+				})
+				return took
+			}
+			for _, keepSpare := range []bool{false, true} {
+				if with, without := failOver(true, keepSpare), failOver(false, keepSpare); with > without+5*time.Millisecond {
+					t.Errorf("with KeepSpare %v, the failover took %v, and %v where no history expires", keepSpare, with, without)
+				}
+			}
+		})
+	}
 }

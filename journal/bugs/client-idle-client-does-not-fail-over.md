@@ -9,3 +9,5 @@
 **Fix.** The bound is now the horizon at the call's beginning, which the next replica tells the client. See [the late retry](client-retry-inside-window-pays-twice.md).
 
 **Test.** `TestAClientThatWasIdleForLongerThanTheWindowFailsOver`. **Cost.** None of its own.
+
+**Review.** An independent review found that this fix let [a suspended client pay twice](client-suspended-client-pays-twice.md). The old bound is back, and a quiet client now renews its position before a write.

@@ -48,3 +48,6 @@ so whatever refuses the late attempt also refuses some new payment:
 | Ask the sender whether it still waits | The sender is the proxy, which does. |
 
 The other remaining cases have the same form. Without TLS, a request can be sent before the replica has said anything on its connection, and a pipelined request before the last response. So nothing that the replica did is certain to precede the sending.
+
+A third review agreed, and closed a gap in the argument. The guarantees say never to reuse an id, so a replica might refuse the second run too. But let that run use a *new* id. A replica of bounded size has fewer states than there are sets of expired ids.
+So two different sets lead to one state, and some id is expired in one of those runs and new in the other. The replica must pay twice in the first, or refuse a new payment in the second.

@@ -69,6 +69,9 @@ type connection struct {
 	setUp     time.Duration // from the start of the dial to the first response
 	roundTrip time.Duration // the shortest time that a call of ping took
 	horizons  []pastHorizon // from the latest response that listed them, oldest first
+	position  uint64        // of the log, in the latest response
+	heardAt   time.Time     // when that response arrived
+	keepsAll  bool          // the replica last said that no history expires
 }
 
 // A pastHorizon is a position at or after which the duplicate window has begun since some time.
@@ -77,8 +80,13 @@ type pastHorizon struct {
 	since    time.Time
 }
 
-// observeHorizons takes in the past horizons of a response that has just arrived.
+// observeHorizons takes in what a response that has just arrived says of the log's end and of its expiry.
 func (conn *connection) observeHorizons(response *pb.StreamResponse) {
+	now := time.Now()
+	conn.position, conn.heardAt = response.GetPosition(), now
+	if health := response.GetHealth(); health != nil {
+		conn.keepsAll = health.GetKeepsAllHistory()
+	}
 	listed := response.GetPastHorizons()
 	if len(listed) == 0 {
 		if response.GetFailure().GetReason() == pb.Reason_REASON_STALE {
@@ -87,7 +95,6 @@ func (conn *connection) observeHorizons(response *pb.StreamResponse) {
 		}
 		return
 	}
-	now := time.Now()
 	conn.horizons = conn.horizons[:0]
 	for _, h := range listed {
 		conn.horizons = append(conn.horizons, pastHorizon{h.GetHorizon(), now.Add(-time.Duration(h.GetAgeMicros()) * time.Microsecond)})

@@ -301,13 +301,15 @@ type StreamRequest struct {
 	// refused with REASON_STALE. Zero stands for the horizon at the time when the stream was opened.
 	// Once that has expired, the replica refuses such a request and ends the stream.
 	//
-	// Set it to the horizon of the latest response, and keep these two rules:
+	// Set it to the horizon of the latest response, and keep these three rules:
 	//
 	//   - Every copy of a request names a horizon from no later than the moment when your caller
 	//     asked for the operations. They may be a retry, and their ids may have expired since. If
 	//     that horizon is refused, you may take another from past_horizons, and no other.
 	//   - If you stop waiting for a copy, it is still in doubt. A receipt is then final only if its
 	//     position is at or after that copy's horizon.
+	//   - Once a copy is in doubt, name no horizon beyond the position after the last that you had
+	//     heard of before you sent that copy. This rule holds even if your clock has stood still.
 	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Optional: how long the caller will still wait for the response, in microseconds. It does what
 	// grpc-timeout does for a single call. A write or a read that could not be answered in that time
@@ -414,7 +416,7 @@ func (x *StreamRequest) GetFollow() bool {
 // restarted from old disks.
 type Seen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest position in any successful response.
+	// The highest position of any receipt or record, or at which a balance or a look-up was read.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Optional: the position and the time, in Unix nanoseconds, of the latest receipt or record. They
 	// expose a cluster that has gone back and then filled the same positions with other operations.
@@ -538,7 +540,7 @@ type StreamResponse struct {
 	// The packed list of results.
 	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	// For VERB_BALANCES and VERB_LOOKUPS, the position at which the results were read. In other
-	// responses, a position that was committed recently.
+	// responses, the last position that this replica has executed, which no second replica has confirmed.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Set if the request failed.
 	Failure *Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -652,8 +654,10 @@ type Health struct {
 	// If the log was salvaged from another: that log's id, and the last position that the two share.
 	PredecessorLogId    []byte `protobuf:"bytes,14,opt,name=predecessor_log_id,json=predecessorLogId,proto3" json:"predecessor_log_id,omitempty"`
 	PredecessorPosition uint64 `protobuf:"varint,15,opt,name=predecessor_position,json=predecessorPosition,proto3" json:"predecessor_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster has no limit on the size or the age of its history, so no id expires.
+	KeepsAllHistory bool `protobuf:"varint,16,opt,name=keeps_all_history,json=keepsAllHistory,proto3" json:"keeps_all_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -740,6 +744,13 @@ func (x *Health) GetPredecessorPosition() uint64 {
 		return x.PredecessorPosition
 	}
 	return 0
+}
+
+func (x *Health) GetKeepsAllHistory() bool {
+	if x != nil {
+		return x.KeepsAllHistory
+	}
+	return false
 }
 
 // A Failure says why a request failed. It is a field of a StreamResponse, and the detail of the
@@ -865,7 +876,7 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x15.ledgerlog.v1.FailureR\afailure\x12,\n" +
 	"\x06health\x18\x05 \x01(\v2\x14.ledgerlog.v1.HealthR\x06health\x12\x18\n" +
 	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\x12>\n" +
-	"\rpast_horizons\x18\a \x03(\v2\x19.ledgerlog.v1.PastHorizonR\fpastHorizons\"\xaa\x02\n" +
+	"\rpast_horizons\x18\a \x03(\v2\x19.ledgerlog.v1.PastHorizonR\fpastHorizons\"\xd6\x02\n" +
 	"\x06Health\x125\n" +
 	"\treadiness\x18\x01 \x01(\x0e2\x17.ledgerlog.v1.ReadinessR\treadiness\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\x12\x12\n" +
@@ -875,7 +886,8 @@ const file_ledgerlog_v1_stream_proto_rawDesc = "" +
 	" \x03(\tR\taddresses\x12#\n" +
 	"\rremoved_slots\x18\v \x03(\rR\fremovedSlots\x12,\n" +
 	"\x12predecessor_log_id\x18\x0e \x01(\fR\x10predecessorLogId\x121\n" +
-	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\"\xbf\x01\n" +
+	"\x14predecessor_position\x18\x0f \x01(\x04R\x13predecessorPosition\x12*\n" +
+	"\x11keeps_all_history\x18\x10 \x01(\bR\x0fkeepsAllHistory\"\xbf\x01\n" +
 	"\aFailure\x12,\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x14.ledgerlog.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

@@ -1,0 +1,21 @@
+# One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window
+
+**Status: fixed.**
+
+**How it showed.** An independent review found it by reading, and showed it with fake replicas. An attempt commits, and the client's machine is suspended before the response is read. When the machine resumes,
+or is restored from a snapshot, the id has expired. The client sent the call again with a fresh horizon, and it ran a second time. The package promises that a call takes effect at most once.
+
+**Cause.** [The fix for idle clients](client-idle-client-does-not-fail-over.md) dropped a bound that needed no clock: once an attempt is in doubt, name no horizon beyond the last position heard before that attempt.
+The client relied instead on the horizon at the call's beginning, which it finds by the call's age. A monotonic clock stands still during a suspension, so the call seemed to have just begun.
+
+**Fix.** The bound is back, beside the newer rule (`pastHorizon` in `client/horizon.go`), and the call fails with `ErrUnknown` and `ErrStale`. The bound had failed idle clients because their last position had expired.
+So a write on a link that has been silent for a second now waits for the response to a ping. If the replica is frozen, the client then fails over with nothing in doubt.
+A first version compared the dates of past horizons with the date of the last response. It needed no ping, but missed a client that had been quiet.
+
+**Tests.** `TestACallDoesNotRunTwiceIfTheClientsClockStandsStill`. Its two neighbours check the cost, and that a failover is no slower.
+`TestAClientThatWasIdleForLongerThanTheWindowFailsOver` now gives its fake cluster a limit on history, as any cluster whose history expires has.
+
+**Cost.** If history expires, such a write takes one more round trip to its replica. A new field, `Health.keeps_all_history`, spares other clusters that. A replica of an earlier build does not set it, so its quiet clients ping.
+With a window of under a second, a call in doubt may end as unknown although its id is new.
+
+**What no client can fix.** If a call is the application's retry of an earlier call, and is suspended before the client has heard from any replica, it is just like a retry that begins after the window.
