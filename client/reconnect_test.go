@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -84,6 +85,55 @@ func TestClientsThatWaitForTheirTurnsToDialDoNotDialOtherReplicas(t *testing.T) 
 		}
 		if others := w.attempts() - w.machines[0].attempts(); others > len(clients)/5 {
 			w.Errorf("%d clients dialled another replica instead of waiting for their turns", others)
+		}
+	})
+}
+
+// Each replica needs 5 s for one handshake with every client, and a measurement gives up after 3 s.
+func TestMeasurementsLeaveRoomForTheCallsOfClientsThatStartTogether(t *testing.T) {
+	const crowd = 250
+	inWorld(t, []float64{1, 1, 1}, func(w *world) {
+		for _, m := range w.machines {
+			m.slowTo(5 * time.Millisecond)
+		}
+		var ends tally
+		var calls sync.WaitGroup
+		ctx := w.within(time.Minute)
+		for range crowd {
+			calls.Go(func() { ends.count(w.client(client.Options{}).Submit(ctx, payments(1))) })
+		}
+		calls.Wait()
+		if answered := ends.answered.Load(); answered < crowd {
+			w.Errorf("%d of %d calls were answered, after %d dials", answered, crowd, w.attempts())
+		}
+	})
+}
+
+// Clients in separate processes share no limit, so each must back off by itself.
+func TestMeasurementsThatTimeOutBackOff(t *testing.T) {
+	inWorld(t, []float64{1, 1}, func(w *world) {
+		w.machines[1].freeze()
+		w.connected(client.Options{})
+		time.Sleep(time.Minute)
+		if dials := w.machines[1].attempts(); dials > 7 {
+			w.Errorf("the client dialled %d times in a minute", dials)
+		}
+	})
+}
+
+func TestACrowdOfNewClientsSpreadsOverTheNearestSite(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		var clients []*client.Client
+		for range 300 {
+			clients = append(clients, w.client(client.Options{}))
+		}
+		time.Sleep(time.Second)
+		at := map[string]int{}
+		for _, c := range clients {
+			at[c.Address()]++
+		}
+		if x, y := at[w.machines[0].address], at[w.machines[1].address]; x+y < len(clients) || min(x, y) < len(clients)/4 {
+			w.Errorf("the clients are at %v", at)
 		}
 	})
 }

@@ -162,6 +162,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded |
+| [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
 | [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | partly fixed | During a certificate's own storm of old retries, some of its new transfers are delayed or refused |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window |

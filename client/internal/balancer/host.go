@@ -14,6 +14,10 @@ import (
 // trialInterval is the least time between a process's dials of an address that is down.
 const trialInterval = 50 * time.Millisecond
 
+// maxMeasurements bounds a process's concurrent measurements of one address. Each costs a handshake, and
+// thousands at once would crowd out the handshakes that calls are waiting for.
+const maxMeasurements = 16
+
 // These errors stand for a dial that the circuit breaker has held back.
 var (
 	errHostDown    = errors.New("this process has just failed to reach it")
@@ -28,8 +32,9 @@ var (
 // by a bounded time. A host is safe for concurrent use.
 type host struct {
 	clock      timing.Clock
-	handshakes atomic.Int64 // that have succeeded
-	users      int          // guarded by the lock of hosts
+	handshakes atomic.Int64  // that have succeeded
+	measuring  chan struct{} // a semaphore of maxMeasurements
+	users      int           // guarded by the lock of hosts
 
 	mu       sync.Mutex
 	latency  [Verbs]clientflow.Latency
@@ -50,7 +55,7 @@ func acquireHost(address string) *host {
 	defer hosts.Unlock()
 	h := hosts.byAddress[address]
 	if h == nil {
-		h = &host{clock: timing.NewClock()}
+		h = &host{clock: timing.NewClock(), measuring: make(chan struct{}, maxMeasurements)}
 		hosts.byAddress[address] = h
 	}
 	h.users++

@@ -31,9 +31,13 @@ const (
 	// The back-off between measurements of one replica.
 	firstMeasurementGap = 2 * time.Second
 	maxMeasurementGap   = 10 * time.Minute
+	// A measurement that times out doubles that gap too, up to maxMeasurementTimeouts times.
+	maxMeasurementTimeouts = 4
 	// maxDegradedGap is the longest time between two looks at a replica that is degraded.
 	maxDegradedGap = time.Minute
 )
+
+var errRetired = errors.New("the cluster no longer has a replica at this address")
 
 // A replica is what one Balancer knows of one address.
 type replica struct {
@@ -210,40 +214,51 @@ func (b *Balancer) startMeasuring() {
 // keepMeasuring measures one replica at growing intervals, since any one sample may be slow
 // for a passing reason. It reports on firstTry whether the first measurement succeeded.
 func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
-	samples := 0
+	samples, timeouts := 0, 0
 	for b.ctx.Err() == nil {
-		roundTrip, ok := b.measure(r)
-		if ok {
+		roundTrip, err := b.measure(r)
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeouts = min(timeouts+1, maxMeasurementTimeouts)
+		}
+		if err == nil {
 			samples++
+			timeouts = 0
 			b.mu.Lock()
 			r.roundTrip = min(r.roundTrip, roundTrip)
 			b.updateRanks()
 			b.mu.Unlock()
 		}
 		if firstTry != nil {
-			firstTry <- ok
+			firstTry <- err == nil
 			firstTry = nil
 		}
-		timing.Sleep(b.ctx, timing.Backoff(samples, firstMeasurementGap, maxMeasurementGap))
+		timing.Sleep(b.ctx, timing.Backoff(samples+timeouts, firstMeasurementGap, maxMeasurementGap))
 	}
 }
 
-// measure opens a connection of its own, and returns the shortest of a few round trips.
-func (b *Balancer) measure(r *replica) (roundTrip time.Duration, ok bool) {
+// measure opens a connection of its own, and returns the shortest of a few round trips. If the
+// replica is too slow, the error matches [context.DeadlineExceeded].
+func (b *Balancer) measure(r *replica) (time.Duration, error) {
 	if b.isRetired(r) {
-		return 0, false
+		return 0, errRetired
+	}
+	select {
+	case r.host.measuring <- struct{}{}:
+		defer func() { <-r.host.measuring }()
+	case <-b.ctx.Done():
+		return 0, ErrClosed
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
 	defer cancel()
 	conn, _, err := b.connect(ctx, r)
+	if err == nil {
+		context.AfterFunc(ctx, conn.close)
+	}
+	for pings := 1; err == nil && pings < pingsPerMeasurement; pings++ { // connect made the first
+		_, err = conn.ping()
+	}
 	if err != nil {
-		return 0, false
+		return 0, cmp.Or(ctx.Err(), err)
 	}
-	context.AfterFunc(ctx, conn.close)
-	for range pingsPerMeasurement - 1 { // connect made the first
-		if _, err := conn.ping(); err != nil {
-			return 0, false
-		}
-	}
-	return conn.roundTrip, true
+	return conn.roundTrip, nil
 }
