@@ -66,7 +66,8 @@ type Env interface {
 	Now() time.Duration
 	Wall() time.Time
 	// Each of these three sends its parts as one frame, or drops the frame. Frames sent by one
-	// method never wait behind frames sent by another.
+	// method never wait behind frames sent by another. A frame whose last part is empty is delivered
+	// as soon as its own bytes have arrived; any other may also wait for some of the bytes behind it.
 	Send(to vsr.Slot, parts ...[]byte)
 	SendUrgent(to vsr.Slot, parts ...[]byte)
 	SendBulk(to vsr.Slot, parts ...[]byte)

@@ -288,6 +288,9 @@ func (c *connection) writeQueue(mayBlock bool) error {
 			_, _ = records.Write(binary.LittleEndian.AppendUint32(records.AvailableBuffer(), uint32(p.frameBytes)))
 		}
 		_, _ = records.Write(p.data)
+		if len(p.data) == 0 {
+			_ = records.Flush() // see [Transport.Send]
+		}
 		batch[i] = part{}
 		// Release queue space as we go, because a long batch on a slow link takes a long time.
 		written += p.cost()

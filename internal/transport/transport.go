@@ -181,6 +181,9 @@ func tune(config *tls.Config) *tls.Config {
 // Send queues one frame, which is the concatenation of parts. The parts are not copied, and must
 // never be modified afterwards. The frame is dropped if the peer is down, if its queue is full,
 // or if the slot is this replica's. An empty frame is not delivered.
+//
+// Frames share TLS records, and a record can be read only once all of it has arrived. An empty
+// part ends the record, so that its frame does not wait for later frames.
 func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolClass, parts) }
 
 // Queue is like [Transport.Send], but the frame may wait until [Transport.Push] is called.

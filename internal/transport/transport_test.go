@@ -165,6 +165,26 @@ func TestQueuedFramesShareWrites(t *testing.T) {
 	})
 }
 
+// The link takes a tenth of a second over each large frame. All the frames would fit in one TLS record.
+func TestAnEmptyPartEndsTheRecord(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		n.rate.Store(30_000)
+		a.Send(1, []byte("slow from now on"))
+		expect(t, "frames before", len(b.take()), 1)
+		a.Queue(1, []byte("first"), nil)
+		for range 4 {
+			a.Queue(1, make([]byte, 3000), nil)
+		}
+		a.Push()
+		pass(50 * time.Millisecond)
+		for range 5 {
+			expect(t, "frames in a tenth of a second", len(b.take()), 1)
+			pass(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestPaceIsEvenAndCanChange(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		a, b := n.pair()
