@@ -13,24 +13,29 @@ import (
 //
 // One full packet goes first, and the train follows only if that packet was prompt. So a very thin link,
 // which the train would block for an election timeout, never gets one.
+//
+// If the two followers' logs differ, a failover would also send the difference over the link. The train
+// must then prove a rate that carries it in time. A rate that a train is too short to prove counts as too slow.
 
 const (
-	// capacityInterval is the time between two tests of a link.
+	// capacityInterval is about the time between two tests of a link.
 	capacityInterval = 2 * time.Second
 	// A follower that is behind the primary needs all that its link carries, and leaves a train only a part.
 	// Its links get a train every busyInterval, which may take busyFactor times as long.
 	busyInterval = 30 * time.Second
 	busyFactor   = 3
 	// A train is trainPieces probes of pieceBytes each. It takes trainTime at flow.MinSparePace.
+	// It fits in TCP's initial window of ten packets, so its time does not depend on the round trip.
 	trainPieces = 4
-	pieceBytes  = 4 << 10
-	trainTime   = 100 * time.Millisecond
+	pieceBytes  = 3 << 10
+	trainTime   = 75 * time.Millisecond
 	// packetTime is how long the first packet may take. A train would then take under half a second.
 	packetTime = 40 * time.Millisecond
-	// After a failover, a follower's backlog may have to cross the link within backlogTime. That can
-	// shorten a train's time to leastTrainTime, which is 13 Mbit/s. A shorter time would be lost in noise.
-	backlogTime    = 3 * time.Second
-	leastTrainTime = 10 * time.Millisecond
+	// After a failover, a follower's backlog must cross the link within backlogTime. That leaves
+	// 1.5 s, of the five that status promises, for the election and the first commit.
+	backlogTime = 3500 * time.Millisecond
+	// A shorter time than leastTrainTime is lost in noise. So a train proves at most 98 Mbit/s.
+	leastTrainTime = time.Millisecond
 	// thinAfter is how many tests in a row must be slow. One or two may meet a pause or a retransmission.
 	thinAfter = 4
 	// firstCapacityProbe keeps these probes' numbers apart from those of trials.
@@ -44,15 +49,17 @@ const (
 type capacityTest struct {
 	first, last uint64        // the numbers of the probes that were sent last
 	beganAt     time.Duration // when the first was answered; zero if it has not been, or once the last has
+	jitter      time.Duration // the link's, before the present run of probes
 	slack       time.Duration // how much of the time until the last is answered may be due to other traffic
 	allowed     time.Duration // how much may be due to the link
+	forBacklog  time.Duration // how long a train may take in all, for the sake of a backlog
 	promptUntil time.Duration // by when a first packet must be answered
 	busy        bool          // an end of the link was behind the primary
 	train       bool          // those probes were a train, and not the first packet
 	trainDue    bool          // the first packet was prompt
 	sentAt      time.Duration // when those probes were sent; zero if never
 	passedAt    time.Duration // when the last train that was fast was sent; zero if none was
-	passedIn    time.Duration // how long that train took, less its slack
+	passedIn    time.Duration // how long that train took
 	hurry       bool          // the next probes follow at once; a probe that is lost proves nothing, and is not repeated
 	slow        int           // rises with each slow test, and is halved by a fast one
 }
@@ -63,13 +70,9 @@ type LinkLoad struct {
 	GapBytes float64 // by about how much their logs differ
 }
 
-// trainTime returns how long the link itself may take over a train.
-func (l LinkLoad) trainTime() time.Duration {
-	if !l.Busy {
-		return trainTime
-	}
-	forBacklog := time.Duration(float64(backlogTime) * trainPieces * pieceBytes / max(l.GapBytes, 1))
-	return min(max(forBacklog, leastTrainTime), busyFactor*trainTime)
+// forBacklog returns how long a train takes at the rate that the gap between the logs needs.
+func (l LinkLoad) forBacklog() time.Duration {
+	return time.Duration(float64(backlogTime) * trainPieces * pieceBytes / max(l.GapBytes, 1))
 }
 
 // DueCapacityProbes returns the probes to send now. Call it with each round of beacons, while there is a primary.
@@ -85,8 +88,12 @@ func (m *Monitor) DueCapacityProbes(now time.Duration, primary vsr.Slot, among v
 		// A packet that is always dropped would block the connection for entries.
 		usable := among.Has(self) && among.Has(slot) && m.exchangesBeacons(now, slot) && now < p.largeHeardUntil
 		welcome := !needed || p.capacity.thin() && !m.queues(slot)
-		if slot > self && usable && welcome && p.capacity.due(now) {
-			sends = append(sends, p.capacity.send(now, slot, p.RTT(), p.jitter(), load(slot))...)
+		if slot > self && usable && welcome && p.capacity.due(now, m.capacityInterval()) {
+			// On a thin link, beacons wait behind trains that follow each other at once. That jitter must not excuse those trains.
+			if !p.capacity.hurry || m.CPUStarved(now) {
+				p.capacity.jitter = p.jitter()
+			}
+			sends = append(sends, p.capacity.send(now, slot, p.RTT(), load(slot))...)
 		}
 	}
 	return sends
@@ -100,8 +107,9 @@ func (m *Monitor) CapacityProbeAnswered(now time.Duration, from vsr.Slot, reply 
 	case reply.Trial == firstCapacityProbe+t.last && t.beganAt != 0:
 		// Probes that have waited in a queue may arrive together, and seem fast. So the first packet must
 		// also be prompt, counted from when it was sent, unless a slow processor may be the cause.
-		took := now - t.beganAt - t.slack
-		fast, prompt := took <= t.allowed, t.train || now <= t.promptUntil
+		took := max(now-t.beganAt, leastTrainTime)
+		fast := took <= t.allowed+t.slack && (!t.train || took <= t.forBacklog)
+		prompt := t.train || now <= t.promptUntil
 		if excused := t.busy || m.CPUStarved(now); prompt || !fast || !excused {
 			t.judge(fast && prompt, took)
 		}
@@ -123,14 +131,22 @@ func (t *capacityTest) judge(fast bool, took time.Duration) {
 	}
 }
 
-func (t *capacityTest) due(now time.Duration) bool {
-	return t.sentAt == 0 || t.hurry || now-t.sentAt >= capacityInterval
+// capacityInterval returns this replica's time between two tests. Each slot's differs by a round of beacons.
+// Otherwise the trains of several replicas could meet on one link every time, and each would get only a part of it.
+func (m *Monitor) capacityInterval() time.Duration {
+	rounds := time.Duration(m.config.Slot) - time.Duration(m.membership.Faults())
+	return capacityInterval + min(max(rounds*2*m.config.Heartbeat, -capacityInterval/4), capacityInterval/4)
+}
+
+func (t *capacityTest) due(now, interval time.Duration) bool {
+	return t.sentAt == 0 || t.hurry || now-t.sentAt >= interval
 }
 
 // send returns the first packet or the train. Each probe may wait for other traffic for as long as a
-// beacon usually does. A train is also allowed a round trip, for TCP's slow start.
-func (t *capacityTest) send(now time.Duration, to vsr.Slot, rtt, jitter time.Duration, load LinkLoad) (sends []ProbeSend) {
-	proven := t.slow == 0 && t.passedAt != 0 && now-t.passedAt < busyInterval && t.passedIn <= load.trainTime()
+// beacon usually does. A train is also allowed a round trip, in case a loss has shrunk TCP's window.
+// A backlog gets neither allowance, because what may be a wait may also be a thin link.
+func (t *capacityTest) send(now time.Duration, to vsr.Slot, rtt time.Duration, load LinkLoad) (sends []ProbeSend) {
+	proven := t.slow == 0 && t.passedAt != 0 && now-t.passedAt < busyInterval && t.passedIn <= load.forBacklog()
 	if t.trainDue && load.Busy && proven {
 		t.trainDue, t.hurry = false, false
 		return nil
@@ -140,12 +156,12 @@ func (t *capacityTest) send(now time.Duration, to vsr.Slot, rtt, jitter time.Dur
 		lenience = busyFactor
 	}
 	sizes := []int{0, largeFrameBytes}
-	t.allowed, t.slack = lenience*packetTime, lenience*jitter
+	t.allowed, t.slack = lenience*packetTime, lenience*t.jitter
 	if t.trainDue {
 		sizes = append(sizes[:1], slices.Repeat([]int{pieceBytes}, trainPieces)...)
-		t.allowed, t.slack = load.trainTime(), lenience*(rtt+trainPieces*jitter)
+		t.allowed, t.slack = lenience*trainTime, lenience*(rtt+trainPieces*t.jitter)
 	}
-	t.busy, t.promptUntil = load.Busy, now+rtt+2*packetTime
+	t.busy, t.forBacklog, t.promptUntil = load.Busy, load.forBacklog(), now+rtt+2*packetTime
 	t.train, t.trainDue = t.trainDue, false
 	t.first, t.beganAt = t.last+1, 0
 	t.sentAt, t.hurry = now, false

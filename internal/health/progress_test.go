@@ -371,3 +371,29 @@ func TestTrialsOnFullLinksAreSpaced(t *testing.T) {
 		}
 	}
 }
+
+// Round trips vary by more than a pilot lasts, and writes are refused. Only the pilots' replies come in time.
+func TestWholeTrainsThatAllowForJitterBackOff(t *testing.T) {
+	b := newBench(false)
+	b.sample.Overloaded = true
+	trains := 0
+	for ; b.now < start+2*time.Minute; b.now += tick {
+		request := TrialRequest{Number: uint64(b.now / b.tuning.TrialPause), BytesPerSecond: 1e6, LinksAreFull: true}
+		b.peers[1].Progress.Request = request
+		for _, slot := range []vsr.Slot{1, 2} {
+			b.peers[slot].Echo = b.now - ms - b.now/tick%8*10*ms
+			b.Progress.peers.Receive(b.now, slot, b.peers[slot])
+		}
+		probes := b.Tick(b.now, b.sample).Probes
+		switch {
+		case len(probes) == 0:
+		case b.trial.stage == wholeTrain:
+			trains++
+		case b.trial.slack > 0:
+			b.trial.replied = b.trial.needed
+		}
+	}
+	if trains < 3 || trains > 6 {
+		t.Errorf("%d whole trains were sent in two minutes", trains)
+	}
+}

@@ -171,7 +171,11 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) Reason {
 // throughput returns an upper bound on the bytes a second that this primary's links carry, to the
 // followers or from the gateways.
 func (p *Progress) throughput() int64 {
-	committed := p.committed.perSecond(min(p.sample.State.UncommittedBytes, maxMessageBytes))
+	unseen := min(p.sample.State.UncommittedBytes, maxMessageBytes) // may be on its way
+	if p.links.catchUpTime > 0 {
+		unseen = maxMessageBytes // the quorum awaits a follower's backlog, which has already committed
+	}
+	committed := p.committed.perSecond(unseen)
 	// Under overload the traffic comes in waves, and a replica that is no better could beat a trough.
 	if p.sustained.span() >= p.tuning.Patience {
 		committed = max(committed, p.sustained.perSecond(0))

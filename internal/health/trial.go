@@ -19,7 +19,8 @@ const (
 	// of one probe more, for the way back. That is less than the margin of [clearlyMore], so a full link fails.
 	pilotDivisor = 8
 	pilotProbes  = 4
-	// A gateway's pilot has one target, so a single late reply fails it. It gets slackPerJitter times the jitter beyond normalJitter.
+	// A pilot that allows for jitter gets slackPerJitter times the jitter beyond normalJitter. A gateway's
+	// always does, because it has one target, and a single late reply fails it.
 	slackPerJitter = 4
 )
 
@@ -83,6 +84,7 @@ type trial struct {
 	targets []target
 	needed  int           // how many targets must reply in time
 	slack   time.Duration // extra time for the stages before the whole train, which are too short to absorb jitter
+	longer  time.Duration // by how much the whole train is longer than Tuning.TrialSpan
 
 	stage     stage                       // of the train on its way
 	train     uint64                      // that train's [Probe.Trial]
@@ -132,7 +134,11 @@ func (t *trial) send(now time.Duration, tuning Tuning, train uint64) (sends []Pr
 // shape returns the number of probes in the next train, the size of each, and the time that they may take.
 func (t *trial) shape(tuning Tuning) (count, bytes int, span time.Duration) {
 	rate := float64(max(t.request.BytesPerSecond, 1))
-	wanted := max(int(rate*tuning.TrialSpan.Seconds()), minProbeBytes)
+	span = tuning.TrialSpan
+	if t.stage == wholeTrain {
+		span += t.longer
+	}
+	wanted := max(int(rate*span.Seconds()), minProbeBytes)
 	count = min(wanted/minProbeBytes, trainProbes)
 	bytes = min(wanted/count, maxProbeBytes)
 	span = time.Duration(min(float64(count*bytes)/rate, tuning.Patience.Seconds()) * float64(time.Second))

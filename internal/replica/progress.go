@@ -27,7 +27,7 @@ type progress struct {
 func (r *Replica) sampleProgress() health.Sample {
 	s := health.Sample{
 		State: &r.state, Serving: r.fitToServe(), Applied: r.applied(), ExecutionBusy: r.executor.busy.total(r.now),
-		GatewayWait: r.gatewayWait(), Answered: r.gateway.WorstLatency() > 0,
+		GatewayWait: r.gatewayWait(), Answered: r.gateway.WorstLatency() > 0, Overloaded: r.gateway.RecentlyShed(r.now),
 		ForwardedBytes: r.progress.forwardedBytes, ReceivedBytes: r.progress.receivedBytes,
 	}
 	if r.state.Leading {
@@ -92,7 +92,7 @@ func (p *progress) send(to vsr.Slot, m health.Probe) {
 	case m.IsReceipt():
 		p.env.SendUrgent(to, parts...)
 	default:
-		p.env.Send(to, parts...)
+		p.env.Send(to, append(parts, nil)...) // probes are timed, so none may wait for the bytes of the next
 	}
 }
 

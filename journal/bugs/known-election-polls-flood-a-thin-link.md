@@ -15,5 +15,6 @@ On sound links nothing changes. Two other ways were tried. Backing off by time a
 
 **What remains.** A link that heartbeats and beacons nearly fill keeps no primary for long. On real processes at 150 kbit/s, where framing adds to every message, primaries are now elected and lose their quorum
 again: two runs had gaps of 5 and 10 s. [Status does not count such a voter](known-status-overstates-spares-on-thin-links.md). A quarter of the beacons on a late link was tried, and helped at no rate from 5 to 14 KiB/s. Heartbeats and keepalives alone take 4.5 KB/s,
-so the follower still has several seconds of backlog when the others fail.
+so the follower still has several seconds of backlog when the others fail. A seventh of the beacons, also with a quarter of the heartbeats on a congested stream, did not help at 8 KiB/s either:
+the follower had under half of the log when the others failed.
 `TestThreeVotersKeepAPrimaryOverAVeryThinLink` shows it at 8 KiB/s, and is expected to fail.

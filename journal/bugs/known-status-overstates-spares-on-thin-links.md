@@ -18,25 +18,34 @@
    every two seconds (`internal/health/capacity.go`), and a link that fails four times in a row is bad. One full packet goes first, so a very thin link never gets the train.
    A first version timed the train from when it was sent, and took slow processors for thin links. The time now runs from the reply to an empty probe.
 7. A follower's time to catch up is measured on its link from the primary, but after a failover its backlog comes from another follower. So while their logs differ, the train must show a rate
-   that would carry the difference in three seconds, up to 13 Mbit/s.
+   that would carry the difference in three seconds. At first that was asked only up to 13 Mbit/s, and only of a follower more than 0.4 s behind.
+8. The train was also allowed three round trips, and time for jitter, so a distant link passed whatever its rate. A backlog now gets no allowance: the train must prove its rate, for 3.5 s, and a rate
+   that it is too short to prove counts as too slow. The train has shrunk to 12 KiB, which fits in TCP's initial window, so distance does not slow it. The replicas' trains are spaced differently, so that they seldom meet on one link.
+   A backlog was also sized at the peer's pace when the tester itself was behind, and is now sized at the pace of whichever is behind.
+9. On real connections, the empty probe shared a TLS record with nearly all of the train, and so arrived with its end. The simulator has no records, and hid that. Each probe now ends its record.
+10. Trains that followed each other at once delayed the beacons, and that jitter then excused the trains. The jitter is now taken before such a run.
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
 fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count includes thin outbound links, and the second does not. With fix 6 the seeds thin outbound links too, and 3,000 runs of that phase pass.
 Fix 2 has `TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft`, fix 3 `TestAcknowledgementsOvertakeAFollowersForwardedWrites`, and fix 4 `TestABareQuorumSendsNoTrialThatCannotPass`.
 Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`, and fix 7 `TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog`.
+Fix 8 has `TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog` and `TestALinkMustProveTheRateThatABacklogNeeds`, and fix 9 `TestAnEmptyPartEndsTheRecord`. Without fix 10, the test of an outbound link fails at 128 KiB/s.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
 Under overload, spares whose pace is very near 1.3 Mbit/s may be waited for and given up by turns, so that the rate of writes swings.
-The trains take about 9 KB/s each way between each pair of followers, which is 105 KB/s in a cluster of five. They need no new message, and an older build echoes them.
+The trains take about 7 KB/s each way between each pair of followers, which is 82 KB/s in a cluster of five. They need no new message, and an older build echoes them.
+A follower whose backlog is over 43 MB does not count, and status blames its links. Below that, a noisy machine can fail a train that has only 2 or 3 ms, and status then allows too few failures for some seconds.
+The lab's `lagging-spare` showed that on a loaded machine, and passed.
 
 ## What remains
 
-Fix 7 is only as good as a train of 16 KiB. It cannot tell rates above 13 Mbit/s apart, nor a link whose round trip is longer than about a third of the train's time. A backlog may need more than that link carries.
-`TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog` shows it, and is expected to fail. Trains in proportion to the backlog would find such a link. They were not tried, since they would take bandwidth
-from a follower that is already behind.
+Each link is judged alone. If two followers are behind, and a new primary must send both backlogs over one link, that takes twice as long as status has allowed for.
+`TestStatusReliesOnNoLinkThatTwoBacklogsMustShare` shows it, and is expected to fail. To ask every link for the sum was not tried: a follower whose own link is the bottleneck shows a train only about half of its pace,
+so the spares that writes are slowed for would never count.
 
-A shaper that lets a burst of 16 KiB pass at full speed also hides a thin link from the train.
+A shaper that lets a burst of 12 KiB pass at full speed hides a thin link from the train. So does a pause at either end, which makes the probes arrive together, until the next train.
+Larger trains would see through both, but would take bandwidth from a follower that is already behind.
 
 **Review.** An independent review looked for links that are wrongly judged thin. In the simulator, slow processors and the loss of 1% of the frames lowered the count of spares about as often as they did before the trains.
 When every round trip suddenly grows to 140 ms, status allows too few failures for 2.5 s, and then recovers. In a cluster of seven, the trains [cost spares on full links of 1.8 Mbit/s their place](known-slow-spares-swing-and-stop-counting.md).

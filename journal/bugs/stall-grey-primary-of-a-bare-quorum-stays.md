@@ -1,6 +1,6 @@
 # A primary with a thin link was never replaced while the cluster had only a bare quorum
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** A reading of the code raised the suspicion, and the simulator confirmed it. With all the members down that may be, the primary's outbound link falls to half of the need.
 Writes failed for as long as the fault lasted, although the same replicas carry the load under any other primary.
@@ -14,9 +14,13 @@ A handover in a bare quorum also waits until some follower has the whole log, si
 
 **Tests.** `TestAGreyPrimaryOfABareQuorumIsReplaced` and `TestOverloadChangesNoPrimaryOfABareQuorum` in the simulator, and `TestATroughInAnOverloadDeposesNoPrimary` in `internal/health`.
 
-**Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for about 15 s. They failed for 31 s on a link of 55 KB/s, over which the primary also lost its quorum once.
+**Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for about 15 s.
 If the backlog reaches no follower at all, they fail until the link is mended or another member returns.
 No quorum is sound here, so the bound of 5 s does not apply.
+
+**What remains.** On a link of 55 KB/s, writes fail for 25 s or more, although the link could carry the backlog in about 10 s. The primary loses its quorum while its entries are still in the link's queue.
+Only it can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view, and each new view must wait behind them and send them again.
+No fix has been tried: to accept entries from an earlier view would change the protocol. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` is expected to fail.
 
 **Review.** An independent review found that the wait was at first for the named successor alone, and for every entry to commit. If large frames to one of two followers were lost, it never ended,
 although the other follower had the whole log. That had stopped writes for 1.6 s before there was a wait, and does again. `TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog` shows it.

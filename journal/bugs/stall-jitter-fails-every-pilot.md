@@ -1,4 +1,4 @@
-# Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link is not replaced
+# Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced
 
 **Status: partly fixed.**
 
@@ -10,9 +10,18 @@ Without pilots, each case ended within 4 s.
 
 **Fix.** A gateway's pilot gets four times the jitter of its link to the primary, up to 200 ms more. The whole train still decides the trial.
 
-**Cost.** A gateway whose link is full and also jitters may send a whole train every 3 s, as it did before there were pilots.
+A trial for the primary's job cannot always have that time, because a queue on a full link looks like jitter too. It gets the time on other evidence of a fault (`internal/health/jitter.go`):
+the cluster commits clearly less than it lately did, or round trips vary by more than the pilot lasts while writes have been refused for 2.7 s. An old primary's test of its own links needs only that jitter.
+The whole train is then longer by as much, at the same rate. If it fails, the next waits for 3 s, and the pause doubles up to a minute.
+A first version asked only for heavy jitter. At a mean of 60 ms it deposed sound primaries, whose links seem late. A bare quorum gets no extra time, since its commits need every link.
 
-**What remains.** A follower's trial for the primary's job gets no such time. A queue on a full link looks like jitter too, so the same rule would let whole trains back onto flooded links,
-which is the commoner case. That trial needs only a quorum, and passed in time with a mean delay of 30 ms. An old primary's test of its own links has the same limit, and status calls that replica degraded until it passes.
+**Cost.** A gateway whose link is full and also jitters may send a whole train every 3 s, as it did before there were pilots. In a long overload of links that jitter, each follower may send
+a train of up to 0.4 s over full links: five in the first minute, and then one a minute.
 
-**Tests.** `TestAMendedGatewayServesAgainDespiteJitter` in the simulator. `TestAGreyPrimaryIsReplacedDespiteHeavyJitter` is expected to fail: `scripts/known-bugs -v stall-jitter-fails-every-pilot`.
+**What remains.** A primary whose link falls to half of the need is mostly replaced in about 3 s, at a mean delay of up to 60 ms. If the link keeps 85%, or if the load rises to meet a thin link, commits do not slow clearly.
+From a mean of 25 ms, the handover then mostly takes 6 to 14 s, and in 2 runs of 36 it had not come after 15 s.
+From about 45 ms, admission control also refuses a write with a deadline of a second now and then, with no other fault. It did so before this fix.
+
+**Tests.** `TestAMendedGatewayServesAgainDespiteJitter`, `TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds` and `TestHeavyJitterAloneChangesNoPrimary` in the simulator, and `TestWholeTrainsThatAllowForJitterBackOff`.
+`TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter` is expected to fail. So is `TestAGreyPrimaryIsReplacedDespiteHeavyJitter`, whose primary is now replaced in time, but which meets one of those refusals:
+`scripts/known-bugs -v stall-jitter-fails-every-pilot`.

@@ -48,7 +48,23 @@ func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
 	}
 }
 
-// Each frame is delayed by 50 ms on average, which is longer than a whole pilot may take.
+// Each frame is delayed by up to 50 ms on average, which is longer than a whole pilot may take.
+func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
+	const rate = 300
+	for _, jitter := range []time.Duration{25 * time.Millisecond, 50 * time.Millisecond} {
+		c := newGreyCluster(5, 0)
+		c.net.jitter = jitter
+		c.serve(rate, 4*time.Second)
+		grey := c.primary()
+		c.thinLink(c.outOf(grey.slot), 2*rate*largeOpBytes)
+		c.serve(rate, progressBound)
+		if c.primary() == grey {
+			t.Errorf("with a jitter of %v, %v still leads", jitter, grey)
+		}
+	}
+}
+
+// The same, and no later write may fail. With this much jitter, even a sound cluster refuses one now and then.
 func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
 	const rate = 300
@@ -56,6 +72,30 @@ func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 	c.net.jitter = 50 * time.Millisecond
 	c.serve(rate, 4*time.Second)
 	c.thinLink(c.outOf(c.primary().slot), 2*rate*largeOpBytes)
+	if took := c.serve(rate, 3*progressBound); took > progressBound {
+		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
+	}
+}
+
+// Under this jitter the primary's links often seem late, and any follower would pass a trial that allowed for it.
+func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
+	c := newGreyCluster(5, 0)
+	c.net.jitter = 60 * time.Millisecond
+	view := c.view()
+	c.serve(300, 20*time.Second)
+	if c.view() != view {
+		t.Errorf("the view went from %d to %d", view, c.view())
+	}
+}
+
+// The rate of commits falls too little to show the fault, so a trial allows for jitter only once writes have long been refused.
+func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
+	knownbug.Open(t, "stall-jitter-fails-every-pilot")
+	const rate = 300
+	c := newGreyCluster(5, 0)
+	c.net.jitter = 45 * time.Millisecond
+	c.serve(rate, 4*time.Second)
+	c.thinLink(c.outOf(c.primary().slot), 4*rate*largeOpBytes*85/100)
 	if took := c.serve(rate, 3*progressBound); took > progressBound {
 		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
 	}

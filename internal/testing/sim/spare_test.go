@@ -349,8 +349,22 @@ func failBesideThinFollowerLinks(t *testing.T, delay time.Duration) {
 
 // The same, with round trips of 40 ms between the followers.
 func TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
 	failBesideThinFollowerLinks(t, 20*time.Millisecond)
+}
+
+// Each sound follower's link could carry one backlog in time, but it must carry two.
+func TestStatusReliesOnNoLinkThatTwoBacklogsMustShare(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
+	for slot := range slow.each {
+		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
+	}
+	for slot := range (c.everyone() &^ primary &^ slow).each {
+		c.thinLink(route{only(slot), slow, allClasses}, linkBytes*45/100)
+	}
+	c.offer(2*linkCapacity, 20*time.Second)
+	c.failAsStatusAllows(t, 2*linkCapacity, false)
 }
 
 // Heartbeats and beacons alone fill this link.

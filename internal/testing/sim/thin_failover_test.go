@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // After the failover, the quorum needs a follower whose backlog takes about two seconds to cross its link.
 // That link is as thin from every replica, so a further change of primary only starts the transfer again.
 func TestANewPrimaryStaysWhileAThinFollowerCatchesUp(t *testing.T) {
-	knownbug.Open(t, "stall-primaries-take-turns-beside-thin-followers")
 	for _, load := range []int{400, 600} {
 		t.Run(fmt.Sprint(load, " writes a second"), func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -42,6 +43,22 @@ func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The link could carry the primary's backlog to both followers in about 10 s.
+func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	const bound = 4 * progressBound
+	c := newGreyCluster(5, 0)
+	for _, m := range []*machine{c.follower(3), c.follower(4)} {
+		c.kill(m, killed)
+		c.isolate(only(m.slot)) // so that frames for it take none of the link
+	}
+	c.serve(greyLoad, 3*time.Second)
+	c.thinLink(c.outOf(c.primary().slot), 55_000)
+	if took := c.serve(greyLoad, 2*bound); took > bound {
+		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
 	}
 }
 
