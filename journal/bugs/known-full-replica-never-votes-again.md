@@ -28,4 +28,9 @@ The seeds do not reach this path, so `TestNoWriteIsLostIfTwoReplicasDiscardAndTw
 
 **What remains.** A replica discards nothing until some of its history has expired, while a peer still has the entries that it lacks, or while its disk has not even four blocks free.
 So a disk that is enlarged by just enough for a blank replica can stay `full`. `TestAFullReplicaCatchesUpWhereABlankOneFitsThoughNothingExpires` shows the first case, and is expected to fail.
-Dropping that condition would make every replica whose disk is simply too small delete a state that `salvage` could still use, and gain nothing. The replica would first have to know that the copy will then fit.
+Dropping that condition would make every replica whose disk is simply too small delete a state that `salvage` could still use, and gain nothing.
+
+**What was tried for that.** A prototype also discarded if the missing segments and the floor would fit in the space that its log and bookmarks held. It passed the test, but was not kept, because the estimate
+holds only while nobody writes. With no expiry, a disk that fits so narrowly is full again after a few checkpoints. The prototype ran on seven sizes of disk at each of four rates, for 20 s each.
+In the 13 loaded runs in which it discarded, the replica then served for 5 s at most, and ended full. One of them ended with nothing that `salvage` could use. At 2 TB the replica would first index for an hour,
+while the log grows by far more than was freed. A few seconds of votes are not worth a copy of the ledger.

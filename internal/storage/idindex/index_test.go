@@ -139,6 +139,35 @@ func TestTimeOrderedIDsSkipOldRunsDespiteBadClocks(t *testing.T) {
 	}
 }
 
+// One id in 100 has a false time. No new id checks its run until that time comes, and then all do at once.
+func TestIDsWithFalseTimesCannotMakeLaterIDsCheckEveryRun(t *testing.T) {
+	const segmentIDs, history, day = 1000, 150_000, 86_400_000
+	rng := newRand()
+	for name, falseTime := range map[string]func() uint64{
+		"scattered": func() uint64 { return testEpoch + day/2 + rng.Uint64N(day) },
+		"the same":  func() uint64 { return testEpoch + day },
+	} {
+		options := Options{BlockBytes: 256, MemoryBytes: history / 2}
+		ids := generate(history, func(i int) [16]byte {
+			if i%100 == 0 {
+				return v7(rng, falseTime())
+			}
+			return v7(rng, testEpoch+uint64(10*i))
+		})
+		fed, ingested := open(t, memfs.New(), options), open(t, memfs.New(), options)
+		feed(t, fed, 1, ids, segmentIDs)
+		ingest(t, ingested, ids, func() {})
+		finishWork(t, ingested)
+		later := generate(1000, func(int) [16]byte { return v7(rng, testEpoch+day) })
+		for how, x := range map[string]*Index{"executed": fed, "rebuilt": ingested} {
+			if checks, reads := costOfAbsent(t, x, history, later); checks > 2*maxRunsSharingATime || reads > 3 {
+				t.Errorf("%s, %s: an id from that time checks %.0f runs, and reads %.1f", name, how, checks, reads)
+			}
+			check(t, findAll(t, x, 1, ids[:2*segmentIDs]))
+		}
+	}
+}
+
 func TestRunsAreCompactedOnlyWhenReadAmplificationIsHigh(t *testing.T) {
 	const segmentIDs = 200
 	rng := newRand()

@@ -13,6 +13,7 @@ func (set *runSet) updateLookupShares() {
 	if newest == nil {
 		return
 	}
+	set.markSharedTimes()
 	randomShare := float64(newest.sections[random].ids) / float64(max(newest.ids(), 1))
 	timedIDs := float64(max(newest.times.idsDuring(newest.times), 1))
 	for r := range set.all() {
@@ -27,6 +28,40 @@ func (set *runSet) updateLookupShares() {
 			r.lookupShare.byClass[timeOrdered] = (1 - randomShare) * float64(newest.times.idsDuring(r.times)) / timedIDs
 		}
 	}
+	for _, r := range set.lists[unpartitioned] {
+		if r.sharesTimes {
+			r.lookupShare.byClass[timeOrdered] = max(r.lookupShare.byClass[timeOrdered], oftenChecked)
+		}
+	}
+}
+
+// maxRunsSharingATime is how many unpartitioned runs may have one time in their timelines, before
+// they count as often checked. That is twice what [maxUnpartitionedChecks] aims for.
+const maxRunsSharingATime = 2 * maxUnpartitionedChecks
+
+// markSharedTimes compares each new unpartitioned run's timeline with the others', and marks the runs
+// if too many overlap. Marked runs are compacted even though no id checks them yet. Otherwise a few ids
+// with false times could put one time into hundreds of runs. When that time came, every id would
+// read all those runs, until the whole index had been compacted.
+func (set *runSet) markSharedTimes() {
+	young := set.lists[unpartitioned]
+	for _, r := range young {
+		if r.timesCompared {
+			continue
+		}
+		r.timesCompared = true
+		var overlapping []*run
+		for _, other := range young {
+			if r.times.idsDuring(other.times) > 0 {
+				overlapping = append(overlapping, other)
+			}
+		}
+		if len(overlapping) > maxRunsSharingATime {
+			for _, other := range overlapping {
+				other.sharesTimes = true
+			}
+		}
+	}
 }
 
 // checks returns how often a new id of the run's partition checks the run.
@@ -39,6 +74,9 @@ func (r *run) checks() float64 {
 func (r *run) weight() float64 {
 	if r.partition != unpartitioned {
 		return 1
+	}
+	if r.sharesTimes {
+		return max(r.checks(), float64(maxUnpartitionedChecks)/maxRunsSharingATime)
 	}
 	if r.sections[random].ids > 0 {
 		return max(r.checks(), minRandomChecks)

@@ -106,7 +106,10 @@ type run struct {
 	latest  timeBucket // the latest time in this run or any earlier run of its list
 	retired bool
 
-	lookupShare lookupShare // used only by Work
+	// Only Work uses these fields.
+	lookupShare   lookupShare
+	timesCompared bool // markSharedTimes has seen the run
+	sharesTimes   bool // the timeline overlaps those of too many other runs
 }
 
 // A section is the part of a run that holds one class of ids.
