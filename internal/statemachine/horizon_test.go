@@ -2,9 +2,12 @@ package statemachine
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // The horizon must guard every id in the window, and still be good when a request arrives.
@@ -28,6 +31,46 @@ func TestTheHorizonCoversTheWindowAndOutlastsADelay(t *testing.T) {
 	if s.State().Oldest == 1 {
 		t.Error("nothing expired")
 	}
+}
+
+func TestFromVersion3AHorizonOutlastsARoundTripHoweverShortTheRetainedAge(t *testing.T) {
+	aging := small
+	aging.RetainBytes, aging.RetainAge = 0, time.Second
+	for version, want := range map[vsr.Version]bool{2: false, 3: true} {
+		if got := horizonsOutlastARoundTrip(t, version, aging); got != want {
+			t.Errorf("in version %d, horizons outlast a round trip: %t", version, got)
+		}
+	}
+}
+
+func TestAHorizonOutlastsARoundTripHoweverSmallTheRetainedSize(t *testing.T) {
+	knownbug.Open(t, "client-distant-client-is-always-stale")
+	forgetful := small
+	forgetful.RetainBytes, forgetful.RetainAge = 16<<10, 0
+	if !horizonsOutlastARoundTrip(t, ThisRelease().Versions().Newest, forgetful) {
+		t.Error("a horizon expires on its way")
+	}
+}
+
+// horizonsOutlastARoundTrip executes an entry every 10 ms, and reports whether each horizon is still good 700 ms later.
+func horizonsOutlastARoundTrip(t *testing.T, version vsr.Version, settings Settings) bool {
+	const entries, delay = 400, 70
+	s, log := open(t, memfs.New(), tiny), &chain{version: version}
+	applyAll(t, s, payments(log, settings, 0)...)
+	var horizons []ledger.Position
+	for i := range entries {
+		log.head.Age += 10 * time.Millisecond
+		n := uint64(2 + 3*i)
+		applyAll(t, s, log.operations(transfer(n, 0, 1), transfer(n+1, 0, 1), transfer(n+2, 0, 1)))
+		horizons = append(horizons, s.Horizon(0))
+		if named := horizons[max(i-delay, 0)]; !s.Retains(named, 0, log.head.Age) || named < s.State().Oldest {
+			return false
+		}
+	}
+	if s.State().Oldest == 1 {
+		t.Error("nothing expired")
+	}
+	return true
 }
 
 func TestAHorizonIsRenewedOnlyPastHistoryThatLacksTheIDs(t *testing.T) {

@@ -2,6 +2,8 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -20,6 +22,8 @@ type Rules struct {
 	// HashesAccounts says that the running hash takes in the hash of all accounts after each entry,
 	// and that a manifest's appendix begins with that hash.
 	HashesAccounts bool
+	// MinGrace is the least time for which history is retained beyond the duplicate window's limit on age.
+	MinGrace time.Duration
 }
 
 // A Release has the rules of every cluster version that one build supports.
@@ -34,7 +38,18 @@ func ThisRelease() *Release {
 	first := Rules{CheckpointKind: vsr.KindCheckpoint}
 	third := first
 	third.HashesAccounts = true
+	third.MinGrace = time.Second // more than a round trip by satellite
 	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first, third}}
+}
+
+// WithoutMinGrace returns the release with no lower limit on the grace. It is for the simulator,
+// whose timeouts are scaled down, and whose whole duplicate window may be shorter than that limit.
+func (r *Release) WithoutMinGrace() *Release {
+	scaled := &Release{Oldest: r.Oldest, Rules: slices.Clone(r.Rules)}
+	for i := range scaled.Rules {
+		scaled.Rules[i].MinGrace = 0
+	}
+	return scaled
 }
 
 // Versions returns the cluster versions that the release supports.

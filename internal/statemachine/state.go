@@ -44,6 +44,7 @@ type snapshot struct {
 	applied        vsr.Base
 	hash           uint64
 	settings       Settings
+	rules          *Rules
 	accounts       ledger.Directory
 	unloaded       *checkpoint.Manifest
 	history        storage.History
@@ -65,7 +66,7 @@ func (m *Machine) publish() {
 	s.scheduleCheck = s.scheduleCheckWord()
 	snap := &snapshot{
 		applied: s.applied, hash: uint64(s.hash), settings: s.settings, accounts: s.accounts.Directory(), unloaded: s.unloaded,
-		history: s.history.Snapshot(), lastCheckpoint: s.lastCheckpoint, entryBytes: s.entryBytes,
+		history: s.history.Snapshot(), lastCheckpoint: s.lastCheckpoint, entryBytes: s.entryBytes, rules: s.rules(),
 	}
 	m.store.Publish(&snap.history)
 	m.snapshot.Store(snap)
@@ -145,7 +146,7 @@ func (s *replicatedState) checkpointDue(kind vsr.Kind) bool {
 
 // beginCheckpoint applies retention and stages a checkpoint. The open segment must be empty.
 func (s *replicatedState) beginCheckpoint() {
-	s.history.Expire(s.settings.actualRetention(), s.applied.Age)
+	s.history.Expire(s.settings.actualRetention(s.rules()), s.applied.Age)
 	s.lastCheckpoint = s.applied.Index
 	s.checkpointAge = s.applied.Age
 	s.entryBytes = 0

@@ -159,7 +159,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-blames-receipts-for-a-step-of-its-own-clock](check-blames-receipts-for-a-step-of-its-own-clock.md) | fixed | The lab's checker called every receipt misdated, after its own machine's clock had been stepped |
 | [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice |
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
-| [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | open | With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client |
+| [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded |
 | [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out |
@@ -208,6 +208,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |
 | [status-shows-a-size-with-an-exponent](status-shows-a-size-with-an-exponent.md) | fixed | `status` shows free space as "1e+03 MiB" |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again |
+| [storage-false-times-in-ids-stall-the-index](storage-false-times-in-ids-stall-the-index.md) | fixed | A few ids with false times could make every later id read hundreds of the index's runs |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice |
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two |

@@ -1,13 +1,23 @@
-# With a duplicate window of a few seconds, a sound cluster refuses every new write of a distant Go client
+# With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client
 
-**Status: open.**
+**Status: partly fixed.**
 
 **How it showed.** [A review](../checks/code-reviews.md) had predicted it, and an independent check ran it on three real processes, with a `retain_age` of 1 s and 3,000 transfers a second.
 With a round trip of 100 ms, one of three new transfers was refused as `STALE`. With 200 ms it was two of three, and with 300 or 600 ms all three. Nothing was committed twice.
 
 **The cause.** The Go client names a horizon from before its call began, and the request must reach the log before that horizon expires. The time that it has is the grace period,
-which is an eighth of the window (`actualRetention` in `internal/statemachine/horizon.go`). The cluster file accepts a window of 1 s, whose grace is 125 ms. A small `retain_size` under a high load does the same.
+which was an eighth of the window (`actualRetention` in `internal/statemachine/horizon.go`). The cluster file accepts a window of 1 s, whose grace is 125 ms. A small `retain_size` under a high load does the same.
 
-**The fix.** None has been tried. The refusal itself is right, since the request may be a retry whose id has just expired. The grace could have a lower limit of some seconds, which needs a new cluster version.
+**The fix.** From cluster version 3 on, the grace for `retain_age` is at least one second (`Rules.MinGrace`). Only the amount retained changes, so the rules that keep a late copy from paying twice are the same.
+The client could not fix this: its request may be a retry whose id has just expired.
 
-**The test,** expected to fail, is `TestADistantClientCommitsDespiteAShortDuplicateWindow` in `internal/testing/endtoend`.
+**The tests** are `TestADistantClientCommitsDespiteAShortDuplicateWindow` in `internal/testing/endtoend`, and `TestFromVersion3AHorizonOutlastsARoundTripHoweverShortTheRetainedAge` in `internal/statemachine`.
+Other tests with short windows expire their history when they did before. The simulator runs with no lower limit (`Release.WithoutMinGrace`), and `hostile/late-copies` has a window of 2.375 s in place of 3 s,
+which with its grace is the same 3.375 s. The script `operate` waits a second longer for its history to pass a limit of 1 s.
+
+**The cost.** A window of less than 8 s keeps up to 0.875 s more history. It needs cluster version 3.
+
+**What remains.** A `retain_size` that holds only a few seconds of the load still has a grace of an eighth of that. `TestAHorizonOutlastsARoundTripHoweverSmallTheRetainedSize` shows it, and is expected to fail.
+A lower limit of 8 MiB was tried, and undone. It is a second only at one rate of writes, and it overrides the small limits with which an operator frees a small disk that is full.
+A lower limit in time would hold at every rate. But a full disk would then wait for the log's age to grow before it could free its history, and the test of whether a request is late would have to predict that too.
+That would put clusters with ordinary settings at risk, for the sake of a window that is too short to cover any retry.

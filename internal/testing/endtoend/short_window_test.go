@@ -8,13 +8,11 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 
 // The client is 300 ms away, and the duplicate window is the shortest that the cluster file accepts.
 func TestADistantClientCommitsDespiteAShortDuplicateWindow(t *testing.T) {
-	knownbug.Open(t, "client-distant-client-is-always-stale")
 	c := testcluster.Start(t, 3, 0, func(file *config.Cluster) {
 		file.Log = config.Log{SegmentSize: 32 << 10, ChunkSize: 16 << 10, CheckpointInterval: 32 << 10, RetainAge: config.Duration{Duration: config.MinRetainAge}}
 	})

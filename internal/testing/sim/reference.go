@@ -25,7 +25,7 @@ type reference struct {
 func newReference(partRows int) *reference {
 	options := statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}}
 	options.Thresholds.PartRows = partRows
-	machine, err := nextversion.Release().Open(memfs.New(), options)
+	machine, err := nextversion.Release().WithoutMinGrace().Open(memfs.New(), options)
 	must(err)
 	return &reference{model: newModel(), machine: machine, after: []statemachine.State{machine.State()}}
 }

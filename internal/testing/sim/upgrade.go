@@ -69,7 +69,7 @@ func (w *world) releaseOn(m *machine) *statemachine.Release {
 	if !m.upgraded {
 		newest--
 	}
-	release := nextversion.Release()
+	release := nextversion.Release().WithoutMinGrace()
 	release.Rules = release.Rules[:newest-release.Oldest+1]
 	return release
 }
