@@ -23,3 +23,7 @@ a log takes four more round trips, and up to a second if most peers are silent o
 the directory, the replica has opened the log for writing by the time that it exits. It loses no entry. `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` shows that,
 and is expected to fail. A whole fix must run the protocol on a read-only store until a peer of the same log is heard. That has not been tried: a lone replica would then execute nothing, and
 an operator relies on its position, and on the revocations in its log, to choose between `resume` and `salvage`.
+
+In that test, and with a checkpoint on the disk too, only `wal/` changes: the newest file loses its unused space, the spare file is renamed, and the control file is stored again. Putting off those writes would pass the test,
+but would not fix the bug, since a replica that replays a longer log also writes segments, checkpoints and its index. Holding all writes in memory would cover those, up to some size. But every restart would then begin
+with syncs that are not real, and one message sent too early could lose a write. That risk was judged far worse than this bug.
