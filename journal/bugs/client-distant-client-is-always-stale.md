@@ -12,8 +12,10 @@ which was an eighth of the window (`actualRetention` in `internal/statemachine/h
 The client could not fix this: its request may be a retry whose id has just expired.
 
 **The tests** are `TestADistantClientCommitsDespiteAShortDuplicateWindow` in `internal/testing/endtoend`, and `TestFromVersion3AHorizonOutlastsARoundTripHoweverShortTheRetainedAge` in `internal/statemachine`.
-Other tests with short windows expire their history when they did before. The simulator runs with no lower limit (`Release.WithoutMinGrace`), and `hostile/late-copies` has a window of 2.375 s in place of 3 s,
+Other tests with short windows expire their history when they did before. The simulator runs with no lower limit (`Release.WithoutMinGrace`), except in `TestRandomRunsWithTheLowerLimitOnTheGrace`, and `hostile/late-copies` has a window of 2.375 s in place of 3 s,
 which with its grace is the same 3.375 s. The script `operate` waits a second longer for its history to pass a limit of 1 s.
+The promise check's planted fault `horizon-is-ignored` was missed in three runs of three, two of them without this fix. It left in place the replica's own check for an expired horizon, which comes before the gateway's.
+The planted fault now removes both (`clients-horizon-is-never-checked`), and the scenario, with its new window, caught that in the one run made.
 
 **The cost.** A window of less than 8 s keeps up to 0.875 s more history. It needs cluster version 3.
 

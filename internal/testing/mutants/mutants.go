@@ -145,6 +145,11 @@ var mutants = []mutant{
 	{name: "forward-outlives-its-view", patches: []patch{{"replica/sequencer.go", `case m.View != s.state.View:`, `case false:`}}},
 	{name: "forward-outlives-history", patches: []patch{{"replica/sequencer.go", `s.queue = append(s.queue, p)`, `s.gateway.RenewHorizon(); p.Horizon = s.gateway.LocalHorizon(); s.queue = append(s.queue, p)`}}},
 	{name: "clients-horizon-is-ignored", patches: []patch{{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`}}},
+	// A replica that is up to date refuses an expired horizon before its gateway sees the write.
+	{name: "clients-horizon-is-never-checked", patches: []patch{
+		{"gateway/horizon.go", `maxHorizon := cmp.Or(`, `w.Horizon = 0; maxHorizon := cmp.Or(`},
+		{"replica/write.go", `case w.Horizon != 0 && r.machine`, `case false && r.machine`},
+	}},
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
 	{name: "renewal-ignores-the-ids", patches: []patch{{"statemachine/gateway.go", `if !index.SurelyLacks(`, `if false && !index.SurelyLacks(`}}},
 	{name: "renewal-skips-expired-history", tests: []string{"./internal/statemachine", "-run=RenewedOnly"}, patches: []patch{{"statemachine/gateway.go", ` || horizon < oldest`, ``}}},

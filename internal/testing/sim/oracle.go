@@ -61,7 +61,7 @@ func newOracle(p plan) oracle {
 		primaries: map[vsr.View]vsr.Incarnation{}, votes: map[ballot]bool{}, acks: map[ballot]vsr.Index{},
 		votersAcks: map[vsr.Incarnation]vsr.Index{}, swaps: map[vsr.View]int{},
 		times:     timeOracle{appended: map[entryID]appendTime{}},
-		reference: newReference(p.replica.Store.Thresholds.PartRows), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
+		reference: newReference(p.nextRelease(), p.replica.Store.Thresholds.PartRows), rand: rand.New(rand.NewPCG(uint64(p.slots), uint64(p.faultPhase))),
 	}
 }
 

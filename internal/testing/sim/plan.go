@@ -29,6 +29,7 @@ type plan struct {
 
 	firstVersion    bool    // until a machine is upgraded, its build supports only the first cluster version
 	upgradedAtFirst slotSet // the machines that begin with the next release
+	minGrace        bool    // the builds keep their lower limit on the grace, which is longer than any window here
 
 	network      networkConditions
 	jobTime      [work.Lanes]time.Duration // the mean time of a job, by lane

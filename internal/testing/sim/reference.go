@@ -22,10 +22,10 @@ type reference struct {
 
 // newReference takes the only threshold that changes the stored bytes. The others stay at their
 // defaults, so the reference does not share a bug in the code for large data.
-func newReference(partRows int) *reference {
+func newReference(release *statemachine.Release, partRows int) *reference {
 	options := statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20, BlockBytes: 256}}
 	options.Thresholds.PartRows = partRows
-	machine, err := nextversion.Release().WithoutMinGrace().Open(memfs.New(), options)
+	machine, err := release.Open(memfs.New(), options)
 	must(err)
 	return &reference{model: newModel(), machine: machine, after: []statemachine.State{machine.State()}}
 }

@@ -57,12 +57,18 @@ type Result struct {
 
 // Run simulates one seed. If trace is not nil, Run writes the events there.
 func Run(seed uint64, trace io.Writer, detail Detail) Result {
+	return runAdjusted(seed, func(*plan) {}, trace, detail)
+}
+
+// runAdjusted is Run with a change to the plan that the seed draws.
+func runAdjusted(seed uint64, adjust func(*plan), trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
 	plan := drawPlan(random)
 	plan.drawThresholds(seed)
 	plan.drawMembership(seed)
 	plan.drawUpgrade(seed)
 	plan.drawColdStart(seed)
+	adjust(&plan)
 	w := newWorld(plan, random, trace)
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)

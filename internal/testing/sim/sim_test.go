@@ -82,6 +82,30 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// The other seeds run with no lower limit on the grace, so that their history expires often.
+func TestRandomRunsWithTheLowerLimitOnTheGrace(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 8
+	}
+	expired := false
+	for seed := range seeds {
+		r := runAdjusted(seed+1, func(p *plan) {
+			p.minGrace = true
+			p.settings.RetainBytes, p.settings.RetainAge = 0, 5*election
+			p.settings.SegmentBytes, p.settings.CheckpointBytes = max(p.settings.SegmentBytes, 512), max(p.settings.CheckpointBytes, 2<<10)
+		}, nil, 0)
+		if r.Violation != nil {
+			t.Errorf("seed %d: %v", r.Seed, r.Violation)
+		}
+		expired = expired || r.Probes["store: segments expired"] > 0
+	}
+	if !expired {
+		t.Error("no history expired")
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(24)

@@ -63,13 +63,21 @@ func (p *plan) nextVersion() vsr.Version {
 	return nextversion.Version
 }
 
+// nextRelease returns the release that supports every version.
+func (p *plan) nextRelease() *statemachine.Release {
+	if p.minGrace {
+		return nextversion.Release()
+	}
+	return nextversion.Release().WithoutMinGrace()
+}
+
 // releaseOn returns the release that is installed on a machine.
 func (w *world) releaseOn(m *machine) *statemachine.Release {
 	newest := w.plan.nextVersion()
 	if !m.upgraded {
 		newest--
 	}
-	release := nextversion.Release().WithoutMinGrace()
+	release := w.plan.nextRelease()
 	release.Rules = release.Rules[:newest-release.Oldest+1]
 	return release
 }
