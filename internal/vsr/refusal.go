@@ -38,6 +38,7 @@ const (
 	ShortOfSpace
 	WouldMiss // only an earlier build gives this reason
 	OldSnapshots
+	RestsOnStandby
 )
 
 // explanations has the text of each reason. SLOTS stands for the refusal's slots.
@@ -69,6 +70,7 @@ var explanations = map[Reason]string{
 		"bring back SLOTS, or make sure that no such disk ever runs again, and give --allow-old-disks",
 	OldSnapshots: "snapshots and old disks that miss this change could later restart the cluster as it was, and lose writes: " +
 		"make sure that none of them ever runs again, and give --allow-old-disks",
+	RestsOnStandby: "the cluster would stall if a standby failed while it was being promoted: first bring back or swap out SLOTS",
 }
 
 func (r Refusal) Error() string {
@@ -95,6 +97,6 @@ func (r Refusal) MayPass() bool {
 func (r Refusal) Unsafe() bool {
 	return slices.Contains([]Reason{
 		NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting, Lagging, ShortOfSpace,
-		WouldMiss, OldSnapshots,
+		WouldMiss, OldSnapshots, RestsOnStandby,
 	}, r.Reason)
 }
