@@ -240,6 +240,25 @@ func TestCorruptionThatNoPeerCanRepairIsEscapedByCopyingACheckpoint(t *testing.T
 	w.runUntil("install", 5*time.Second, func() bool { return !n.blocked })
 }
 
+// A round of the peers takes longer than a refusal lasts. The last of them must be asked all the same.
+func TestEveryDistantPeerIsAskedForABlobThatTheOthersRefuse(t *testing.T) {
+	for _, distance := range []time.Duration{50, 70, 90, 110} {
+		t.Run(fmt.Sprint(distance*time.Millisecond), func(t *testing.T) {
+			far := usual
+			far.distance, far.standbys = distance*time.Millisecond, 2
+			w := newWorld(t, 1, far, 5)
+			n := w.nodes[4]
+			state := w.plans[n.checkpoint.Manifest].State
+			n.blocked, n.down = true, true
+			w.runFor(3 * time.Second)
+			w.entryBytes = 0
+			n.corrupt(state[len(state)-1], 0)
+			n.down = false
+			w.runUntil("install", time.Minute, func() bool { return !n.blocked })
+		})
+	}
+}
+
 func TestTwoRebuildsEndOnALossyNetwork(t *testing.T) {
 	for seed := range uint64(20) {
 		s := usual

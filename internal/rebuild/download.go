@@ -86,7 +86,7 @@ func (r *Receiver) onPiece(p *peer, m pieceReply) {
 		return
 	}
 	if !m.Held {
-		d.refusedUntil[p.slot] = r.peers.retryAt(r.now)
+		d.noteRefusal(p.slot, m.Sent, r.peers.retryAt(r.now))
 		if piece.donor == p.slot {
 			piece.assignment = assignment{}
 		}

@@ -27,6 +27,7 @@ type world struct {
 	now    time.Duration
 	events []event // soonest last
 	nodes  []*node
+	sites  []string
 	probes map[string]int
 
 	entries     []*vsr.Entry // entry i is at i-1
@@ -44,6 +45,7 @@ type shape struct {
 	linkRate       int64         // into each node
 	distance       time.Duration // one way between sites, if more than 2 ms
 	loss           float64
+	standbys       int           // further nodes, at the first site
 	zeroBytes      int           // how many of every 64 bytes in a blob are zero, which makes it compress
 	saturation     time.Duration // the longest that a job or a message waits for a processor
 }
@@ -67,7 +69,8 @@ func newWorld(t *testing.T, seed uint64, s shape, segments int) *world {
 		T: t, shape: s, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Minute,
 		probes: map[string]int{}, plans: map[blob.Ref]storage.Plan{}, contents: map[blob.Ref][]byte{},
 	}
-	for slot := range sites {
+	w.sites = slices.Concat(sites, slices.Repeat(sites[:1], s.standbys))
+	for slot := range w.sites {
 		n := &node{world: w, slot: vsr.Slot(slot), leading: slot == 0}
 		w.nodes = append(w.nodes, n)
 		n.wipe()
@@ -214,7 +217,7 @@ func (n *node) restart() {
 	n.blobs, err = blob.Open(n.fs)
 	n.must(err)
 	n.life, n.down, n.behind, n.pinned = n.life+1, false, true, noCheckpoint
-	n.agent = New(Config{Self: n.slot, Sites: sites, MinRate: 10 << 10, StageMemoryBytes: 16 << 10}, n, n, n)
+	n.agent = New(Config{Self: n.slot, Sites: n.sites, MinRate: 10 << 10, StageMemoryBytes: 16 << 10}, n, n, n)
 }
 
 func (n *node) local() Local {
@@ -290,7 +293,7 @@ func (n *node) Send(to vsr.Slot, parts ...[]byte) {
 		return
 	}
 	delay := 100 * time.Microsecond
-	if sites[to] != sites[n.slot] {
+	if n.sites[to] != n.sites[n.slot] {
 		delay = max(2*time.Millisecond, n.distance)
 	}
 	if len(parts) > 1 { // small messages take no time, so that only data fills a link

@@ -13,4 +13,4 @@ longer. The seeds' distances are too short for that.
 
 **Cost.** None.
 
-**Review.** It held in [an independent review](stall-hung-donor-blocks-a-rebuild.md).
+**Review.** It held in [an independent review](stall-hung-donor-blocks-a-rebuild.md). A later one found that [the last peers might never be asked](stall-distant-replica-never-asks-its-last-peers.md).
