@@ -169,6 +169,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
 | [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable |
+| [operator-init-at-an-unlisted-replica-never-ends](operator-init-at-an-unlisted-replica-never-ends.md) | fixed | `init` at a replica that the others' cluster files lack failed for ever, with the advice to run it again |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it |
 | [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short |
