@@ -6,7 +6,7 @@
 
 **The cause.** The other replicas answer a poll on the connection that it came by, so the founder saw a complete poll. But they must dial to answer a roll call, and had no address.
 
-**The fix.** A report already lists the slots for which its sender has an address. If the founder is not among them, `init` fails at once, and names the file to correct.
+**The fix.** A report already lists the slots for which its sender has an address. If the founder is not among them, it refuses at once, and names the file to correct.
 
 **The test** is the script `init-at-an-unlisted-replica`.
 
