@@ -32,12 +32,13 @@ type sequencer struct {
 	space       *diskSpace
 	crossCheck  *crossCheck
 
-	queue       []forwardedBatch // waiting to be proposed, oldest first
-	queuedBytes int
-	pipeline    pipeline
-	unconfirmed []time.Duration // when the first batch arrived, for each executed entry whose receipts are held
-
-	awaitsWitness bool // nothing may be proposed until some follower has executed more
+	queue            []forwardedBatch // waiting to be proposed, oldest first
+	queuedBytes      int
+	pipeline         pipeline
+	unconfirmed      []time.Duration // when the first batch arrived, for each executed entry whose receipts are held
+	unconfirmedBytes int             // in those entries
+	awaitsWitness    bool            // nothing may be proposed until some follower has executed more
+	witnessWindow    witnessWindow
 
 	lastProposedAt time.Duration
 	lastTook       time.Duration // from the proposal of an entry to its execution, for the latest
@@ -124,6 +125,17 @@ func (s *sequencer) step(diverged bool) {
 // growing faster than any follower executes, every write would commit and end as unknown.
 func (s *sequencer) tick() {
 	s.awaitsWitness = s.state.Leading && s.flowControl.everyFollowerIsBehind(s.lastTook+s.limits.QueueDelayTarget)
+	holdsAnswers := len(s.unconfirmed) > 0
+	answersExpire := holdsAnswers && s.oldestWait() > s.limits.BatchLifetime*7/8
+	if s.awaitsWitness && (answersExpire || s.witnessWindow.inForce(s.now)) {
+		s.witnessWindow.restart(s.now)
+	}
+	s.witnessWindow.tick(s.now, holdsAnswers, len(s.queue) > 0 && s.witnessRoom() <= 0)
+}
+
+// witnessRoom returns how many more bytes the [witnessWindow] allows.
+func (s *sequencer) witnessRoom() int {
+	return s.witnessWindow.room(s.now, s.pipeline.bytes+s.unconfirmedBytes)
 }
 
 // mayPropose reports whether the protocol, this disk and flow control all have room for another entry.
@@ -133,7 +145,9 @@ func (s *sequencer) mayPropose() bool {
 }
 
 // room returns how many more bytes there is replication credit for.
-func (s *sequencer) room() int { return s.flowControl.credit.Room(s.now, s.pipeline.bytes) }
+func (s *sequencer) room() int {
+	return min(s.flowControl.credit.Room(s.now, s.pipeline.bytes), s.witnessRoom())
+}
 
 // refuseFirst takes the oldest batch off the queue, and refuses it.
 func (s *sequencer) refuseFirst(verdict gateway.Verdict) { s.answer(s.takeFirst(), verdict, nil) }
@@ -263,11 +277,15 @@ func (s *sequencer) answerOnceConfirmed(e proposedEntry, receipts []ledger.Recei
 		}
 	}
 	s.unconfirmed = append(s.unconfirmed, e.batches[0].arrivedAt)
+	s.unconfirmedBytes += e.bytes
 	s.crossCheck.hold(e.point.Index, func(confirmed bool) {
 		s.unconfirmed = s.unconfirmed[1:]
+		s.unconfirmedBytes -= e.bytes
 		if !confirmed {
+			s.witnessWindow.onDropped()
 			return // the gateways will ask the next primary, or report that the outcome is unknown
 		}
+		s.witnessWindow.onConfirmed(s.now, e.bytes, s.now-e.proposedAt)
 		for p, own := range e.receiptsByBatch(receipts) {
 			s.answer(p, gateway.Committed, own)
 		}

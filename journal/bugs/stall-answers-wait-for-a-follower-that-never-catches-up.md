@@ -1,6 +1,6 @@
 # If every running follower executed more slowly than the log grew, writes went on committing and none was answered
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** In about one run of a hundred of the seeds' check of spares, status said that one replica of three may fail, and then no write was answered for five seconds. The follower that was left executed slowly.
 
@@ -13,10 +13,24 @@ One follower must also report that its execution is late. Without that condition
 **Test.** `TestTheLogWaitsForTheOnlyFollowersExecution` in the simulator, and the mutant `log-outruns-every-follower`. Beside a faster follower, as in
 `TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution`, admission control is enough. The seeds' check of spares, run alone, failed 6 times in 1,000 without the fix, and never with it.
 
-**Cost.** Writes go no faster than the fastest follower executes them, and at that limit they go in bursts. In the second test, a quarter of the answers take between 1 and 1.5 s.
+**The window after a wait.** An independent review wrote the first test, and found that the wait was not enough. When it ended, the primary proposed a whole window, which it had earned by its own execution.
+A follower that executed 16 KB/s needed longer for that than an answer is held, so no write was ever answered. At 110 KB/s, under ten times that load, answers stopped for seconds at a time.
 
-**Review.** An independent review wrote the first test, and found what remains.
+Once answers nearly expire during a wait, the window is now also earned by confirmed entries, in a slow start from 2 KiB (`internal/replica/witnesswindow.go`). That limit lapses once it has held nothing back for 4 s.
+`TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes` passes as it stood, and catches the mutant `slow-witness-gets-a-whole-window`. These are the writes of 1 KiB in 20 simulated seconds, after the first four:
 
-**What remains.** When a wait ends, the primary proposes a whole window, which it has earned by its own execution. If the follower needs longer for that than an answer is held, the writes commit and end as unknown.
-In the simulator no write is answered beside a follower that executes 16 KB/s, and `TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes` is expected to fail. At 110 KB/s, under ten times that load, answers stop for seconds at a time.
-Before answers were compared, such a follower held up nothing. Earning the window by confirmed entries might fix it, and has not been tried.
+| The follower executes, a second | Offered, a second | Answered, before | Unknown, before | Answered, after | Unknown, after |
+|---|---|---|---|---|---|
+| 15 | 50 | 0 | 272 | 254 | 12 |
+| 100 | 1,000 | 776 | 1,282 | 1,726 | 172 |
+| 500 | 2,000 | 7,712 | 844 | 9,092 | 248 |
+
+Our first version began that slow start at every wait. Beside a follower whose every job took 0.4 s, whatever its size, it cut the answers from 350 a second to 7.
+So the window now begins only when answers nearly expire, and is given up for 30 s if no confirmation is prompt for 4 s. `TestNoSmallWindowLastsBesideAFollowerWhoseEveryJobIsSlow` shows that.
+
+**Cost.**
+
+- Writes go no faster than the fastest follower executes them, and at that limit many answers take between 1 and 2 s. Before answers were compared, such a follower held up nothing.
+- What was proposed before the window began must still be executed, and its writes may end as unknown. At 15 writes a second, under a sudden load of 500, that took 9 s.
+  A batch that takes the follower over 2 s by itself always ends as unknown.
+- If each job of the only follower takes half a second or more, each trial of the window leaves few writes answered for about 5 s.

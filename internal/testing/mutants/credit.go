@@ -17,7 +17,9 @@ func init() {
 		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}, {"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
 		{name: "overload-leaves-no-time", tests: sim("VoteUnderOverload"), patches: []patch{{"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
 		{name: "idle-links-are-not-timed", tests: sim("OutboundLinkIsThin"), patches: []patch{{"health/mesh.go", ` || p.capacity.thin()`, ``}}},
-		{name: "log-outruns-every-follower", tests: sim("LogWaitsForTheOnlyFollower"), patches: []patch{{"replica/sequencer.go", ` s.awaitsWitness ||`, ``}}},
+		{name: "log-outruns-every-follower", tests: sim("LogWaitsForTheOnlyFollower"), patches: []patch{{"replica/sequencer.go", `s.awaitsWitness = s.state.Leading`, `s.awaitsWitness = false`}}},
+		{name: "slow-witness-gets-a-whole-window", tests: sim("BarelyExecutes"), patches: []patch{{"replica/sequencer.go", `s.witnessWindow.restart(s.now)`, ``}}},
+		{name: "useless-witness-window-lasts", tests: sim("EveryJobIsSlow"), patches: []patch{{"replica/witnesswindow.go", `case now-w.slowSince > witnessWindowTerm:`, `case false:`}}},
 		{name: "stand-in-takes-clients", tests: sim("QuorumAwaits"), patches: []patch{{"replica/replica.go", "\tr.tickStandIn()\n", ""}}},
 		{name: "stand-in-takes-a-burst", tests: sim("QuorumAwaits"), patches: []patch{{"replica/stand_in.go", `r.now + standInTime`, `r.now`}}},
 	}...)

@@ -185,10 +185,19 @@ func TestTheLogWaitsForTheOnlyFollowersExecution(t *testing.T) {
 	requireAnswersBesideSlowExecution(t, 60)
 }
 
-// At this pace, what the primary proposes between two waits takes the follower longer than an answer is held.
+// At this pace, a window that the primary has earned by its own execution takes the follower longer than an answer is held.
 func TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes(t *testing.T) {
-	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
 	requireAnswersBesideSlowExecution(t, 15)
+}
+
+// Each job of the only follower takes 0.75 s, whatever its size. A small window would leave almost nothing answered.
+func TestNoSmallWindowLastsBesideAFollowerWhoseEveryJobIsSlow(t *testing.T) {
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c.kill(c.follower(2), powerLost)
+	c.follower(1).slowness[work.Apply] = 750 * time.Millisecond
+	if g := c.offer(150, 20*time.Second); g.timely+g.late < 300 {
+		t.Errorf("%+v", g)
+	}
 }
 
 // In an overload's first moments, a result enters a spare's stream and waits there for a second. Later results overtake it.
