@@ -70,6 +70,5 @@ The worst second exceeded twice the p99 before in three new runs (1 and 3 of `re
 An independent check once saw the neighbour's rebuild take p99 from 73 to 159 ms at bb8dd17. That did not show again at either commit. But there is little margin, if any:
 the new p99 during that rebuild, 16.8 ms, is twice the new p99 of `steady`. That comparison is across runs, and `steady` has less history and no cap on the neighbour's link.
 
-We have not traced why the neighbour's rebuild now costs more. During it, p50 in the primary's site is about the same as in the near site (9.3 and 9.5 ms), where it used to be 3 ms lower (4.8 and 7.9 ms).
-That would fit clients that leave the primary's site for a gateway in the near site, but we did not record which gateways they used.
-It would also fit [the wait for a second replica's hash](bugs/protocol-flipped-bit-gives-wrong-receipt.md), which costs a round trip to the near site while the neighbour is away.
+During the neighbour's rebuild, p50 in the primary's site is about the same as in the near site (9.3 and 9.5 ms), where it used to be 3 ms lower (4.8 and 7.9 ms).
+The cause is [the wait for a second replica's hash](bugs/promise-neighbours-rebuild-adds-a-round-trip.md), which costs a round trip to the near site while the neighbour is away.

@@ -183,6 +183,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out |
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first |
 | [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations |
+| [promise-neighbours-rebuild-adds-a-round-trip](promise-neighbours-rebuild-adds-a-round-trip.md) | open | While the primary's neighbour is rebuilt, a write in the primary's site takes one more round trip to the near site |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear |
 | [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | fixed | When the two sides of a fork meet, a transfer could move money between accounts that its client never named |
@@ -193,7 +194,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys |
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign |
-| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
+| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
