@@ -12,3 +12,5 @@ and was the only one that could reach a quorum. It never caught up, so nobody wa
 **The test** is `TestAnEraOfAnotherLogKeepsNoReplicaFromCatchingUp` in `internal/replica`.
 
 **The cost.** None.
+
+**Review.** It held in [an independent review](../checks/wider-faults-on-the-new-rules.md), by reading.
