@@ -1,5 +1,7 @@
 # Wider faults on the new rules of the protocol and of storage
 
+**Status: current.**
+
 An independent review ran about 14,000 simulations with fault generators of its own, at 5bd3f7e1 and later, with every check of the simulator in force. The generators were not kept.
 No write was lost, and no answer was wrong. It found two lasting stalls and one misleading error, which are fixed.
 
