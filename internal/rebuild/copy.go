@@ -31,6 +31,9 @@ func (r *Receiver) advanceCopy() {
 		r.advanceCopyOnFullDisk()
 	case c.phase == idle:
 		r.startCopyIfNeeded()
+	case r.targetIsShunned():
+		r.host.Probe("rebuild: gave up a checkpoint of a rival branch")
+		r.abandonCopy()
 	case r.shouldAbandonCopy():
 		r.host.Probe("rebuild: the log overtook a copy")
 		r.abandonCopy()
@@ -246,6 +249,7 @@ func (r *Receiver) copyNearlyDone() bool {
 func (r *Receiver) setTarget(target storage.Checkpoint, pinned bool) {
 	r.copy.enter(fetchingManifest)
 	r.copy.target = target
+	r.copy.donors = r.peers.offering(target)
 	r.copy.pinned = pinned
 	r.announceNeeds()
 }

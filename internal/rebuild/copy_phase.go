@@ -80,6 +80,7 @@ var copyTransitions = [...][]copyPhase{
 type checkpointCopy struct {
 	phase  copyPhase
 	target storage.Checkpoint
+	donors vsr.SlotSet // the peers that offered the target when it was chosen
 	pinned bool // the copy means to install the target, and no longer follows the latest checkpoint
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.

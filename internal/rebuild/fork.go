@@ -33,11 +33,28 @@ func (m inventory) usableBy(local *Local, donor vsr.Slot) inventory {
 	return inventory{Report: m.Report}
 }
 
+// offering returns the peers whose inventories name a checkpoint.
+func (s *peerSet) offering(c storage.Checkpoint) (slots vsr.SlotSet) {
+	for _, p := range s.all {
+		if p.inventory.Checkpoint == c || p.inventory.Leased == c {
+			slots |= vsr.SetOf(p.slot)
+		}
+	}
+	return slots
+}
+
+// targetIsShunned reports whether the copy's target came only from peers that have since been shunned. A donor's
+// inventory may arrive before the report that shows its branch.
+func (r *Receiver) targetIsShunned() bool {
+	return r.copy.donors != 0 && r.copy.donors&^r.local.Shunned == 0
+}
+
 // refuseBranch gives up the copy, whose target contradicts this replica's history.
 func (r *Receiver) refuseBranch(cause error) {
 	r.host.Probe("rebuild: refused a checkpoint of another branch")
+	donors := r.peers.offering(r.copy.target)
 	for _, p := range r.peers.all {
-		if p.inventory.Checkpoint == r.copy.target || p.inventory.Leased == r.copy.target {
+		if donors.Has(p.slot) {
 			r.peers.exclude(r.now, p)
 			r.host.Contradicted(p.slot, cause)
 		}
@@ -64,13 +81,16 @@ func checkViews(c storage.Checkpoint, local *Local) error {
 	return nil
 }
 
+// UncertainLoss is part of the text of a [storage.ErrReplaced] that is only a precaution. The text outlives the process.
+const UncertainLoss = "or else it has lost nothing"
+
 // checkComparable returns [storage.ErrReplaced] if nothing can show that a checkpoint continues this replica's history.
 // That is so if it retains none of this replica's records, and no peer remembers where this replica's era ended.
 func checkComparable(c storage.Checkpoint, oldest storage.Position, local *Local) error {
 	if local.UnprovenFrom == 0 || c.Base.View.Era() < local.UnprovenFrom || oldest <= max(local.Store.Last, 1) {
 		return nil
 	}
-	return fmt.Errorf("%w, or else it has lost nothing: it has had too many cold starts since this disk's entry %d to tell", storage.ErrReplaced, local.Commit)
+	return fmt.Errorf("%w, %s: no peer remembers the first cold start after this disk's entry %d", storage.ErrReplaced, UncertainLoss, local.Commit)
 }
 
 func (r *Receiver) abandonCopy() {

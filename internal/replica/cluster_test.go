@@ -49,6 +49,7 @@ type machine struct {
 	forwards int           // how many batches it has sent to the primary
 
 	losesForwards bool
+	losesReports  bool // those that it sends
 }
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
@@ -165,6 +166,9 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 		if m.losesForwards {
 			return
 		}
+	}
+	if _, ok := message.(vsr.Report); ok && m.losesReports {
+		return
 	}
 	peer.after(m.distance+peer.distance, func() { peer.replica.Receive(m.slot, frame, nil) })
 }

@@ -62,6 +62,11 @@ func replacedNotice(slots []int) string {
 		"bring back the disks that were last in service, or as a last resort see `ledgerlog salvage`", status.Name(slots))
 }
 
+func aheadOfDisksNotice(slots []int) string {
+	return fmt.Sprintf("a watermark on %s records writes that no disk here holds: bring back a disk that has them; "+
+		"only if an earlier cold start has already lost them, stop %[1]s and run `ledgerlog resume` if the cluster does not restart", status.Name(slots))
+}
+
 func twoBranchesNotice(others []int) string {
 	return fmt.Sprintf("the replicas hold two branches of the log, and this one cannot go on with %s: if this lasts, keep every data directory, "+
 		"stop the machines of the branch that should not go on, and run `ledgerlog resume` without them", status.Name(others))

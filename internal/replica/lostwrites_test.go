@@ -109,6 +109,15 @@ func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
 	}
 	expireAll(f.restartable)
 	f.requireForkIsNoticed()
+
+	f.mayStop = true
+	returning := f.machines[4].replica
+	f.within(time.Minute, func() bool { return returning.Err() != nil })
+	returning.Close()
+	f.start(4, f.disks[4])
+	if logs := f.logs.String(); !strings.Contains(logs, "the cluster may have lost acknowledged writes") {
+		t.Errorf("the replica cannot tell whether writes were lost, but logs %q", logs)
+	}
 }
 
 func TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt(t *testing.T) {
@@ -137,5 +146,24 @@ func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) 
 	}
 	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter }) {
 		t.Error("the replica does not vote again, although nothing was lost")
+	}
+}
+
+// Nothing has been lost, and only two disks forget. So the third disk with history is needed, however far behind it is.
+func TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes(t *testing.T) {
+	c := newRestartable(t)
+	c.restart(c.images(), vsr.SetOf(3))
+	c.resume(vsr.SetOf(3)) // so the replica's own log has an era too
+	c.pay(1)
+	for range len(vsr.EraStarts{}) + 1 {
+		c.restart(c.images(), vsr.SetOf(4))
+		c.resume(vsr.SetOf(4))
+	}
+	expireAll(c)
+	disks := c.images()
+	disks[0], disks[1] = memfs.New(), memfs.New()
+	c.restart(disks, 0)
+	if !c.within(20*time.Second, c.takesWrites) {
+		t.Errorf("the cluster takes no writes, and the replica has the notice %q", c.machines[4].replica.Status().Notice)
 	}
 }

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -18,6 +21,9 @@ const away = time.Hour
 type restartable struct {
 	cluster
 	disks []*memfs.FS
+	logs  strings.Builder // what the replicas have logged as errors
+
+	watermarks [5]vfs.FS // nil for a machine that keeps none
 }
 
 func newRestartable(t *testing.T) *restartable { return newRestartableAt(t, time.Second) }
@@ -60,6 +66,8 @@ func (c *restartable) start(slot vsr.Slot, disk *memfs.FS) {
 	config := Config{
 		Cluster: "test", Slot: slot, Sites: []string{"a", "b", "c", "d", "e"},
 		FS: disk, Rand: rand.New(rand.NewPCG(uint64(c.now), uint64(slot))),
+		WatermarkFS: c.watermarks[slot], WatermarkName: "watermark",
+		Logger: slog.New(slog.NewTextHandler(&c.logs, &slog.HandlerOptions{Level: slog.LevelError})),
 	}
 	var err error
 	if m.replica, err = Open(config, m); err != nil {

@@ -172,3 +172,62 @@ func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
 		t.Errorf("no primary takes writes after the acknowledged write at %v", acknowledged)
 	}
 }
+
+// The rival's checkpoint is the latest that any peer offers, and the rival's first report comes late.
+func TestABlankReplicaGivesUpACheckpointOnceItsDonorProvesToBeARival(t *testing.T) {
+	f := newLostBranch(t, vsr.SetOf(4), 1, func(c *restartable) {
+		c.pay(1)
+		c.restart(c.images(), vsr.SetOf(0))
+		c.resume(vsr.SetOf(0))
+		c.pay(60)
+		c.restart(c.images(), vsr.SetOf(0))
+		checkpoints(c)
+	})
+	f.clockError = -time.Hour
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.resume(f.absent)
+	for range 2 {
+		f.restart(f.images(), f.absent)
+		checkpoints(f.restartable)
+	}
+	f.mayStop = true
+	f.start(3, memfs.New())
+	f.start(4, f.lost[4].Clone())
+	blank, rival := f.machines[3], f.machines[4]
+	blank.distance, rival.losesReports = 50*ms, true
+	if !f.within(10*time.Second, blank.replica.agent.Copying) {
+		t.Fatal("the blank replica copies no checkpoint")
+	}
+	rival.losesReports = false
+	f.within(10*time.Second, func() bool { return blank.replica.state.Commit.Index > 0 })
+	if copied := blank.replica.state.Commit; copied.Index == 0 || !f.primary().replica.log.Has(copied) {
+		t.Errorf("the blank replica has committed through %v, which the primary's log lacks", copied)
+	}
+}
+
+// The rival's disk has been emptied. Its watermark cannot show whether the others are a rival branch or old images.
+func TestStatusNamesAWatermarkThatKeepsTheClusterFromRestarting(t *testing.T) {
+	f := newLostBranch(t, vsr.SetOf(4), 1, func(c *restartable) {
+		c.pay(1)
+		c.watermarks[4] = memfs.New()
+		c.restart(c.images(), vsr.SetOf(0))
+		c.resume(vsr.SetOf(0))
+		c.pay(12)
+	})
+	f.clockError = -time.Hour
+	f.restart(f.withLost(clones(f.old)), f.absent)
+	f.resume(f.absent)
+	f.pay(1)
+	disks := f.images()
+	disks[4] = memfs.New()
+	f.restart(disks, 0)
+	f.machines[4].distance = 0 // no call awaits its vacant seat
+	f.runFor(2 * time.Second)
+	for _, m := range f.machines[:4] {
+		if notice := m.replica.Status().Notice; !strings.Contains(notice, "a watermark on replica 4") {
+			t.Errorf("replica %d has the notice %q", m.slot, notice)
+		}
+	}
+	f.cutOff = f.absent
+	f.pay(1)
+}

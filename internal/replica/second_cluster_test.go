@@ -139,3 +139,15 @@ func TestASecondClusterDoesNotDisplaceOneThatRestartsSlowlyBesideIt(t *testing.T
 	c.runFor(5 * time.Second)
 	c.requireNoLoss()
 }
+
+// Voters defend only a longer branch, and voters do not object.
+func TestASecondClusterDoesNotDisplaceARunningOneThatHasCommittedLess(t *testing.T) {
+	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+	c := newSecondCluster(t)
+	second := c.machines[c.machines[2].replica.state.Primary]
+	for second.replica.state.Commit.Index <= c.machines[0].replica.state.Commit.Index+10 {
+		second.after(0, second.replica.askForCheckpoint) // an entry that no client waits for
+		c.runFor(100 * ms)
+	}
+	c.requireNoLoss()
+}

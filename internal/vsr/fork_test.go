@@ -219,3 +219,25 @@ func TestTheStartOfAnEraThatWasUndoneExcludesNobody(t *testing.T) {
 		t.Errorf("the replica holds a prefix of its peer's log, and is excluded from era %d", era)
 	}
 }
+
+func TestAFlippedBitInTheStartOfAnEraMakesNoRival(t *testing.T) {
+	last := ownEntries[4].Point
+	era := branch(last, Era(1<<20).Start(), 2)
+	sound, head := newEraStart(last, era[0].Point), era[1].Point
+	for bit := range 64 {
+		flips := [...]EraStart{sound, sound, sound, sound}
+		flips[0].Era ^= 1 << bit
+		flips[1].AfterIndex ^= 1 << bit
+		flips[2].AfterView ^= 1 << bit
+		flips[3].Fingerprint ^= 1 << (bit % 32)
+		for _, flipped := range flips {
+			starts := EraStarts{flipped}
+			if lineageOf(LogID{}, head, head, starts).rivals(lineageOf(LogID{}, head, head, EraStarts{sound})) {
+				t.Fatalf("%+v makes a rival of %+v", flipped, sound)
+			}
+			if starts.add(sound); starts != (EraStarts{sound}) {
+				t.Fatalf("a peer's start leaves the list as %+v", starts)
+			}
+		}
+	}
+}

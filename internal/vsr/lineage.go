@@ -13,7 +13,7 @@ import (
 // only if a quorum of the members' disks hold the caller's branch. That branch is then the one that the cluster last went
 // on with, unless more than f disks have gone back since. Otherwise the cluster stalls, and an operator chooses.
 //
-// Within the fault budget all commits are on one branch, so no rule in this file applies.
+// Within the fault budget all commits are on one branch, so no log has a rival. But see weighUnprovenPeers.
 
 // A lineage is the way that a committed log has taken through the eras.
 type lineage struct {
@@ -143,12 +143,30 @@ func (r *Replica) compareLineages() {
 	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) })
 	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
 	b.unproven = r.unprovenFrom(own)
-	// Peers that have had too many eras to show where they left this log's may be rivals too. But a voter
-	// among them shows that a quorum follows them.
-	later := r.peersWhose(own.trailsByAnEra)
-	if b.unproven != 0 && later&r.peersWhose(func(peer peerLineage) bool { return peer.voter }) == 0 {
-		b.shunned |= later & r.peersWhose(func(peer peerLineage) bool { return len(peer.starts) == len(EraStarts{}) })
+	if b.unproven != 0 {
+		r.weighUnprovenPeers(own)
 	}
+}
+
+// weighUnprovenPeers decides what to do during a cold start about peers that cannot show where they left this log's era.
+// Within the fault budget this replica has merely been away for long, and the cold start may need its disk.
+func (r *Replica) weighUnprovenPeers(own lineage) {
+	b, later := &r.branches, r.peersWhose(own.trailsByAnEra)
+	switch {
+	case later&r.peersWhose(func(peer peerLineage) bool { return peer.voter }) != 0:
+		// A quorum follows those peers, and needs nothing from this disk.
+	case r.mayOutnumberRivals(own):
+		b.shunned |= later & r.peersWhose(func(peer peerLineage) bool { return len(peer.starts) == len(EraStarts{}) })
+	case !r.Membership().HasQuorum(later & r.peersWhose(func(peer peerLineage) bool { return peer.history })):
+		b.unproven = 0 // if this disk's data were set aside, too few disks would have history
+	}
+}
+
+// mayOutnumberRivals reports whether this log can have a rival, and a quorum of the members may hold its era.
+func (r *Replica) mayOutnumberRivals(own lineage) bool {
+	era := own.commit.View.Era()
+	elsewhere := r.peersWhose(func(peer peerLineage) bool { return !peer.history || peer.commit.View.Era() != era })
+	return era > 0 && r.Membership().HasQuorum(^elsewhere)
 }
 
 // shuns reports whether this replica must not copy a peer's log. A replica that is blank, or from before

@@ -20,15 +20,36 @@ type EraStart struct {
 	// The index and the view of the last entry before the era.
 	AfterIndex Index
 	AfterView  View
-	// Fingerprint is the start of the hash of the era's first entry. Two calls from one image may choose the same era.
-	// It is zero if an earlier build recorded the start.
+	// Fingerprint has three bytes of the hash of the era's first entry, since two calls from one image may choose the
+	// same era. Its lowest byte is a checksum: see intact. It is zero if an earlier build recorded the start.
 	Fingerprint uint32
 }
+
+// newEraStart returns the start of the era that an entry begins.
+func newEraStart(last, first Point) EraStart {
+	s := EraStart{Era: first.View.Era(), AfterIndex: last.Index, AfterView: last.View, Fingerprint: binary.LittleEndian.Uint32(first.Hash[:])}
+	s.Fingerprint ^= uint32(s.parity())
+	return s
+}
+
+// parity returns the exclusive or of all the start's bytes.
+func (s EraStart) parity() byte {
+	sum := uint64(s.Era) ^ uint64(s.AfterIndex) ^ uint64(s.AfterView) ^ uint64(s.Fingerprint)
+	for width := 32; width >= 8; width /= 2 {
+		sum ^= sum >> width
+	}
+	return byte(sum)
+}
+
+// intact reports whether the start matches its checksum. A start stays in memory for years, and is stored and passed
+// on from there. With a flipped bit it would make this log everyone's rival, so it then counts as missing.
+func (s EraStart) intact() bool { return s.Fingerprint == 0 || s.parity() == 0 }
 
 // EraStarts lists the latest starts of eras, newest first, and then zeros. Any of them may be missing.
 type EraStarts [8]EraStart
 
 func (starts *EraStarts) add(start EraStart) {
+	_ = slices.DeleteFunc(starts[:], func(known EraStart) bool { return !known.intact() }) // zeroes the rest of the array
 	if slices.ContainsFunc(starts[:], func(known EraStart) bool { return known.Era == start.Era }) {
 		return
 	}
@@ -58,16 +79,14 @@ func (s EraStart) excludes(committed Point) bool {
 // fitsBefore reports whether the era can have begun in a log that is committed through a point. An unused
 // element of a list does not fit, even with a flipped bit, which would otherwise exclude every recovering replica.
 func (s EraStart) fitsBefore(committed Point) bool {
-	return s.AfterView.Era() < s.Era && s.Era <= committed.View.Era() && 0 < s.AfterIndex && s.AfterIndex < committed.Index
+	return s.intact() && s.AfterView.Era() < s.Era && s.Era <= committed.View.Era() && 0 < s.AfterIndex && s.AfterIndex < committed.Index
 }
 
 // recordEraStarts notes each era that begins among the entries which are about to be committed.
 func (r *Replica) recordEraStarts(through Index) {
 	for i := r.log.committed.Index; i < through; i++ {
 		if last, first := r.log.pointAt(i), r.log.at(i+1); i > 0 && first.View.Era() > last.View.Era() {
-			r.hardState.Eras.add(EraStart{
-				Era: first.View.Era(), AfterIndex: last.Index, AfterView: last.View, Fingerprint: binary.LittleEndian.Uint32(first.Hash[:]),
-			})
+			r.hardState.Eras.add(newEraStart(last, first.Point))
 		}
 	}
 }

@@ -23,12 +23,22 @@ Between such rivals the numbers of the eras now decide nothing.
 This page used to argue that the two branches are symmetrical, since the same disks could come from the opposite order of calls. But in that history a quorum of disks has gone back
 once more, after the last resume. So the quorum is right whenever at most two disks have forgotten since.
 
-Two calls from one image can choose the same era. So each start now includes four bytes of the hash of the era's first entry.
+Two calls from one image can choose the same era. So each start now includes three bytes of the hash of the era's first entry, and a checksum.
 
 **The tests** are `TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay` and those in `internal/replica/rival_test.go`. The specification stops at the first lost write, so it cannot express these rules.
 The simulator never lets a cold start lose a write, and so shows only that they do no harm before that.
 
-**The cost.** Rival branches without a quorum now await an operator even if the clocks were right. A replica that has missed more than eight eras copies nothing until some peer votes, so a cold start that needs that replica's disk stalls.
+**The cost.** Rival branches without a quorum now await an operator even if the clocks were right. A replica that has missed more than eight eras copies nothing until some peer votes, or until the answers show that no quorum holds its own era.
+So a cold start stalls, with the notice, if it needs such a disk and a quorum of the members are that far behind, in one era other than the first.
 Every report carries the starts, at about 30 bytes an era. The hard state uses 32 more bytes that were zero. Earlier builds ignore both.
 
 **What the rules cannot do.** They judge only the replicas that answer. A quorum of disks that are all on the lost branch, or from before the fork, can go on before it hears the others. Those are [old machines](protocol-a-quorum-of-old-disks-forks.md).
+
+**Review.** An independent review found two ways in which these rules harmed a cluster that had never forked, and two gaps after a fork. It fixed all four.
+
+- After two wipes, a cold start stalled for ever if its third disk had missed more than eight eras and needed a checkpoint. Status blamed a fork (`TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes`).
+- One flipped bit in a stored start made a replica the rival of every peer. When it next had to catch up, it set its data aside and reported lost writes (`TestAFlippedBitInTheStartOfAnEraMakesNoRival`).
+- A blank replica installed a rival's checkpoint, if the copy had begun before that rival's first report (`TestABlankReplicaGivesUpACheckpointOnceItsDonorProvesToBeARival`).
+- A rival's watermark beside an emptied disk stalls a cold start. That is right, since it proves that writes are missing, but status said that the cluster was restarting (`TestStatusNamesAWatermarkThatKeepsTheClusterFromRestarting`).
+
+The command's script `rivals` now plays two rivals and the runbook's advice on real processes.

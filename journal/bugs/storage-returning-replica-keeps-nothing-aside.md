@@ -27,3 +27,8 @@ demanded a full stop from parts that cannot tell a loss from its harmless twin.
 **The cost.** The hard state grows by 192 bytes that were zero, and a report by about 30 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing
 was lost: no disk shows whether a client was answered.
 A sound replica that stays away through more than eight eras, and until retention has passed it, sets its data aside although nothing was lost. Its rebuild then needs room beside that data.
+
+**Review.** An independent review made the replica's log say that writes *may* have been lost, when that is all it knows. It also dropped the precaution while a cold start has too few other disks with history, since that start
+[could then never end](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md). The price: a lost branch that no list covers and that retention has passed is not kept, if it returns at such a time.
+
+The review traced two seeds in which the only peer that had answered did not remember an era. That peer had entered the era by a checkpoint, and learnt its start at its next poll. The quorum that commits an era's first entry always records the start.

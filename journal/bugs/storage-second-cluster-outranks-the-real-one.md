@@ -25,3 +25,5 @@ A cluster that was rightly resumed stops in the same way, if a quorum of the los
 
 The real cluster still loses if it is running and has committed fewer entries than the second, or if its machines restart one by one beside the second. Its replicas then set their data aside.
 That is part of [the open bug](protocol-a-quorum-of-old-disks-forks.md).
+
+**Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.

@@ -55,6 +55,12 @@ func FinishSetAside(disk vfs.FS) (dir string, err error) {
 	return "", nil
 }
 
+// SetAsideReason returns the reason that [BeginSetAside] was given for a subdirectory, or "" if it can't be read.
+func SetAsideReason(disk vfs.FS, dir string) string {
+	reason, _ := vfs.ReadFile(disk, path.Join(dir, reasonName))
+	return strings.TrimSpace(string(reason))
+}
+
 func moveData(disk vfs.FS, dir string) error {
 	label, err := Read(disk)
 	if err != nil {
