@@ -81,7 +81,7 @@ type checkpointCopy struct {
 	phase  copyPhase
 	target storage.Checkpoint
 	donors vsr.SlotSet // the peers that offered the target when it was chosen
-	pinned bool // the copy means to install the target, and no longer follows the latest checkpoint
+	pinned bool        // the copy means to install the target, and no longer follows the latest checkpoint
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
 	plan    copyPlan           // the blobs of the planned checkpoint

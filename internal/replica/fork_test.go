@@ -65,6 +65,7 @@ func (m *machine) knowsOfFork() bool {
 // No entry on a disk records the commit of the last write. So after the power cut, no replica
 // of the cluster's branch has executed an operation since the fork.
 func TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 2, checkpoints)
 	f.pay(1)
 	acknowledged := f.primary().replica.state.Commit
@@ -79,6 +80,7 @@ func TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume(t *testing.T) {
 
 // Two replicas hold the lost branch, and a third has been put back to before the fork. Together they are a quorum.
 func TestALostBranchDoesNotDisplaceTheWritesSinceTheResume(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 2, payments)
 	f.pay(10)
 	acknowledged := f.primary().replica.state.Commit
@@ -95,6 +97,7 @@ func TestALostBranchDoesNotDisplaceTheWritesSinceTheResume(t *testing.T) {
 }
 
 func TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 2, payments)
 	f.pay(3)
 	f.restart(f.withLost(f.images()), 0)
@@ -104,6 +107,7 @@ func TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch(t *testing.T) {
 }
 
 func TestABlankReplicaCopiesNoLostBranch(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 2, payments)
 	f.pay(3)
 	disks, late := f.withLost(f.images()), vsr.SetOf(3)|vsr.SetOf(4)
@@ -119,6 +123,7 @@ func TestABlankReplicaCopiesNoLostBranch(t *testing.T) {
 }
 
 func TestAReturningReplicaNoticesAForkWithinOneView(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	f.pay(3)
 	returning := f.machines[4]
@@ -142,6 +147,7 @@ func (f *forked) requireSurvivesReturn() {
 }
 
 func TestAColdStartEndsAlthoughABlankReplicaHadStoodInForTheLostBranch(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 2, checkpoints)
 	disks := clones(f.old)
 	disks[4] = memfs.New()
@@ -151,6 +157,7 @@ func TestAColdStartEndsAlthoughABlankReplicaHadStoodInForTheLostBranch(t *testin
 
 // No roll call awaits a slot whose seat is vacant in the images, or a standby. Yet it may hold the lost branch.
 func TestAColdStartEndsAlthoughTheLostBranchWasInAVacantSlot(t *testing.T) {
+	t.Parallel()
 	f := &forked{restartable: newRestartable(t), absent: vsr.SetOf(4)}
 	f.restart(f.images(), f.absent)
 	f.resume(f.absent)
@@ -174,10 +181,12 @@ func resumedCheckpoints(c *restartable) {
 }
 
 func TestTheLatestResumeOutranksThoseOfTheLostBranch(t *testing.T) {
+	t.Parallel()
 	newForked(t, vsr.SetOf(4), 2, resumedCheckpoints).requireSurvivesReturn()
 }
 
 func TestAResumeOutranksALostBranchWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 2, checkpoints)
 	f.clockError = -10 * 365 * 24 * time.Hour
 	f.restart(f.withLost(clones(f.old)), f.absent)
@@ -186,6 +195,7 @@ func TestAResumeOutranksALostBranchWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 2, resumedCheckpoints)
 	f.clockError = -time.Hour
 	f.restart(f.withLost(clones(f.old)), f.absent)
@@ -195,6 +205,7 @@ func TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay(t *test
 
 // The power fails before any disk shows that the resume has committed. So nothing has been lost yet.
 func TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 2, payments)
 	acknowledged := f.primary().replica.state.Commit
 	f.restart(f.withLost(clones(f.old)), f.absent)
@@ -214,6 +225,7 @@ func TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks(t *testing.T) 
 
 // The two returning replicas confirm each other's state, at an entry that the cluster's branch reaches later.
 func TestALostBranchMakesNoSoundReplicaDoubtItsState(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 1, payments)
 	f.restart(f.withLost(f.images()), vsr.SetOf(2)) // there is no primary yet to contradict the two
 	f.runFor(2 * time.Second)
@@ -230,6 +242,7 @@ func TestALostBranchMakesNoSoundReplicaDoubtItsState(t *testing.T) {
 
 // A replica that returns from a lost branch may have executed a removal that the cluster never made.
 func TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRestartable(t)
 	for _, m := range c.machines[:4] {
 		roster := m.replica.state.Roster
@@ -239,6 +252,7 @@ func TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary(t *testing.T) {
 }
 
 func TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRestartable(t)
 	roster := c.primary().replica.state.Roster
 	c.restart(c.images(), 0)
@@ -249,6 +263,7 @@ func TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary(t *testing.T) {
 
 // Replica 3 was blank when a machine of another log answered it. Later it is behind, and the only one that reaches a quorum.
 func TestAnEraOfAnotherLogKeepsNoReplicaFromCatchingUp(t *testing.T) {
+	t.Parallel()
 	other := newRestartable(t)
 	other.restart(other.images(), vsr.SetOf(0))
 	other.resume(vsr.SetOf(0))

@@ -27,8 +27,10 @@ func droppedOperations(t *testing.T, disk vfs.FS) (text string) {
 
 // The lost branch is one write, whose commit no disk records.
 func TestAReturningReplicaKeepsALostWriteThatLooksUncommitted(t *testing.T) {
+	t.Parallel()
 	for name, goOn := range map[string]func(*restartable){"entries replace it": payments, "a checkpoint replaces it": expireAll} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newRestartable(t)
 			f := &forked{restartable: c, old: c.images(), absent: vsr.SetOf(4)}
 			c.pay(1)
@@ -84,6 +86,7 @@ func (f *forked) requireForkIsNoticed() {
 }
 
 func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	expireAll(f.restartable)
 	for slot := range 4 { // no disk that saw the resume is left
@@ -99,6 +102,7 @@ func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
 }
 
 func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
+	t.Parallel()
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	f.pay(25)
 	for range len(vsr.EraStarts{}) {
@@ -121,6 +125,7 @@ func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
 }
 
 func TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
 	c := newRestartable(t)
 	c.restart(c.images(), vsr.SetOf(4))
 	c.resume(vsr.SetOf(4))
@@ -133,6 +138,7 @@ func TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt(t *testi
 }
 
 func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) {
+	t.Parallel()
 	c := newRestartable(t)
 	for range len(vsr.EraStarts{}) + 1 {
 		c.restart(c.images(), vsr.SetOf(4))
@@ -151,6 +157,7 @@ func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) 
 
 // Nothing has been lost, and only two disks forget. So the third disk with history is needed, however far behind it is.
 func TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes(t *testing.T) {
+	t.Parallel()
 	c := newRestartable(t)
 	c.restart(c.images(), vsr.SetOf(3))
 	c.resume(vsr.SetOf(3)) // so the replica's own log has an era too

@@ -60,6 +60,7 @@ func (f *forked) requireReturnIsNoticed(acknowledged vsr.Point) {
 }
 
 func TestAQuorumOutlastsARivalBranch(t *testing.T) {
+	t.Parallel()
 	for name, fork := range map[string]func(*testing.T) *forked{
 		"of a later era":  func(t *testing.T) *forked { return newRivals(t, vsr.SetOf(4)) },
 		"of the same era": newTwins,
@@ -75,6 +76,7 @@ func TestAQuorumOutlastsARivalBranch(t *testing.T) {
 			},
 		} {
 			t.Run(name+"/"+how, func(t *testing.T) {
+				t.Parallel()
 				f := fork(t)
 				f.pay(1)
 				acknowledged := f.primary().replica.state.Commit
@@ -88,6 +90,7 @@ func TestAQuorumOutlastsARivalBranch(t *testing.T) {
 
 // The replica's view takes the cluster into the same era, whose start then excludes nothing.
 func TestARivalOfALaterEraKeepsItsDataAfterRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
 	f := newRivals(t, vsr.SetOf(4))
 	expireAll(f.restartable)
 	f.pay(1)
@@ -99,6 +102,7 @@ func TestARivalOfALaterEraKeepsItsDataAfterRetentionHasPassedIt(t *testing.T) {
 
 // Two disks hold each branch, and the fifth is from before the fork.
 func TestRivalBranchesWithoutAQuorumAwaitAnOperator(t *testing.T) {
+	t.Parallel()
 	f := newRivals(t, vsr.SetOf(3)|vsr.SetOf(4))
 	acknowledged := f.primary().replica.state.Commit
 	disks := f.withLost(f.images())
@@ -132,6 +136,7 @@ func (c *restartable) requireTwoBranchesAreReported() {
 
 // The lost branch ends in its resume's entry, so no disk shows that the era has committed.
 func TestAQuorumOutlastsALostBranchThatEndsInAResume(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 1, func(c *restartable) {
 		checkpoints(c)
 		c.restart(c.images(), vsr.SetOf(0))
@@ -149,6 +154,7 @@ func TestAQuorumOutlastsALostBranchThatEndsInAResume(t *testing.T) {
 
 // The lost branch has had more resumes than a replica remembers, so nothing proves the fork.
 func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), len(vsr.EraStarts{})+1, func(c *restartable) {
 		c.pay(1)
 		c.restart(c.images(), vsr.SetOf(3))
@@ -175,6 +181,7 @@ func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
 
 // The rival's checkpoint is the latest that any peer offers, and the rival's first report comes late.
 func TestABlankReplicaGivesUpACheckpointOnceItsDonorProvesToBeARival(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 1, func(c *restartable) {
 		c.pay(1)
 		c.restart(c.images(), vsr.SetOf(0))
@@ -207,6 +214,7 @@ func TestABlankReplicaGivesUpACheckpointOnceItsDonorProvesToBeARival(t *testing.
 
 // The rival's disk has been emptied. Its watermark cannot show whether the others are a rival branch or old images.
 func TestStatusNamesAWatermarkThatKeepsTheClusterFromRestarting(t *testing.T) {
+	t.Parallel()
 	f := newLostBranch(t, vsr.SetOf(4), 1, func(c *restartable) {
 		c.pay(1)
 		c.watermarks[4] = memfs.New()

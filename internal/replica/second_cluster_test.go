@@ -62,6 +62,7 @@ func (c secondCluster) requireNoLoss() {
 }
 
 func TestASecondClusterDoesNotDisplaceARunningOne(t *testing.T) {
+	t.Parallel()
 	c := newSecondCluster(t)
 	c.requireNoLoss()
 	if primary := c.machines[0].replica.state.Primary; !c.machines[primary].replica.protocol.Accepting() {
@@ -70,6 +71,7 @@ func TestASecondClusterDoesNotDisplaceARunningOne(t *testing.T) {
 }
 
 func TestASecondClusterDoesNotDisplaceTheRealOneAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	c := newSecondCluster(t)
 	c.restart(c.images(), 0)
 	c.requireNoLoss()
@@ -86,6 +88,7 @@ func TestASecondClusterDoesNotDisplaceTheRealOneAfterAPowerCut(t *testing.T) {
 }
 
 func TestASecondClusterDoesNotDisplaceOneOfALaterEra(t *testing.T) {
+	t.Parallel()
 	c := newSecondCluster(t)
 	for slot := range c.cutOff.All {
 		c.start(slot, c.disks[slot].Clone())
@@ -99,6 +102,7 @@ func TestASecondClusterDoesNotDisplaceOneOfALaterEra(t *testing.T) {
 
 // Replicas that have restarted have no votes, and so can elect nobody. They look just like a lost branch.
 func TestASecondClusterDoesNotDisplaceOneThatRestartsBesideIt(t *testing.T) {
+	t.Parallel()
 	c := newSecondCluster(t)
 	for slot := range c.cutOff.All {
 		c.start(slot, c.disks[slot].Clone())
@@ -107,6 +111,7 @@ func TestASecondClusterDoesNotDisplaceOneThatRestartsBesideIt(t *testing.T) {
 }
 
 func TestAnOperatorChoosesBetweenASecondClusterAndOneThatRestartsBesideIt(t *testing.T) {
+	t.Parallel()
 	for _, keepsReal := range []bool{true, false} {
 		c := newSecondCluster(t)
 		for slot := range c.cutOff.All {

@@ -231,10 +231,15 @@ func TestARevokedPeerIsCutOffBothWays(t *testing.T) {
 }
 
 func TestOnlyARemovedPeerIsToldOfItsRemoval(t *testing.T) {
+	requireOnlyARemovedPeerIsTold(t, false)
+	requireOnlyARemovedPeerIsTold(t, true)
+}
+
+func requireOnlyARemovedPeerIsTold(t *testing.T, serving bool) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		var removed atomic.Bool
 		var told atomic.Pointer[vsr.Removal]
-		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12, Serving: true}
+		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12, Serving: serving}
 		a := n.start(0, func(c *Config) {
 			c.RemovalOf = func(vsr.Slot) (vsr.Removal, bool) { return removal, removed.Load() }
 		})

@@ -235,7 +235,8 @@ func TestAFlippedBitInTheStartOfAnEraMakesNoRival(t *testing.T) {
 			if lineageOf(LogID{}, head, head, starts).rivals(lineageOf(LogID{}, head, head, EraStarts{sound})) {
 				t.Fatalf("%+v makes a rival of %+v", flipped, sound)
 			}
-			if starts.add(sound); starts != (EraStarts{sound}) {
+			starts.add(sound)
+			if starts != (EraStarts{sound}) {
 				t.Fatalf("a peer's start leaves the list as %+v", starts)
 			}
 		}
