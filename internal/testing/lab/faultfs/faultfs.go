@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +24,7 @@ import (
 type Condition struct {
 	Slowdown float64 // each read, write and sync takes this many times as long
 	Stalled  bool    // no read, write or sync returns
-	Full     bool    // no file can be made or grow
+	Full     bool    // no file can be made, and a write can only overwrite
 }
 
 // An FS wraps the file system of a real directory.
@@ -117,6 +118,8 @@ type file struct {
 	fs       *FS
 	name     string
 	contents *contents // nil if the power never fails
+	// holeBytes is the length of the hole that Truncate has left at the file's end. A write there needs space.
+	holeBytes atomic.Int64
 }
 
 func (f *file) opened(err error) (vfs.File, error) {
@@ -139,10 +142,16 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
-	if f.fs.await().Full {
-		if size, err := f.Size(); err != nil || offset+int64(len(p)) > size {
+	if isFull, hole := f.fs.await().Full, f.holeBytes.Load(); isFull || hole > 0 {
+		size, err := f.Size()
+		if err != nil {
+			return 0, err
+		}
+		end := offset + int64(len(p))
+		if isFull && end > size-hole {
 			return 0, full(f.name)
 		}
+		f.holeBytes.Store(min(hole, max(size-end, 0)))
 	}
 	err = f.fs.timed(func() error {
 		return f.contents.change(offset, offset+int64(len(p)), func() error {
@@ -158,6 +167,7 @@ func (f *file) Truncate(size int64) error {
 	if err != nil {
 		return err
 	}
+	f.holeBytes.Store(max(f.holeBytes.Load()+size-old, 0))
 	return f.contents.change(min(size, old), old, func() error { return f.File.Truncate(size) })
 }
 

@@ -94,3 +94,27 @@ func TestAFullDiskOnlyOverwrites(t *testing.T) {
 		t.Errorf("growing gave %v and creating gave %v", grow, create)
 	}
 }
+
+func TestAFullDiskRefusesAWriteIntoAHole(t *testing.T) {
+	fs := Wrap(must(vfs.OS(t.TempDir())))
+	f := must(fs.Create("log", vfs.Cached))
+	check(f.Truncate(100))
+	must(f.WriteAt([]byte("four"), 0))
+	fs.Set(Condition{Full: true})
+	check(f.Truncate(200))
+	must(f.WriteAt([]byte("FOUR"), 0))
+	if _, err := f.WriteAt([]byte("five!"), 0); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the write gave %v", err)
+	}
+}
+
+func TestNoFileIsExtendedBeyondAFiniteDisk(t *testing.T) {
+	root := t.TempDir()
+	f := must(Limit(must(vfs.OS(root)), root, 100).Create("log", vfs.Cached))
+	check(f.Truncate(60))
+	extend := f.Truncate(120)
+	_, write := f.WriteAt(make([]byte, 50), 60)
+	if !errors.Is(extend, syscall.ENOSPC) || !errors.Is(write, syscall.ENOSPC) {
+		t.Errorf("extending gave %v and writing gave %v", extend, write)
+	}
+}

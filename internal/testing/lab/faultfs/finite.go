@@ -122,16 +122,30 @@ type finiteFile struct {
 }
 
 func (f finiteFile) WriteAt(p []byte, offset int64) (int, error) {
-	if f.disk.limited() {
-		size, err := f.Size()
-		if err != nil {
-			return 0, err
-		}
-		if !f.disk.take(offset + int64(len(p)) - size) {
-			return 0, full(f.name)
-		}
+	if err := f.reserve(offset + int64(len(p))); err != nil {
+		return 0, err
 	}
 	return f.File.WriteAt(p, offset)
+}
+
+// Truncate counts a hole as used space, as [DirBytes] does.
+func (f finiteFile) Truncate(size int64) error {
+	if err := f.reserve(size); err != nil {
+		return err
+	}
+	return f.File.Truncate(size)
+}
+
+// reserve takes the space that the file needs to reach an offset.
+func (f finiteFile) reserve(end int64) error {
+	if !f.disk.limited() {
+		return nil
+	}
+	size, err := f.Size()
+	if err == nil && !f.disk.take(end-size) {
+		err = full(f.name)
+	}
+	return err
 }
 
 // Space implements [vfs.FS].
