@@ -56,11 +56,13 @@ type model struct {
 // an error. The faults are crashes at any call, corruption, truncation and expiry.
 func TestAgainstModel(t *testing.T) {
 	reached := map[string]int{}
-	seeds := uint64(80)
-	if testing.Short() {
-		seeds = 12
-	}
-	for seed := range seeds {
+	unreached := []string{"crash", "refused", "damaged", "evicted", "compacting", "jump", "full", "overlap", "shared filter", "partitioned", "shortened", "truncated"}
+	const seeds, shortSeeds = 80, 12
+	for seed := range uint64(seeds) {
+		// Any change to compaction moves the rare paths to other seeds, so a short run goes on until it has seen them all.
+		if testing.Short() && seed >= shortSeeds && len(unreached) == 0 {
+			break
+		}
 		rng := rand.New(rand.NewPCG(seed, 0))
 		m := &model{t: t, rng: rng, fs: memfs.New(), history: make([][16]byte, 1), oldest: 1, next: 1, reached: reached}
 		m.options = Options{MemoryBytes: 1 << (10 + rng.IntN(12)), BlockBytes: 256 << (rng.IntN(5) / 4 * 4), StepBytes: 256 << rng.IntN(6)}
@@ -79,11 +81,10 @@ func TestAgainstModel(t *testing.T) {
 		}
 		m.restart()
 		m.checkEverything()
+		unreached = slices.DeleteFunc(unreached, func(path string) bool { return reached[path] > 0 })
 	}
-	for _, path := range []string{"crash", "refused", "damaged", "evicted", "compacting", "jump", "full", "overlap", "shared filter", "partitioned", "shortened", "truncated"} {
-		if reached[path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
+	if len(unreached) > 0 {
+		t.Errorf("no seed reached %q", unreached)
 	}
 }
 
