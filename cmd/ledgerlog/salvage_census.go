@@ -233,7 +233,7 @@ func (c *census) checkComplete() error {
 	}
 	inDoubt := c.silent().Where(func(slot vsr.Slot) bool { return c.whyMayRun(slot) != "" })
 	if unnamed := inDoubt & c.unnamed(); unnamed != 0 {
-		return fmt.Errorf("%s may be running, and may hold more of the log: check the network; only if you know otherwise, give %s",
+		return fmt.Errorf("%s may be running, and may hold more of the log: check the network; only if every silent replica is stopped, give %s",
 			status.Name(unnamed.Ints()), c.withoutFlag())
 	}
 	return nil

@@ -24,3 +24,8 @@ A tool that gives a file its full size before it copies the contents leaves what
 
 **Review.** An independent review found a false alarm. An earlier build that opened the log and wrote nothing trimmed the file, and left the recorded size as it was. A file that ends exactly with
 an entry, in the middle of a block, now counts as trimmed: `TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort`.
+
+A second review attacked the growth by holes. It cut the power 218 times on ext4, in each of its three modes, by copying a loop device's image between the log's calls, and it filled 14 such disks.
+No acknowledged entry was lost, and no cut was falsely reported. Upgrades from bb8dd17 and 5bd3f7e1, with rollbacks, passed the outside check.
+But the holes had blinded the lab: its full disk allowed any write within a file's size, and its finite disk did not count a hole's growth. So the log no longer ran out of space there.
+`TestAFullDiskRefusesAWriteIntoAHole` and `TestNoFileIsExtendedBeyondAFiniteDisk` in `internal/testing/lab/faultfs` show that it does again.

@@ -16,3 +16,5 @@ The scripts `coldstart`, `runbooks` and `salvage`, and the outside check, now na
 **Cost.** Nearly every salvage needs `--without`, so a script that omits it now fails, with nothing changed.
 
 **What no command can check** is the operator's word. A replica that is named counts as stopped, unless it answers, refuses the certificate, or is in touch with a replica that answers.
+
+**Review.** It held in an independent review. One error asked the operator to vouch for one replica, but offered a flag that named all the silent ones. It now asks about them all.

@@ -168,6 +168,26 @@ func TestIDsWithFalseTimesCannotMakeLaterIDsCheckEveryRun(t *testing.T) {
 	}
 }
 
+// One id in 20 of one segment is late, each from the time of another segment. So one run overlaps all the others.
+func TestOneSegmentWithLateIDsStartsNoBurstOfCompaction(t *testing.T) {
+	const segmentIDs, segments = 2000, 100
+	const history = segments * segmentIDs
+	rng := newRand()
+	ids := generate(history+3*segmentIDs, func(i int) [16]byte {
+		if late := i - history; late >= 0 && late < segmentIDs && late%20 == 0 {
+			i = late * segments
+		}
+		return v7(rng, testEpoch+uint64(10*i))
+	})
+	x := open(t, memfs.New(), Options{BlockBytes: 256, StepBytes: 4096})
+	feed(t, x, 1, ids[:history], segmentIDs)
+	before := x.Stats().WrittenBytes
+	feed(t, x, history+1, ids[history:], segmentIDs)
+	if perID := (x.Stats().WrittenBytes - before) / (3 * segmentIDs); perID > creditPerID {
+		t.Errorf("each new id made the index write %d bytes", perID)
+	}
+}
+
 func TestRunsAreCompactedOnlyWhenReadAmplificationIsHigh(t *testing.T) {
 	const segmentIDs = 200
 	rng := newRand()

@@ -148,8 +148,9 @@ func (p *planner) assess() {
 	young := p.runs.lists[unpartitioned]
 	tooManyFiles := len(young) > maxUnpartitionedRuns+maxCompactionInputs
 	overdue := n.overdueBytes > 0 && (reads > urgentReads || p.mode == settling)
-	checks := weightOf(young) + partitionWeight
-	tooManyChecks := checks > urgentChecks || checks > urgentChecksSettling && p.mode == settling
+	// Shared times make nothing urgent while the index serves, since one batch of late ids can mark every run.
+	tooManyChecks := presentWeightOf(young)+partitionWeight > urgentChecks ||
+		p.mode == settling && weightOf(young)+partitionWeight > urgentChecksSettling
 	n.urgent = p.mode == ingesting || tooManyChecks || tooManyFiles || overdue
 	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > 1.2*maxPartitionChecksIngesting
 	p.need = n

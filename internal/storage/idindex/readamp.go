@@ -69,14 +69,19 @@ func (r *run) checks() float64 {
 	return r.lookupShare.byClass[random] + r.lookupShare.byClass[timeOrdered]
 }
 
-// weight is what a tiered compaction gains by removing the run, in checks for each new id.
-// A partitioned run counts in full, because each of the 32 partitions has such a file.
+// weight is what a tiered compaction gains by removing the run, in checks for each new id, now or later.
 func (r *run) weight() float64 {
+	if r.sharesTimes {
+		return max(r.presentWeight(), float64(maxUnpartitionedChecks)/maxRunsSharingATime)
+	}
+	return r.presentWeight()
+}
+
+// presentWeight is the weight without the checks that shared times may cause later.
+// A partitioned run counts in full, because each of the 32 partitions has such a file.
+func (r *run) presentWeight() float64 {
 	if r.partition != unpartitioned {
 		return 1
-	}
-	if r.sharesTimes {
-		return max(r.checks(), float64(maxUnpartitionedChecks)/maxRunsSharingATime)
 	}
 	if r.sections[random].ids > 0 {
 		return max(r.checks(), minRandomChecks)
@@ -87,6 +92,13 @@ func (r *run) weight() float64 {
 func weightOf(runs []*run) (weight float64) {
 	for _, r := range runs {
 		weight += r.weight()
+	}
+	return weight
+}
+
+func presentWeightOf(runs []*run) (weight float64) {
+	for _, r := range runs {
+		weight += r.presentWeight()
 	}
 	return weight
 }
