@@ -38,6 +38,20 @@ Each failure was traced. The ids are those of [the list of promises](../../docs/
 
 Every other rule found nothing. That includes U1 and U2, which no check had tried between two real builds.
 
+### After the stall was fixed
+
+These ran once each at 2930fb71, and no rule failed. Porcupine left one group of seed 9526 undecided. They do not cover later commits, or the two open bugs above:
+`images-before-shrink` was not repeated, and no seed had both `cold_start_wait` and a standby.
+
+| Seed | Standbys | Episodes | Faults | Writes acknowledged | Reads |
+|---|---|---|---|---|---|
+| 9501 again, by the checker of 5bd3f7e1 so that the faults were the same. Its `salvage` was skipped, since that command has changed. | 1 | 64 | 289 | 196,244 | 120,521 |
+| 9516 again, only `thin-failover` | 0 | 15 | 30 | 16,751 | 8,870 |
+| 9526 | 2 | 67 | 266 | 139,825 | 86,091 |
+| 9530 | 0 | 65 | 279 | 188,190 | 109,395 |
+| 9529, only `upgrade` | 0 | 1 | 49 | 32,202 | 19,934 |
+| 9531, by the checker as it was before any fix | 2 | 25 | 140 | 65,314 | 45,390 |
+
 ## The runbooks
 
 The walk began from `deploy/cluster.toml`. Each replica had its own address, cluster file, certificates, file system and watermark. `LEDGERLOG_ALLOW_OLD_DISKS` was not set.
