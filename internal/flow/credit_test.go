@@ -284,3 +284,29 @@ func TestOneLongStepOfASlowSpareReleasesNoBurst(t *testing.T) {
 		t.Errorf("once the spares have stalled for good, writes go at %v", got)
 	}
 }
+
+func TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind(t *testing.T) {
+	for name, test := range map[string]struct {
+		*model
+		pace   float64 // of the last follower, after its pause
+		lowest int     // the rate of writes, in percent
+	}{
+		"one of three":      {newModel(0, 1, 1), 0.4, 10},
+		"no bound":          {newModel(NoLagBound, 1, 1), 0.4, 40},
+		"too slow":          {newModel(0, 1, 1), 0.1, 40},
+		"fast":              {newModel(0, 1, 1), 2, 40},
+		"one of five":       {newModel(0, 1, 1, 1, 1), 0.4, 40},
+		"the last, of five": {newModel(0, 1, 1, 0, 1), 0.4, 10},
+	} {
+		last := len(test.followers) - 1
+		test.offered = 0.4
+		test.run(5)
+		test.followers[last].rate = 0
+		test.run(30)
+		test.followers[last].rate = test.pace
+		got := test.run(90)
+		if helped := test.lowest < 40; slices.Min(got) != test.lowest || got[89] < 39 || helped && test.trueCatchUp(last) > longestStop/2 {
+			t.Errorf("%s: the follower needs %v, and writes went at %v", name, test.trueCatchUp(last), got)
+		}
+	}
+}

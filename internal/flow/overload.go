@@ -12,6 +12,11 @@ const (
 	leastShare = 0.54
 	// bestPaceSpan is the time over which a follower's best pace is forgotten.
 	bestPaceSpan = 30 * time.Second
+
+	// longestStop is the longest that a failure may stop writes, even if status did not allow that failure.
+	longestStop = 10 * time.Second
+	// urgentShare is the part of their rate that clients keep while a returning spare needs about longestStop or more.
+	urgentShare = 0.25
 )
 
 // An overloadMeter measures the rate at which the log grows during a lasting overload. That is the
@@ -71,6 +76,9 @@ func (b *comeback) overloadRate(f Follower, capacity float64) float64 {
 		rate = f.rateAt(catchUpShare)
 	case f.WorkingFor == 0:
 		rate = catchUpShare * f.FetchBytesPerSecond
+	case f.FetchBytesPerSecond > 0:
+		// Entries that came out of order are done in a burst, which says nothing of the link.
+		rate = min(rate, catchUpShare*f.FetchBytesPerSecond)
 	}
 	rate = max(rate, capacity*leastShare)
 	needsHelp := f.FetchBytesPerSecond > 0 || f.WorkingFor > 0 && !f.level()
@@ -78,4 +86,15 @@ func (b *comeback) overloadRate(f Follower, capacity float64) float64 {
 		return math.Inf(1)
 	}
 	return rate
+}
+
+// spareRate returns the rate that brings a returning spare well within longestStop, given the rate at which
+// the log grew before. The rate is the follower's pace at a third of longestStop, and catchUpShare of
+// that pace at a half. From there it falls to urgentShare. As in overloadRate, a slow follower is not helped.
+func (b *comeback) spareRate(f Follower, logRate float64) float64 {
+	if paceIsKnown := f.WorkingFor >= paceSpan; !paceIsKnown || b.bestPace <= logRate/2 {
+		return math.Inf(1)
+	}
+	multiple := max(1.5*(1-float64(f.CatchUp)/float64(longestStop)), urgentShare)
+	return max(f.rateAt(multiple), urgentShare*logRate)
 }

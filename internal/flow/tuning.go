@@ -16,7 +16,7 @@
 //
 //	lag.go          how long each follower needs to catch up
 //	credit.go       how much may be proposed, given that lag and the primary's own execution
-//	overload.go     how much an overload must leave to a replica that has been away
+//	overload.go     how much the log must leave to a replica that has been away
 //
 // On every replica:
 //

@@ -104,7 +104,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | fixed | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops |
 | [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever |
 | [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute |
-| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | partly fixed | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
+| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | fixed | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice |
 | [stall-dead-standbys-depose-every-primary](stall-dead-standbys-depose-every-primary.md) | fixed | While three standbys were down, every primary was deposed after one second |
 | [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | fixed | A replica whose inbound link was very thin kept calling itself ready, and took writes that it could not answer, for up to half a minute, although four replicas were sound |
 | [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | fixed | A primary whose own links to two followers were thin stayed primary, and held the whole cluster to that rate, although any other member could carry the load |
@@ -197,7 +197,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary |
-| [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | open | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
+| [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum |
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced |

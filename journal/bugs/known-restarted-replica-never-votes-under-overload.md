@@ -1,6 +1,6 @@
 # While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** Five equal replicas are offered one and a half times what their links carry. A follower that is away for 3 s has no vote 90 s
 later.
@@ -14,12 +14,22 @@ The log then grows at three quarters of the returning replica's pace, but at no 
 A first version used the formula for execution, which gives no help below half of the capacity. A replica's pace is often that low while it pulls, so the help came and went, and the vote took 78 s.
 It is now enough that the replica has shown half of the capacity in about the last 30 s.
 
-**Test.** `TestARestartedReplicaRegainsItsVoteUnderOverload` in the simulator, and the mutant `overload-leaves-no-time`. The replica votes after 40 s on links of 4 Mbit/s, and after 14 s on links of 18 Mbit/s.
+**Test.** `TestARestartedReplicaRegainsItsVoteUnderOverload` in the simulator, and the mutant `overload-leaves-no-time`. The replica votes after 18 s on links of 4 Mbit/s.
 
 **Cost.** During an overload, clients lose between a quarter and 46% of the throughput until the replica is level. That holds for a whole rebuild too. A cluster that is not overloaded loses nothing.
 A replica that keeps restarting, or never gets level, costs that much for as long as the overload lasts.
 
-**Review.** An independent review measured longer absences on links of 4 Mbit/s. After 10 s away the vote takes 100 s, and after 30 s away it takes 210 s.
+**A second cause.** An independent review found that with `FlightBytes` and `WindowBytes` at 200 KiB, the replica still had no vote after 250 s. Those settings only changed the timing.
+The cause was congestion collapse in the replica's own pull. Its window follows its rate, and that rate is at least `min_rate`, which was eight times what the link carried. Polls take turns with the data, so they saw no queue,
+and the rate grew further. Replies then queued for eight seconds, their requests timed out and were repeated, and up to two thirds of what arrived was duplicates.
 
-**What remains.** On those links, with both `FlightBytes` and `WindowBytes` at 200 KiB, the replica has no vote after 250 s, although writes are slowed for most of that time. With only one of them so large, it votes within 35 s.
-The cause has not been traced. `TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows` is expected to fail. Status says for which replica writes are slowed.
+**Its fix,** in `internal/rebuild/rate/window.go`.
+
+- A reply that takes a timeout longer than the rate and the round trip explain shrinks the window by one request, down to two. The rate does not grow meanwhile.
+- A request that times out shrinks the window to two, as in TCP. Each prompt reply adds one.
+- The primary takes a pulling replica's pace to be at most the rate at which it fetches. A burst from the reorder buffer used to lift the limit on writes.
+
+**Its tests.** `TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows`, and three tests in `window_test.go`. With windows from the default to 300 KiB, an absence of 3 s now costs 18 to 31 s,
+and one of 10 s costs about 60 s, where it had cost 100 s at best.
+
+**Its cost.** After a donor has stalled, a copy needs up to six round trips to fill its window again.

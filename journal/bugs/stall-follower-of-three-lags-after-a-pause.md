@@ -1,14 +1,23 @@
 # In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds
 
-**Status: open.**
+**Status: partly fixed.**
 
 **How it showed.** The promise check's `promises/long-overload` broke P5 with three replicas, at d22cf1e. A follower was paused for 13 s. Fourteen seconds after it woke, the other follower was killed,
 and no write was acknowledged for 12.4 s. Writes then resumed by themselves, and nothing was lost. Status had said throughout that no replica may fail. The simulator gives 15.9 s.
 
 **The cause.** The overload fills the follower's link with the log's growth, so the follower gains nothing on its backlog. The quorum then needs that follower, and waits for the whole backlog.
-A cluster of three never slows writes for a spare (`spareLimit` in `internal/flow/credit.go`), as [the guarantees](../../docs/guarantees.md#followers-that-lag) admit.
+A cluster of three never slowed writes for its spare. A larger one left a returning spare only a quarter of its pace, so five replicas had the same bug once two had paused.
 
-**What was tried.** An overload now [leaves a quarter of its pace](known-restarted-replica-never-votes-under-overload.md) to a follower that has paused, which makes the stop 13.7 s. Leaving it nearly half made the stop 10.5 s,
-but broke `TestSparesThatReturnFarBehindCauseNoCliff`. Only slower writes can shorten the backlog. At three quarters of the follower's pace, a backlog of 13 s takes 52 s to work off, so a failure soon after a long pause would still be slow.
+**The fix.** A voter that has been away, and that the next failure would make the quorum need, slows writes the more the further it is behind (`returningSpareLimit` in `internal/flow/credit.go`).
+The log grows at three quarters of its pace while it needs 5 s, and at a quarter from about 8 s. That holds with or without an overload. A follower that is slow all the time still sets no pace in a cluster of three:
+it is the one fault that such a cluster must bear without harm.
 
-**The test,** expected to fail, is `TestWritesResumeSoonIfOneOfThreeFailsAfterAnotherHasPaused` in the simulator.
+**The tests.** `TestWritesResumeSoonIfOneOfThreeFailsAfterAnotherHasPaused` and `TestWritesResumeSoonIfOneOfFiveFailsAfterTwoHavePaused` in the simulator, where the stop falls to about 6 s;
+`TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind`; and the mutant `returning-spare-stays-far-behind`. `promises/long-overload` with three replicas passed once, at a load average of 130 on 32 cores.
+
+**The cost.** After such a pause, clients lose up to three quarters of the throughput. With full links, that lasts for about 6 s after a pause of 13 s, and for over a minute after a pause of 60 s. A longer pause costs the replica its seat, and this rule
+then does not apply. A follower that catches up four times as fast as the log grows slows nothing. `max_follower_lag = 0` turns the rule off.
+
+**What remains.** The backlog takes time to work off. With full links, a failure 1 s after a pause of 13 s stops writes for 13 s, and one 14 s after a pause of 30 s stops them for 21 s. Status allows no failure meanwhile.
+To prevent that, writes would have to all but stop while the follower is paused, and a paused follower looks like a dead one. One fault would then do the harm that now takes two, so that was not done.
+`TestWritesResumeSoonIfOneOfThreeFailsJustAfterAnotherHasPaused` is expected to fail.

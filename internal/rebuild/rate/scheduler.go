@@ -185,7 +185,7 @@ func (s *Scheduler) activate(now time.Duration, f *Flow) {
 	}
 	f.controller.rate = share * total
 	f.controller.lastMax = 0
-	f.answers = 0
+	f.growth = min(f.growth, 0)
 	s.applyLimits(now)
 }
 

@@ -13,6 +13,8 @@ const (
 	// in TCP's slow start. The first rate is only a guess, and several donors' full windows would
 	// fill a thin link for so long that some of the donors would seem dead.
 	initialRequests = 10
+	// minRequests may always be outstanding, so that the donor has a next reply to send.
+	minRequests = 2
 	// windowSlack is how long a donor should be able to go on sending without new requests.
 	windowSlack = 40 * time.Millisecond
 	// delayMultiple scales a poll's extra delay up to a request's. On a saturated machine, a
@@ -64,7 +66,8 @@ type Window struct {
 	pending    []*Request // oldest first
 	bytes      int        // expected on the wire for the pending requests
 	lastNumber uint64     // the Number of the latest request
-	answers    int        // replies with data since the flow became active
+	growth     int        // how many more than initialRequests may be outstanding; it may be negative
+	queued     bool       // the latest reply took much longer than the rate and the round trip explain
 
 	requestedAt  time.Duration // when the latest request was sent
 	repliedAt    time.Duration // when the latest reply came
@@ -91,9 +94,27 @@ func (w *Window) HasRoom() bool {
 	if !w.Busy() {
 		return true
 	}
-	lead := w.controller.baseTrip() + max(windowSlack, delayMultiple*w.extraDelay)
-	limit := min(w.controller.rate*lead.Seconds(), maxWindowBytes)
-	return len(w.pending) < min(initialRequests+w.answers, MaxRequests) && float64(w.bytes-w.pending[0].bytes) < limit
+	limit := min(w.controller.rate*w.lead().Seconds(), maxWindowBytes)
+	return len(w.pending) < initialRequests+w.growth && float64(w.bytes-w.pending[0].bytes) < limit
+}
+
+// lead returns how long before its reply is due a request should be sent.
+func (w *Window) lead() time.Duration {
+	return w.controller.baseTrip() + max(windowSlack, delayMultiple*w.extraDelay)
+}
+
+// resize allows one request more after a prompt reply, and one fewer after a reply that has queued.
+//
+// The rate alone does not bound that queue. Its minimum may be many times what a thin link carries, and
+// where connections take turns, polls do not wait behind the data. Replies would then queue until
+// their requests timed out, and the link would carry duplicates.
+func (w *Window) resize(took time.Duration, bytes int) {
+	w.queued = took > w.timeout+2*w.lead()+w.sendingTime(minRequests*bytes)
+	allowed := initialRequests + w.growth + 1
+	if w.queued {
+		allowed = min(allowed-2, len(w.pending))
+	}
+	w.growth = min(max(allowed, minRequests), MaxRequests) - initialRequests
 }
 
 // ReplyTimeout returns how long a reply may take before something is probably wrong.
@@ -118,8 +139,12 @@ func (w *Window) observe(now, trip time.Duration) {
 
 // deadline returns the time by which every pending reply should have come, at the present rate.
 func (w *Window) deadline(now time.Duration) time.Duration {
-	sending := time.Duration(float64(w.bytes) / w.controller.rate * float64(time.Second))
-	return now + w.ReplyTimeout() + 2*sending
+	return now + w.ReplyTimeout() + 2*w.sendingTime(w.bytes)
+}
+
+// sendingTime returns how long the donor takes to send some bytes at the present rate.
+func (w *Window) sendingTime(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / w.controller.rate * float64(time.Second))
 }
 
 // add records a new request, whose reply is expected to have the given size.
@@ -150,7 +175,7 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 		return
 	}
 	w.lastAnswered = id
-	w.answers++
+	w.resize(now-id.Sent, bytes)
 	maxResponse := maxResponseTimeouts * w.timeout
 	w.responseTime += (min(now-id.Sent, 2*w.ReplyTimeout(), maxResponse) - w.responseTime) / 4
 	// Later requests are queued behind this one, and not lost, so extend their deadlines.
@@ -205,6 +230,7 @@ func (w *Window) expire(now time.Duration) (stalled bool) {
 			return false
 		}
 		w.bytes -= r.bytes
+		w.growth = minRequests - initialRequests // the reply may yet come, and new requests would queue behind it
 		stalled = stalled || w.repliedAt <= r.Sent
 		return true
 	})
@@ -212,7 +238,7 @@ func (w *Window) expire(now time.Duration) (stalled bool) {
 }
 
 // rateLimited reports whether only the rate holds the flow back: the window is full, and the
-// donor is still replying.
+// donor is still replying, as promptly as the rate allows.
 func (w *Window) rateLimited(now time.Duration) bool {
-	return !w.HasRoom() && now-max(w.repliedAt, w.pending[0].Sent) < deliveryPeriod+w.responseTime
+	return !w.HasRoom() && !w.queued && now-max(w.repliedAt, w.pending[0].Sent) < deliveryPeriod+w.responseTime
 }

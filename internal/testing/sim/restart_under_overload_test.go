@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -22,7 +21,6 @@ func TestARestartedReplicaRegainsItsVoteUnderOverload(t *testing.T) {
 
 // The same, with windows that take a third of a second of a link.
 func TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows(t *testing.T) {
-	knownbug.Open(t, "known-restarted-replica-never-votes-under-overload")
 	restartUnderLoad(t, 150, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = 200<<10, 200<<10 })
 }
 
