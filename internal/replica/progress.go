@@ -91,6 +91,8 @@ func (p *progress) send(to vsr.Slot, m health.Probe) {
 		p.env.SendBulk(to, parts...) // so that no forwarded write waits behind it
 	case m.IsReceipt():
 		p.env.SendUrgent(to, parts...)
+	case p.monitor.OvertakesEntries(to, m, p.protocol.Congested(to)):
+		p.env.SendBulk(to, parts...)
 	default:
 		p.env.Send(to, append(parts, nil)...) // probes are timed, so none may wait for the bytes of the next
 	}

@@ -202,10 +202,12 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum |
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s |
+| [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds |
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good |
+| [stall-stream-stays-at-the-edge-of-memory](stall-stream-stays-at-the-edge-of-memory.md) | fixed | A distant replica could follow the stream for ever without a vote, as far behind as the primary's memory reaches |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
 | [status-blames-the-salvaged-replica](status-blames-the-salvaged-replica.md) | fixed | After a salvage, `status` blames the salvaged replica if another still runs on its old directory |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |

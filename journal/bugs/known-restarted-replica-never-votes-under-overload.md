@@ -26,7 +26,7 @@ and the rate grew further. Replies then queued for eight seconds, their requests
 **Its fix,** in `internal/rebuild/rate/window.go`.
 
 - A reply that takes a timeout longer than the rate and the round trip explain shrinks the window by one request, down to two. The rate does not grow meanwhile.
-- A request that times out shrinks the window to two, as in TCP. Each prompt reply adds one.
+- A request that times out shrinks the window to two, as in TCP. Each prompt reply adds one. No request times out within two round trips.
 - The primary takes a pulling replica's pace to be at most the rate at which it fetches. A burst from the reorder buffer used to lift the limit on writes.
 
 **Its tests.** `TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows`, and three tests in `window_test.go`. With windows from the default to 300 KiB, an absence of 3 s now costs 18 to 31 s,

@@ -139,7 +139,7 @@ func (w *Window) observe(now, trip time.Duration) {
 
 // deadline returns the time by which every pending reply should have come, at the present rate.
 func (w *Window) deadline(now time.Duration) time.Duration {
-	return now + w.ReplyTimeout() + 2*w.sendingTime(w.bytes)
+	return now + max(w.ReplyTimeout(), 2*w.controller.baseTrip()) + 2*w.sendingTime(w.bytes)
 }
 
 // sendingTime returns how long the donor takes to send some bytes at the present rate.

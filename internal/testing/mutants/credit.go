@@ -17,6 +17,7 @@ func init() {
 		{name: "returning-replica-gets-no-time", tests: sim("ExecutionIsSaturated"), patches: []patch{{"flow/credit.go", `if rate >= capacity {`, `if true {`}, {"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
 		{name: "overload-leaves-no-time", tests: sim("VoteUnderOverload"), patches: []patch{{"flow/overload.go", `!needsHelp ||`, `!needsHelp || true ||`}}},
 		{name: "returning-spare-stays-far-behind", tests: sim("FailsAfterAnotherHasPaused"), patches: []patch{{"flow/overload.go", `!paceIsKnown ||`, `!paceIsKnown || true ||`}}},
+		{name: "trial-waits-behind-entries", tests: sim("SparesBlameEnds"), patches: []patch{{"health/progress.go", `return blamed && probe.Kind`, `return false && blamed && probe.Kind`}}},
 		{name: "idle-links-are-not-timed", tests: sim("OutboundLinkIsThin"), patches: []patch{{"health/mesh.go", ` || p.capacity.thin()`, ``}}},
 		{name: "log-outruns-every-follower", tests: sim("LogWaitsForTheOnlyFollower"), patches: []patch{{"replica/sequencer.go", `s.awaitsWitness = s.state.Leading`, `s.awaitsWitness = false`}}},
 		{name: "slow-witness-gets-a-whole-window", tests: sim("BarelyExecutes"), patches: []patch{{"replica/sequencer.go", `s.witnessWindow.restart(s.now)`, ``}}},

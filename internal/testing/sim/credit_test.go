@@ -318,6 +318,31 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	}
 }
 
+// The primary's stream begins near the oldest entry in its memory, so the first acknowledgements name entries that have left.
+func TestAStreamThatBeginsAtTheEdgeOfMemoryGainsOnTheLog(t *testing.T) {
+	const rate, windowBytes = linkCapacity * 9 / 10, 870 << 10
+	for away := 200 * time.Millisecond; away <= 2*time.Second; away += 200 * time.Millisecond {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			t.Parallel()
+			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = windowBytes, windowBytes })
+			defer c.abandon()
+			far := c.follower(2)
+			for slot := range c.machines {
+				c.net.links[slot][far.slot] = link{delay: 150 * time.Millisecond}
+				c.net.links[far.slot][slot] = link{delay: 150 * time.Millisecond}
+			}
+			c.kill(far, killed)
+			c.offer(rate, away)
+			c.start(far, 0)
+			for began := c.now; !c.seated(far.slot); c.offer(rate, 100*time.Millisecond) {
+				if c.now-began > 10*time.Second {
+					t.Fatalf("it has no vote\n  %s", c.describeAll())
+				}
+			}
+		})
+	}
+}
+
 // A replica may wait long for its seat, for example while it executes a backlog.
 func TestADistantNonVoterKeepsUpWithTheStream(t *testing.T) {
 	const rate = linkCapacity * 4 / 10 // over a quarter of a voter's window in each round trip

@@ -212,3 +212,28 @@ func TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed(t *testing.T) {
 		}
 	}
 }
+
+// The spare's way to the primary is thin for a while, so it is rightly blamed. Entries keep its inbound link full throughout.
+func TestASparesBlameEndsWhileAnOverloadLasts(t *testing.T) {
+	for _, percent := range []int{25, 100} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			parallelLargeRun(t)
+			c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+			defer c.abandon()
+			spare := c.follower(3)
+			c.slowDown(spare, "link", percent)
+			c.slowDown(c.follower(4), "link", percent)
+			c.offer(2*linkCapacity, 10*time.Second)
+			end := c.thinLink(route{only(spare.slot), only(c.primary().slot), protocolClass}, 4<<10)
+			c.offer(2*linkCapacity, 8*time.Second)
+			if fault := spare.process.replica.Status().Progress.Fault; fault != status.SlowGateway {
+				t.Fatalf("while its link is thin, its fault is %q", fault)
+			}
+			end()
+			c.offer(2*linkCapacity, failoverLimit)
+			if fault := spare.process.replica.Status().Progress.Fault; fault != status.NoFault {
+				t.Fatalf("its link is sound again, and its fault is %q", fault)
+			}
+		})
+	}
+}

@@ -1,0 +1,24 @@
+# If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds
+
+**Status: open.**
+
+**How it showed.** In one run of `promises/calm-after-overload` at bb8dd17, no write was acknowledged for 6.5 s, mostly with all five replicas up. That run was never traced.
+So its faults were tried in the simulator, with each follower paused in turn, and with several timings, loads and bottlenecks. With links, disks or execution as the bottleneck, the longest gap is about a second. With processors it is far longer:
+
+| Each processor sends and receives | Longest gap at bb8dd17 | Now |
+|---|---|---|
+| 35 Mbit/s | 1.3 s | 0.8 s |
+| 18 Mbit/s | 5.5 s, with up to 15 primaries in 21 s | 2.8 s |
+| 12 Mbit/s | 8.3 s | 5.2 s |
+| 9 Mbit/s | over 5 s | 6.8 s |
+
+The overload alone causes these gaps, and the restart and the pause add little. This is a likely cause of the real gap, but that is not proven.
+
+**Cause.** The primary's window is 0.8 s of work, and it may propose all of that at once. If its processor is the bottleneck, sending that burst to four followers takes longer than an election timeout.
+The next primary has earned a window as a follower, and does the same. At 9 Mbit/s some entries were also dated up to 0.95 s before the true time, which the simulator reports as a violation. They were at bb8dd17 too.
+
+**What was tried.** Each turn of the loop proposed at most an eighth of the window. The gap at 9 Mbit/s fell to 3 s at most, but at 5 Mbit/s it was still 6 s, and a date was still late.
+That only moves the limit, and it makes entries smaller in every cluster, so it was not kept.
+
+**Tests.** `TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload` has the schedule at 18 Mbit/s. It fails at bb8dd17 and passes now.
+`TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow` has it at 9 Mbit/s, and is expected to fail.
