@@ -24,6 +24,7 @@ type model struct {
 	offered, executeRate float64 // as parts of modelCapacity
 	proposed, executed   int     // bytes
 	followers            []modelFollower
+	overloaded           bool
 }
 
 type modelFollower struct {
@@ -81,7 +82,7 @@ func (m *model) tick() {
 		}
 		followers = append(followers, Follower{Lag: m.meter.Lag(m.now, slot), Votes: !f.unseated})
 	}
-	m.credit.Tick(m.now, Activity{Elapsed: tick, Pending: busy, Executing: busy}, m.quorum, followers)
+	m.credit.Tick(m.now, Activity{Elapsed: tick, Pending: busy, Executing: busy, Overloaded: m.overloaded}, m.quorum, followers)
 }
 
 // trueCatchUp returns how long a follower would need if writes stopped.
@@ -293,6 +294,7 @@ func TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind(t *testing.T) {
 	}{
 		"one of three":      {newModel(0, 1, 1), 0.4, 10},
 		"no bound":          {newModel(NoLagBound, 1, 1), 0.4, 40},
+		"no overload":       {newModel(0, 1, 1), 0.4, 40},
 		"too slow":          {newModel(0, 1, 1), 0.1, 40},
 		"fast":              {newModel(0, 1, 1), 2, 40},
 		"one of five":       {newModel(0, 1, 1, 1, 1), 0.4, 40},
@@ -301,9 +303,9 @@ func TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind(t *testing.T) {
 		last := len(test.followers) - 1
 		test.offered = 0.4
 		test.run(5)
-		test.followers[last].rate = 0
+		test.followers[last].rate, test.overloaded = 0, name != "no overload"
 		test.run(30)
-		test.followers[last].rate = test.pace
+		test.followers[last].rate, test.overloaded = test.pace, false
 		got := test.run(90)
 		if helped := test.lowest < 40; slices.Min(got) != test.lowest || got[89] < 39 || helped && test.trueCatchUp(last) > longestStop/2 {
 			t.Errorf("%s: the follower needs %v, and writes went at %v", name, test.trueCatchUp(last), got)

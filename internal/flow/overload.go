@@ -52,11 +52,21 @@ func (o *overloadMeter) capacity(now time.Duration) float64 {
 type comeback struct {
 	active   bool    // the follower has not been a level voter since
 	bestPace float64 // bytes a second; it decays over bestPaceSpan
+
+	// awayFor is for how long it has been away during an overload, since it was last level. Without an overload,
+	// a follower that is merely slow and stalls now and then could make a sound quorum refuse writes.
+	awayFor time.Duration
 }
 
-func (b *comeback) tick(elapsed time.Duration, f Follower) {
+func (b *comeback) tick(elapsed time.Duration, f Follower, overloaded bool) {
 	away := !f.Votes || f.WorkingFor == 0
 	b.active = away || b.active && !f.level()
+	switch {
+	case !b.active:
+		b.awayFor = 0
+	case away && overloaded:
+		b.awayFor += elapsed
+	}
 	b.bestPace *= max(1-elapsed.Seconds()/bestPaceSpan.Seconds(), 0)
 	if f.WorkingFor > 0 {
 		b.bestPace = max(b.bestPace, f.BytesPerSecond)
@@ -90,9 +100,9 @@ func (b *comeback) overloadRate(f Follower, capacity float64) float64 {
 
 // spareRate returns the rate that brings a returning spare well within longestStop, given the rate at which
 // the log grew before. The rate is the follower's pace at a third of longestStop, and catchUpShare of
-// that pace at a half. From there it falls to urgentShare. As in overloadRate, a slow follower is not helped.
+// that pace at a half. From there it falls to urgentShare. A follower with half of logRate or less is not helped.
 func (b *comeback) spareRate(f Follower, logRate float64) float64 {
-	if paceIsKnown := f.WorkingFor >= paceSpan; !paceIsKnown || b.bestPace <= logRate/2 {
+	if paceIsKnown := f.WorkingFor >= paceSpan; !paceIsKnown || f.BytesPerSecond <= logRate/2 {
 		return math.Inf(1)
 	}
 	multiple := max(1.5*(1-float64(f.CatchUp)/float64(longestStop)), urgentShare)

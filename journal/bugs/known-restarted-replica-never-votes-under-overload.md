@@ -32,4 +32,4 @@ and the rate grew further. Replies then queued for eight seconds, their requests
 **Its tests.** `TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows`, and three tests in `window_test.go`. With windows from the default to 300 KiB, an absence of 3 s now costs 18 to 31 s,
 and one of 10 s costs about 60 s, where it had cost 100 s at best.
 
-**Its cost.** After a donor has stalled, a copy needs up to six round trips to fill its window again.
+**Its cost.** After a donor has stalled, a copy needs up to six round trips to fill its window again. A rebuild of 1 GB over 1 Gbit/s took 13.9 s with the fix and 15.3 s without, in one run each on a busy machine.

@@ -28,6 +28,7 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 - Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
 - Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. An independent review found that this point is a cost of [timing the links between followers](known-status-overstates-spares-on-thin-links.md).
   Before that, and with the trains switched off, status allows a failure 50 times of 50. With their traffic on those links it never does, even if their verdicts are ignored. The trains stay, since they prevent a wrong answer.
+  Smaller trains did not help. Sending none while an end of the link lags or is thin changed nothing at all.
 
 **A spare that had been blamed** for late writes used to stay uncounted, and to refuse clients, while the overload lasted. The primary's replies to its trials waited behind entries, so it failed each trial.
 Those replies now travel with bulk data while the stream is congested or writes queue (`Progress.OvertakesEntries`). `TestASparesBlameEndsWhileAnOverloadLasts` and the mutant `trial-waits-behind-entries` show it.

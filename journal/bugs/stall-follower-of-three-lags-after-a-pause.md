@@ -8,16 +8,18 @@ and no write was acknowledged for 12.4 s. Writes then resumed by themselves, and
 **The cause.** The overload fills the follower's link with the log's growth, so the follower gains nothing on its backlog. The quorum then needs that follower, and waits for the whole backlog.
 A cluster of three never slowed writes for its spare. A larger one left a returning spare only a quarter of its pace, so five replicas had the same bug once two had paused.
 
-**The fix.** A voter that has been away, and that the next failure would make the quorum need, slows writes the more the further it is behind (`returningSpareLimit` in `internal/flow/credit.go`).
-The log grows at three quarters of its pace while it needs 5 s, and at a quarter from about 8 s. That holds with or without an overload. A follower that is slow all the time still sets no pace in a cluster of three:
-it is the one fault that such a cluster must bear without harm.
+**The fix.** A voter that was away during an overload, and that the next failure would make the quorum need, slows writes the more the further it is behind (`returningSpareLimit` in `internal/flow/credit.go`).
+The log grows at three quarters of its pace while it needs 5 s, and at a quarter from about 8 s. A follower that is slow all the time still sets no pace in a cluster of three:
+it is the one fault that such a cluster must bear without harm. A first version also applied without an overload. The grey sweep showed that a slow former primary then made a sound quorum refuse writes for good.
+
+The links to a follower that lags must now prove only the backlog at which status would count it again, which is 2 s (`countedBacklog`). At 2.5 s, a small change of timing left `TestSparesThatReturnFarBehindCauseNoCliff` a spare short.
 
 **The tests.** `TestWritesResumeSoonIfOneOfThreeFailsAfterAnotherHasPaused` and `TestWritesResumeSoonIfOneOfFiveFailsAfterTwoHavePaused` in the simulator, where the stop falls to about 6 s;
-`TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind`; and the mutant `returning-spare-stays-far-behind`. `promises/long-overload` with three replicas passed once, at a load average of 130 on 32 cores.
+`TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind`; and the mutant `returning-spare-stays-far-behind`. `promises/long-overload` with three replicas passed both times that it was run, at load averages of about 130 and 50 on 32 cores.
 
 **The cost.** After such a pause, clients lose up to three quarters of the throughput. With full links, that lasts for about 6 s after a pause of 13 s, and for over a minute after a pause of 60 s. A longer pause costs the replica its seat, and this rule
 then does not apply. A follower that catches up four times as fast as the log grows slows nothing. `max_follower_lag = 0` turns the rule off.
 
-**What remains.** The backlog takes time to work off. With full links, a failure 1 s after a pause of 13 s stops writes for 13 s, and one 14 s after a pause of 30 s stops them for 21 s. Status allows no failure meanwhile.
+**What remains.** The backlog takes time to work off. With full links, a failure 1 s after a pause of 13 s stops writes for 13 s, and one 14 s after a pause of 30 s stops them for 21 s. A load just short of an overload gets no help. Status allows no failure meanwhile.
 To prevent that, writes would have to all but stop while the follower is paused, and a paused follower looks like a dead one. One fault would then do the harm that now takes two, so that was not done.
 `TestWritesResumeSoonIfOneOfThreeFailsJustAfterAnotherHasPaused` is expected to fail.
