@@ -15,7 +15,8 @@ it is the one fault that such a cluster must bear without harm. A first version 
 The links to a follower that lags must now prove only the backlog at which status would count it again, which is 2 s (`countedBacklog`). At 2.5 s, a small change of timing left `TestSparesThatReturnFarBehindCauseNoCliff` a spare short.
 
 **The tests.** `TestWritesResumeSoonIfOneOfThreeFailsAfterAnotherHasPaused` and `TestWritesResumeSoonIfOneOfFiveFailsAfterTwoHavePaused` in the simulator, where the stop falls to about 6 s;
-`TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind`; and the mutant `returning-spare-stays-far-behind`. `promises/long-overload` with three replicas passed both times that it was run, at load averages of about 130 and 50 on 32 cores.
+`TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind`; and the mutant `returning-spare-stays-far-behind`. `promises/long-overload` with three replicas passed with the final rule in its one run, at a load average of 120 to 230 on 32 cores, where the links may not have been full.
+It passed twice with the first version, at load averages of about 130 and 50.
 
 **The cost.** After such a pause, clients lose up to three quarters of the throughput. With full links, that lasts for about 6 s after a pause of 13 s, and for over a minute after a pause of 60 s. A longer pause costs the replica its seat, and this rule
 then does not apply. A follower that catches up four times as fast as the log grows slows nothing. `max_follower_lag = 0` turns the rule off.
