@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -155,22 +156,43 @@ func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) 
 	}
 }
 
-// Nothing has been lost, and only two disks forget. So the third disk with history is needed, however far behind it is.
-func TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes(t *testing.T) {
-	t.Parallel()
-	c := newRestartable(t)
+// missManyResumes has replica 4 miss more resumes than a replica remembers. It returns the images from before them.
+func missManyResumes(c *restartable) (old []*memfs.FS) {
 	c.restart(c.images(), vsr.SetOf(3))
 	c.resume(vsr.SetOf(3)) // so the replica's own log has an era too
+	c.restart(c.images(), 0)
 	c.pay(1)
+	old = c.images()
 	for range len(vsr.EraStarts{}) + 1 {
 		c.restart(c.images(), vsr.SetOf(4))
 		c.resume(vsr.SetOf(4))
 	}
 	expireAll(c)
+	return old
+}
+
+// requireColdStartWith cuts the power, and replaces the disks of two replicas. The cluster must restart.
+func (c *restartable) requireColdStartWith(first, second *memfs.FS) {
+	c.t.Helper()
 	disks := c.images()
-	disks[0], disks[1] = memfs.New(), memfs.New()
+	disks[0], disks[1] = first, second
 	c.restart(disks, 0)
 	if !c.within(20*time.Second, c.takesWrites) {
-		t.Errorf("the cluster takes no writes, and the replica has the notice %q", c.machines[4].replica.Status().Notice)
+		c.t.Errorf("the cluster takes no writes, and replica 4 has the notice %q", c.machines[4].replica.Status().Notice)
 	}
+}
+
+// Nothing has been lost, and only two disks forget. So the third disk with history is needed, however far behind it is.
+func TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	missManyResumes(c)
+	c.requireColdStartWith(memfs.New(), memfs.New())
+}
+
+func TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes(t *testing.T) {
+	knownbug.Open(t, "stall-a-quorum-that-missed-many-eras-looks-like-a-rival")
+	c := newRestartable(t)
+	old := missManyResumes(c)
+	c.requireColdStartWith(old[0], old[1])
 }

@@ -29,7 +29,7 @@ Two calls from one image can choose the same era. So each start now includes thr
 The simulator never lets a cold start lose a write, and so shows only that they do no harm before that.
 
 **The cost.** Rival branches without a quorum now await an operator even if the clocks were right. A replica that has missed more than eight eras copies nothing until some peer votes, or until the answers show that no quorum holds its own era.
-So a cold start stalls, with the notice, if it needs such a disk and a quorum of the members are that far behind, in one era other than the first.
+So a cold start [stalls if a quorum of the members are that far behind](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md).
 Every report carries the starts, at about 30 bytes an era. The hard state uses 32 more bytes that were zero. Earlier builds ignore both.
 
 **What the rules cannot do.** They judge only the replicas that answer. A quorum of disks that are all on the lost branch, or from before the fork, can go on before it hears the others. Those are [old machines](protocol-a-quorum-of-old-disks-forks.md).
