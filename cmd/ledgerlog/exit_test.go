@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -100,5 +102,35 @@ func TestFinalizeFailsIfItIsInterruptedOrNoReplicaReportsItsBuild(t *testing.T) 
 				t.Error("the command succeeded, and finalised nothing")
 			}
 		}
+	}
+}
+
+func TestAnInterruptedSurveyGivesNoVerdict(t *testing.T) {
+	for name, run := range map[string]func(context.Context, target) error{
+		"status": func(ctx context.Context, c target) error { return (&statusVerb{target: c}).Run(ctx) },
+		"safe-to-stop": func(ctx context.Context, c target) error {
+			return (&statusVerb{SafeToStop: new(int), target: c}).Run(ctx)
+		},
+		"member list": func(ctx context.Context, c target) error { return (&memberListVerb{target: c}).Run(ctx) },
+	} {
+		fake := new(fakeAdmin)
+		fake.armed.Store(true)
+		cluster, ctx := fake.serve(t)
+		if err := run(ctx, cluster); !errors.Is(err, errInterrupted) {
+			t.Errorf("%s: got %v, want %v", name, err, errInterrupted)
+		}
+	}
+}
+
+func TestAnInitThatGivesUpAtOnceNamesTheFrozenReplica(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0") // it never accepts
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	address := frozen.Addr().String()
+	err = (&initVerb{target: target{access: access{Address: []string{address}, Timeout: 100 * time.Millisecond}}}).Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), address) {
+		t.Errorf("got %v, want an error that names %s", err, address)
 	}
 }

@@ -25,6 +25,9 @@ func (v *memberListVerb) Run(ctx context.Context) error {
 	}
 	defer c.Close()
 	o := fetchOverview(ctx, c, v.Timeout)
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
 	if o.LogID == "" {
 		return errors.New("no replica that holds the log has answered: see `ledgerlog status`")
 	}

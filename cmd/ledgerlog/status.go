@@ -46,6 +46,9 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return v.serve(ctx, c)
 	}
 	o := fetchOverview(ctx, c, v.Timeout)
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
 	if v.SafeToStop != nil {
 		return checkSafeToStop(&o, *v.SafeToStop)
 	}

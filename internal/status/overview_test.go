@@ -55,6 +55,7 @@ func TestAssess(t *testing.T) {
 		{"a rebuilder speaks for the rest", "PFRFF", func(r []Report) []Report { return r[2:3] }, 4, 1, "Losing site east would"},
 		{"two are down", "PF--F", same, 3, 0, "No word from replicas 2 and 3"},
 		{"a voter hears no primary", "PFFFE", same, 4, 1, "out of touch with replica 4"},
+		{"that may be a revocation", "PFFFE", same, 4, 1, "their logs for a revoked or expired certificate"},
 		{"the primary hears no voter", "PFFFF", func(r []Report) []Report {
 			r[0].Peers[1].Reachable = false
 			return r

@@ -168,6 +168,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
+| [operator-commands-blame-the-wrong-cause](operator-commands-blame-the-wrong-cause.md) | fixed | An interrupted `status` said that the cluster takes no writes, and two messages missed their cause |
 | [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable |
 | [operator-init-at-an-unlisted-replica-never-ends](operator-init-at-an-unlisted-replica-never-ends.md) | fixed | `init` at a replica that the others' cluster files lack failed for ever, with the advice to run it again |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it |

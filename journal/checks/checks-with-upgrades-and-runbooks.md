@@ -68,7 +68,7 @@ The walk began from `deploy/cluster.toml`. Each replica had its own address, clu
 
 The load of four earlier attempts has no verdict. Three never finished their final reads, since they named replicas that had moved or left, and one was spoilt by a mistake in the walk's own script.
 
-**Advice that is poor, and was left.** For a replica whose certificate is revoked, `status` says to check the network; only that replica's log names the cause.
+**Poor advice, which was [mended later](../bugs/operator-commands-blame-the-wrong-cause.md).** For a replica whose certificate is revoked, `status` says to check the network; only that replica's log names the cause.
 An interrupted `status` says that the cluster is not taking writes. An `init` that gives up within about three seconds does not name the replicas that are frozen.
 
 **Not followed:** the runbooks for memory, the id index, packet loss and divergence, and every step that needs systemd, Docker or another user.
