@@ -299,3 +299,18 @@ func TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires(t *testing.T) {
 		})
 	}
 }
+
+// The first call ends while the client still waits for its ping. The spare then answers a ping of its own.
+func TestAQuietClientLeavesAFrozenReplicaAlthoughItsCallHasEnded(t *testing.T) {
+	inWorld(t, []float64{1, 1}, func(w *world) {
+		w.log.LimitHistory()
+		quiet := w.connected(client.Options{InOrder: true, KeepSpare: true})
+		time.Sleep(25 * time.Second) // for the spare to open
+		w.machines[0].freeze()
+		_, err := quiet.Transfer(w.within(5*time.Millisecond), payment())
+		w.wantFailure(err, client.ErrRefused)
+		time.Sleep(time.Second)
+		_, err = quiet.Transfer(w.within(5*time.Second), payment())
+		w.must(err)
+	})
+}
