@@ -137,3 +137,22 @@ func TestACrowdOfNewClientsSpreadsOverTheNearestSite(t *testing.T) {
 		}
 	})
 }
+
+// The two ejections end at random times, in either order.
+func TestAQuietClientThatHasLeftTwoReplicasReturnsInOneMove(t *testing.T) {
+	for range 15 {
+		inWorld(t, []float64{1, 1, 1}, func(w *world) {
+			c := w.connected(client.Options{InOrder: true})
+			for _, m := range w.machines[:2] {
+				m.kill()
+				time.Sleep(50 * time.Millisecond)
+				m.start()
+			}
+			before := w.attempts()
+			time.Sleep(3 * time.Second)
+			if dials := w.attempts() - before; dials != 1 || c.Address() != w.machines[0].address {
+				w.Fatalf("after %d dials, the client is at %s", dials, c.Address())
+			}
+		})
+	}
+}

@@ -165,6 +165,8 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale |
 | [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | partly fixed | During a certificate's own storm of old retries, some of its new transfers are delayed or refused |
+| [client-quiet-client-stays-with-a-frozen-replica](client-quiet-client-stays-with-a-frozen-replica.md) | fixed | After a call with a short deadline, a quiet Go client stayed with a frozen replica for the whole of its next call |
+| [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |

@@ -19,3 +19,5 @@ Also, a request is answered or refused whole, and only the disk can tell a chanc
 The first needs answers to parts of a request, which would change the API. In the second, the gateway has nothing to tell the transfer from the storm by. A lasting storm would fill a reserved share too,
 and serving the newest request first would change only which requests are refused. `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` shows both, and is expected to fail.
 Replay old transfers with a certificate of their own.
+
+**Review.** An independent review read the alternation of jobs, and found no fault in it.

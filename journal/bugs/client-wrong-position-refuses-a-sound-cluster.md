@@ -10,3 +10,5 @@ every sound replica refused the client with "this cluster's log has gone back". 
 **Fix.** The client remembers only the positions of receipts, records, balances and look-ups. Those are all that its caller is shown.
 
 **Test.** `TestOneReplicasWrongPositionMakesNoClientRefuseTheCluster`. **Cost.** None.
+
+**Review.** An independent review read the fix, and found that the client still remembers the position of every receipt, record and read that its caller is shown.

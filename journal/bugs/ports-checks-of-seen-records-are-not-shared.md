@@ -10,3 +10,5 @@ The read role is enough for that, and so is a crowd of quiet Go clients that fai
 **Fix.** Certificates take turns, as they do for pages of the log.
 
 **Test.** `TestOneCertificatesChecksOfWhatItHasSeenHoldUpNoOthers`. **Cost.** None.
+
+**Review.** An independent review read the fix, and found no fault. The clients of one certificate still share one queue.
