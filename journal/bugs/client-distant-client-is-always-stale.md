@@ -23,3 +23,6 @@ The planted fault now removes both (`clients-horizon-is-never-checked`), and the
 A lower limit of 8 MiB was tried, and undone. It is a second only at one rate of writes, and it overrides the small limits with which an operator frees a small disk that is full.
 A lower limit in time would hold at every rate. But a full disk would then wait for the log's age to grow before it could free its history, and the test of whether a request is late would have to predict that too.
 That would put clusters with ordinary settings at risk, for the sake of a window that is too short to cover any retry.
+
+**Review.** The rule held in an independent review. The shorter window of `late-copies`, which `late-batches` inherits, keeps the delays that outlast history. But it moved the delays of 2.5 to 2.8 s
+out of the window, where the checker demands less. So the promise check now runs both scenarios with their former window of 3 s as well.

@@ -14,7 +14,7 @@ after the write's own sync. So no power cut leaves a file smaller than its recor
 **The tests** are in `internal/storage/wal`: `TestInspectNoticesThatAGrowingFileIsCutShort`, `TestEveryCutOfAGrowingFileIsNoticed`, `TestAFileGrowsByEachWriteIfTheDiskHasNoRoomForMore`,
 `TestInspectNoticesThatTheNewestFileIsCutShort`, and the two that cut the power, `TestNoPowerCutWhileAFileGrowsLooksLikeACut` and `TestNoPowerCutDuringOpenLooksLikeAFileCutShort`.
 `TestWriteRefusesAndStaysFailed` now has files of one block, because the simulated disk counts a hole as used space, and so its write to a full disk had room.
-The simulator's script `stalest-disk` now waits until a restarted replica is ready before it writes there. It wrote at the instant of the vote, and the new timing left that replica half a millisecond short of having executed its log.
+The simulator's script `stalest-disk` now waits one election timeout before it writes at a restarted replica. It wrote at the instant of the vote, and the new timing left that replica half a millisecond short of having executed its log.
 
 **The cost.** One more sync at most starts, and for each step. A step is as large as the log, from 1 MiB up to `wal_file_size`, so a busy log pays at most once more for each file: for the write that passes the file's end.
 The size lies in bytes that were zero, and an earlier build reads a hole as it reads a prepared file. A copy that lacks only the file's unused space is reported too.
