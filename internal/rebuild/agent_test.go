@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -124,6 +125,38 @@ func TestACopyEndsThoughCheckpointsComeFasterThanRoundTrips(t *testing.T) {
 	w.nodes[3].wipe()
 	w.nodes[4].wipe()
 	w.nodes[4].rejoin(10 * time.Second)
+}
+
+// A segment takes two round trips, so the last checkpoint's is always on its way when the next checkpoint appears.
+func TestACopyEndsThoughItNeverHoldsEverySegmentOfTheLastCheckpoint(t *testing.T) {
+	for _, linkRate := range []int64{200_000, 1_000_000} {
+		s := shape{entryBytes: 1000, segmentEntries: 4, retained: 20, stateParts: 12, linkRate: linkRate, distance: 40 * time.Millisecond}
+		newWorld(t, 1, s, 25).rebuildAll(30*time.Second, 2)
+	}
+}
+
+func TestTwoCopiesEndOnLinksBarelyFasterThanTheLog(t *testing.T) {
+	s := shape{entryBytes: 1000, segmentEntries: 50, retained: 4, stateParts: 12, linkRate: 145_000, distance: 40 * time.Millisecond}
+	newWorld(t, 1, s, 25).rebuildAll(time.Minute, 2, 4)
+}
+
+// All of history lasts two round trips, and the link is ten times as fast as the log.
+func TestACopyEndsThoughSegmentsExpireBeforeTheyCanBeFetched(t *testing.T) {
+	knownbug.Open(t, "stall-segments-expire-before-they-are-copied")
+	s := shape{entryBytes: 1000, segmentEntries: 4, retained: 4, stateParts: 12, linkRate: 1_000_000, distance: 40 * time.Millisecond}
+	newWorld(t, 1, s, 25).rebuildAll(30*time.Second, 2)
+}
+
+// rebuildAll wipes some nodes, a little after each other, and waits until each has rejoined.
+func (w *world) rebuildAll(limit time.Duration, slots ...int) {
+	w.Helper()
+	for _, slot := range slots {
+		w.nodes[slot].wipe()
+		w.runFor(1300 * time.Millisecond)
+	}
+	for _, slot := range slots {
+		w.nodes[slot].rejoin(limit)
+	}
 }
 
 // A replica whose disk hangs during a copy goes on polling from memory, and asks for its lease each time.

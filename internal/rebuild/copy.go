@@ -287,11 +287,13 @@ func (r *Receiver) onPlanned(plan copyPlan, err error) {
 		return
 	}
 	// Pin the target if the only missing segments are those that are new since the last plan.
-	// Following the latest checkpoint can get no closer than that. But if the last target was
-	// lost, its plan is too old to judge by.
+	// Following the latest checkpoint can get no closer than that, and sometimes not so close:
+	// see [trail]. But if the last target was lost, its plan is too old to judge by.
+	trailing := c.trail.stoppedGaining(r.now, &plan)
 	if len(c.plan.Segments) > 0 && !c.lostTarget {
 		r.host.Probe("rebuild: moved to a newer checkpoint")
-		c.pinned = c.pinned || r.holdsAll(plan.missing[plan.newMissing:]) && !r.awaitsCompaction()
+		nearest := trailing || r.holdsAll(plan.missing[plan.newMissing:])
+		c.pinned = c.pinned || nearest && !r.awaitsCompaction()
 	}
 	c.plan = plan
 	c.planned = c.target

@@ -40,7 +40,7 @@ var copyTransitions = [...][]copyPhase{
 		idle,             // the copy is abandoned
 	},
 	planning: {
-		copyingState,     // the target is pinned, or only the segments that are new in it are missing
+		copyingState,     // the target is pinned, or only the latest segments are missing
 		copyingSegments,  // otherwise
 		fetchingManifest, // the manifest could not be read
 	},
@@ -86,6 +86,7 @@ type checkpointCopy struct {
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
 	plan    copyPlan           // the blobs of the planned checkpoint
 	planned storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
+	trail   trail              // how far the copy was behind, a short while ago
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased

@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 )
@@ -67,4 +69,26 @@ func (p *copyPlan) queueMore(queueLength int) bool {
 	}
 	p.queued = end
 	return true
+}
+
+// A trail is a sample of a copy's plan, taken at most once in each checkpointTime.
+//
+// If checkpoints come faster than a segment can be requested and received, the last plan's segments are
+// still on their way whenever the next plan is made, however fast the link is. The samples show
+// that such a copy has come as close to the latest checkpoint as it can.
+type trail struct {
+	sampledAt time.Duration
+	segments  map[blob.Ref]bool // the sampled plan's segments, or nil before the first sample
+	missing   int               // how many of them the disk lacked
+}
+
+// stoppedGaining samples a new plan, if a sample is due. It reports whether the plan lacks only
+// segments that are newer than the last sample, and yet no fewer than that sample did.
+func (t *trail) stoppedGaining(now time.Duration, plan *copyPlan) bool {
+	if t.segments != nil && now-t.sampledAt < checkpointTime {
+		return false
+	}
+	last, missing := *t, len(plan.missing)
+	*t = trail{sampledAt: now, segments: plan.segments, missing: missing}
+	return last.segments != nil && missing > 0 && missing >= last.missing && !last.segments[plan.missing[missing-1]]
 }
