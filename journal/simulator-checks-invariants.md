@@ -211,7 +211,7 @@ Each change is to what "healed" means, or to a check. An independent check revie
   review reproduced the starvation with real processes. It was fixed (fb97c68) and the full load is back.
 - Bulk frames were timed when they were queued, so one moment at a tiny pace blocked a link for minutes. They
   now queue as in the real transport.
-- "Slot taken" is excused if the slot has had a twin, or while some replica's clock is stopped.
+- "Slot taken" is excused if the slot has had a twin. It [used to be](bugs/protocol-stopped-clock-says-a-slot-is-taken.md) while some replica's clock was stopped, too.
 - A checkpoint's check excused any missing file during a copy, and none after one was given up. It now excuses
   only expired segments, on a disk that has had a copy.
 

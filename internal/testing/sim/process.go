@@ -366,17 +366,6 @@ func (w *world) handleExit(p *process, how crashKind) {
 	}
 }
 
-// someClockStopped reports whether any process's clock is stopped. Such a replica may still report
-// a primary that it last heard long ago.
-func (w *world) someClockStopped() bool {
-	for p := range w.running {
-		if p.stoppedAt != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // stopped handles a process that stopped with an error. It is a violation unless an injected fault
 // explains the error.
 func (w *world) stopped(p *process, err error) {
@@ -393,7 +382,7 @@ func (w *world) stopped(p *process, err error) {
 	case errors.Is(err, vsr.ErrRemoved) && w.membership.everRemoved.has(p.slot):
 	case errors.Is(err, vsr.ErrUnsupportedVersion):
 		w.stoppedAsTooOld(p, err)
-	case errors.Is(err, vsr.ErrSlotTaken) && (p.hadTwin || w.someClockStopped()):
+	case errors.Is(err, vsr.ErrSlotTaken) && p.hadTwin:
 	default:
 		violate(soundness, "%v stopped: %v", p, err)
 	}
