@@ -285,6 +285,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Faults, rebuilds and peak load, on machines that share no disk or clock. **Current.**
 - [Wider faults on the new rules of the protocol and of storage](checks/wider-faults-on-the-new-rules.md).
   No write was lost in about 14,000 simulations with other generators of faults. Two stalls were found and fixed. **Current.**
+- [The admitted limits that had never been run](checks/limits-that-were-never-run.md).
+  The outcome of each. Running them found one more copy that never ended. **Current.**
 - [Six code reviews, and what they found that random schedules had not](checks/code-reviews.md).
   Six independent readings of the code, with each bug that they found and each test that they saw weakened. **Current.**
 - [A review of the rebuild's rate control, and of the catch-up throttle](checks/rate-control-review.md).

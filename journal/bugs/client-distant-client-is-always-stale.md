@@ -26,3 +26,6 @@ That would put clusters with ordinary settings at risk, for the sake of a window
 
 **Review.** The rule held in an independent review. The shorter window of `late-copies`, which `late-batches` inherits, keeps the delays that outlast history. But it moved the delays of 2.5 to 2.8 s
 out of the window, where the checker demands less. So the promise check now runs both scenarios with their former window of 3 s as well.
+
+A long way between the replicas does the same as a distant client. An independent review sent 7,200 writes to simulated clusters with no faults and a round trip of 50 ms.
+With a `retain_size` of 256 bytes, 23 were refused as stale. None was with no limit, or with a round trip of 10 ms. That probably explains [one such refusal](../checks/wider-faults-on-the-new-rules.md) whose run was not kept.

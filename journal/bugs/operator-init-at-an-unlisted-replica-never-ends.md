@@ -11,3 +11,5 @@
 **The test** is the script `init-at-an-unlisted-replica`.
 
 **The cost.** None.
+
+**Review.** It held in an independent review, by reading.

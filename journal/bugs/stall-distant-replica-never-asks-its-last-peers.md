@@ -13,3 +13,5 @@ The other peers were never asked, so the replica never gave the blob up for a ne
 **The test** is `TestEveryDistantPeerIsAskedForABlobThatTheOthersRefuse` in `internal/rebuild`.
 
 **The cost.** A peer that has refused a blob is asked again up to one round later.
+
+**Review.** It held in an independent review, by reading. Refusals that are prolonged all end together, so no peer is shut out for good.

@@ -18,3 +18,5 @@ The primary's own swaps always pass, because they demote a member that does not 
 **The cost.** While as many members are down as may be, an operator can swap out only one of those, and can't grow the cluster. There is one new reason for a refusal, which an earlier build shows as a number.
 
 **The limit.** From the moment of the change, the standby is a member. If it fails, and so do two more of the new five that were answering until then, that is three faulty members, whether or not the change has committed.
+
+**Review.** It held in an independent review. No step of a runbook is refused: a swap of a dead member always passes, also with a whole site down, and so does growth from three or five members that all answer.

@@ -15,10 +15,10 @@ No write was lost, and no answer was wrong. It found two lasting stalls and one 
 | Two machines for each slot, which take turns and keep their own watermarks | 1,640 | Held. |
 | Up to f replicas stay full, blank, damaged or hung through repeated power cuts | 1,060 | Four stalls, all [as documented](../../docs/guarantees.md#what-enough-replicas-means): a replica that had a seat could not become ready. Fifteen other failures were the generator's own. |
 | Standbys forget at no cost to the fault budget | 2,420 | [A stall](../bugs/stall-standby-fails-during-its-promotion.md) in five runs. After the fix, none in 740. |
-| Round trips of up to half an election timeout | 1,810 | [A stall](../bugs/stall-distant-replica-never-asks-its-last-peers.md) in three runs. After the fix, none in 1,300. One write was refused as stale after 5 s; that was not traced. |
+| Round trips of up to half an election timeout | 1,810 | [A stall](../bugs/stall-distant-replica-never-asks-its-last-peers.md) in three runs. After the fix, none in 1,300. One write was refused as stale after 5 s; that was [probably a known bug](../bugs/client-distant-client-is-always-stale.md). |
 | Ordinary seeds from 600000 and 610000 | 2,000 | [`init` never ended](../bugs/operator-init-at-an-unlisted-replica-never-ends.md) in one. |
 
-Three more runs with forgetful standbys stopped a process needlessly. In one, a roll call's caller had a stopped clock, and reported a slot as taken.
+Three more runs with forgetful standbys stopped a process needlessly. In one, a roll call's caller had a stopped clock, and [reported a slot as taken](../bugs/protocol-stopped-clock-says-a-slot-is-taken.md).
 In two, an image was more than eight eras old, and [was set aside](../bugs/storage-returning-replica-keeps-nothing-aside.md), which is that fix's stated cost.
 
 **The check of dates** had fired with very slow processors, and with round trips of over a second. Neither is a fault in the dates.

@@ -245,6 +245,23 @@ func TestAReplicaWithNoByteAndNoBallastWaits(t *testing.T) {
 	c.loadUntil("it votes again", fillRate, c.whole)
 }
 
+func TestWritesResumeWhenMostDisksHadNoByteAndNoBallast(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			c := newFiniteCluster(t, 0)
+			for _, m := range c.machines[:count] {
+				must(m.disk.fs.SetBallast(0))
+				c.fillToLastByte(m)
+			}
+			c.offer(fillRate, 3*time.Second)
+			for _, m := range c.machines {
+				m.disk.fs.SetCapacity(0)
+			}
+			c.loadUntil("every replica votes again", fillRate, c.whole)
+		})
+	}
+}
+
 // The primary's log is the longest, so after a power cut that replica must call the roll.
 func TestTwoDisksWithNoByteLeftDoNotStopARestartOfAll(t *testing.T) {
 	for _, distances := range [][]int{{0, 1}, {0, 3}, {1, 2}} {

@@ -119,6 +119,40 @@ func TestAnUnreadableSectorAnywhereCostsNoRebuild(t *testing.T) {
 	}
 }
 
+// After a power cut, one disk fails every read in a directory. The old bytes are back before the next power cut.
+func TestReadsThatFailOnlyDuringAStartLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{"blobs", "checkpoints", "index", "wal"} {
+		for victim := range 3 {
+			w := newBusyCluster(t)
+			disk := w.machines[victim].disk
+			restartAll := func(meanwhile func()) {
+				for _, m := range w.machines {
+					w.kill(m, killed)
+				}
+				meanwhile()
+				w.heal()
+			}
+			mustKeepPromises(t, w, func() {
+				restartAll(func() {
+					for _, block := range blocksOf(disk.contents()) {
+						if path.Dir(block.file) == dir {
+							disk.fs.MakeUnreadable(block.file, block.offset)
+						}
+					}
+					disk.everDamaged = true
+				})
+				w.require("a read has failed", func() bool {
+					return w.machines[victim].process.replica.Status().Counters.UnreadableBlocks > 0
+				})
+				w.runFor(2 * tick)
+				restartAll(func() { disk.fs.MakeAllReadable() })
+				w.requireRecovery()
+			})
+		}
+	}
+}
+
 // With no manifest to start from, a replica copies a checkpoint, but keeps its segments. One
 // sector is enough for that if the replica has just been rebuilt, and has only one checkpoint.
 func TestUnreadableManifestsCostNoSegments(t *testing.T) {
