@@ -33,3 +33,6 @@ var ErrFounded = vsr.ErrFounded
 
 // A WrongFounderError names the slot that must finish an interrupted founding.
 type WrongFounderError = vsr.WrongFounderError
+
+// An UnlistedError refuses a founding at a replica that a peer's cluster file lacks.
+type UnlistedError = vsr.UnlistedError

@@ -12,4 +12,5 @@
 
 **The cost.** None.
 
-**Review.** It held in an independent review, by reading.
+**Review.** An independent review tried the command. The API reported the refusal as an unknown outcome, so `init` still tried until its deadline, and exited with 3.
+The refusal is now `INVALID`, and the command exits with 1 at once. The test is `init-unlisted.txtar` in `cmd/ledgerlog/testdata`.
