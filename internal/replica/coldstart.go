@@ -72,6 +72,11 @@ func twoBranchesNotice(others []int) string {
 		"stop the machines of the branch that should not go on, and run `ledgerlog resume` without them", status.Name(others))
 }
 
+func doubtedNotice(others []int) string {
+	return fmt.Sprintf("this replica cannot tell whether it is only far behind %s, or the log has two branches: "+
+		"keep every data directory, and do not resume or empty a replica until you know which disks took the last writes", status.Name(others))
+}
+
 // tooManySilent returns the silent slots, if they are so many that no roll call goes on without an operator.
 func (r *Replica) tooManySilent() []int {
 	// A replica that is answering a roll call does not poll, so the beacons must agree.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -102,8 +101,31 @@ func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
 	f.requireForkIsNoticed()
 }
 
+// withoutOlderEras cuts the starts of all but the latest eras off some disks, as if an earlier build had written the disks.
+func withoutOlderEras(t *testing.T, disks []*memfs.FS) []*memfs.FS {
+	for _, disk := range disks {
+		control, err := vfs.ReadFile(disk, "wal/promise")
+		if err == nil {
+			err = vfs.WriteFileAtomic(disk, "wal/promise", control[:4*vfs.BlockSize])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return disks
+}
+
 func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
 	t.Parallel()
+	for name, forgets := range map[string]bool{"its peers know every era": false, "they know only the latest": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireForkIsNoticedAfterManyResumes(t, forgets)
+		})
+	}
+}
+
+func requireForkIsNoticedAfterManyResumes(t *testing.T, forgets bool) {
 	f := newForked(t, vsr.SetOf(4), 1, payments)
 	f.pay(25)
 	for range len(vsr.EraStarts{}) {
@@ -111,6 +133,11 @@ func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
 		f.restart(f.images(), f.absent|vsr.SetOf(3))
 		f.resume(vsr.SetOf(3))
 		f.machines[3].distance = ms
+	}
+	want := "the cluster has lost acknowledged writes"
+	if forgets {
+		want = "the cluster may have lost acknowledged writes"
+		f.restart(withoutOlderEras(t, f.images()), f.absent)
 	}
 	expireAll(f.restartable)
 	f.requireForkIsNoticed()
@@ -120,8 +147,8 @@ func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {
 	f.within(time.Minute, func() bool { return returning.Err() != nil })
 	returning.Close()
 	f.start(4, f.disks[4])
-	if logs := f.logs.String(); !strings.Contains(logs, "the cluster may have lost acknowledged writes") {
-		t.Errorf("the replica cannot tell whether writes were lost, but logs %q", logs)
+	if logs := f.logs.String(); !strings.Contains(logs, want) {
+		t.Errorf("the replica logs %q, want %q", logs, want)
 	}
 }
 
@@ -146,6 +173,8 @@ func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) 
 		c.resume(vsr.SetOf(4))
 		checkpoints(c)
 	}
+	c.restart(withoutOlderEras(t, c.images()), vsr.SetOf(4))
+	c.pay(0)
 	returning := c.machines[4]
 	returning.distance = ms
 	if !c.within(time.Second, func() bool { return returning.replica.state.UnprovenFrom != 0 }) {
@@ -156,7 +185,7 @@ func TestAReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) 
 	}
 }
 
-// missManyResumes has replica 4 miss more resumes than a replica remembers. It returns the images from before them.
+// missManyResumes has replica 4 miss more resumes than every report lists. It returns the images from before them.
 func missManyResumes(c *restartable) (old []*memfs.FS) {
 	c.restart(c.images(), vsr.SetOf(3))
 	c.resume(vsr.SetOf(3)) // so the replica's own log has an era too
@@ -187,12 +216,50 @@ func TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes(t *testing.T) {
 	t.Parallel()
 	c := newRestartable(t)
 	missManyResumes(c)
+	c.disks = withoutOlderEras(t, c.images())
 	c.requireColdStartWith(memfs.New(), memfs.New())
 }
 
 func TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes(t *testing.T) {
-	knownbug.Open(t, "stall-a-quorum-that-missed-many-eras-looks-like-a-rival")
+	t.Parallel()
 	c := newRestartable(t)
 	old := missManyResumes(c)
 	c.requireColdStartWith(old[0], old[1])
+}
+
+// Every disk that saw the early resumes is wiped in turn, so their starts must pass from peer to peer.
+func TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	missManyResumes(c)
+	for slot := range vsr.Slot(4) {
+		c.start(slot, memfs.New())
+		if !c.within(time.Minute, func() bool { return c.machines[slot].replica.state.Voter }) {
+			t.Fatalf("replica %d has not been rebuilt", slot)
+		}
+	}
+	returning := c.machines[4]
+	returning.distance = ms
+	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter || returning.knowsOfFork() }) || returning.knowsOfFork() {
+		t.Error("the replica does not vote again, although nothing was lost")
+	}
+}
+
+func TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	old := missManyResumes(c)
+	disks := withoutOlderEras(t, c.images())
+	disks[0], disks[1] = old[0], old[1]
+	c.restart(disks, 0)
+	stale := c.machines[4].replica
+	if !c.within(10*time.Second, func() bool { return stale.state.Shunned != 0 }) {
+		t.Fatal("the replica trusts its peers")
+	}
+	if notice := stale.Status().Notice; !strings.Contains(notice, "cannot tell") || !strings.Contains(notice, "do not resume") {
+		t.Errorf("the replica has the notice %q", notice)
+	}
+	if _, err := stale.Resume(0, ""); err == nil || !strings.Contains(err.Error(), "may hold later writes") {
+		t.Errorf("a plan to resume gives the error %v", err)
+	}
 }

@@ -152,9 +152,8 @@ func TestAQuorumOutlastsALostBranchThatEndsInAResume(t *testing.T) {
 	f.requireSurvivesReturn()
 }
 
-// The lost branch has had more resumes than a replica remembers, so nothing proves the fork.
-func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
-	t.Parallel()
+// newDistantRivals is like newRivals, but the lost branch has had more resumes than every report lists.
+func newDistantRivals(t *testing.T) *forked {
 	f := newLostBranch(t, vsr.SetOf(4), len(vsr.EraStarts{})+1, func(c *restartable) {
 		c.pay(1)
 		c.restart(c.images(), vsr.SetOf(3))
@@ -166,8 +165,24 @@ func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
 	f.restart(f.withLost(clones(f.old)), f.absent)
 	f.resume(f.absent)
 	f.pay(1)
+	return f
+}
+
+func TestAQuorumOutlastsARivalThatHasHadManyResumes(t *testing.T) {
+	t.Parallel()
+	f := newDistantRivals(t)
 	acknowledged := f.primary().replica.state.Commit
 	f.restart(f.withLost(f.images()), 0)
+	f.runFor(20 * ms)
+	f.requireReturnIsNoticed(acknowledged)
+}
+
+// The lost branch has forgotten its early resumes, so nothing proves the fork.
+func TestABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
+	t.Parallel()
+	f := newDistantRivals(t)
+	acknowledged := f.primary().replica.state.Commit
+	f.restart(withoutOlderEras(t, f.withLost(f.images())), 0)
 	f.runFor(10 * time.Second)
 	if !f.within(10*time.Second, func() bool { return strings.Contains(f.machines[0].replica.Status().Notice, "two branches") }) {
 		t.Error("status does not say what the operator must do")

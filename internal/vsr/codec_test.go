@@ -79,6 +79,8 @@ func sampleMessages() []Message {
 		ChangeRequest{Change: Change{AllowOldDisks: true}},
 		Poll{Objects: true},
 		Report{Eras: EraStarts{{Era: 3, AfterIndex: 2, AfterView: 1, Fingerprint: 1 << 31}}},
+		Poll{Eras: KnownEras{Last: 3, Starts: 2}},
+		Report{OlderEras: packEras([]EraStart{{Era: 3, AfterIndex: 2, AfterView: 1, Fingerprint: 1 << 31}})},
 	}
 }
 

@@ -12,6 +12,8 @@ type HardState struct {
 	Disk DiskID
 	// Eras says where the committed log entered its latest eras.
 	Eras EraStarts
+	// OlderEras says the same of the eras before those. A crash or a full disk may lose some of them.
+	OlderEras OlderEras
 	// LastingID says that the disk's seats have the origin of Disk. An earlier build gave seats ids that it never stored.
 	LastingID bool
 	// NewDiskAt is the last committed entry, if any is known, that gave this slot to another disk than before.

@@ -47,7 +47,7 @@ func (r *Replica) copyBetterLog(reports *peerReports) {
 func (r *Replica) askForLogEnd() {
 	l := &r.election.levelling
 	l.resendAt = r.now + copyResendAfter*r.tuning.Election
-	r.send(l.holder, Poll{View: r.hardState.View, Blank: !r.hardState.EverSeated, CopyAfter: l.after})
+	r.send(l.holder, Poll{View: r.hardState.View, Blank: !r.hardState.EverSeated, CopyAfter: l.after, Eras: r.knownEras()})
 }
 
 // sendLogEnd sends a peer the entries that follow a point, if they are in memory.

@@ -23,9 +23,9 @@ type lineage struct {
 	starts []EraStart
 }
 
-func lineageOf(log LogID, commit, head Point, starts EraStarts) lineage {
+func lineageOf(log LogID, commit, head Point, latest EraStarts, older ...EraStart) lineage {
 	l := lineage{log: log, commit: commit, head: head.View}
-	for _, start := range starts {
+	for _, start := range slices.Concat(latest[:], older) {
 		if start.fitsBefore(commit) {
 			l.starts = append(l.starts, start)
 		}
@@ -34,7 +34,7 @@ func lineageOf(log LogID, commit, head Point, starts EraStarts) lineage {
 }
 
 func (r *Replica) lineage() lineage {
-	return lineageOf(r.logID, r.log.committed.Point, r.log.head(), r.hardState.Eras)
+	return lineageOf(r.logID, r.log.committed.Point, r.log.head(), r.hardState.Eras, r.hardState.OlderEras.unpack()...)
 }
 
 // skips reports whether the log is known to have no entry of an era, although it has entries of a later era.
@@ -78,6 +78,7 @@ type branches struct {
 	peers [MaxSlots]peerLineage
 
 	shunned   SlotSet // see State.Shunned
+	doubted   SlotSet // see State.Doubted
 	objectsTo SlotSet // see Poll.Objects
 	unproven  Era     // see State.UnprovenFrom
 
@@ -97,7 +98,7 @@ const objectionLasts = 3
 
 // noteLineage takes in a report, whatever poll it answers.
 func (r *Replica) noteLineage(from Sender, m Report) {
-	theirs := lineageOf(m.Log, m.Commit, m.Head, m.Eras)
+	theirs := lineageOf(m.Log, m.Commit, m.Head, m.Eras, m.OlderEras.unpack()...)
 	r.branches.peers[from.Slot] = peerLineage{theirs, m.History, from.Voter, r.now + electionsFailAfter*r.tuning.Election}
 	r.compareLineages()
 	if own := r.lineage(); own.rivals(theirs) {
@@ -142,13 +143,14 @@ func (r *Replica) compareLineages() {
 	b, own := &r.branches, r.lineage()
 	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) })
 	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
-	b.unproven = r.unprovenFrom(own)
+	b.unproven, b.doubted = r.unprovenFrom(own), 0
 	if b.unproven != 0 {
 		r.weighUnprovenPeers(own)
 	}
 }
 
 // weighUnprovenPeers decides what to do during a cold start about peers that cannot show where they left this log's era.
+// Their lists have a gap, which an earlier build or damage has left.
 // Within the fault budget this replica has merely been away for long, and the cold start may need its disk.
 func (r *Replica) weighUnprovenPeers(own lineage) {
 	b, later := &r.branches, r.peersWhose(own.trailsByAnEra)
@@ -156,7 +158,8 @@ func (r *Replica) weighUnprovenPeers(own lineage) {
 	case later&r.peersWhose(func(peer peerLineage) bool { return peer.voter }) != 0:
 		// A quorum follows those peers, and needs nothing from this disk.
 	case r.mayOutnumberRivals(own):
-		b.shunned |= later & r.peersWhose(func(peer peerLineage) bool { return len(peer.starts) == len(EraStarts{}) })
+		b.doubted = later &^ b.shunned & r.peersWhose(func(peer peerLineage) bool { return len(peer.starts) >= len(EraStarts{}) })
+		b.shunned |= b.doubted
 	case !r.Membership().HasQuorum(later & r.peersWhose(func(peer peerLineage) bool { return peer.history })):
 		b.unproven = 0 // if this disk's data were set aside, too few disks would have history
 	}

@@ -12,7 +12,7 @@ import (
 //
 //   - The disk does not show that its last entries had committed. They are handed to the host before they are dropped.
 //   - The cluster has trimmed and expired everything up to the disk's last entry. So each replica remembers
-//     where the latest eras began, and tells any replica that polls it.
+//     where its eras began, and tells any replica that polls it.
 
 // An EraStart says where the committed log entered an era.
 type EraStart struct {
@@ -48,19 +48,16 @@ func (s EraStart) intact() bool { return s.Fingerprint == 0 || s.parity() == 0 }
 // EraStarts lists the latest starts of eras, newest first, and then zeros. Any of them may be missing.
 type EraStarts [8]EraStart
 
-func (starts *EraStarts) add(start EraStart) {
+// add inserts a start, and returns the oldest if the list has no room for it.
+func (starts *EraStarts) add(start EraStart) (displaced EraStart) {
 	_ = slices.DeleteFunc(starts[:], func(known EraStart) bool { return !known.intact() }) // zeroes the rest of the array
 	if slices.ContainsFunc(starts[:], func(known EraStart) bool { return known.Era == start.Era }) {
-		return
+		return EraStart{}
 	}
 	all := append(slices.Clone(starts[:]), start)
 	slices.SortStableFunc(all, func(a, b EraStart) int { return cmp.Compare(b.Era, a.Era) })
 	copy(starts[:], all)
-}
-
-// dropAfter forgets the starts of the eras after a given one.
-func (starts *EraStarts) dropAfter(era Era) {
-	_ = slices.DeleteFunc(starts[:], func(start EraStart) bool { return start.Era > era }) // zeroes the rest of the array
+	return all[len(starts)]
 }
 
 // conflicts reports whether two logs have begun the same era with different entries.
@@ -86,7 +83,7 @@ func (s EraStart) fitsBefore(committed Point) bool {
 func (r *Replica) recordEraStarts(through Index) {
 	for i := r.log.committed.Index; i < through; i++ {
 		if last, first := r.log.pointAt(i), r.log.at(i+1); i > 0 && first.View.Era() > last.View.Era() {
-			r.hardState.Eras.add(newEraStart(last, first.Point))
+			r.hardState.addEraStarts(newEraStart(last, first.Point))
 		}
 	}
 }
@@ -98,7 +95,8 @@ func (r *Replica) compareEraStarts(report peerReport) {
 	if report.Log != r.logID || report.Commit.View.Era() < r.donorEra() {
 		return
 	}
-	for _, start := range report.Eras {
+	var passed []EraStart
+	for _, start := range slices.Concat(report.Eras[:], report.OlderEras.unpack()) {
 		if !start.fitsBefore(report.Commit) {
 			continue
 		}
@@ -108,9 +106,10 @@ func (r *Replica) compareEraStarts(report peerReport) {
 			r.Contradicted(report.from.Slot, fmt.Errorf("%w: a cold start went on from entry %d of view %d, and this disk's log is committed through %v",
 				ErrReplaced, start.AfterIndex, start.AfterView, own))
 		} else if start.Era <= own.View.Era() {
-			r.hardState.Eras.add(start)
+			passed = append(passed, start)
 		}
 	}
+	r.hardState.addEraStarts(passed...)
 }
 
 // unprovenFrom returns the era after that of this log's last commit, if peers have gone on to later eras, and

@@ -107,7 +107,7 @@ func (r *Replica) keepSeat() {
 func (r *Replica) showAlive() {
 	r.hearing.shownAt = r.now
 	for slot := range r.others {
-		r.send(slot, Poll{View: r.hardState.View, Deaf: r.deaf()})
+		r.send(slot, Poll{View: r.hardState.View, Deaf: r.deaf(), Eras: r.knownEras()})
 	}
 }
 

@@ -40,6 +40,8 @@ type State struct {
 	UnprovenFrom Era
 	// Shunned has the peers from which the host must fetch no entries and no checkpoint, because the log has rival branches.
 	Shunned SlotSet
+	// Doubted has those of Shunned that may merely be far ahead on this replica's own branch.
+	Doubted SlotSet
 	// Disputing has the peers whose branch of the log keeps this replica's from going on, or may do so. It includes Shunned.
 	Disputing SlotSet
 	// Behind says that the replica still lacks entries that were committed before it last lost its primary.
@@ -75,6 +77,7 @@ func (r *Replica) State() State {
 		Contradicted:     r.upstream.contradiction.cause != nil,
 		UnprovenFrom:     r.branches.unproven,
 		Shunned:          r.branches.shunned,
+		Doubted:          r.branches.doubted,
 		Disputing:        r.branches.shunned | r.branches.objectsTo | r.branches.objectors,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
