@@ -134,12 +134,13 @@ func requireForkIsNoticedAfterManyResumes(t *testing.T, forgets bool) {
 		f.resume(vsr.SetOf(3))
 		f.machines[3].distance = ms
 	}
+	expireAll(f.restartable)
 	want := "the cluster has lost acknowledged writes"
 	if forgets {
 		want = "the cluster may have lost acknowledged writes"
 		f.restart(withoutOlderEras(t, f.images()), f.absent)
+		f.pay(0)
 	}
-	expireAll(f.restartable)
 	f.requireForkIsNoticed()
 
 	f.mayStop = true

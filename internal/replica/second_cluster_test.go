@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -17,8 +17,14 @@ type secondCluster struct {
 }
 
 func newSecondCluster(t *testing.T) secondCluster {
+	return newSecondClusterAfter(t, func(*restartable) {})
+}
+
+// newSecondClusterAfter has the real cluster do something once the images have been taken.
+func newSecondClusterAfter(t *testing.T, meanwhile func(*restartable)) secondCluster {
 	c := newRestartable(t)
 	old := c.images()
+	meanwhile(c)
 	for range 2 { // the real cluster has had more views
 		c.restart(c.images(), 0)
 		c.pay(0)
@@ -133,9 +139,9 @@ func TestAnOperatorChoosesBetweenASecondClusterAndOneThatRestartsBesideIt(t *tes
 	}
 }
 
-// One replica is no quorum, so it cannot object, and gives way before the next has started.
+// One replica is no quorum, so it cannot object. It must not give way before the next has started.
 func TestASecondClusterDoesNotDisplaceOneThatRestartsSlowlyBesideIt(t *testing.T) {
-	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+	t.Parallel()
 	c := newSecondCluster(t)
 	for slot := range c.cutOff.All {
 		c.start(slot, c.disks[slot].Clone())
@@ -145,14 +151,71 @@ func TestASecondClusterDoesNotDisplaceOneThatRestartsSlowlyBesideIt(t *testing.T
 	c.requireNoLoss()
 }
 
-// Voters defend only a longer branch, and voters do not object.
-func TestASecondClusterDoesNotDisplaceARunningOneThatHasCommittedLess(t *testing.T) {
-	knownbug.Open(t, "protocol-a-quorum-of-old-disks-forks")
+func TestAReplicaGivesWayOnceItsBranchCanHaveNoQuorum(t *testing.T) {
+	t.Parallel()
 	c := newSecondCluster(t)
+	c.restartReal()
+	c.cutOff = vsr.SetOf(1)
+	c.runFor(10 * time.Second)
+	last := c.machines[0].replica
+	if notice := last.Status().Notice; last.Err() != nil || !strings.Contains(notice, "two branches") {
+		t.Fatalf("the replica has the error %v and the notice %q", last.Err(), notice)
+	}
+	c.cutOff = 0
+	c.start(1, memfs.New())
+	if !c.within(10*time.Second, func() bool { return last.Err() != nil }) {
+		t.Error("the replica has not given way")
+	}
+}
+
+// Voters defend only a longer branch, and voters do not object. So they must give up their seats first.
+func TestASecondClusterDoesNotDisplaceARunningOneThatHasCommittedLess(t *testing.T) {
+	t.Parallel()
+	c := newSecondCluster(t)
+	c.lengthenSecond()
+	c.requireNoLoss()
+}
+
+// lengthenSecond has the second cluster commit more entries than the real one.
+func (c secondCluster) lengthenSecond() {
 	second := c.machines[c.machines[2].replica.state.Primary]
 	for second.replica.state.Commit.Index <= c.machines[0].replica.state.Commit.Index+10 {
 		second.after(0, second.replica.askForCheckpoint) // an entry that no client waits for
 		c.runFor(100 * ms)
 	}
-	c.requireNoLoss()
+}
+
+func (c secondCluster) restartReal() {
+	for slot := range c.cutOff.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+}
+
+// The real cluster has begun an era since the images, so the two are rivals.
+func TestASecondClusterDoesNotDisplaceItsRival(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(secondCluster){
+		"that restarts": secondCluster.restartReal,
+		"that restarts slowly": func(c secondCluster) {
+			c.restartReal()
+			c.cutOff = vsr.SetOf(1)
+			c.runFor(5 * time.Second)
+		},
+		"that has committed less": secondCluster.lengthenSecond,
+		"of a later era that has committed less": func(c secondCluster) {
+			c.restartReal()
+			c.resume(vsr.SetOf(2) | vsr.SetOf(3) | vsr.SetOf(4))
+			c.lengthenSecond()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newSecondClusterAfter(t, func(c *restartable) {
+				c.restart(c.images(), vsr.SetOf(4))
+				c.resume(vsr.SetOf(4))
+			})
+			prepare(c)
+			c.requireNoLoss()
+		})
+	}
 }

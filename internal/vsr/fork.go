@@ -69,13 +69,26 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	if r.defendsBranch() {
 		r.loseContact()
 	}
-	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter || r.branches.objectsTo.Has(from.Slot) {
+	if paused := m.Sent-u.sent > r.tuning.Election; paused || !from.Voter || r.branches.withstands.Has(from.Slot) {
 		c.since, c.sinceSent = r.now, m.Sent
 	}
 	if min(r.now-c.since, m.Sent-c.sinceSent) > contradictionTimeouts*r.tuning.Election {
-		r.probe("replica finds its committed entries replaced")
-		r.err = c.cause
+		r.giveWay(m)
 	}
+}
+
+// giveWay stops this replica. But a primary of a later era, or a rival, may lead a second cluster, and a
+// voter cannot object. The voter gives up its seat first, and the primary must outlast the evidence once more.
+func (r *Replica) giveWay(m Prepare) {
+	c := &r.upstream.contradiction
+	mayBeSecond := m.View.Era() > r.log.committed.View.Era() || r.branches.shunned.Has(r.primaryOf(m.View))
+	if r.voter && mayBeSecond {
+		r.reincarnate()
+		c.since, c.sinceSent = r.now, m.Sent
+		return
+	}
+	r.probe("replica finds its committed entries replaced")
+	r.err = c.cause
 }
 
 // defendsBranch reports whether this voter should try to replace a primary that contradicts it, because that

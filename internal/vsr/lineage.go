@@ -68,19 +68,20 @@ func (l lineage) trailsByAnEra(peer peerLineage) bool {
 	return l.log == peer.log && l.commit.View.Era() < peer.commit.View.Era()
 }
 
-// wentOnWithout reports whether this log began an era without some commit of another log, which has begun none since.
+// wentOnWithout reports whether this log began an era without some commit of another log. Rivals have each done so.
 func (l lineage) wentOnWithout(other lineage) bool {
-	return l.log == other.log && l.excludes(other.commit) && !l.rivals(other)
+	return l.log == other.log && (l.excludes(other.commit) || l.rivals(other))
 }
 
 // branches is what a replica has lately heard of its peers' lineages, and what follows from that.
 type branches struct {
 	peers [MaxSlots]peerLineage
 
-	shunned   SlotSet // see State.Shunned
-	doubted   SlotSet // see State.Doubted
-	objectsTo SlotSet // see Poll.Objects
-	unproven  Era     // see State.UnprovenFrom
+	shunned    SlotSet // see State.Shunned
+	doubted    SlotSet // see State.Doubted
+	objectsTo  SlotSet // see Poll.Objects
+	withstands SlotSet // see Replica.withstands; includes objectsTo
+	unproven   Era     // see State.UnprovenFrom
 
 	objectors    SlotSet       // the peers that have lately objected to this replica's branch
 	objectionEnd time.Duration // until when their objection counts
@@ -128,7 +129,7 @@ func (r *Replica) tickBranches() {
 	if r.now >= b.objectionEnd {
 		b.objectors = 0
 	}
-	if b.shunned|b.objectsTo != 0 || b.unproven != 0 {
+	if b.shunned|b.withstands != 0 || b.unproven != 0 {
 		r.compareLineages()
 	}
 }
@@ -143,6 +144,7 @@ func (r *Replica) compareLineages() {
 	b, own := &r.branches, r.lineage()
 	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) })
 	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
+	b.withstands = r.peersWhose(func(peer peerLineage) bool { return r.withstands(own, peer.lineage) })
 	b.unproven, b.doubted = r.unprovenFrom(own), 0
 	if b.unproven != 0 {
 		r.weighUnprovenPeers(own)
@@ -185,14 +187,24 @@ func (r *Replica) shuns(own, peer lineage) bool {
 }
 
 // objectsTo reports whether a peer's log went on without commits that a quorum of this log's members still hold. The call that
-// did so cannot have heard such a quorum, so the peer may be one of a second cluster on old disks. Voters need
-// not object, because they can elect: see defendsBranch.
+// did so cannot have heard such a quorum, so the peer may be one of a second cluster on old disks. A voter
+// elects instead, or else gives up its seat: see defendsBranch and giveWay.
 func (r *Replica) objectsTo(own, peer lineage) bool {
 	if r.voter || !r.hardState.EverSeated || !peer.wentOnWithout(own) {
 		return false
 	}
 	holders := r.peersWhose(func(other peerLineage) bool { return other.history && peer.wentOnWithout(other.lineage) })
 	return r.Membership().HasQuorum(holders | SetOf(r.slot))
+}
+
+// withstands reports whether this replica must not give way to a peer, because it may yet come to object: the silent
+// members would complete a quorum. If both branches have the same members, the peer's own quorum rules that out.
+func (r *Replica) withstands(own, peer lineage) bool {
+	if r.voter || !r.hardState.EverSeated || !peer.wentOnWithout(own) {
+		return false
+	}
+	elsewhere := r.peersWhose(func(other peerLineage) bool { return !other.history || !peer.wentOnWithout(other.lineage) })
+	return r.Membership().HasQuorum(^elsewhere)
 }
 
 // outnumbersRivals reports whether a quorum of the members have answered with this log's branch, and no rival has

@@ -78,7 +78,7 @@ func (r *Replica) State() State {
 		UnprovenFrom:     r.branches.unproven,
 		Shunned:          r.branches.shunned,
 		Doubted:          r.branches.doubted,
-		Disputing:        r.branches.shunned | r.branches.objectsTo | r.branches.objectors,
+		Disputing:        r.branches.shunned | r.branches.withstands | r.branches.objectors,
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,
 		AppendedBytes:    r.log.bytesThrough(head.Index),

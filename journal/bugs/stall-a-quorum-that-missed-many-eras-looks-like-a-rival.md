@@ -1,16 +1,25 @@
-# A cold start stalls if a quorum of the disks are more than eight eras behind
+# A cold start stalled if a quorum of the disks were more than eight eras behind
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** One member stays away through more than eight cold starts. Then the power fails, that member returns, and two others are put back from images of the same [era](../../docs/protocol.md#eras) as its disk, which is not the log's first.
-Only two disks have forgotten, and the other two hold every write. Yet no primary serves, and status says that the replicas hold two branches of the log. No write is lost.
+**How it showed.** One member stays away through more than eight cold starts. Then the power fails, that member returns, and two others are put back from images of the same [era](../../docs/protocol.md#eras) as its disk, which is not the log's first.
+Only two disks have forgotten, and the other two hold every write. Yet no primary served, and status said that the replicas hold two branches of the log. No write was lost. No release had the bug.
 
-**The cause.** A replica remembers where only eight eras began. So the three cannot tell the two from [a rival branch](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md), and copy nothing from them.
-If the two were rivals, the three would be the real cluster, and a copy would lose its writes.
+A single disk that was as far behind, and that retention had passed, [set its data aside](storage-returning-replica-keeps-nothing-aside.md) for no reason.
+That stopped a replica in 264 of 493 simulations that had about 35 cold starts each, with wipes and old images within the fault budget. The usual seeds have too few cold starts to show either.
 
-**What was tried.** The stall used to need only one such disk, beside two blank ones. A replica now copies once the answers show that no quorum holds its own era. That does not help here, nor if most of the members that its log knows are silent.
-A fix needs the start of every era, which the hard state has no room for.
+**The cause.** A replica remembered where only eight eras began. So the three could not tell the two from [a rival branch](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md), and copied nothing from them.
 
-**What to do.** Move the directory of one of the restored replicas aside, and start that replica empty. The cluster then restarts by itself. Do not resume without the two later disks: that would lose writes.
+**The fix** keeps the start of every era, in `internal/vsr/oldereras.go`. The older ones follow the control file's blocks, with a checksum each. A poll says which era its sender has reached, and how many starts it knows.
+The answer adds the start that left that era, and the earlier ones if the sender lacks any. So the list outlives wipes. A comparison of retained records would not do, since retention may have passed them.
 
-**The test** is `TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes`, which is expected to fail.
+With the fix, no replica stopped in over 700 such simulations, of which 299 also had corrupt, unreadable and full disks. In the 120 that were examined, some voter's list was whole before every power cut.
+
+If every later disk does lack a start, the stall remains, since a guess could lose writes. That takes disks from an earlier build, or damage to all of them. Status and `resume` now say that the replica
+cannot tell, and advise nothing that could lose writes. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) says how to decide.
+
+**The tests** are `TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes`, `TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt`, `TestAQuorumOutlastsARivalThatHasHadManyResumes`,
+`TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing` and `TestTheStartsOfOlderErasNeverStopTheHardState`. The tests of the precautions for a missing start now cut the older starts off their disks.
+
+**The cost.** From the ninth era on, the control file grows by 4 KB for every 128 eras, and each new era costs one more sync. The list ends at 8,192 eras. Once the log has had an era, a poll has about ten more bytes.
+Earlier builds ignore all of that, so no cluster version is needed.

@@ -18,7 +18,7 @@ Between such rivals the numbers of the eras now decide nothing.
 
 - No replica copies from a rival. A replica that is blank, or from before the fork, copies from neither side until it has a primary.
 - A roll call takes a rival's disk for a blank one, and goes on only if a quorum of the members hold the caller's branch. The rival then sets its data aside.
-- Otherwise the cluster stalls, and status says what to do. So it does if a branch has had so many eras that its list proves nothing.
+- Otherwise the cluster stalls, and status says what to do. So it does if a branch has had many eras, and its list has a gap.
 
 This page used to argue that the two branches are symmetrical, since the same disks could come from the opposite order of calls. But in that history a quorum of disks has gone back
 once more, after the last resume. So the quorum is right whenever at most two disks have forgotten since.
@@ -28,8 +28,8 @@ Two calls from one image can choose the same era. So each start now includes thr
 **The tests** are `TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay` and those in `internal/replica/rival_test.go`. The specification stops at the first lost write, so it cannot express these rules.
 The simulator never lets a cold start lose a write, and so shows only that they do no harm before that.
 
-**The cost.** Rival branches without a quorum now await an operator even if the clocks were right. A replica that has missed more than eight eras copies nothing until some peer votes, or until the answers show that no quorum holds its own era.
-So a cold start [stalls if a quorum of the members are that far behind](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md).
+**The cost.** Rival branches without a quorum now await an operator even if the clocks were right. If no list covers its era, a replica that has missed more than eight eras copies nothing until some peer votes, or until the answers show that no quorum holds its own era.
+The lists at first held only eight eras, which [could stall a cold start](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md).
 Every report carries the starts, at about 30 bytes an era. The hard state uses 32 more bytes that were zero. Earlier builds ignore both.
 
 **What the rules cannot do.** They judge only the replicas that answer. A quorum of disks that are all on the lost branch, or from before the fork, can go on before it hears the others. Those are [old machines](protocol-a-quorum-of-old-disks-forks.md).

@@ -16,9 +16,9 @@ Setting everything aside on suspicion would have turned the harmless twin of eac
 **The fix** builds on [eras](../../docs/protocol.md#eras), and is in `internal/vsr/lostwrites.go`.
 
 - Before a replica drops entries from an earlier era than its own view's, or than a checkpoint's, it lists their operations in a file and logs a warning.
-- Each replica stores where the last eight eras began, and tells any replica that polls it. So the list outlives wipes. A replica that has committed beyond
+- Each replica stores where [each era](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) began, and tells any replica that polls it. So the list outlives wipes. A replica that has committed beyond
   such a point, in an earlier era, copies nothing and sets its data aside.
-- The list may not reach back far enough, after eight more eras or because an earlier build has erased it. If no peer's list shows where a replica's era ended, and a checkpoint retains none of
+- The list may not reach back far enough, because an earlier build or damage has erased some of it. If no peer's list shows where a replica's era ended, and a checkpoint retains none of
   its records, the replica sets its data aside too. `TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes` shows that.
 
 **The tests** are in `internal/replica/lostwrites_test.go`, and `TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces` in `internal/vsr`. They replace two tests that
@@ -26,7 +26,7 @@ demanded a full stop from parts that cannot tell a loss from its harmless twin.
 
 **The cost.** The hard state grows by 192 bytes that were zero, and a report by about 30 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing
 was lost: no disk shows whether a client was answered.
-A sound replica that stays away through more than eight eras, and until retention has passed it, sets its data aside although nothing was lost. Its rebuild then needs room beside that data.
+A sound replica whose era no list covers, and that retention has passed, sets its data aside although nothing was lost. Its rebuild then needs room beside that data.
 
 **Review.** An independent review made the replica's log say that writes *may* have been lost, when that is all it knows. It also dropped the precaution while a cold start has too few other disks with history, since that start
 [could then never end](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md). The price: a lost branch that no list covers and that retention has passed is not kept, if it returns at such a time.

@@ -18,12 +18,18 @@ Both rules need a fork to apply. The first only begins an election, and the seco
 A later rule covers a real cluster that restarts beside a running second one, and so has no voters. If a quorum of its disks hold commits that the other side went on without, they object in their polls.
 The other side's primary resigns, and it elects none while the objection lasts. That rule too needs a fork, and only stops a primary.
 
+That left three cases in which the real cluster set its data aside. Three more rules close them, and each applies only after a contradiction or a proof of a fork.
+
+- **Its machines restart one by one.** A replica now gives way only once the answers show that no quorum of its own members can hold its branch. If both branches have the same members, the primary's quorum shows that.
+- **It is running, and has committed less.** A voter that would give way to a later era, or to a rival, now gives up its seat instead. It can then object. To let every contradicted voter elect would have the two sides depose each other for ever.
+- **It has begun an era since the images,** as any cold start without one machine does. Nobody objected to a rival. Now a quorum of disks does.
+
 **The tests** are in `internal/replica/second_cluster_test.go`.
 
 **The cost.** If the two sides meet after a power cut that hit both, or only the real one, neither serves until an operator [stops one of them](../../docs/runbooks.md#a-replica-has-set-its-data-aside). Status says so.
 A cluster that was rightly resumed stops in the same way, if a quorum of the lost branch's members return together. `Poll` gains a field, which an earlier build ignores.
 
-The real cluster still loses if it is running and has committed fewer entries than the second, or if its machines restart one by one beside the second. Its replicas then set their data aside.
-That is part of [the open bug](protocol-a-quorum-of-old-disks-forks.md).
+A replica of a lost branch that had other members than the cluster now waits, with its data, until too few of its own members are silent to make a quorum. If they never answer, an operator must empty it.
+A contradicted voter gives way three election timeouts later than before. The second cluster serves until a quorum objects: that is [the open bug](protocol-a-quorum-of-old-disks-forks.md).
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
