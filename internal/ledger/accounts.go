@@ -44,6 +44,8 @@ func (d Directory) Len() int { return d.count }
 // ID returns the id of an account whose ordinal is from 1 to Len.
 func (d Directory) ID(o Ordinal) ID { return d.checked(o).id }
 
+func (d *Directory) has(o Ordinal) bool { return o != 0 && int(o) <= d.count }
+
 func (d *Directory) attributes(o Ordinal) *attributes {
 	page, row := o.locate()
 	return &d.pages[page][row]
@@ -81,6 +83,7 @@ func (a *Accounts) Directory() Directory { return a.directory }
 func (a *Accounts) Get(id ID) *Account {
 	o := a.find(&id)
 	if o == 0 {
+		a.directory.checkAbsence(&id)
 		return nil
 	}
 	if !a.addsUp(o) {
@@ -102,7 +105,7 @@ func (a *Accounts) Balance(o Ordinal) int64 {
 
 func (a *Accounts) find(id *ID) Ordinal {
 	d := &a.directory
-	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return int(o) <= d.count && d.checked(o).id == *id })
+	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return d.has(o) && d.checked(o).id == *id })
 }
 
 // writable returns the address of a balance, after copying its page if a snapshot shares the page.
@@ -135,7 +138,7 @@ func (a *Accounts) add(t attributes) {
 	t.check = t.checkWord()
 	*a.directory.attributes(o) = t
 	a.attributesSum += t.checksum(o)
-	a.tree.insert(o, t.checksum(o)+balanceHash(o, 0))
+	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
 	a.setBalance(o, 0)
 }
 

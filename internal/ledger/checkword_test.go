@@ -1,10 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"unsafe"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // memoryOf returns every part of memory that belongs to one account.
@@ -70,11 +69,80 @@ func TestAFlippedTagIsFoundAfterTheTableHasGrown(t *testing.T) {
 }
 
 func TestTwoFlippedBitsInACellHideNoAccount(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	a := openedAccounts(10)
 	id := a.directory.ID(5)
 	*(*cell)(unsafe.Pointer(&memoryOf(a, 5)["cell"][0])) ^= 3 << 62
 	if a.Get(id) == nil && a.directory.Corruption() == nil {
 		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+// hiddenSilently reports whether a read misses an account, and no check has failed. It forgets any failure.
+func hiddenSilently(a *Accounts, id ID) bool {
+	hidden := a.Get(id) == nil
+	return !a.directory.table.corrupt.Swap(false) && hidden
+}
+
+func TestNoChangeToACellHidesItsAccount(t *testing.T) {
+	a := openedAccounts(20_000)
+	id := a.directory.ID(5)
+	changed := (*uint64)(unsafe.Pointer(&memoryOf(a, 5)["cell"][0]))
+	masks := []uint64{*changed, ^*changed, 7 << 50} // the first erases the cell
+	for high := range 64 {
+		for low := range high {
+			masks = append(masks, 1<<high|1<<low)
+		}
+	}
+	for _, mask := range masks {
+		*changed ^= mask
+		if hiddenSilently(a, id) {
+			t.Fatalf("the bits %#x hide the account", mask)
+		}
+		*changed ^= mask
+	}
+}
+
+func TestAnErasedCellIsFoundAfterTheTableHasGrown(t *testing.T) {
+	a := openedAccounts(10)
+	id := a.directory.ID(5)
+	clear(memoryOf(a, 5)["cell"])
+	for i := range 20_000 {
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
+	}
+	if hiddenSilently(a, id) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+// These two bits cancel in the check word, and in the checksum of all attributes too.
+func TestTwoFlippedBitsInAnIDHideNoAccount(t *testing.T) {
+	a := openedAccounts(10)
+	id, wrong := a.directory.ID(5), a.directory.attributes(5)
+	wrong.id[7] ^= 0x80
+	wrong.id[15] ^= 0x80
+	if hiddenSilently(a, id) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestNoReadOfAnUnknownAccountFailsInSoundMemory(t *testing.T) {
+	const count = 100_000
+	grown := populated(count)
+	snapshot, restorer := grown.Snapshot(), NewRestorer(count)
+	err := errors.Join(
+		restorer.AddAttributes(snapshot.AppendAttributes(nil, 0, count), count),
+		restorer.AddBalances(snapshot.AppendBalances(nil, 0, count), count))
+	restored, finishErr := restorer.Finish(0, nil)
+	if err = errors.Join(err, finishErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, a := range []*Accounts{NewAccounts(), restored, grown} {
+		for n := range 2 * count {
+			id := numbered(2*count + n)
+			if a.Get(id) != nil || a.directory.Corruption() != nil {
+				t.Fatalf("among %d accounts, a read of an unknown account fails", a.directory.count)
+			}
+			a.Execute(&Op{Kind: OpenAccount, ID: id}, new(Resolved), NoAccountLimit)
+		}
 	}
 }

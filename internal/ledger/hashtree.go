@@ -23,9 +23,16 @@ type hashTree struct {
 // on how they came to be. It is part of the state hash, so it must never change.
 func (a *Accounts) Hash() uint64 { return a.tree.root }
 
-// balanceHash is SplitMix64's finaliser. For one account, no two balances have the same hash.
+// balanceHash gives no two balances of one account the same hash.
 func balanceHash(o Ordinal, balance int64) uint64 {
-	h := uint64(balance) + uint64(o)*0x9e3779b97f4a7c15
+	return mix(uint64(balance) + uint64(o)*0x9e3779b97f4a7c15)
+}
+
+// hash mixes the checksum, which is linear. Otherwise small errors in two accounts could cancel.
+func (t *attributes) hash(o Ordinal) uint64 { return mix(t.checksum(o)) }
+
+// mix is SplitMix64's finaliser, which is one-to-one.
+func mix(h uint64) uint64 {
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
 	h = (h ^ h>>27) * 0x94d049bb133111eb
 	return h ^ h>>31
@@ -64,7 +71,7 @@ func (a *Accounts) addsUp(o Ordinal) bool {
 	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
 		sibling := Ordinal(i + 1)
 		page, row := sibling.locate()
-		sum += a.directory.attributes(sibling).checksum(sibling) + balanceHash(sibling, a.balances[page][row])
+		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, a.balances[page][row])
 	}
 	for level, siblings := range a.tree.levels {
 		if siblings[node] != sum {

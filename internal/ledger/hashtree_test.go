@@ -43,3 +43,16 @@ func TestAWrongOverdraftWithAMatchingCheckWordFailsItsRead(t *testing.T) {
 		t.Error("the account passes its check")
 	}
 }
+
+// The checksum of attributes is linear, and weighs these two accounts by 3 and 5.
+func TestWrongOverdraftsOfNeighboursDoNotCancel(t *testing.T) {
+	a := openedAccounts(100)
+	for o, change := range map[Ordinal]int64{1: 5, 2: -3} {
+		wrong := a.directory.attributes(o)
+		wrong.overdraft += change
+		wrong.check = wrong.checkWord()
+	}
+	if a.Get(a.directory.ID(1)); a.directory.Corruption() == nil {
+		t.Error("the account passes its check")
+	}
+}

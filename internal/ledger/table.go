@@ -23,6 +23,8 @@ type table struct {
 	counts [shardCount]int    // of the cells that each shard has in use
 	sums   [shardCount]uint64 // of each shard's cells; see [checksum]
 
+	groupChecks [shardCount][]uint64 // see [groupCells]
+
 	corrupt atomic.Bool           // see [Directory.Corruption]
 	strays  atomic.Pointer[stray] // see [table.keepStrays]
 }
@@ -30,9 +32,14 @@ type table struct {
 func newTable() *table {
 	t, empty := &table{seed: maphash.MakeSeed()}, make(shard, 1)
 	for i := range t.shards {
-		t.shards[i].Store(&empty)
+		t.setShard(i, empty)
 	}
 	return t
+}
+
+func (t *table) setShard(i int, s shard) {
+	t.groupChecks[i] = s.groupChecks()
+	t.shards[i].Store(&s)
 }
 
 func (t *table) hash(id *ID) uint64 { return maphash.Bytes(t.seed, id[:]) }
@@ -90,8 +97,11 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
 	if (t.counts[i]+1)*4*shardCount > len(s)*(2*shardCount+i) {
 		t.keepStrays(s)
+		for group := range t.groupChecks[i] {
+			t.checkGroup(i, group) // the new check words would match any error
+		}
 		s = s.doubled()
-		t.shards[i].Store(new(s))
+		t.setShard(i, s)
 	}
 	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
 		switch found := cell(s[at].Load()); {
@@ -100,6 +110,7 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 			s[at].Store(value)
 			t.counts[i]++
 			t.sums[i] += value
+			t.groupChecks[i][at/groupCells] ^= value
 			return true
 		case found.matches(hash) && same(found.ordinal()):
 			return false
@@ -119,7 +130,7 @@ func (t *table) preallocate(count int) {
 	}
 	cells := shard(prefaultedBlock[atomic.Uint64](total))
 	for i := range t.shards {
-		t.shards[i].Store(new(cells[:size(i)]))
+		t.setShard(i, cells[:size(i)])
 		cells = cells[size(i):]
 	}
 }

@@ -68,11 +68,25 @@ and no longer excuse any balance. See also `hashtree_test.go` in `internal/ledge
 **The cost** is cluster version 3, a quarter of a byte for each account, and no message. Each transfer updates ten more words, and each read of an account adds up 32 accounts and about a hundred nodes.
 On a very busy machine, with ten million accounts, the medians of three runs of `BenchmarkTransfer` rose from 447 to 564 ns (uniform) and from 441 to 464 ns (Zipf). That is within their noise. `BenchmarkGet` rose from 1.2 to 2.3 µs.
 
+**Review.** An independent review upgraded real processes from both earlier builds to version 3, amid faults, and once with the race detector. Rebuilds, repairs, power cuts and a salvage followed.
+No sound replica was taken for a wrong one. But the first row of the table was untrue in two ways, and one gap was known:
+
+- *A wrong id* that passed its check word, as two flipped bits can, made a read call the account unknown. Such a read checked no path.
+- *A wrong cell* of the table did the same, if it had two flipped bits or was erased.
+- *Wrong attributes of two neighbours could cancel,* such as overdrafts that were off by 5 and by −3, because their hash was linear. It is now mixed, as that of a balance is.
+
+A read that finds no account now checks the ids that it has compared, and a new check word for each 64 cells that it has passed (`internal/ledger/absence.go`). A shard is also checked before it doubles.
+`TestTwoFlippedBitsInACellHideNoAccount` passes as it stood. `TestNoChangeToACellHidesItsAccount`, `TestAnErasedCellIsFoundAfterTheTableHasGrown`, `TestTwoFlippedBitsInAnIDHideNoAccount`
+and `TestWrongOverdraftsOfNeighboursDoNotCancel` failed before. The check words take a quarter of a byte for each account.
+
+With ten million accounts on a busy machine, the tree and these checks together raise a read of an account from 0.8 to 2.1 µs, and of an unknown id from 0.25 to 0.5 µs. Execution waits for each read, so a batch of 8,192 ids holds it up for 17 ms.
+The time to restore the accounts varied too much to show a change. The tree is kept at every cluster version, so finalising the upgrade has nothing to build.
+
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
-- The tree does not cover the table that finds an account by its id. Two flipped bits in one cell pass its parity, and a read can then call an account unknown, until the next full check, within 30 s.
-  `TestTwoFlippedBitsInACellHideNoAccount` shows it, and is expected to fail. No path in a tree ordered by ordinals can prove that an id is absent.
+- No path in a tree ordered by ordinals can prove that an id is absent, so no peer confirms "unknown account". A fault that changes a cell of the table and the check word of its group to match
+  would hide an account from reads until the next full check, within 30 s. No code of the ledger removes a cell.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
