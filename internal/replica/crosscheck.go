@@ -93,6 +93,22 @@ func (c *crossCheck) hold(index vsr.Index, release func(confirmed bool)) {
 	c.held = append(c.held, heldAnswer{index, c.now, release})
 }
 
+// oldestWait returns for how long the oldest answer has been held, or zero if none is.
+func (c *crossCheck) oldestWait() time.Duration {
+	if len(c.held) == 0 {
+		return 0
+	}
+	return c.now - c.held[0].since
+}
+
+// networkTime returns the round trip to the witness, with a margin for jitter, or zero if that is unknown.
+func (c *crossCheck) networkTime() time.Duration {
+	if rtt := c.health.Peer(c.witness).RTT(); rtt != health.Unreachable {
+		return rtt * 5 / 4
+	}
+	return 0
+}
+
 // releaseIf takes the answers that match off the queue, and releases them.
 func (c *crossCheck) releaseIf(confirmed bool, matches func(heldAnswer) bool) {
 	var due []heldAnswer

@@ -127,10 +127,11 @@ func (s *sequencer) tick() {
 	s.awaitsWitness = s.state.Leading && s.flowControl.everyFollowerIsBehind(s.lastTook+s.limits.QueueDelayTarget)
 	holdsAnswers := len(s.unconfirmed) > 0
 	answersExpire := holdsAnswers && s.oldestWait() > s.limits.BatchLifetime*7/8
-	if s.awaitsWitness && (answersExpire || s.witnessWindow.inForce(s.now)) {
+	if s.awaitsWitness && answersExpire {
 		s.witnessWindow.restart(s.now)
 	}
-	s.witnessWindow.tick(s.now, holdsAnswers, len(s.queue) > 0 && s.witnessRoom() <= 0)
+	awaitsExecution := holdsAnswers && s.crossCheck.oldestWait() >= s.crossCheck.networkTime()
+	s.witnessWindow.tick(s.now, awaitsExecution, len(s.queue) > 0 && s.witnessRoom() <= 0)
 }
 
 // witnessRoom returns how many more bytes the [witnessWindow] allows.
@@ -285,7 +286,7 @@ func (s *sequencer) answerOnceConfirmed(e proposedEntry, receipts []ledger.Recei
 			s.witnessWindow.onDropped()
 			return // the gateways will ask the next primary, or report that the outcome is unknown
 		}
-		s.witnessWindow.onConfirmed(s.now, e.bytes, s.now-e.proposedAt)
+		s.witnessWindow.onConfirmed(s.now, e.bytes, s.now-e.proposedAt-2*s.crossCheck.networkTime())
 		for p, own := range e.receiptsByBatch(receipts) {
 			s.answer(p, gateway.Committed, own)
 		}

@@ -23,12 +23,15 @@ const (
 // The primary's usual window is earned by its own execution. A slow follower may need longer for
 // that window than an answer is held, and then every write would commit and end as unknown.
 //
+// Time on the network says nothing of a follower's speed. If it counted, a distant cluster would
+// never earn its window back, and so would stay throttled after the follower had recovered.
+//
 // A follower may instead take long over each job, whatever the job's size. A small window then only
 // costs throughput. So the window is given up if confirmations keep coming, and none is prompt.
 type witnessWindow struct {
 	until       time.Duration // the window is in force before this time
 	pausedUntil time.Duration // it cannot be put in force before this time
-	creditBytes int           // each confirmed byte earns one, and they decay while answers are held
+	creditBytes int           // prompt confirmations earn them, and they decay while answers wait for execution
 	slowSince   time.Duration // every confirmation from this time on was slow; zero if the latest was prompt
 	tickedAt    time.Duration
 }
@@ -50,9 +53,9 @@ func (w *witnessWindow) restart(now time.Duration) {
 	}
 }
 
-// onConfirmed takes in an entry's size, and the time from its proposal to its confirmation.
+// onConfirmed takes in an entry's size, and the time from its proposal to its confirmation, less the network's part.
 func (w *witnessWindow) onConfirmed(now time.Duration, bytes int, took time.Duration) {
-	w.creditBytes += bytes
+	w.creditBytes += earnedBytes(bytes, took)
 	switch {
 	case took <= witnessWindowSpan || !w.inForce(now):
 		w.slowSince = 0
@@ -63,14 +66,25 @@ func (w *witnessWindow) onConfirmed(now time.Duration, bytes int, took time.Dura
 	}
 }
 
+// earnedBytes returns the credit for a confirmation.
+func earnedBytes(bytes int, took time.Duration) int {
+	switch {
+	case took <= 0:
+		return 3 * bytes // the follower is far from its limit, and distance makes each round of a slow start long
+	case took <= witnessWindowSpan:
+		return bytes
+	}
+	return 0 // otherwise a window that is confirmed all at once would never shrink
+}
+
 // onDropped notes that an answer was given up. The follower has yet to execute that entry, which delays the next confirmations.
 func (w *witnessWindow) onDropped() { w.slowSince = 0 }
 
 // tick lets the credit decay. limiting says that batches are waiting for this window.
-func (w *witnessWindow) tick(now time.Duration, holdsAnswers, limiting bool) {
+func (w *witnessWindow) tick(now time.Duration, awaitsExecution, limiting bool) {
 	elapsed := min(now-w.tickedAt, witnessWindowSpan)
 	w.tickedAt = now
-	if holdsAnswers {
+	if awaitsExecution {
 		w.creditBytes -= int(float64(w.creditBytes) * elapsed.Seconds() / witnessWindowSpan.Seconds())
 	}
 	if limiting {

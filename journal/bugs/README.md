@@ -199,7 +199,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls |
 | [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign |
 | [stall-a-quorum-that-missed-many-eras-looks-like-a-rival](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) | fixed | A cold start stalled if a quorum of the disks were more than eight eras behind |
-| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
+| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered |
 | [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary |

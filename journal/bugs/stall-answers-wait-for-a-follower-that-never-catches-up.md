@@ -1,6 +1,6 @@
 # If every running follower executed more slowly than the log grew, writes went on committing and none was answered
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** In about one run of a hundred of the seeds' check of spares, status said that one replica of three may fail, and then no write was answered for five seconds. The follower that was left executed slowly.
 
@@ -31,6 +31,21 @@ So the window now begins only when answers nearly expire, and is given up for 30
 **Cost.**
 
 - Writes go no faster than the fastest follower executes them, and at that limit many answers take between 1 and 2 s. Before answers were compared, such a follower held up nothing.
-- What was proposed before the window began must still be executed, and its writes may end as unknown. At 15 writes a second, under a sudden load of 500, that took 9 s.
-  A batch that takes the follower over 2 s by itself always ends as unknown.
+- A batch that takes the follower over 2 s by itself always ends as unknown.
 - If each job of the only follower takes half a second or more, each trial of the window leaves few writes answered for about 5 s.
+  Where status had counted that follower as a spare, the longest gap between answers was 4.9 s.
+
+**Review.** An independent review of the window found three faults, each of which now has a test that failed before.
+
+- *It outlived its cause in a distant cluster.* With round trips of 240 ms, the network alone used up the half second, so the window never grew back, and a healthy cluster refused a quarter of its load.
+  Time on the network no longer counts, and a confirmation that needed no more than that earns three times its size. All the load is served within 4 s (`TestADistantClusterIsNotThrottledOnceItsFollowersExecuteAgain`).
+- *It could not shrink* if a whole window was confirmed at once, as happens at round trips of 100 ms. So it was given up, and four answers in five expired.
+  A slow confirmation now earns nothing (`TestWritesAreAnsweredBesideDistantFollowersThatExecuteSlowly`).
+- *Every short wait began the slow start again.* Followers that took 0.2 s for each job, and had carried all of the load, stayed at 40% of it. At 0.3 s they stayed at 2%.
+  Now only answers that nearly expire do that (`TestShortWaitsForExecutionKeepNoSmallWindowInForce`).
+
+At round trips of 400 ms, the slow start still takes about 8 s.
+
+**What remains.** What was proposed before the window began must still be executed, and meanwhile every write ends as unknown or is refused. A follower that executes 15 writes a second keeps up with a trickle,
+so status counts it as a spare. If the other follower then fails under a sudden load of 500, no write is answered for 10.6 s, where status promises 5 s. At 60 writes a second the gap is 2.2 s.
+`TestStatusKeepsItsWordBesideASpareThatBarelyExecutes` shows it, and is expected to fail. A window that was always in force might close the gap, but would put every burst of a healthy cluster through a slow start.

@@ -200,6 +200,79 @@ func TestNoSmallWindowLastsBesideAFollowerWhoseEveryJobIsSlow(t *testing.T) {
 	}
 }
 
+func newDistantCluster(roundTrip time.Duration) *greyCluster {
+	c := newGreyCluster(3, 0)
+	for from := range c.machines {
+		for to := range c.machines {
+			c.net.links[from][to].delay = roundTrip / 2
+		}
+	}
+	return c
+}
+
+// At this distance a whole window is confirmed at once, however long its execution took.
+func TestWritesAreAnsweredBesideDistantFollowersThatExecuteSlowly(t *testing.T) {
+	const opsPerSecond, seconds = 60, 20
+	c := newDistantCluster(100 * time.Millisecond)
+	c.offer(5*opsPerSecond, 3*time.Second)
+	c.follower(1).executeRate, c.follower(2).executeRate = opsPerSecond*largeOpBytes, opsPerSecond*largeOpBytes
+	c.offer(5*opsPerSecond, failoverLimit)
+	if g := c.offer(5*opsPerSecond, seconds*time.Second); g.unknown > (g.timely+g.late)/4 {
+		t.Errorf("%+v", g)
+	}
+}
+
+// A proposal and its confirmation take two round trips, which here is nearly all the time that a window may take.
+func TestADistantClusterIsNotThrottledOnceItsFollowersExecuteAgain(t *testing.T) {
+	const rate = linkCapacity * 3 / 4
+	c := newDistantCluster(240 * time.Millisecond)
+	c.offer(rate, failoverLimit)
+	one, other := c.follower(1), c.follower(2)
+	one.executeRate, other.executeRate = 60*largeOpBytes, 60*largeOpBytes
+	c.offer(rate, 8*time.Second)
+	one.executeRate, other.executeRate = 0, 0
+	c.offer(rate, failoverLimit)
+	if g := c.offer(rate, failoverLimit); g.refused+g.unknown > 0 {
+		t.Errorf("%+v", g)
+	}
+}
+
+// The followers carry this load, though each job takes them long enough to make the primary wait now and then.
+func TestShortWaitsForExecutionKeepNoSmallWindowInForce(t *testing.T) {
+	const rate, seconds = 500, 10
+	c := newGreyCluster(3, 0)
+	one, other := c.follower(1), c.follower(2)
+	one.slowness[work.Apply], other.slowness[work.Apply] = 200*time.Millisecond, 200*time.Millisecond
+	c.offer(rate, 6*time.Second)
+	one.executeRate, other.executeRate = 60*largeOpBytes, 60*largeOpBytes
+	c.offer(rate, 6*time.Second)
+	one.executeRate, other.executeRate = 0, 0
+	c.offer(rate, failoverLimit)
+	if g := c.offer(rate, seconds*time.Second); g.timely+g.late < rate*seconds*9/10 {
+		t.Errorf("%+v", g)
+	}
+}
+
+// The follower keeps up with a trickle, so it counts as a spare. It must then execute all that the
+// primary proposes before any answer has nearly expired.
+func TestStatusKeepsItsWordBesideASpareThatBarelyExecutes(t *testing.T) {
+	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
+	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c.follower(1).executeRate = 15 * largeOpBytes
+	c.offer(5, 2*time.Second)
+	if c.askStatus().Spare == 0 {
+		return
+	}
+	c.kill(c.follower(2), powerLost)
+	for answeredAt, end := c.now, c.now+3*failoverLimit; c.now < end; {
+		if g := c.offer(500, 100*time.Millisecond); g.timely+g.late > 0 {
+			answeredAt = c.now
+		} else if c.now-answeredAt > failoverLimit {
+			t.Fatalf("status said that one may fail, and no write was answered for %v", c.now-answeredAt)
+		}
+	}
+}
+
 // In an overload's first moments, a result enters a spare's stream and waits there for a second. Later results overtake it.
 func TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed(t *testing.T) {
 	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
