@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"unsafe"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // memoryOf returns every part of memory that belongs to one account.
@@ -120,6 +122,16 @@ func TestTwoFlippedBitsInAnIDHideNoAccount(t *testing.T) {
 	id, wrong := a.directory.ID(5), a.directory.attributes(5)
 	wrong.id[7] ^= 0x80
 	wrong.id[15] ^= 0x80
+	if hiddenSilently(a, id) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestAWrongHashAtAnInsertionHidesNoAccount(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	a, id := openedAccounts(10), ID{0xff}
+	a.add(attributes{id: id})
+	a.directory.table.insert(a.directory.table.hash(&id)^1, 11, func(Ordinal) bool { return false })
 	if hiddenSilently(a, id) {
 		t.Error("the account is gone, and no check has failed")
 	}

@@ -79,14 +79,15 @@ A read that finds no account now checks the ids that it has compared, and a new 
 `TestTwoFlippedBitsInACellHideNoAccount` passes as it stood. `TestNoChangeToACellHidesItsAccount`, `TestAnErasedCellIsFoundAfterTheTableHasGrown`, `TestTwoFlippedBitsInAnIDHideNoAccount`
 and `TestWrongOverdraftsOfNeighboursDoNotCancel` failed before. The check words take a quarter of a byte for each account.
 
-With ten million accounts on a busy machine, the tree and these checks together raise a read of an account from 0.8 to 2.1 µs, and of an unknown id from 0.25 to 0.5 µs. Execution waits for each read, so a batch of 8,192 ids holds it up for 17 ms.
+With ten million accounts on a busy machine, the tree and these checks together raise a read of an account from 0.8 to 2.1 µs, and of an unknown id from 0.25 to 0.5 µs. Execution waits for each read, so the largest, of 1,024 ids, holds it up for 2 ms.
 The time to restore the accounts varied too much to show a change. The tree is kept at every cluster version, so finalising the upgrade has nothing to build.
 
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
-- No path in a tree ordered by ordinals can prove that an id is absent, so no peer confirms "unknown account". A fault that changes a cell of the table and the check word of its group to match
-  would hide an account from reads until the next full check, within 30 s. No code of the ledger removes a cell.
+- No path in a tree ordered by ordinals can prove that an id is absent, so no peer confirms "unknown account". If a replica computes a wrong hash as it puts an account in its table, every check word matches the wrong cell.
+  That replica's reads then miss the account, until it restarts or an operation names the account's id in full. `TestAWrongHashAtAnInsertionHidesNoAccount` shows it, and is expected to fail.
+  A second replica would have to repeat each such read.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
