@@ -52,7 +52,8 @@ func TestWrongOverdraftsOfNeighboursDoNotCancel(t *testing.T) {
 		wrong.overdraft += change
 		wrong.check = wrong.checkWord()
 	}
-	if a.Get(a.directory.ID(1)); a.directory.Corruption() == nil {
+	a.Get(a.directory.ID(1))
+	if a.directory.Corruption() == nil {
 		t.Error("the account passes its check")
 	}
 }
