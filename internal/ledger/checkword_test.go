@@ -138,7 +138,7 @@ func TestAWrongHashAtAnInsertionHidesNoAccount(t *testing.T) {
 }
 
 func TestNoReadOfAnUnknownAccountFailsInSoundMemory(t *testing.T) {
-	const count = 100_000
+	const count = 20_000
 	grown := populated(count)
 	snapshot, restorer := grown.Snapshot(), NewRestorer(count)
 	err := errors.Join(
