@@ -312,3 +312,28 @@ func TestWritesSlowForAReturningSpareOnlyWhileItIsFarBehind(t *testing.T) {
 		}
 	}
 }
+
+// One faulty replica must set no pace in a cluster of three, even if it was once away during an overload.
+func TestWritesStopSlowingForAReturningSpareThatNeverBecomesLevel(t *testing.T) {
+	for name, paces := range map[string][]float64{ // for ten seconds each, in turn
+		"slow":     {0.25},
+		"flapping": {0.3, 0},
+	} {
+		for _, pause := range []int{15, 600} {
+			m := newModel(0, 1, 1)
+			m.offered = 0.4
+			m.run(5)
+			m.followers[1].rate, m.overloaded = 0, true
+			m.run(pause)
+			m.overloaded = false
+			var got []int
+			for turn := range 30 {
+				m.followers[1].rate = paces[turn%len(paces)]
+				got = append(got, m.run(10)...)
+			}
+			if after := got[min(4*pause, 240):]; slices.Min(after) < 39 {
+				t.Errorf("%s, after a pause of %d s: in the end, writes went at %v", name, pause, got[280:])
+			}
+		}
+	}
+}

@@ -17,6 +17,10 @@ const (
 	longestStop = 10 * time.Second
 	// urgentShare is the part of their rate that clients keep while a returning spare needs about longestStop or more.
 	urgentShare = 0.25
+	// A spare with half of the log's rate gains a quarter of that rate while clients keep urgentShare. So help lasts for at most
+	// helpPerAbsence times as long as the spare was away. An absence of more than longestAbsence costs it its seat.
+	helpPerAbsence = 4
+	longestAbsence = time.Minute
 )
 
 // An overloadMeter measures the rate at which the log grows during a lasting overload. That is the
@@ -55,6 +59,7 @@ type comeback struct {
 
 	// awayFor is for how long it has been away during an overload, since it was last level. Without an overload,
 	// a follower that is merely slow and stalls now and then could make a sound quorum refuse writes.
+	// It runs down at all other times, or a follower that never becomes level would set the pace for good.
 	awayFor time.Duration
 }
 
@@ -65,7 +70,9 @@ func (b *comeback) tick(elapsed time.Duration, f Follower, overloaded bool) {
 	case !b.active:
 		b.awayFor = 0
 	case away && overloaded:
-		b.awayFor += elapsed
+		b.awayFor = min(b.awayFor+elapsed, longestAbsence)
+	default:
+		b.awayFor = max(b.awayFor-elapsed/helpPerAbsence, 0)
 	}
 	b.bestPace *= max(1-elapsed.Seconds()/bestPaceSpan.Seconds(), 0)
 	if f.WorkingFor > 0 {

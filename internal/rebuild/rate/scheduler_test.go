@@ -389,3 +389,21 @@ func TestThePausesOfBBRCostLittleOfTheLink(t *testing.T) {
 		p.run(60*time.Second).expect(t, 0.9, 2*time.Millisecond)
 	}
 }
+
+// A connection stalls so after a few losses in a row, and a donor while its disk is busy.
+func TestACopyGainsOnTheLogAlthoughADistantDonorOftenStalls(t *testing.T) {
+	const stall, period, periods = 400 * time.Millisecond, 2 * time.Second, 10
+	p := newPath(gigabit, 1)
+	p.distance, p.logRate = 80*time.Millisecond, gigabit/2
+	p.run(8 * time.Second)
+	var use float64
+	for range periods {
+		p.limits[1] = 1
+		p.run(stall)
+		p.limits[1] = gigabit
+		use += p.run(period-stall).use * (period - stall).Seconds() / (periods * period).Seconds()
+	}
+	if use < 0.6 {
+		t.Errorf("the copy used %.2f of the link, and the log grows by half of it", use)
+	}
+}

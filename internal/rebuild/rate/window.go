@@ -108,10 +108,14 @@ func (w *Window) lead() time.Duration {
 // The rate alone does not bound that queue. Its minimum may be many times what a thin link carries, and
 // where connections take turns, polls do not wait behind the data. Replies would then queue until
 // their requests timed out, and the link would carry duplicates.
-func (w *Window) resize(took time.Duration, bytes int) {
-	w.queued = took > w.timeout+2*w.lead()+w.sendingTime(minRequests*bytes)
+//
+// A stall of the donor or of its connection makes a whole window late too. But those replies then come in quick succession,
+// so they reopen the window. The gap is the time since the reply before.
+func (w *Window) resize(took, gap time.Duration, bytes int) {
+	prompt := w.timeout + 2*w.lead() + w.sendingTime(minRequests*bytes)
+	w.queued = took > prompt
 	allowed := initialRequests + w.growth + 1
-	if w.queued {
+	if w.queued && time.Duration(allowed)*gap > prompt {
 		allowed = min(allowed-2, len(w.pending))
 	}
 	w.growth = min(max(allowed, minRequests), MaxRequests) - initialRequests
@@ -164,6 +168,7 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 		return
 	}
 	w.measureDelivery(now, bytes)
+	gap := now - w.repliedAt
 	w.repliedAt = now
 	if i := slices.IndexFunc(w.pending, func(r *Request) bool { return r.Number == id.Number }); i >= 0 {
 		w.bytes -= w.pending[i].bytes
@@ -175,7 +180,7 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 		return
 	}
 	w.lastAnswered = id
-	w.resize(now-id.Sent, bytes)
+	w.resize(now-id.Sent, gap, bytes)
 	maxResponse := maxResponseTimeouts * w.timeout
 	w.responseTime += (min(now-id.Sent, 2*w.ReplyTimeout(), maxResponse) - w.responseTime) / 4
 	// Later requests are queued behind this one, and not lost, so extend their deadlines.
