@@ -31,6 +31,9 @@ const (
 	// updateInterval limits how often the agreed time is computed, so that most messages do not pay
 	// for it.
 	updateInterval = time.Millisecond
+
+	// leastStall is the shortest gap between two calls of Advance that counts as a stall of this replica.
+	leastStall = MaxLead / 2
 )
 
 // A Reading is what one replica's clocks showed at one instant.
@@ -75,6 +78,10 @@ type peer struct {
 	process uint64 // the peer's process; monotonic readings are comparable only within one
 	latest  sample // the newest reading: a lower bound on the peer's clocks, whatever its delay
 
+	// beforeStall is the reading that was the newest when this replica last stalled. The next ones have
+	// waited to be read, so until it expires it may be the better bound.
+	beforeStall sample
+
 	timed     sample        // the newest reading whose delay has a known upper bound
 	roundTrip time.Duration // the upper bound on the delay of timed
 }
@@ -113,11 +120,24 @@ func (c *Clock) peersNeeded() int {
 // Advance records this replica's own clocks: the monotonic clock, and the wall clock in Unix
 // nanoseconds.
 func (c *Clock) Advance(monotonic time.Duration, wall int64) {
+	if monotonic-c.own.Monotonic > leastStall {
+		c.keepReadings()
+	}
 	c.own.Holdover += int64(monotonic - c.own.Monotonic)
 	c.own.Monotonic, c.own.Wall = monotonic, wall
 	if elapsed := monotonic - c.updatedAt; elapsed >= updateInterval || c.outdated {
 		c.stopwatch.run(elapsed)
 		c.update()
+	}
+}
+
+// keepReadings sets each peer's beforeStall, unless its latest reading has itself waited out a stall.
+func (c *Clock) keepReadings() {
+	for slot := range c.members.All {
+		p := &c.peers[slot]
+		if !c.fresh(p.beforeStall) || c.wallBy(p.latest)+int64(leastStall) >= c.wallBy(p.beforeStall) {
+			p.beforeStall = p.latest
+		}
 	}
 }
 
@@ -160,6 +180,17 @@ func (c *Clock) fresh(s sample) bool { return s.valid && c.own.Monotonic-s.arriv
 // since returns the nanoseconds to add to a sample's clocks to bring them up to date.
 func (c *Clock) since(s sample) int64 { return int64(c.own.Monotonic - s.arrived) }
 
+// wallBy returns the time that a sample shows its sender's wall clock to have reached by now.
+func (c *Clock) wallBy(s sample) int64 { return s.Wall + c.since(s) }
+
+// leastWall returns the best lower bound on the wall clock of a peer whose latest reading is fresh.
+func (c *Clock) leastWall(p *peer) int64 {
+	if c.fresh(p.beforeStall) {
+		return max(c.wallBy(p.latest), c.wallBy(p.beforeStall))
+	}
+	return c.wallBy(p.latest)
+}
+
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
 	c.updatedAt = c.own.Monotonic
@@ -176,7 +207,7 @@ func (c *Clock) update() {
 	for slot := range c.members.All {
 		p := &c.peers[slot]
 		if c.fresh(p.latest) {
-			walls = append(walls, p.latest.Wall+c.since(p.latest))
+			walls = append(walls, c.leastWall(p))
 			holdovers = append(holdovers, p.latest.Holdover+c.since(p.latest))
 		}
 		if c.fresh(p.timed) {
@@ -184,7 +215,7 @@ func (c *Clock) update() {
 		}
 	}
 	if len(walls) <= c.faults {
-		return // without a quorum the agreed time stands still, and nothing can commit
+		return // without a quorum the agreed time stands still
 	}
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)

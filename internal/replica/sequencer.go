@@ -96,7 +96,7 @@ func (s *sequencer) sendResult(p forwardedBatch, m gateway.Result) {
 }
 
 // step proposes what is queued, or refuses it if this replica is not the primary.
-// It proposes nothing while this replica's state has diverged.
+// It proposes nothing while this replica's state has diverged, or while it could not date an entry.
 func (s *sequencer) step(diverged bool) {
 	if !s.state.Leading {
 		for _, p := range s.queue {
@@ -106,7 +106,7 @@ func (s *sequencer) step(diverged bool) {
 		return
 	}
 	s.refuseLate()
-	if diverged {
+	if diverged || s.readingsMayBeOld() {
 		return
 	}
 	s.pipeline.truncate(s.state.Head.Index)

@@ -40,6 +40,7 @@ type shared struct {
 	now      time.Duration // the monotonic clock, as of the input being handled
 	clock    *clock.Clock
 	ageClock ageClock
+	wakeRead vsr.Ticket // see readingsMayBeOld
 	barrier  catchUpBarrier
 	ioBudget flow.IOBudget
 
@@ -70,10 +71,20 @@ func (s *shared) readClock() {
 		s.probe("replica wakes from a long pause")
 		s.barrier = catchUpBarrier{ticket: s.protocol.BeginRead()}
 	}
+	if s.now-last > s.tuning.Election {
+		s.wakeRead = s.protocol.BeginRead()
+	}
 	s.clock.Advance(s.now, s.env.Wall().UnixNano())
 	s.ageClock.advance(s.clock.Running(), s.applied(), s.state.Head.Index)
 	s.protocol.SetTime(s.now, s.clock.Time(), s.ageClock.elapsed)
 	s.protocol.SetWitnessedTime(s.clock.Running())
+}
+
+// readingsMayBeOld reports whether this replica has stalled for longer than its clock can bridge, and no quorum has
+// answered it since. The readings of its peers' clocks may then be as old as the stall, and so would an entry's time.
+func (s *shared) readingsMayBeOld() bool {
+	answered, _ := s.protocol.ReadIndex()
+	return answered < s.wakeRead
 }
 
 // then returns a job's continuation, which calls next if the job succeeded and otherwise stops the

@@ -107,7 +107,8 @@ const timeSlack = 2 * election
 // A timeOracle checks the log's timestamps and retention against true time, which no replica knows.
 // It derives nothing from the timestamps that it checks.
 type timeOracle struct {
-	appended map[entryID]appendTime
+	appended   map[entryID]appendTime
+	mostBehind time.Duration // the most by which a committed entry was dated before the true time, whatever the cause
 
 	service   time.Duration // the total true time for which some primary has been running
 	servedAt  time.Duration // when a primary last ran
@@ -177,6 +178,7 @@ func (w *world) checkTimes(e *vsr.Entry) {
 	}
 	born := w.appendTimeOf(e)
 	lead, allowed := time.Unix(0, e.Time).Sub(epoch)-born.at, clock.MaxLead+time.Millisecond
+	o.mostBehind = max(o.mostBehind, -lead)
 	if o.fastTimers != 0 {
 		allowed += timeSlack
 	}

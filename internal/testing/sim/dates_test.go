@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+)
+
+// Every clock is right, and the network is fast. But the readings of its peers' clocks wait while the primary is paused.
+func TestAPrimaryThatWasPausedDatesEntriesCorrectly(t *testing.T) {
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	defer c.abandon()
+	c.offer(500, time.Second)
+	c.after(300*time.Millisecond, c.primary().pause())
+	c.offer(500, time.Second)
+	c.requireCurrentDates(t)
+}
+
+// Some turns of these primaries' loops last until every reading has expired.
+func TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly(t *testing.T) {
+	for _, percent := range []int{42, 25} {
+		for _, after := range []time.Duration{0, 44 * time.Millisecond, 88 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d%% after %v", percent, after), func(t *testing.T) {
+				t.Parallel()
+				c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+				defer c.abandon()
+				c.offer(5, after)
+				for _, m := range c.machines {
+					clear(c.net.links[m.slot][:])
+					c.slowDown(m, "processor", percent)
+				}
+				if violation := c.catchViolation(func() { c.offer(linkCapacity, 12*time.Second) }); violation != nil {
+					t.Fatal(violation)
+				}
+				c.requireCurrentDates(t)
+			})
+		}
+	}
+}
+
+// requireCurrentDates is stricter than the oracle, which makes allowances for slow messages and for pauses.
+func (w *world) requireCurrentDates(t *testing.T) {
+	t.Helper()
+	if late := w.oracle.times.mostBehind; late > clock.MaxLead {
+		t.Errorf("an entry is dated %v behind the true time", late)
+	}
+}
