@@ -169,6 +169,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster |
+| [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index |
 | [operator-commands-blame-the-wrong-cause](operator-commands-blame-the-wrong-cause.md) | fixed | An interrupted `status` said that the cluster takes no writes, and two messages missed their cause |
 | [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable |

@@ -24,3 +24,7 @@ then does not apply. A follower that catches up four times as fast as the log gr
 **What remains.** The backlog takes time to work off. With full links, a failure 1 s after a pause of 13 s stops writes for 13 s, and one 14 s after a pause of 30 s stops them for 21 s. A load just short of an overload gets no help. Status allows no failure meanwhile.
 To prevent that, writes would have to all but stop while the follower is paused, and a paused follower looks like a dead one. One fault would then do the harm that now takes two, so that was not done.
 `TestWritesResumeSoonIfOneOfThreeFailsJustAfterAnotherHasPaused` is expected to fail.
+
+**Review.** An independent review found that the rule ended only once the follower was level. One that came back slow, or that kept stalling, never is. It then set the pace for good, long after the overload, and at as little as a quarter.
+Now the help lasts for at most four times as long as the follower was away during the overload, and for at most four minutes. That is about what the slowest follower that is helped at all needs.
+`TestWritesStopSlowingForAReturningSpareThatNeverBecomesLevel` fails without that bound. A follower that keeps pausing *during* an overload still slows writes after each pause, until the overload ends.

@@ -15,9 +15,9 @@ So its faults were tried in the simulator, with each follower paused in turn, an
 The overload alone causes these gaps, and the restart and the pause add little. This is a likely cause of the real gap, but that is not proven.
 
 **Cause.** The primary's window is 0.8 s of work, and it may propose all of that at once. If its processor is the bottleneck, sending that burst to four followers takes longer than an election timeout.
-The next primary has earned a window as a follower, and does the same. At 9 Mbit/s some entries were also dated up to 0.95 s before the true time, which the simulator reports as a violation. They were at bb8dd17 too.
+The next primary has earned a window as a follower, and does the same. At 9 Mbit/s some entries were also [dated early](clock-stalled-primary-dates-entries-early.md), which is fixed.
 
-**What was tried.** Each turn of the loop proposed at most an eighth of the window. The gap at 9 Mbit/s fell to 3 s at most, but at 5 Mbit/s it was still 6 s, and a date was still late.
+**What was tried.** Each turn of the loop proposed at most an eighth of the window. The gap at 9 Mbit/s fell to 3 s at most, but at 5 Mbit/s it was still 6 s.
 That only moves the limit, and it makes entries smaller in every cluster, so it was not kept.
 
 **Tests.** `TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload` has the schedule at 18 Mbit/s. It fails at bb8dd17 and passes now.

@@ -13,3 +13,5 @@ and moved only as entries left memory. That needs a log which grows by more than
 **Test.** `TestAStreamThatBeginsAtTheEdgeOfMemoryGainsOnTheLog`. Four of its ten timings fail without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review found the fix safe: commits and reads count a separate record of acknowledgements, and a seat still needs an entry that is in memory.
