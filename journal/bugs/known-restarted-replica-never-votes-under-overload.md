@@ -35,5 +35,5 @@ and one of 10 s costs about 60 s, where it had cost 100 s at best.
 **Its cost.** After a donor has stalled, a copy needs up to six round trips to fill its window again. A rebuild of 1 GB over 1 Gbit/s took 13.9 s with the fix and 15.3 s without, in one run each on a busy machine.
 
 **Review.** An independent review found that the new window took every stall of a donor, or of its connection, for a queue. In the model of a path, with a round trip of 80 ms and a stall of 0.4 s in every 2 s, a copy's share of the link
-fell from 73% to 40%, so it no longer gained on a log that took half. Other points lost three quarters of their speed. A late reply now shrinks the window only if replies also come so far apart that the window cannot be delivered in time.
-The replies that follow a stall come in quick succession, and reopen it. The share is now 69%, and no point of that comparison is more than a fifth below the old window. `TestACopyGainsOnTheLogAlthoughADistantDonorOftenStalls` fails without this.
+fell from 73% to 40%, so it no longer gained on a log that took half. Other points lost three quarters of their speed. A late reply now shrinks the window only if replies also come at under half of the rate, as they do on a thin link.
+The replies that follow a stall come at the rate, and reopen it. The share is now 69%, and no point of that comparison is more than a fifth below the old window. `TestACopyGainsOnTheLogAlthoughADistantDonorOftenStalls` fails without this.

@@ -109,13 +109,12 @@ func (w *Window) lead() time.Duration {
 // where connections take turns, polls do not wait behind the data. Replies would then queue until
 // their requests timed out, and the link would carry duplicates.
 //
-// A stall of the donor or of its connection makes a whole window late too. But those replies then come in quick succession,
+// A stall of the donor or of its connection makes a whole window late too. But those replies then come at the rate,
 // so they reopen the window. The gap is the time since the reply before.
 func (w *Window) resize(took, gap time.Duration, bytes int) {
-	prompt := w.timeout + 2*w.lead() + w.sendingTime(minRequests*bytes)
-	w.queued = took > prompt
+	w.queued = took > w.timeout+2*w.lead()+w.sendingTime(minRequests*bytes)
 	allowed := initialRequests + w.growth + 1
-	if w.queued && time.Duration(allowed)*gap > prompt {
+	if keepsPace := gap <= 2*w.sendingTime(bytes); w.queued && !keepsPace {
 		allowed = min(allowed-2, len(w.pending))
 	}
 	w.growth = min(max(allowed, minRequests), MaxRequests) - initialRequests
