@@ -17,7 +17,6 @@ const longestJitterPause = 20
 type jitterAllowance struct {
 	committed rateMeter // bytes, over a window that evens out waves
 	peak      float64   // the most bytes a second that the meter has shown; it fades over the longest pause
-	overload  verdict   // that this gateway keeps refusing writes
 
 	pause  time.Duration // after the last train that failed
 	nextAt time.Duration // when that pause ends
@@ -30,7 +29,6 @@ func (j *jitterAllowance) update(now, elapsed time.Duration, tuning Tuning, s *S
 	if j.committed.span() >= window {
 		j.peak = max(j.peak, float64(j.committed.perSecond(0)))
 	}
-	j.overload.update(s.Overloaded, elapsed, window)
 }
 
 // trainFailed doubles the pause. Failures are forgotten once the longest pause has passed without another.
@@ -47,14 +45,15 @@ func (j *jitterAllowance) trainFailed(now time.Duration, tuning Tuning) {
 // much, at the same rate, so that the train proves no less.
 //
 // One reason is that the cluster commits clearly less than it lately did, which an overload does not cause.
-// The other is that round trips vary by more than the pilot lasts, while writes keep being refused or
-// this replica is testing itself. A bare quorum gets no allowance, because its commits need every link.
+// The other is that this replica is testing itself, and round trips vary by more than the pilot lasts.
+// Refused writes are no reason, since a flood causes them too, and whole trains would then hurt modest clients.
+// A bare quorum gets no allowance, because its commits need every link.
 func (p *Progress) allowForJitter(now time.Duration) {
 	t, j, jitter := p.trial, &p.jitter, p.peers.jitter(now)
 	_, _, pilotSpan := t.shape(p.tuning)
 	testsItself := t.ends != nil
 	slowed := !testsItself && float64(clearlyMore(p.committed.perSecond(0))) <= j.peak
-	pilotIsBlind := jitter > pilotSpan && (testsItself || j.overload.holds && p.sample.Overloaded)
+	pilotIsBlind := testsItself && jitter > pilotSpan
 	voters := p.peers.otherMembers().Where(func(slot vsr.Slot) bool {
 		return p.peers.Reachable(now, slot) && p.peers.Peer(slot).Role.Votes()
 	})

@@ -375,7 +375,6 @@ func TestTrialsOnFullLinksAreSpaced(t *testing.T) {
 // Round trips vary by more than a pilot lasts, and writes are refused. Only the pilots' replies come in time.
 func TestWholeTrainsThatAllowForJitterBackOff(t *testing.T) {
 	b := newBench(false)
-	b.sample.Overloaded = true
 	trains := 0
 	for ; b.now < start+2*time.Minute; b.now += tick {
 		request := TrialRequest{Number: uint64(b.now / b.tuning.TrialPause), BytesPerSecond: 1e6, LinksAreFull: true}

@@ -27,7 +27,7 @@ type progress struct {
 func (r *Replica) sampleProgress() health.Sample {
 	s := health.Sample{
 		State: &r.state, Serving: r.fitToServe(), Applied: r.applied(), ExecutionBusy: r.executor.busy.total(r.now),
-		GatewayWait: r.gatewayWait(), Answered: r.gateway.WorstLatency() > 0, Overloaded: r.gateway.RecentlyShed(r.now),
+		GatewayWait: r.gatewayWait(), Answered: r.gateway.WorstLatency() > 0,
 		ForwardedBytes: r.progress.forwardedBytes, ReceivedBytes: r.progress.receivedBytes,
 	}
 	if r.state.Leading {

@@ -88,7 +88,7 @@ func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
 	}
 }
 
-// The rate of commits falls too little to show the fault, so a trial allows for jitter only once writes have long been refused.
+// The rate of commits falls too little to show the fault, so no trial allows for jitter.
 func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
 	const rate = 300

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,5 +66,25 @@ func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
 		if total > 0 {
 			t.Errorf("%d attempts of the modest certificates were refused or timed out", total)
 		}
+	}
+}
+
+// Jitter makes every pilot fail, and the flood makes the gateways refuse writes. That is no reason to send whole trains.
+func TestTrialsSpareAFloodedLinkThatJitters(t *testing.T) {
+	t.Parallel()
+	c := newSharedLinkCluster(1)
+	c.net.jitter = 40 * time.Millisecond
+	bulk := &application{tenant: 1, slots: []vsr.Slot{0, 1, 2, 3}, rate: linkCapacity / 4, callOps: 8, sessions: 1000, timeout: 2 * time.Second}
+	beside := &application{tenant: 2, slots: []vsr.Slot{1}, rate: linkCapacity / 7, callOps: 1, sessions: 2000, timeout: 2 * time.Second}
+	apart := &application{tenant: 3, slots: []vsr.Slot{4}, rate: 20, callOps: 1, sessions: 200, timeout: 2 * time.Second}
+	c.serve(3*time.Second, bulk, beside, apart)
+	bulk.rate = 10 * linkCapacity
+	var served []int
+	for range 20 {
+		c.serve(time.Second, bulk, beside, apart)
+		served = append(served, (bulk.served+beside.served+apart.served)*100/linkCapacity)
+	}
+	if slices.Min(served) < 65 {
+		t.Errorf("goodput by second, in percent: %v", served)
 	}
 }
