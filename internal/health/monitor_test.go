@@ -98,6 +98,16 @@ func TestTheElectionTimeoutGrowsWithJitterUpToThreeTimes(t *testing.T) {
 	}
 }
 
+func TestANewPrimaryHasTheLongestTimeoutUntilItsFirstEntryCommits(t *testing.T) {
+	for committedIn, want := range map[vsr.View]time.Duration{16: 3 * election, 18: election} {
+		state := vsr.State{Leading: true}
+		state.View, state.Commit.View = 18, committedIn
+		if got := newMonitor().ElectionTimeout(start, &state); got != want {
+			t.Errorf("after a commit in view %d the timeout is %v, want %v", committedIn, got, want)
+		}
+	}
+}
+
 func TestNearerReplicasAndThenLowerSlotsStandForElectionFirst(t *testing.T) {
 	for peersRTT, want := range map[time.Duration]int{ms: 2, 10 * ms: 1, 40 * ms: 0} {
 		m := newMonitor()

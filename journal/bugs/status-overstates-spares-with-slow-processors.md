@@ -28,3 +28,7 @@ up to 0.8 s longer to step down, which is the bound that the timeout already had
 In such a surge most writes are still refused as overloaded, so one client may need over five seconds for its own answer.
 
 **Review.** An independent review tried twelve more surges, and none needed the stand-in's rule to stay within five seconds. The rule shortened the longest stop from 3.3 to 2.9 s, and was kept for that margin.
+
+A later review ran 60 surges with other seeds, at 42% to 60%. In four of them the new primary stepped down once, and was elected again within 0.2 s. Its followers had been idle during the election, so its timeout had not grown,
+and their first turn over the backlog took longer than 0.4 s. Writes stopped for at most 2.9 s. A new primary now has the longest timeout until its first entry commits
+(`TestANewPrimaryHasTheLongestTimeoutUntilItsFirstEntryCommits`). So one that is cut off in that moment steps down up to 0.8 s later.
