@@ -43,3 +43,31 @@ func TestALinkMustProveTheRateThatABacklogNeeds(t *testing.T) {
 		}
 	}
 }
+
+// The link serves frames in order, so each train passes at the full rate, which would do for one backlog.
+func TestTrainsThatGoTogetherShowALinkThatBacklogsShare(t *testing.T) {
+	const primary, train = 1, 10 * ms
+	load := LinkLoad{Busy: true, Trails: true, GapBytes: 3e6}
+	for _, shared := range []bool{false, true} {
+		m := NewMonitor(Config{Slot: 4, Sites: make([]string, 5), Tick: 10 * ms, Heartbeat: 50 * ms, Election: 400 * ms})
+		for now := start; now < start+10*time.Second; now += 100 * ms {
+			for _, peer := range []vsr.Slot{2, 3} {
+				m.Receive(now, peer, Beacon{Echo: now - ms})
+				m.FrameHeard(now, peer, largeFrameBytes)
+			}
+			took := time.Duration(0)
+			for _, send := range m.DueCapacityProbes(now, primary, vsr.FirstSlots(5), false, func(vsr.Slot) LinkLoad { return load }) {
+				switch {
+				case send.Bytes == pieceBytes:
+					took += train / trainPieces
+				case !shared:
+					took = 0
+				}
+				m.CapacityProbeAnswered(now+ms+took, send.To, send.Probe)
+			}
+		}
+		if thin := m.Peer(3).capacity.thin(); thin != shared {
+			t.Errorf("the link is shared: %t, and thin: %t", shared, thin)
+		}
+	}
+}

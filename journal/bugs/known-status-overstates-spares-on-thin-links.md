@@ -24,6 +24,10 @@
    A backlog was also sized at the peer's pace when the tester itself was behind, and is now sized at the pace of whichever is behind.
 9. On real connections, the empty probe shared a TLS record with nearly all of the train, and so arrived with its end. The simulator has no records, and hid that. Each probe now ends its record.
 10. Trains that followed each other at once delayed the beacons, and that jitter then excused the trains. The jitter is now taken before such a run.
+11. Each link was judged alone, though a new primary may have to send two backlogs over one link. A follower that several others trail now tests those links itself, and sends their trains together, so that
+    they share whatever the backlogs would. A link that serves frames in order passes each train at its full rate, so a train's wait counts too, if it began just as another ended. (Counting every wait took slow processors for shared links.)
+    Links that are not busy also get their trains together, so that those results hold when followers first fall behind.
+    To ask every link for the sum of the backlogs was tried first. It counted out the very spares that writes are slowed for, since a follower whose own link is full shows a train only half of its pace.
 
 **Test.** `TestStatusKeepsItsWordBesideThinLinks`. With `-credit-sweep` it has 140 points, from 8 to 512 KiB/s in either direction, and the longest stop is about 3 s.
 The seeds again thin the links into followers to between 8 and 128 KiB/s, whatever the window, and now also the urgent connection. Of 2,000 runs of that phase alone, 14 failed with
@@ -31,22 +35,24 @@ fixes 2, 3 and 5 only. With all five, none of 3,000 did. The first count include
 Fix 2 has `TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft`, fix 3 `TestAcknowledgementsOvertakeAFollowersForwardedWrites`, and fix 4 `TestABareQuorumSendsNoTrialThatCannotPass`.
 Fix 6 has `TestStatusReliesOnNoThinLinkBetweenFollowers` and `TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin`, and fix 7 `TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog`.
 Fix 8 has `TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog` and `TestALinkMustProveTheRateThatABacklogNeeds`, and fix 9 `TestAnEmptyPartEndsTheRecord`. Without fix 10, the test of an outbound link fails at 128 KiB/s.
+Fix 11 has `TestStatusReliesOnNoLinkThatTwoBacklogsMustShare`, `TestStatusReliesOnNoLinkThatTheBacklogsOfLowerSlotsMustShare` and `TestTrainsThatGoTogetherShowALinkThatBacklogsShare`.
 
 **Cost.** A new field in the beacon, and `thin` in status. A follower that is paused for over 0.4 s under a light load does not count for the next two seconds.
 Under overload, spares whose pace is very near 1.3 Mbit/s may be waited for and given up by turns, so that the rate of writes swings.
 The trains take about 7 KB/s each way between each pair of followers, which is 82 KB/s in a cluster of five. They need no new message, and an older build echoes them.
 A follower whose backlog is over 43 MB does not count, and status blames its links. Below that, a noisy machine can fail a train that has only 2 or 3 ms, and status then allows too few failures for some seconds.
 The lab's `lagging-spare` showed that on a loaded machine, and passed.
+While several followers trail, a link may be tested from both ends, and a doubtful link brings trains to the others too. Trailing followers with lower slots have no earlier result to rely on, so status may count them again later than it did.
+A follower's trains to its other peers share its own link, which must therefore carry up to 1.3 Mbit/s for each. That was so before only when the tests happened to coincide.
 
 ## What remains
 
-Each link is judged alone. If two followers are behind, and a new primary must send both backlogs over one link, that takes twice as long as status has allowed for.
-`TestStatusReliesOnNoLinkThatTwoBacklogsMustShare` shows it, and is expected to fail. To ask every link for the sum was not tried: a follower whose own link is the bottleneck shows a train only about half of its pace,
-so the spares that writes are slowed for would never count.
-
 A shaper that lets a burst of 12 KiB pass at full speed hides a thin link from the train. So does a pause at either end, which makes the probes arrive together, until the next train.
-Larger trains would see through both, but would take bandwidth from a follower that is already behind.
+Larger trains would see through both, but would take bandwidth from a follower that is already behind. `TestStatusReliesOnNoThinLinkThatPassesBursts` shows the shaper, and is expected to fail.
+
+The rule for a shared link that serves frames in order has only a unit test, since the simulator's connections take turns. Other traffic between two trains can hide the sharing.
 
 **Review.** An independent review looked for links that are wrongly judged thin. In the simulator, slow processors and the loss of 1% of the frames lowered the count of spares about as often as they did before the trains.
 When every round trip suddenly grows to 140 ms, status allows too few failures for 2.5 s, and then recovers. In a cluster of seven, the trains [cost spares on full links of 1.8 Mbit/s their place](known-slow-spares-swing-and-stop-counting.md).
 Five idle real processes, on a machine with five runnable threads for each core, showed two spares in all of 534 answers.
+A second review made fix 11. It found no fault in fix 9, under the race detector or in an upgrade from the build before it.

@@ -18,3 +18,5 @@ So a follower with the same thin links passes the trial, and takes over. The mes
 They now stop for about 2 s. At 16 points with links of 180 to 700 kB/s, the primary changed only once.
 
 **Why the tests missed it.** `TestStatusKeepsItsWordBesideThinLinks` kills two replicas where status allows two. A bare quorum is then left, which has no second sound member to take turns with.
+
+**Review.** An independent review ran `blackbox/run -every -seed 9501 -only spares-thin` on the fix. It passed, and writes resumed within 1.5 s.

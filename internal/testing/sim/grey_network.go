@@ -67,6 +67,9 @@ type bottleneck struct {
 	loses          func(*packet) bool // the frame disappears; may be nil
 	blocks         func(*packet) bool // the frame and all behind it wait until the fault ends; may be nil
 
+	burst   time.Duration // a token bucket's depth, as the time that it takes to fill; 0 if there is none
+	emptyAt time.Duration // when the bucket was empty, or will be
+
 	queues  []*frameQueue // the connections that have frames waiting, in the order of their turns
 	sending bool
 }
@@ -84,6 +87,12 @@ type frameQueue struct {
 // thinLink limits the rate of all the connections on a route together.
 func (w *world) thinLink(on route, bytesPerSecond int64) (end func()) {
 	return w.addBottleneck(&bottleneck{route: on, bytesPerSecond: bytesPerSecond}, fmt.Sprintf("share %d bytes a second", bytesPerSecond))
+}
+
+// shapeLink is like [world.thinLink], but a token bucket lets a burst pass at once.
+func (w *world) shapeLink(on route, bytesPerSecond int64, burstBytes int) (end func()) {
+	b := &bottleneck{route: on, bytesPerSecond: bytesPerSecond, burst: timeFor(burstBytes, bytesPerSecond)}
+	return w.addBottleneck(b, fmt.Sprintf("share %d bytes a second, in bursts of %d", bytesPerSecond, burstBytes))
 }
 
 // loseLargeFrames loses the frames on a route that exceed a size. Later frames pass.
@@ -178,6 +187,10 @@ func (w *world) pumpBottleneck(b *bottleneck) {
 	if b.bytesPerSecond > 0 {
 		bytes = min(q.bytes-q.sentBytes, turnBytes)
 		takes = timeFor(bytes, b.bytesPerSecond)
+	}
+	if b.burst > 0 {
+		b.emptyAt = max(b.emptyAt, w.now-b.burst) + takes
+		takes = max(b.emptyAt-w.now, 0)
 	}
 	b.sending = true
 	w.after(takes, func() {

@@ -354,14 +354,36 @@ func TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog(t *testing.T) {
 
 // Each sound follower's link could carry one backlog in time, but it must carry two.
 func TestStatusReliesOnNoLinkThatTwoBacklogsMustShare(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	failBesideASharedLink(t, 3, 4)
+}
+
+// The same, where the followers that are behind have the lower slots, which usually send the trains.
+func TestStatusReliesOnNoLinkThatTheBacklogsOfLowerSlotsMustShare(t *testing.T) {
+	failBesideASharedLink(t, 1, 2)
+}
+
+func failBesideASharedLink(t *testing.T, one, other int) {
+	t.Parallel()
 	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
+	primary, slow := only(c.primary().slot), only(c.follower(one).slot)|only(c.follower(other).slot)
 	for slot := range slow.each {
 		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
 	}
 	for slot := range (c.everyone() &^ primary &^ slow).each {
 		c.thinLink(route{only(slot), slow, allClasses}, linkBytes*45/100)
+	}
+	c.offer(2*linkCapacity, 20*time.Second)
+	c.failAsStatusAllows(t, 2*linkCapacity, false)
+}
+
+// These links carry an eighth of the load, but their shapers pass a burst of 32 KiB at full speed.
+func TestStatusReliesOnNoThinLinkThatPassesBursts(t *testing.T) {
+	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
+	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
+	for slot := range slow.each {
+		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
+		c.shapeLink(route{c.everyone() &^ primary, only(slot), allClasses}, linkBytes/8, 32<<10)
 	}
 	c.offer(2*linkCapacity, 20*time.Second)
 	c.failAsStatusAllows(t, 2*linkCapacity, false)
