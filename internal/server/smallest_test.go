@@ -62,9 +62,13 @@ func TestAClusterWorksWithTheSmallestAcceptedSettings(t *testing.T) {
 	for _, key := range numericKeys() {
 		cases[key.name] = []numericKey{key}
 	}
+	// All replicas share this process's garbage collector. Under the race detector, a hundred of them stop each other for seconds.
+	turns := make(chan struct{}, 4)
 	for name, keys := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			turns <- struct{}{}
+			t.Cleanup(func() { <-turns })
 			c := foundWith(t, func(c *config.Cluster) {
 				for _, key := range keys {
 					key.minimize(t, c)

@@ -159,6 +159,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-blames-receipts-for-a-step-of-its-own-clock](check-blames-receipts-for-a-step-of-its-own-clock.md) | fixed | The lab's checker called every receipt misdated, after its own machine's clock had been stepped |
 | [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice |
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise |
+| [check-starves-its-own-clusters](check-starves-its-own-clusters.md) | fixed | The test of the smallest settings failed now and then, because it ran a hundred replicas in one process |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded |
