@@ -4,6 +4,9 @@ import "math/bits"
 
 // A read that finds no account has no path in the [hashTree] to check. It checks instead all that its
 // search has relied on: the cells that it passed, and the ids that it compared.
+//
+// Check words show only that the cells are as they were written. So every computation that decides where a cell
+// lies is also made twice: the hash of a new id, the choice of its cell, each move to a larger shard, and the search itself.
 
 // groupCells is how many adjacent cells of a shard share a check word, which is their exclusive or.
 const groupCells = 64
@@ -34,12 +37,37 @@ func (t *table) checkGroup(shard, group int) {
 	}
 }
 
+// expect records the cell that a new account should get. It hashes the id itself, so that a shard's
+// two sums differ if the insertion is left out, or computes a wrong hash, ordinal or shard.
+func (t *table) expect(id *ID, o Ordinal) {
+	hash := t.hash(id)
+	t.expectedSums[hash%shardCount] += uint64(newCell(hash, o))
+}
+
+// checkReachable reports corruption unless a search of a shard comes to a cell with this value.
+func (t *table) checkReachable(s shard, value uint64) {
+	home := s.home(value)
+	for i := home; i < home+len(s); i++ {
+		found := s[i&(len(s)-1)].Load()
+		if found == value {
+			return
+		}
+		if found == 0 {
+			break
+		}
+	}
+	t.corrupt.Store(true)
+}
+
 // checkAbsence reports corruption if a search for an id may have failed only because of a fault.
 // It must not run beside an insertion.
 func (d *Directory) checkAbsence(id *ID) {
 	t := d.table
 	hash := t.hash(id)
 	shard := int(hash % shardCount)
+	if t.sums[shard] != t.expectedSums[shard] || t.hash(new(ID)) != t.seedCheck {
+		t.corrupt.Store(true)
+	}
 	s := *t.shards[shard].Load()
 	home := s.home(hash)
 	for i := home; i < home+len(s); i++ {
@@ -51,13 +79,17 @@ func (d *Directory) checkAbsence(id *ID) {
 		if c == 0 {
 			return
 		}
-		if c.matches(hash) && !d.owns(c) {
+		if c.matches(hash) && !d.belongsToAnother(c, id) {
 			t.corrupt.Store(true)
 		}
 	}
 }
 
-// owns reports whether the account that a cell names has an id with the cell's tag.
-func (d *Directory) owns(c cell) bool {
-	return d.has(c.ordinal()) && c.matches(d.table.hash(&d.attributes(c.ordinal()).id))
+// belongsToAnother reports whether the account that a cell names has an id with the cell's tag, and not the given id.
+func (d *Directory) belongsToAnother(c cell, id *ID) bool {
+	if !d.has(c.ordinal()) {
+		return false
+	}
+	owner := &d.attributes(c.ordinal()).id
+	return *owner != *id && c.matches(d.table.hash(owner))
 }

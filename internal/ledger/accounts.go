@@ -138,6 +138,7 @@ func (a *Accounts) add(t attributes) {
 	t.check = t.checkWord()
 	*a.directory.attributes(o) = t
 	a.attributesSum += t.checksum(o)
+	a.directory.table.expect(&a.directory.attributes(o).id, o)
 	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
 	a.setBalance(o, 0)
 }

@@ -128,10 +128,106 @@ func TestTwoFlippedBitsInAnIDHideNoAccount(t *testing.T) {
 }
 
 func TestAWrongHashAtAnInsertionHidesNoAccount(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	a, id := openedAccounts(10), ID{0xff}
 	a.add(attributes{id: id})
 	a.directory.table.insert(a.directory.table.hash(&id)^1, 11, func(Ordinal) bool { return false })
+	if hiddenSilently(a, id) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestNoWrongStepOfAnInsertionHidesAnAccount(t *testing.T) {
+	const count = 5000
+	id, never := ID{0xff}, func(Ordinal) bool { return false }
+	for name, insert := range map[string]func(*table, uint64){
+		"no insertion":  func(*table, uint64) {},
+		"wrong tag":     func(t *table, hash uint64) { t.insert(hash^3<<40, count+1, never) },
+		"wrong ordinal": func(t *table, hash uint64) { t.insert(hash, 1, never) },
+		"wrong cell": func(t *table, hash uint64) {
+			i := int(hash % shardCount)
+			s := t.shards[i].Load().doubled() // so that it has two empty cells
+			t.replaceShard(i, s)
+			t.fill(i, nextEmpty(s, nextEmpty(s, s.home(hash))+1), uint64(newCell(hash, count+1)))
+		},
+	} {
+		a := openedAccounts(count)
+		a.add(attributes{id: id})
+		insert(a.directory.table, a.directory.table.hash(&id))
+		if hiddenSilently(a, id) {
+			t.Errorf("%s: the account is gone, and no check has failed", name)
+		}
+	}
+}
+
+// nextEmpty returns the first empty cell from a given one on.
+func nextEmpty(s shard, at int) int {
+	for s[at%len(s)].Load() != 0 {
+		at++
+	}
+	return at % len(s)
+}
+
+func TestAWrongMoveToALargerShardHidesNoAccount(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		a := openedAccounts(5000)
+		id, table := a.directory.ID(5), a.directory.table
+		hash := table.hash(&id)
+		larger, value := table.shards[hash%shardCount].Load().doubled(), uint64(newCell(hash, 5))
+		elsewhere := nextEmpty(larger, larger.home(hash))
+		for at := range larger {
+			larger[at].CompareAndSwap(value, 0)
+		}
+		if !dropped {
+			larger[elsewhere].Store(value)
+		}
+		table.replaceShard(int(hash%shardCount), larger)
+		if hiddenSilently(a, id) {
+			t.Errorf("dropped is %t: the account is gone, and no check has failed", dropped)
+		}
+	}
+}
+
+func TestAWrongHashInARestorationHidesNoAccount(t *testing.T) {
+	const count = 1000
+	snapshot, r := openedAccounts(count).Snapshot(), NewRestorer(count)
+	err := errors.Join(
+		r.AddAttributes(snapshot.AppendAttributes(nil, 0, count), count),
+		r.AddBalances(snapshot.AppendBalances(nil, 0, count), count))
+	d := &r.accounts.directory
+	entries := d.partition([maxWorkers][]tableEntry{}, 0, count, 1)[0]
+	entries[4].hash ^= 1 << 50
+	if err = errors.Join(err, d.insertAll(entries)); err != nil {
+		t.Fatal(err)
+	}
+	if hiddenSilently(r.accounts, d.ID(5)) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestAFlippedBitInTheSeedHidesNoAccount(t *testing.T) {
+	a := openedAccounts(10)
+	bytesOf(unsafe.Slice(&a.directory.table.seed, 1))[3] ^= 1
+	if hiddenSilently(a, a.directory.ID(5)) {
+		t.Error("the account is gone, and no check has failed")
+	}
+}
+
+func TestASearchThatMissesAnAccountInASoundTableIsFound(t *testing.T) {
+	a := openedAccounts(10)
+	id := a.directory.ID(5)
+	a.directory.checkAbsence(&id)
+	if a.directory.Corruption() == nil {
+		t.Error("the account passes for absent")
+	}
+}
+
+func TestTheSameWrongHashComputedTwiceHidesNoAccount(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	a, id := openedAccounts(10), ID{0xff}
+	table := a.directory.table
+	a.add(attributes{id: id})
+	table.insert(table.hash(&id)^1, 11, func(Ordinal) bool { return false })
+	table.expectedSums = table.sums // as if the second computation had made the same error
 	if hiddenSilently(a, id) {
 		t.Error("the account is gone, and no check has failed")
 	}

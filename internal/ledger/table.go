@@ -23,7 +23,9 @@ type table struct {
 	counts [shardCount]int    // of the cells that each shard has in use
 	sums   [shardCount]uint64 // of each shard's cells; see [checksum]
 
-	groupChecks [shardCount][]uint64 // see [groupCells]
+	groupChecks  [shardCount][]uint64 // see [groupCells]
+	expectedSums [shardCount]uint64   // see [table.expect]
+	seedCheck    uint64               // the hash of the zero id, as a check word for the seed
 
 	corrupt atomic.Bool           // see [Directory.Corruption]
 	strays  atomic.Pointer[stray] // see [table.keepStrays]
@@ -31,6 +33,7 @@ type table struct {
 
 func newTable() *table {
 	t, empty := &table{seed: maphash.MakeSeed()}, make(shard, 1)
+	t.seedCheck = t.hash(new(ID))
 	for i := range t.shards {
 		t.setShard(i, empty)
 	}
@@ -96,24 +99,41 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	s := *t.shards[i].Load()
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
 	if (t.counts[i]+1)*4*shardCount > len(s)*(2*shardCount+i) {
-		t.keepStrays(s)
-		for group := range t.groupChecks[i] {
-			t.checkGroup(i, group) // the new check words would match any error
-		}
 		s = s.doubled()
-		t.setShard(i, s)
+		t.replaceShard(i, s)
 	}
 	for at := s.home(hash); ; at = (at + 1) & (len(s) - 1) {
 		switch found := cell(s[at].Load()); {
 		case found == 0:
-			value := uint64(newCell(hash, ordinal))
-			s[at].Store(value)
-			t.counts[i]++
-			t.sums[i] += value
-			t.groupChecks[i][at/groupCells] ^= value
+			t.fill(i, at, uint64(newCell(hash, ordinal)))
 			return true
 		case found.matches(hash) && same(found.ordinal()):
 			return false
+		}
+	}
+}
+
+// fill stores a value in an empty cell of shard i.
+func (t *table) fill(i, at int, value uint64) {
+	s := *t.shards[i].Load()
+	s[at].Store(value)
+	t.counts[i]++
+	t.sums[i] += value
+	t.groupChecks[i][at/groupCells] ^= value
+	t.checkReachable(s, value)
+}
+
+// replaceShard replaces shard i by a larger copy. It checks both, since the new check words would match any error.
+func (t *table) replaceShard(i int, larger shard) {
+	old := *t.shards[i].Load()
+	t.keepStrays(old)
+	for group := range t.groupChecks[i] {
+		t.checkGroup(i, group)
+	}
+	t.setShard(i, larger)
+	for at := range old {
+		if value := old[at].Load(); value != 0 {
+			t.checkReachable(larger, value)
 		}
 	}
 }

@@ -82,12 +82,30 @@ and `TestWrongOverdraftsOfNeighboursDoNotCancel` failed before. The check words 
 With ten million accounts on a busy machine, the tree and these checks together raise a read of an account from 0.8 to 2.1 µs, and of an unknown id from 0.25 to 0.5 µs. Execution waits for each read, so the largest, of 1,024 ids, holds it up for 2 ms.
 The time to restore the accounts varied too much to show a change. The tree is kept at every cluster version, so finalising the upgrade has nothing to build.
 
+## A wrong computation in the table
+
+No path in a tree ordered by ordinals can prove that an id is absent, and each replica's table has its own secret seed, so peers cannot compare tables. If a replica computed a wrong hash as it opened or loaded an account,
+every check word matched the wrong cell. That replica's reads then called the account unknown.
+
+**The fix** makes each such computation twice (`internal/ledger/absence.go`). The ids themselves are in the hash tree, which peers confirm.
+
+| The fault | What finds it before "unknown" leaves |
+|---|---|
+| A wrong hash, ordinal or shard at an insertion, or no insertion | Each new id is hashed again, for a second sum of its shard's cells. A read that finds no account compares the two sums. |
+| A cell that is put in the wrong place, or is lost or misplaced as its shard doubles | A search for the cell, as soon as it is written |
+| A wrong hash in the read itself | The check of the absence hashes the id again, and now fails if it finds the account. |
+| A flipped bit in the seed, which hid every account | A check word for the seed |
+
+**The tests.** `TestAWrongHashAtAnInsertionHidesNoAccount` passes as it stood. It and the five tests after it in `checkword_test.go` each fail without their part of the fix.
+
+**The cost** is one more hash for each account that is opened or loaded, and a second pass over a shard that doubles. With three million accounts on a busy machine, the medians of five runs
+to open them, to restore them and to read an unknown id changed by under 4%, which is within their noise. No message, format or state hash changes: 400 seeds gave the same digests as before.
+
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
-- No path in a tree ordered by ordinals can prove that an id is absent, so no peer confirms "unknown account". If a replica computes a wrong hash as it puts an account in its table, every check word matches the wrong cell.
-  That replica's reads then miss the account, until it restarts or an operation names the account's id in full. `TestAWrongHashAtAnInsertionHidesNoAccount` shows it, and is expected to fail.
-  A second replica would have to repeat each such read.
+- No peer confirms "unknown account". The same wrong result, computed twice for one id but not when it is read, would still hide its account from one replica's reads.
+  `TestTheSameWrongHashComputedTwiceHidesNoAccount` shows it, and is expected to fail. A second replica would have to repeat each such read.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
