@@ -24,3 +24,9 @@ cannot tell, and advise nothing that could lose writes. [The runbook](../../docs
 
 **The cost.** From the ninth era on, the control file grows by 4 KB for every 128 eras, and each new era costs one more sync. The list ends at 8,192 eras. Once the log has had an era, a poll has about ten more bytes.
 Earlier builds ignore all of that, so no cluster version is needed.
+
+**Review.** [An independent review](../checks/review-of-the-last-fixes.md) found that power cuts, rot, full disks and a rollback leave the hard state intact. It found three more costs:
+
+- The list is rewritten in place, so a power cut during that write can lose starts that were already stored. They must then come from a peer.
+- A replica mends a damaged list without a log line, and `ledgerlog verify` does not report the damage.
+- A replica that lacks starts, as after a rebuild, compares each peer's whole list with its own, several times, on its loop. One comparison takes 0.1 ms for 100 eras, 11 ms for 1,000, and a second at the limit.

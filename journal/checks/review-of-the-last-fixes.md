@@ -1,0 +1,63 @@
+# A review of the last fixes, and of the tests that changed with them
+
+**Status: current.**
+
+Reviewers had made some fixes of their own, which an independent review then attacked. It found no lost write, wrong answer or stall, and changed no code.
+
+## The attack
+
+| Fix | What was tried | Outcome |
+|---|---|---|
+| [Every era's start is kept](../bugs/stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) | 6,000 stores on a simulated disk, with power cuts, a full disk, rot or unreadable sectors | The hard state always survived, and no start was invented. 19 of 1,070 interrupted stores lost older starts, which must then come from a peer. |
+| | The log of 5bd3f7e1 opened and rewrote a control file with 200 older starts | Both builds read the right state, and the starts survived. |
+| | The outside checker upgraded from 5bd3f7e1, rolled back, upgraded and finalised (seed 9702) | It passed. That run had fewer than nine eras. |
+| | Lists of 30 to 8,200 starts | A peer that knows them all is sent no older one. A whole list takes 28 bytes an era, and the time to compare two grows with the square: see the bug's page. |
+| [A real cluster does not give way early](../bugs/storage-second-cluster-outranks-the-real-one.md) | A build that panics if a replica withstands or objects to a peer, sees a rival, or gives way as a voter. It ran 400 seeds, and 50 with about 34 eras each | It never panicked, so the rules did not touch a cluster that had not forked. |
+| | The outside checker's `lost-branch` (seed 9703) | It passed. Changes of members on both branches were only read. |
+| [The check before "unknown account"](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) | Tables that grew to three million accounts, and four preallocated ones, with a miss before each opening and a concurrent reader; smaller ones under the race detector | No false alarm, also with the further checks of 0043ff84. Reads and insertions share a lock, and the workers of a restore have separate shards. |
+| [A copy pins its target](../bugs/stall-copy-follows-checkpoints-for-ever.md) | Reading only | It pins only once the disk holds what the plan still needs of the last sample. |
+| [A stopped clock](../bugs/protocol-stopped-clock-says-a-slot-is-taken.md) | Reading only | A real twin is still told at each new reading of the clock, which is enough to stop it. |
+| The Go client's [timer](../bugs/client-quiet-client-stays-with-a-frozen-replica.md) and [return](../bugs/client-returns-to-its-replica-in-two-moves.md) | Reading only | The added wait is bounded, and does not apply to a failover. |
+
+## The changed tests
+
+These existing tests, scripts, scenarios and mutants changed between 5bd3f7e1 and 0043ff84. Each verdict is by a reviewer who did not write the change, and most are from reading.
+A test that only lost its mark as expected to fail, only gained cases or assertions, or had its body moved to a helper, is left out. **Looser** means that the test now accepts something that it once refused, or covers less.
+
+### Looser
+
+| Test | Change | Verdict |
+|---|---|---|
+| The outside checker's rule `short-page` | It does not judge a replica while that runs the earlier build | **Looser,** only with `-earlier`. Accepted, since bb8dd17 has that bug. It excuses any earlier build, even one with the fix. |
+| `hostile/late-copies`, `late-copies-at-each-replica` and `late-batches` | `retain_age` is 2,375 ms, and not 3 s, so that history still lasts 3.375 s | **Looser:** delays of 2.5 to 2.8 s fell outside the window. Two new cases of the promise check run `late-copies` and `late-batches` at 3 s, and make up for that. `-at-each-replica` has no such case. |
+| The simulator's seeds | They run without version 3's lower limit on the grace | As strict as before, but **not the rule that ships.** Accepted: with the limit, history would hardly expire in a seed. One test of 40 seeds keeps it, as does the lab. |
+| The lab's full and finite disks (`faultfs`) | Log files began to grow by holes, into which a full disk let them write. That is now refused | Stricter than before that mending, and **slightly looser** than at 5bd3f7e1: a hole is forgotten once its file is closed. A finite disk charges for a hole at once, which a real one does not. Accepted. |
+| `planted/horizon-is-ignored` | Its mutant takes out two checks, since the second masked the first | **Looser** as a test of the checker. Accepted: it was caught in 4 of 4 runs, and a seed catches the old mutant. |
+| `stalest-disk` | It waits one election timeout between a vote and a write | **Looser** by that wait. Accepted: a replica that votes is not yet ready. The first change allowed 10 s, and was tightened. |
+| `TestAClusterWorksWithTheSmallestAcceptedSettings` | At most four clusters run at once | The same steps and limits, under **less load.** Accepted: [that load was an accident](../bugs/check-starves-its-own-clusters.md). |
+| `TestOnlyARemovedPeerIsToldOfItsRemoval` | It sets `Serving` | Was looser; **restored**. It covers both forms. |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAgainstModel` (id index) | A short run goes on after its 12 seeds, until it has reached every rare path | As strict. It checks the same seeds and more, and fails if 80 miss a path. Only a short run's demand that 12 suffice is gone. |
+| The simulator's oracle | No excuse for a wrong balance after the fault `money`, or for "slot taken" beside a stopped clock | Stricter. The new fault `transfer` is drawn only from version 3 on; below that it has a marked test. |
+| `members.txtar` | Version numbers are one higher; one more assertion | As strict: each refusal is still asked for. |
+| `nextversion` | The made-up next version inherits the newest rules | As strict. Otherwise it would switch off version 3's rules. |
+| Four tests of many resumes, in `lostwrites_test.go` and `rival_test.go` | They cut the older starts off their disks | As strict: that keeps the gap which they test. Other tests cover whole lists. |
+| `TestFormatIsStable`, `TestRestore` | A hash for version 3, which changed once before any release; one more assertion | Stricter. The older hash is unchanged. |
+| `TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval` | One case asserted the bug; two more cases | As strict. |
+| `TestAClientThatWasIdleForLongerThanTheWindowFailsOver` | Its cluster reports a limit on history | As strict. It fails without the ping. |
+| `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` (marked) | Its case passes, and moved to an unmarked test; a harder one took its place | As strict. |
+| `straggler-finds-new-members` | Five members, since its swap is now refused | As strict. |
+| `TestWriteRefusesAndStaysFailed` | Files of one block | As strict. |
+| `operate.txtar` | It sleeps 3 s, and not 2, for the longer grace | As strict. |
+| The scripts that salvage, and `blackbox/operators.go` | They name the stopped replicas | As strict. |
+| `TestWholeTrainsThatAllowForJitterBackOff` (new since 5bd3f7e1) | It no longer sets a field that is gone | The same limits. |
+| Mutant `log-outruns-every-follower` | It patches another line | The same bug, and still caught. |
+| Traces 28 and 33, and `removal-waits` | The text of a message | No outcome changed. |
+| Harnesses, `Gateway.FailAll`, `salvage_test.go`, keyed literals, `t.Parallel` | New fields, names and arguments | No check changed. |
+
+`TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires` is new since 5bd3f7e1. It first compared two randomised times, and now has fixed limits.
+The new episodes of the outside checker change the order of episodes for each old seed.
