@@ -318,7 +318,7 @@ These pages record what was run or read at one commit, and what it showed. They 
 - [A review of the tests that changed with the later fixes](checks/review-of-the-later-fixes.md).
   Each changed test with its reviewer's verdict, and a second attack on the reviewers' own fixes. **Current.**
 - [A review of the last fixes, and of the tests that changed with them](checks/review-of-the-last-fixes.md).
-  The reviewers' own fixes held. Each changed test has its verdict, and the looser ones come first. **Current.**
+  It found one more way to set sound data aside. Each changed test has its verdict, and the looser ones come first. **Current.**
 - [An attack on the new rules of the clients' side, taken together](checks/attack-on-the-clients-side.md).
   It found a second payment by a suspended client, and four lesser faults. **Current.**
 - [The correctness fixes cost about 0.7 ms and 9% more processor time, and more while the primary's neighbour is rebuilt](cost-of-the-fixes.md).

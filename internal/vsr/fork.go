@@ -20,8 +20,9 @@ import (
 var ErrReplaced = errors.New("the cluster has lost writes that this disk holds as committed")
 
 // contradictionTimeouts is for how many election timeouts a primary must outlast a contradiction.
-// A primary without a quorum resigns after one.
-const contradictionTimeouts = 3
+// A primary without a quorum resigns after one of its own, which may have grown to three of this replica's.
+// It then sends until its next tick, and a wait of up to one more does not count as a pause.
+const contradictionTimeouts = 4
 
 // A contradiction is evidence that the primary's committed history lacks some of this replica's.
 type contradiction struct {

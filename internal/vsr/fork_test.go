@@ -65,12 +65,12 @@ func (r *forkedReplica) pull(donor Slot, entries []*Entry) {
 	if err := r.Learn(entries); err != nil {
 		r.Contradicted(donor, err)
 	}
-	r.hear(farAhead, 4)
+	r.hear(farAhead, 5)
 }
 
 func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
 	shared, own, newer, older := sharedEntries, ownEntries, newerEntries, olderEntries
-	prepare := func(m Prepare) func(*forkedReplica) { return func(r *forkedReplica) { r.hear(m, 4) } }
+	prepare := func(m Prepare) func(*forkedReplica) { return func(r *forkedReplica) { r.hear(m, 5) } }
 	pull := func(donor Slot, entries []*Entry) func(*forkedReplica) {
 		return func(r *forkedReplica) { r.pull(donor, entries) }
 	}
@@ -92,12 +92,12 @@ func TestAReplicaStopsOnlyForACommittedFork(t *testing.T) {
 		"a peer's branch has the later view":            {pull(2, newer[4:]), nil},
 		"a primary without a quorum has yet to resign":  {func(r *forkedReplica) { r.hear(forked, 2) }, nil},
 		"that primary was frozen for a while":           {func(r *forkedReplica) { r.hear(forked, 1); r.now += time.Minute; r.hear(forked, 1) }, nil},
-		"the primary's roll call has not committed":     {func(r *forkedReplica) { r.primary.Voter = false; r.hear(forked, 4) }, nil},
+		"the primary's roll call has not committed":     {func(r *forkedReplica) { r.primary.Voter = false; r.hear(forked, 5) }, nil},
 		"the primary's contrary entry is uncommitted":   {prepare(Prepare{Previous: newer[0].Point, Commit: 2}), nil},
-		"this replica's clock runs fast":                {func(r *forkedReplica) { r.hearSkewed(forked, 4, 1) }, nil},
-		"the primary's clock runs fast":                 {func(r *forkedReplica) { r.hearSkewed(forked, 1, 4) }, nil},
+		"this replica's clock runs fast":                {func(r *forkedReplica) { r.hearSkewed(forked, 5, 1) }, nil},
+		"the primary's clock runs fast":                 {func(r *forkedReplica) { r.hearSkewed(forked, 1, 5) }, nil},
 		"the primary's slot differed before it led":     {func(r *forkedReplica) { r.enterView(laterView); r.Contradicted(0, ErrReplaced); r.pull(2, nil) }, nil},
-		"only some messages are corrupt":                {func(r *forkedReplica) { r.hear(forked, 1); r.hear(joined, 4) }, nil},
+		"only some messages are corrupt":                {func(r *forkedReplica) { r.hear(forked, 1); r.hear(joined, 5) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newForkedReplica()
@@ -239,6 +239,44 @@ func TestAFlippedBitInTheStartOfAnEraMakesNoRival(t *testing.T) {
 			if starts != (EraStarts{sound}) {
 				t.Fatalf("a peer's start leaves the list as %+v", starts)
 			}
+		}
+	}
+}
+
+// A primary's timeout may grow to three times its followers'. It proposes between its ticks, and so also just after that has run out.
+func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T) {
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c.step("init", []string{"A"})
+	c.step("run", []string{"1s"})
+	primary := c.nodes[0]
+	view, election := primary.replica.State().View, primary.replica.tuning.Election
+	primary.replica.SetElectionTimeout(3 * election)
+	flipped := primary.replica.log.committed.Point
+	flipped.Hash[0] ^= 1
+	flippedAt := c.now + 3*tickInterval + 2*time.Millisecond
+	for end := c.now + 5*election; c.now < end; {
+		c.now += time.Millisecond
+		c.input(primary, func(r *Replica) {
+			if r.Accepting() {
+				r.Propose(KindOperations, []byte("w"))
+			}
+		})
+		for i, e := range c.queue {
+			if m, ok := e.Message.(Prepare); ok && m.View == view && c.now >= flippedAt {
+				m.Previous, m.Entries = flipped, nil
+				c.queue[i].Message = m
+			}
+		}
+		c.settle()
+		if c.now%tickInterval == 0 {
+			for _, n := range c.nodes {
+				c.input(n, (*Replica).Tick)
+			}
+		}
+	}
+	for _, n := range c.nodes {
+		if n.replica == nil {
+			t.Errorf("replica %d has stopped", n.slot)
 		}
 	}
 }

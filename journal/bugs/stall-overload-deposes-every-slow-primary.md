@@ -24,4 +24,4 @@ That only moves the limit, and it makes entries smaller in every cluster, so it 
 `TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow` has it at 9 Mbit/s, and is expected to fail.
 
 **Review.** At 18 Mbit/s the gap is chaotic. An independent review saw over 5 s after a small change in the timing of probes, with three new primaries in a row stepping down before their first commit.
-A new primary now has the longest timeout until that commit. Over 16 timings, the longest gap was then 1.7 to 4.4 s, so the margin is still small.
+A new primary now has the longest timeout from a quorum's first answer until that commit. Over 16 timings, the longest gap was then 1.7 to 4.4 s, so the margin is still small.

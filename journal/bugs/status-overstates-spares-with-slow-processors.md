@@ -32,3 +32,4 @@ In such a surge most writes are still refused as overloaded, so one client may n
 A later review ran 60 surges with other seeds, at 42% to 60%. In four of them the new primary stepped down once, and was elected again within 0.2 s. Its followers had been idle during the election, so its timeout had not grown,
 and their first turn over the backlog took longer than 0.4 s. Writes stopped for at most 2.9 s. A new primary now has the longest timeout until its first entry commits
 (`TestANewPrimaryHasTheLongestTimeoutUntilItsFirstEntryCommits`). So one that is cut off in that moment steps down up to 0.8 s later.
+The longer timeout counts only from a quorum's first answer in the view. A further review paused the followers before that answer, and the new primary still stepped down after 0.41 s. So this narrows the case, and does not close it.

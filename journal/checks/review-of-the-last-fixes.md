@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-Reviewers had made some fixes of their own, which an independent review then attacked. It found no lost write, wrong answer or stall, and changed no code.
+Reviewers had made some fixes of their own, which an independent review then attacked. It found one fault, which is fixed: [sound followers could set their data aside](../bugs/storage-sound-replicas-set-their-data-aside.md) beside a corrupt primary whose timeout had grown.
 
 ## The attack
 
@@ -18,6 +18,9 @@ Reviewers had made some fixes of their own, which an independent review then att
 | [A copy pins its target](../bugs/stall-copy-follows-checkpoints-for-ever.md) | Reading only | It pins only once the disk holds what the plan still needs of the last sample. |
 | [A stopped clock](../bugs/protocol-stopped-clock-says-a-slot-is-taken.md) | Reading only | A real twin is still told at each new reading of the clock, which is enough to stop it. |
 | The Go client's [timer](../bugs/client-quiet-client-stays-with-a-frozen-replica.md) and [return](../bugs/client-returns-to-its-replica-in-two-moves.md) | Reading only | The added wait is bounded, and does not apply to a failover. |
+| [A new primary's longer timeout](../bugs/status-overstates-spares-with-slow-processors.md) | Followers were paused just after an election; a primary with that timeout sent a wrong hash | It has no effect before a quorum's first answer. It also led to the fault above, which a timeout grown by slow links could cause before. |
+| [Dates after a stall](../bugs/clock-stalled-primary-dates-entries-early.md) | Reading only | The read that holds writes is repeated in each new view, and an old reading lasts no longer than any other. |
+| The pull's window, trains that are sent together, and trials under jitter | Reading only | No fault found. |
 
 ## The changed tests
 
@@ -58,6 +61,9 @@ A test that only lost its mark as expected to fail, only gained cases or asserti
 | Mutant `log-outruns-every-follower` | It patches another line | The same bug, and still caught. |
 | Traces 28 and 33, and `removal-waits` | The text of a message | No outcome changed. |
 | Harnesses, `Gateway.FailAll`, `salvage_test.go`, keyed literals, `t.Parallel` | New fields, names and arguments | No check changed. |
+
+This review changed one test itself, and **nobody else has checked that.** Each wait of four timeouts in `TestAReplicaStopsOnlyForACommittedFork` is now five, as the rule's own wait grew by one.
+That is **looser** by one timeout where a replica must stop, and stricter where it must not.
 
 `TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires` is new since 5bd3f7e1. It first compared two randomised times, and now has fixed limits.
 The new episodes of the outside checker change the order of episodes for each old seed.
