@@ -3,7 +3,7 @@
 **Status: current.**
 
 We keep a fix even if it costs speed. This page records what [the fixes](bugs/README.md) between bb8dd17 ("old") and 7e0537f ("new") cost together.
-Later fixes were not measured, and no cost was traced to a single fix.
+[The last fixes](#the-last-fixes) were measured separately. Only one cost was traced to a single fix.
 
 - At the reference load, p50 rose from 4.7 to 5.4 ms, and the busiest replica's cores from 2.45 to 2.67.
 - A rebuild takes about as long as it did.
@@ -72,3 +72,16 @@ the new p99 during that rebuild, 16.8 ms, is twice the new p99 of `steady`. That
 
 During the neighbour's rebuild, p50 in the primary's site is about the same as in the near site (9.3 and 9.5 ms), where it used to be 3 ms lower (4.8 and 7.9 ms).
 The cause is [the wait for a second replica's hash](bugs/promise-neighbours-rebuild-adds-a-round-trip.md), which costs a round trip to the near site while the neighbour is away.
+
+## The last fixes
+
+The same `steady` and `rebuild` ran at 5bd3f7e and at 465236d, alternately and three times each. Between those commits came the accounts' hash tree, the pull's new window and the log's growth in steps.
+The host was busy, and every difference lies within the noise. So these runs exclude only a large cost.
+
+| | 5bd3f7e | 465236d |
+|---|---|---|
+| `steady`, p50 | 7.55 (5.76 to 9.92) | 6.72 (6.66 to 10.9) |
+| `steady`, p99 | 16.3 (9.02 to 19.7) | 12.6 (10.9 to 26.1) |
+| `steady`, cores on the busiest replica | 2.45 (2.14 to 2.78) | 2.58 (2.15 to 2.69) |
+| `rebuild`, votes after, s | 22.8 (21.2 to 25.5) | 20.8 (20.7 to 22.1) |
+| `rebuild`, p99 during | 23.6 (16.5 to 38.1) | 14.8 (12.2 to 24.4) |

@@ -32,7 +32,7 @@ A test that only lost its mark as expected to fail, only gained cases or asserti
 | Test | Change | Verdict |
 |---|---|---|
 | The outside checker's rule `short-page` | It does not judge a replica while that runs the earlier build | **Looser,** only with `-earlier`. Accepted, since bb8dd17 has that bug. It excuses any earlier build, even one with the fix. |
-| `hostile/late-copies`, `late-copies-at-each-replica` and `late-batches` | `retain_age` is 2,375 ms, and not 3 s, so that history still lasts 3.375 s | **Looser:** delays of 2.5 to 2.8 s fell outside the window. Two new cases of the promise check run `late-copies` and `late-batches` at 3 s, and make up for that. `-at-each-replica` has no such case. |
+| `hostile/late-copies`, `late-copies-at-each-replica` and `late-batches` | `retain_age` is 2,375 ms, and not 3 s, so that history still lasts 3.375 s | **Looser:** delays of 2.5 to 2.8 s fell outside the window. Two new cases of the promise check run `late-copies` and `late-batches` at 3 s, and make up for that. `-at-each-replica` was given such a case after this review. |
 | The simulator's seeds | They run without version 3's lower limit on the grace | As strict as before, but **not the rule that ships.** Accepted: with the limit, history would hardly expire in a seed. One test of 40 seeds keeps it, as does the lab. |
 | The lab's full and finite disks (`faultfs`) | Log files began to grow by holes, into which a full disk let them write. That is now refused | Stricter than before that mending, and **slightly looser** than at 5bd3f7e1: a hole is forgotten once its file is closed. A finite disk charges for a hole at once, which a real one does not. Accepted. |
 | `planted/horizon-is-ignored` | Its mutant takes out two checks, since the second masked the first | **Looser** as a test of the checker. Accepted: it was caught in 4 of 4 runs, and a seed catches the old mutant. |
