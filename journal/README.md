@@ -311,6 +311,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   Five more bugs, the cause of each failed run, and the limits that had never been run. **Current.**
 - [The outside checker with real upgrades, and a walk through the runbooks](checks/checks-with-upgrades-and-runbooks.md).
   One stall without end, and six small faults in commands and documents. **Current.**
+- [The outside checker and the original reproductions, after the last fixes](checks/checks-after-the-last-fixes.md).
+  Only the run that aims at the open fork lost a write. A stall follows that fork, and a stuttering primary may stay. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
