@@ -15,4 +15,4 @@ After a stall of over an election timeout, a replica proposes no write until a q
 
 **Tests.** `TestAPrimaryThatWasPausedDatesEntriesCorrectly` and `TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly` make neither allowance. Both fail without the fix, and the second fails with its first half alone.
 
-**Cost.** A primary that keeps its place through such a stall holds writes for one more round trip.
+**Cost.** A primary that keeps its place through such a stall holds writes for one more round trip. One that stalls again within each such round trip [proposes nothing](stall-stuttering-primary-is-replaced-late.md) until it is replaced.
