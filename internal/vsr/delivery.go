@@ -25,11 +25,14 @@ func (r *Replica) Delivery(slot Slot) (d Delivery) {
 
 // noteReceived records the end of a follower's log, if that is in this log.
 func (r *Replica) noteReceived(f *follower, head Point) {
+	if head == r.log.head() {
+		f.movedAt = r.now
+	}
 	if !r.log.has(head) || head.Index <= f.received {
 		return
 	}
 	if !f.paused && f.received >= r.log.start.Index && f.received != 0 {
 		f.receivedBytes += r.log.bytesThrough(head.Index) - r.log.bytesThrough(f.received)
 	}
-	f.received = head.Index
+	f.received, f.movedAt = head.Index, r.now
 }

@@ -84,6 +84,29 @@ func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
 	}
 }
 
+// The two followers are a quorum, but the primary hears only one, and its entries reach neither.
+// That one still answers keepalives, which jitter makes last longer.
+func TestAHandoverEndsWhenEntriesStopReachingTheSuccessor(t *testing.T) {
+	for name, begin := range map[string]func(*world, route, int) func(){
+		"lost":    (*world).loseLargeFrames,
+		"blocked": (*world).blockLargeFrames,
+	} {
+		t.Run("large frames are "+name, func(t *testing.T) {
+			c := newGreyCluster(3, 0)
+			c.net.jitter = 5 * time.Millisecond
+			c.serve(greyLoad, time.Second)
+			primary, successor, unheard := c.primary(), c.follower(1), c.follower(2)
+			c.gateways &^= only(primary.slot)
+			c.loseFrames(route{only(unheard.slot), only(primary.slot), allClasses}, 1)
+			begin(c.world, c.outOf(primary.slot), 400)
+			if took := c.serve(greyLoad, 3*progressBound); took > progressBound {
+				t.Errorf("%d and %d are sound, and a write that was sent %v after the fault began failed\n  %s",
+					successor.slot, unheard.slot, took, c.describeAll())
+			}
+		})
+	}
+}
+
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 	c := newGreyCluster(5, 0)
