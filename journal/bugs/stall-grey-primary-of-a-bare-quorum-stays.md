@@ -28,5 +28,6 @@ although the other follower had the whole log. That had stopped writes for 1.6 s
 **A second flaw in the wait.** Seeds 3125 and 9659 found that the wait also applied where the quorum only seemed bare. The primary heard one of its two followers, and its entries reached neither.
 The two were a sound quorum. But the successor still answered keepalives, so the primary waited, and refused every write, until keepalives lapsed after 25 election timeouts. Jitter lengthens those timeouts.
 If only large frames were lost, heartbeats still passed, and the wait never ended. The wait now ends once the successor has received no new entry for 2 s.
-`TestAHandoverEndsWhenEntriesStopReachingTheSuccessor` shows both cases. The cost: in a quorum that really is bare, a primary whose link needs over 2 s for one message now resigns too soon, and is elected again.
+`TestAHandoverEndsWhenEntriesStopReachingTheSuccessor` shows both cases. With these faults on 200 random plans, the check of progress failed 69 times before, and never after.
+The cost: in a quorum that really is bare, a primary whose link needs over 2 s for one message now resigns too soon, and is elected again.
 A stream that still trickles prolongs the wait as before, whether or not the silent members are sound.

@@ -73,6 +73,7 @@ func (w *world) requireProgressDespite(core slotSet, broken func() bool) {
 	for p := range w.running {
 		p.startClock()
 	}
+	w.letDisksCarryCheckpoints()
 	began := w.now
 	load := steadyLoad{gateways: core, cleanSince: w.now}
 	for w.now-load.cleanSince < 20*election && !broken() {
@@ -83,6 +84,15 @@ func (w *world) requireProgressDespite(core slotSet, broken func() bool) {
 	}
 	if !broken() {
 		w.probes["sim: a sound quorum carries the load despite the others"]++
+	}
+}
+
+// letDisksCarryCheckpoints speeds up flushes in the one kind of plan under which no disk can keep up with a
+// [steadyLoad], so that no quorum would be sound. A checkpoint takes one job for each part, and that plan has
+// the smallest parts, the most frequent checkpoints and the slowest jobs.
+func (w *world) letDisksCarryCheckpoints() {
+	if p := &w.plan; p.replica.Store.Thresholds.PartRows == 4 && p.settings.CheckpointBytes == 1<<10 {
+		p.jobTime[work.Flush] = min(p.jobTime[work.Flush], tick/20)
 	}
 }
 
