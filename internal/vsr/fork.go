@@ -27,6 +27,7 @@ const contradictionTimeouts = 4
 // A contradiction is evidence that the primary's committed history lacks some of this replica's.
 type contradiction struct {
 	cause error // matches ErrReplaced; nil if there is no evidence
+	rival bool  // the primary has committed an entry of an era that this log has skipped
 	// These say since when the primary has been heard, as a voter and without a break, despite the evidence.
 	since     time.Duration // on this replica's clock
 	sinceSent time.Duration // on the primary's clock
@@ -61,6 +62,7 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	u.commit = max(u.commit, m.Commit)
 	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
+		c.rival = c.rival || r.lineage().skips(theirs.View.Era())
 	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
 		*c, r.excludedFrom = contradiction{}, 0 // the primary holds all that this replica has committed
 	}
@@ -82,7 +84,8 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 // voter cannot object. The voter gives up its seat first, and the primary must outlast the evidence once more.
 func (r *Replica) giveWay(m Prepare) {
 	c := &r.upstream.contradiction
-	mayBeSecond := m.View.Era() > r.log.committed.View.Era() || r.branches.shunned.Has(r.primaryOf(m.View))
+	rival := c.rival || r.branches.shunned.Has(r.primaryOf(m.View)) // a voter may have had no report
+	mayBeSecond := rival || m.View.Era() > r.log.committed.View.Era()
 	if r.voter && mayBeSecond {
 		r.reincarnate()
 		c.since, c.sinceSent = r.now, m.Sent

@@ -214,6 +214,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds |
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed |
+| [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good |
@@ -231,7 +232,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two |
 | [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost |
-| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | fixed | With eras, a second cluster on old disks always displaced the real one when they met |
+| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside |
 | [storage-undone-resume-excludes-a-sound-replica](storage-undone-resume-excludes-a-sound-replica.md) | fixed | The stored start of an era outlived a resume that was undone, and could make a sound replica set its data aside |
 | [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing |

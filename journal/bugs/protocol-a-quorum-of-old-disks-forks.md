@@ -25,7 +25,7 @@ if the images are from a moment when two seats were vacant. The primary cannot k
 
 **Tests.** The scripts above and `changes-that-old-disks-miss`, `TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted`, and the command's script `old-disks`.
 `TestAQuorumOfOldDisksStartsNoSecondCluster` has the cases with images, and is expected to fail.
-[When the two sides meet](storage-second-cluster-outranks-the-real-one.md), the real one keeps its data as long as it has a quorum of its own. Writes that the second one has taken meanwhile are on another branch.
+[When the two sides meet](storage-second-cluster-outranks-the-real-one.md), the real one keeps its data as long as it has a quorum of its own, with the exceptions on that page. [Both may stall.](stall-second-cluster-halts-the-real-one.md) Writes that the second one has taken meanwhile are on another branch.
 
 **Cost.** `member add` and `member demote` always need the flag, and a replica that is upgraded loses its `cold_start_wait` until it is given the flag. There is a new cluster version, and up to 18 bytes in a roster for each vacant seat.
 An old image in a vacant seat no longer counts toward a restart, if it is from before that slot's last wipe.

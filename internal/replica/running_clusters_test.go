@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The two sides of a secondCluster. Both are running when they meet.
+var (
+	shrunkSide  = vsr.FirstSlots(2)
+	resumedSide = vsr.FirstSlots(5) &^ shrunkSide
+)
+
+// meetDuringElection ends the partition while the resumed side has no primary. Its polls then bring proof of the fork.
+func (c secondCluster) meetDuringElection() {
+	c.hubs = shrunkSide // so the others cannot reach each other
+	c.runFor(time.Second)
+	for slot := range resumedSide.All {
+		c.machines[slot].distance = 20 * ms
+	}
+	c.hubs = 0
+	c.requireNoLoss()
+}
+
+func TestARunningClusterGoesOnBesideASecondOneThatIsElecting(t *testing.T) {
+	knownbug.Open(t, "stall-second-cluster-halts-the-real-one")
+	t.Parallel()
+	c := newSecondCluster(t)
+	c.meetDuringElection()
+	if !c.within(10*time.Second, c.takesWrites) {
+		t.Error("the real cluster takes no writes")
+	}
+}
+
+// payOnResumedSide gives the same events another meaning. The resumed side is the real cluster, which went on after a
+// power cut without two machines. The shrunk side was restored from snapshots of all five, and so began no era.
+func (c secondCluster) payOnResumedSide() (acknowledged vsr.Point) {
+	primary, committed := c.machines[c.machines[2].replica.state.Primary], false
+	primary.write(func(time.Duration) { committed = true })
+	if !c.within(time.Second, func() bool { return committed }) {
+		c.t.Fatal("a write has not committed")
+	}
+	return primary.replica.state.Commit
+}
+
+func (c secondCluster) requireResumedSideKeeps(acknowledged vsr.Point) {
+	c.t.Helper()
+	for _, m := range c.machines {
+		r := m.replica
+		if r.Err() == nil && r.protocol.Accepting() && !r.log.Has(acknowledged) {
+			c.t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, acknowledged)
+		}
+		if r.Err() != nil && resumedSide.Has(m.slot) {
+			c.t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
+		}
+	}
+}
+
+func TestALongerCopyDoesNotDisplaceAResumedClusterThatIsElecting(t *testing.T) {
+	t.Parallel()
+	c := newSecondCluster(t)
+	acknowledged := c.payOnResumedSide()
+	c.meetDuringElection()
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+func TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	c := newSecondCluster(t)
+	acknowledged := c.payOnResumedSide()
+	c.requireNoLoss()
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+// The operator follows the runbook.
+func TestAnOperatorChoosesBetweenTwoRunningClusters(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		kept      vsr.SlotSet
+		lostVotes bool
+	}{
+		"the shrunk":                    {kept: shrunkSide},
+		"the shrunk, without its votes": {kept: shrunkSide, lostVotes: true},
+		"the resumed":                   {kept: resumedSide},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newSecondCluster(t)
+			acknowledged := c.payOnResumedSide()
+			if test.kept == shrunkSide {
+				acknowledged = c.acknowledged
+			}
+			c.meetDuringElection()
+			if test.lostVotes {
+				c.restartReal()
+				c.runFor(5 * time.Second)
+			}
+			c.requireTwoBranchesAreReported()
+			c.goOnWithout(vsr.FirstSlots(5) &^ test.kept)
+			for _, m := range c.machines {
+				if r := m.replica; r.Err() != nil || !r.log.Has(acknowledged) || r.state.Disputing != 0 {
+					t.Errorf("replica %d has not joined the chosen branch: %v, %q", m.slot, r.Err(), r.Status().Notice)
+				}
+			}
+		})
+	}
+}
+
+// goOnWithout stops some machines, resumes without them if need be, and then has them return empty.
+func (c secondCluster) goOnWithout(stopped vsr.SlotSet) {
+	c.cutOff = stopped
+	for slot := range stopped.All {
+		c.start(slot, memfs.New())
+	}
+	if !c.within(10*time.Second, c.takesWrites) {
+		c.resume(stopped)
+	}
+	c.pay(1)
+	c.cutOff = 0
+	c.runFor(10 * time.Second)
+	c.pay(1)
+}
+
+// The second cluster elects a primary in the real one's era so soon that the real voters never poll, and get no report.
+func TestASecondClusterThatElectsAtOnceDoesNotDisplaceItsRival(t *testing.T) {
+	t.Parallel()
+	c := newSecondCluster(t)
+	c.restartReal()
+	c.resume(vsr.SetOf(2) | vsr.SetOf(3) | vsr.SetOf(4))
+	c.lengthenSecond()
+	for slot := range shrunkSide.All {
+		c.machines[slot].distance = 30 * ms
+	}
+	c.requireNoLoss()
+}
