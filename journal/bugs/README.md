@@ -214,6 +214,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds |
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed |
+| [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | open | A primary that loses its large frames, and hears few followers, is now and then not replaced |
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led |

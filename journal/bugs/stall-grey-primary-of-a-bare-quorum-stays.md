@@ -18,7 +18,7 @@ A handover in a bare quorum also waits until some follower has the whole log, si
 If the backlog reaches no follower at all, they fail until the link is mended or another member returns.
 No quorum is sound here, so the bound of 5 s does not apply.
 
-**What remains.** On a link of 55 KB/s, writes fail for 25 s or more, although the link could carry the backlog in about 10 s. The primary loses its quorum while its entries are still in the link's queue.
+**What remains.** On a link of 40 KB/s, writes fail for 36 to 57 s, although the link could carry the backlog in about 14 s. At 30 KB/s they still failed after a minute. The primary loses its quorum while its entries are still in the link's queue.
 Only it can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view, and each new view must wait behind them and send them again.
 No fix has been tried: to accept entries from an earlier view would change the protocol. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` is expected to fail.
 

@@ -21,7 +21,7 @@ The next primary has earned a window as a follower, and does the same. At 9 Mbit
 That only moves the limit, and it makes entries smaller in every cluster, so it was not kept.
 
 **Tests.** `TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload` has the schedule at 18 Mbit/s. It fails at bb8dd17 and passes now.
-`TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow` has it at 9 Mbit/s, and is expected to fail.
+`TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow` has it at 9 and at 4.5 Mbit/s, and is expected to fail. Since later fixes, only the second of those fails.
 
 **Review.** At 18 Mbit/s the gap is chaotic. An independent review saw over 5 s after a small change in the timing of probes, with three new primaries in a row stepping down before their first commit.
 A new primary now has the longest timeout from a quorum's first answer until that commit. Over 16 timings, the longest gap was then 1.7 to 4.4 s, so the margin is still small.

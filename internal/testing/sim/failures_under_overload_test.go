@@ -18,6 +18,7 @@ func TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload(t *testin
 func TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow(t *testing.T) {
 	knownbug.Open(t, "stall-overload-deposes-every-slow-primary")
 	restartAndPauseUnderOverload(t, 50, linkCapacity)
+	restartAndPauseUnderOverload(t, 25, linkCapacity)
 }
 
 func restartAndPauseUnderOverload(t *testing.T, percent, rate int) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -46,19 +47,21 @@ func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
 	}
 }
 
-// The link could carry the primary's backlog to both followers in about 10 s.
+// These links could carry the primary's backlog to both followers in about 10 and 14 s.
 func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	const bound = 4 * progressBound
-	c := newGreyCluster(5, 0)
-	for _, m := range []*machine{c.follower(3), c.follower(4)} {
-		c.kill(m, killed)
-		c.isolate(only(m.slot)) // so that frames for it take none of the link
-	}
-	c.serve(greyLoad, 3*time.Second)
-	c.thinLink(c.outOf(c.primary().slot), 55_000)
-	if took := c.serve(greyLoad, 2*bound); took > bound {
-		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	for _, rate := range []int64{55_000, 40_000} {
+		c := newGreyCluster(5, 0)
+		for _, m := range []*machine{c.follower(3), c.follower(4)} {
+			c.kill(m, killed)
+			c.isolate(only(m.slot)) // so that frames for it take none of the link
+		}
+		c.serve(greyLoad, 3*time.Second)
+		c.thinLink(c.outOf(c.primary().slot), rate)
+		if took := c.serve(greyLoad, 2*bound); took > bound {
+			t.Errorf("at %d bytes a second, a write that was sent %v after the fault began failed\n  %s", rate, took, c.describeAll())
+		}
 	}
 }
 
@@ -165,4 +168,56 @@ func TestANearReplicaWithoutASpareDoesNotLeadAgain(t *testing.T) {
 	if took := c.serve(greyLoad, 20*time.Second); took > 0 || c.view() != view || c.primary() == hub {
 		t.Errorf("writes failed for %v, and the view went from %d to %d", took, view, c.view())
 	}
+}
+
+// The primary's large frames reach nobody, and it hears too few followers to learn that from them. Most plans replace it in time.
+func TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced(t *testing.T) {
+	knownbug.Open(t, "stall-primary-that-loses-large-frames-may-stay")
+	for _, seed := range []uint64{289, 329, 446} {
+		random := rand.New(rand.NewPCG(seed, 7))
+		p := drawPlan(random)
+		p.drawThresholds(seed)
+		p.drawMembership(seed)
+		p.drawUpgrade(seed)
+		p.drawColdStart(seed)
+		w := newWorld(p, random, nil)
+		if violation := w.catchViolation(w.loseLargeFramesOfAHalfDeafPrimary); violation != nil {
+			t.Errorf("plan %d: %v", seed, violation)
+		}
+		for p := range w.running {
+			p.dead = true
+			_ = w.catchViolation(p.abandonJobs)
+		}
+	}
+}
+
+func (w *world) loseLargeFramesOfAHalfDeafPrimary() {
+	w.supervised = true
+	for _, m := range w.machines {
+		w.start(m, 0)
+	}
+	w.heal()
+	w.spawn(w.founder)
+	w.runUntil(livenessTimeout, w.founded)
+	w.runFor(3 * time.Second)
+
+	primary, minority := w.primary().slot, w.members().size()/2
+	core := w.some(minority+1, w.members()&^only(primary))
+	load := steadyLoad{gateways: core, memoBytes: 500}
+	for range 20 + w.rand.IntN(20) {
+		load.step(w)
+	}
+	w.loseFrames(route{w.some(minority, core), only(primary), allClasses}, 1)
+	pick(w.rand, w.loseLargeFrames, w.blockLargeFrames)(w.outOf(primary), 400)
+	for range 5 {
+		load.step(w)
+	}
+	w.requireProgressDespite(core, func() bool {
+		for slot := range core.each {
+			if w.seated(slot) && !w.quorumByOwnLog(slot, core) {
+				return true
+			}
+		}
+		return false
+	})
 }
