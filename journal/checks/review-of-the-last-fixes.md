@@ -67,3 +67,13 @@ That is **looser** by one timeout where a replica must stop, and stricter where 
 
 `TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires` is new since 5bd3f7e1. It first compared two randomised times, and now has fixed limits.
 The new episodes of the outside checker change the order of episodes for each old seed.
+
+## Later changes
+
+Another reviewer, who wrote none of the three, checked these.
+
+| Change | What was tried | Verdict |
+|---|---|---|
+| [The check of progress speeds up flushes in some plans](../bugs/check-calls-an-overloaded-quorum-sound.md) | Controls with no fault, also at 5bd3f7e1; the digests of every touched seed; two mutants | The test was wrong: with no fault, seed 9134's disks give out before the check's 5 s are over. The first replacement was **looser** for eight seeds that had passed. It was narrowed, and now changes only seed 9134 of CI's 9,600. The reviewer wrote that condition, and **nobody else has checked it.** |
+| [A handover's wait ends once entries stop arriving](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md) | Reading only | No fault found. It only lets a primary resign sooner, which is always safe. As before, the wait has no limit of its own while the successor answers and has received every entry, but has not flushed them. |
+| The monitor's rule for a primary that runs only for moments | Reading only | No fault found. One pause still counts for at most half of the patience, and the symptom that lingers does not feed the verdict. |

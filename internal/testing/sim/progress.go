@@ -73,10 +73,10 @@ func (w *world) requireProgressDespite(core slotSet, broken func() bool) {
 	for p := range w.running {
 		p.startClock()
 	}
-	w.letDisksCarryCheckpoints()
 	began := w.now
 	load := steadyLoad{gateways: core, cleanSince: w.now}
 	for w.now-load.cleanSince < 20*election && !broken() {
+		w.letDisksCarryCheckpoints()
 		load.step(w)
 		if load.cleanSince > began+progressBound {
 			violate(progress, "%v are sound, and after %v a write was %s\n  %s", core, load.cleanSince-began, load.lastFailure, w.describeAll())
@@ -87,11 +87,13 @@ func (w *world) requireProgressDespite(core slotSet, broken func() bool) {
 	}
 }
 
-// letDisksCarryCheckpoints speeds up flushes in the one kind of plan under which no disk can keep up with a
-// [steadyLoad], so that no quorum would be sound. A checkpoint takes one job for each part, and that plan has
-// the smallest parts, the most frequent checkpoints and the slowest jobs.
+// letDisksCarryCheckpoints speeds up flushes once no disk can keep up with a [steadyLoad], so that no quorum
+// would be sound. A checkpoint takes one job for each part, and the load opens an account with every write.
+// With the smallest parts, the most frequent checkpoints and the slowest jobs, a checkpoint of 250 accounts
+// takes twice as long as the load needs to make the next one due.
 func (w *world) letDisksCarryCheckpoints() {
-	if p := &w.plan; p.replica.Store.Thresholds.PartRows == 4 && p.settings.CheckpointBytes == 1<<10 {
+	p, accounts := &w.plan, len(w.oracle.reference.model.accounts)
+	if p.replica.Store.Thresholds.PartRows == 4 && p.settings.CheckpointBytes == 1<<10 && accounts >= 250 {
 		p.jobTime[work.Flush] = min(p.jobTime[work.Flush], tick/20)
 	}
 }
