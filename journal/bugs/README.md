@@ -221,7 +221,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good |
 | [stall-stream-stays-at-the-edge-of-memory](stall-stream-stays-at-the-edge-of-memory.md) | fixed | A distant replica could follow the stream for ever without a vote, as far behind as the primary's memory reaches |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended |
-| [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | open | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is |
+| [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | partly fixed | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is |
 | [status-blames-the-salvaged-replica](status-blames-the-salvaged-replica.md) | fixed | After a salvage, `status` blames the salvaged replica if another still runs on its old directory |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow |

@@ -1,12 +1,12 @@
 # A primary that runs only for moments between pauses may be replaced late, and writes fail until it is
 
-**Status: open.**
+**Status: partly fixed.**
 
 **How it showed.** An independent check stopped the primary for 402 ms and let it run for 39 ms, over and over, on a heavily loaded machine (`blackbox/run -seed 9709 -only stutter`).
 It was still the primary after 7 s, and 20 of 64 writes failed after the promised 5 s. The simulator shows the same with 15 to 20 ms of jitter on every link.
 
-**Cause.** Jitter makes the election timeout longer than the pauses, so only the progress monitor can replace the primary. It counts a turn of the loop as crawling only from 450 ms, and only at the one tick that follows the pause.
-A successor's trial that passes at any other tick finds no reason to hand over, and is forgotten. What is left is the check of the links, which succeeds by chance.
+**Cause.** Jitter makes the election timeout longer than the pauses, so only the progress monitor can replace the primary. It counted a turn of the loop as crawling only from 450 ms, and only at the one tick that followed the pause.
+A successor's trial that passed at any other tick found no reason to hand over, and was forgotten. What was left was the check of the links, which succeeds by chance.
 
 That gap is old, but [the fix for the dates of entries](clock-stalled-primary-dates-entries-early.md) made it cost more. After each pause of over 400 ms, the primary proposes nothing until a quorum has answered it.
 If it is paused again before that, it must ask again, so it may propose nothing at all. In 112 simulated runs, with pauses of 380 to 500 ms:
@@ -19,7 +19,13 @@ If it is paused again before that, it must ask again, so it may propose nothing 
 
 The wait stays, because without it receipts have wrong times.
 
-**What was tried.** If a turn counts as crawling from 300 ms, and for 100 ms afterwards, all 112 runs replace the primary within 2.3 s, and no late write fails.
-That has not been tested where [every replica is short of processors](stall-overload-deposes-every-slow-primary.md), and it may depose more primaries there.
+**Fix.** A turn counts as crawling from 400 ms, and stays a reason to hand over for 100 ms afterwards. The verdict on execution must still hold, and the successor must still pass its trial.
+All 84 of those runs with pauses of over 400 ms now replace the primary in about 2.3 s or less, and no late write fails.
 
-**Test.** `TestNoLateWriteFailsBesideAPrimaryThatRunsOnlyForMoments` in the simulator, which is expected to fail: `scripts/known-bugs -v stall-stuttering-primary-is-replaced-late`. Of its 28 cases 9 fail, and 2 did at 5bd3f7e1.
+**Test.** `TestNoLateWriteFailsBesideAPrimaryThatRunsOnlyForMoments` in the simulator. Without the fix 9 of its 28 cases fail, and 2 did at 5bd3f7e1.
+
+**Cost.** A replica whose loop stalls for 400 to 450 ms three times in close succession is now called slow, and sends its clients away for a while.
+
+**What remains.** With shorter pauses the primary may still stay. It goes on committing, but under heavy jitter a write can take just over a second.
+`TestNoLateWriteFailsBesideAPrimaryWithManyShorterPauses` is expected to fail: `scripts/known-bugs -v stall-stuttering-primary-is-replaced-late`.
+A limit of 300 ms replaced the primary in all 112 runs. It was not kept, because it is untested where [every replica is short of processors](stall-overload-deposes-every-slow-primary.md).

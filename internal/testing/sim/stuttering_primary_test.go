@@ -10,19 +10,29 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-// The jitter makes the election timeout longer than the pauses, so only the progress monitor can replace this primary.
-// Whether it does in time is a matter of chance, so the fault begins at several moments.
 func TestNoLateWriteFailsBesideAPrimaryThatRunsOnlyForMoments(t *testing.T) {
+	requireNoLateFailureBesideStutter(t, 20*time.Millisecond, 402*time.Millisecond, 500*time.Millisecond)
+}
+
+// These pauses are too short for the loop to count as crawling.
+func TestNoLateWriteFailsBesideAPrimaryWithManyShorterPauses(t *testing.T) {
 	knownbug.Open(t, "stall-stuttering-primary-is-replaced-late")
+	requireNoLateFailureBesideStutter(t, 30*time.Millisecond, 380*time.Millisecond, 390*time.Millisecond)
+}
+
+// The jitter makes the election timeout longer than the pauses, so only the progress monitor can replace the primary.
+// Whether it does in time may be a matter of chance, so the fault begins at several moments.
+func requireNoLateFailureBesideStutter(t *testing.T, jitter time.Duration, pauses ...time.Duration) {
+	t.Helper()
 	const ms = time.Millisecond
-	for _, paused := range []time.Duration{402 * ms, 500 * ms} {
+	for _, paused := range pauses {
 		for _, running := range []time.Duration{20 * ms, 40 * ms} {
 			for after := time.Duration(0); after < 98*ms; after += 14 * ms {
 				t.Run(fmt.Sprintf("paused %v, running %v, after %v", paused, running, after), func(t *testing.T) {
 					t.Parallel()
 					c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
 					defer c.abandon()
-					c.net.jitter = 20 * ms
+					c.net.jitter = jitter
 					c.offer(20, 2*time.Second+after)
 					primary := c.primary()
 					c.stutter(primary, paused, running)
