@@ -28,7 +28,7 @@ When the two sides of seed 9110 met, all five replicas stalled until the run end
 The real cluster had never stopped, had committed more, and won the election. A second later the second cluster's voters gave up their seats and objected, and the real primary resigned. No replica set its data aside.
 
 This is a side effect of 9183c3f8, which [keeps a real cluster from giving way](../bugs/storage-second-cluster-outranks-the-real-one.md). The seed stalled in four of four runs at 465236df, in three of three at 9183c3f8, and in none of four at its parent.
-It stalled once more at 77925d9a. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) has steps for such a stall, which this check did not follow.
+It stalled once more at 77925d9a. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) has steps for such a stall, which this check did not follow. [The stall is open](../bugs/stall-second-cluster-halts-the-real-one.md).
 
 ### A stuttering primary
 
@@ -42,7 +42,7 @@ To see whether that is new, `blackbox/run -seed 9709 -only stutter` was run twic
 | 465236df | 12, and 13 | 4, and 10 | Once, in the first run |
 | 5bd3f7e1 | 12, and 13 | 10, and 10 | Never |
 
-Both builds sometimes keep such a primary, and these runs are too few to show a difference. Why the progress monitor keeps it was not found.
+Both builds sometimes keep such a primary, and these runs are too few to show a difference. The simulator later [found the cause](../bugs/stall-stuttering-primary-is-replaced-late.md).
 
 ## The original reproductions
 
@@ -59,3 +59,16 @@ A reproduction that passes does not close what remains of a bug that is only par
 | `operator-runbook-steps-fail-as-written` | Two of its three parts follow the steps that [the runbooks have replaced](../bugs/operator-runbook-steps-fail-as-written.md). | Not run. |
 | `known-half-vacated-seat-stalls-three-voters` | [The bug is open](../bugs/known-half-vacated-seat-stalls-three-voters.md). | |
 | `known-slow-spares-swing-and-stop-counting` | One of its four cases [is open](../bugs/known-slow-spares-swing-and-stop-counting.md): seven replicas, with processors at 10%. | |
+
+## Failures that were seen once, and not traced
+
+None lost a write or gave a wrong answer. Each real-time run was on a starved machine, and none has a test of its own.
+
+| Where | What failed |
+|---|---|
+| `lagging-spare` | A gap of 6.6 s, against a target of 5 s. It came beside a write of 1.2 s on a slowed disk. |
+| `hostile/full-disks` | One run missed the target "reads go on". Two at a lower load met it. |
+| `standby`, with `--small` | Step 7 needs a copy that is still running, and the copy of 2 MB had ended. |
+| A simulated run with seven members and many eras | A primary that lost 30% of its frames kept its office, and a write failed after 5.14 s. |
+
+`scripts/promise-check --quick` was begun at 5bd3f7e1, and stopped after one run had passed, because the machine was starved.
