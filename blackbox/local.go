@@ -265,8 +265,10 @@ func (c *cluster) start(slots ...int) {
 }
 
 func (c *cluster) startArgs(p, slot int, config string) []string {
-	args := []string{"start", "--config", config, "--slot", fmt.Sprint(slot), "--dir", c.data(p),
-		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p)}
+	args := []string{
+		"start", "--config", config, "--slot", fmt.Sprint(slot), "--dir", c.data(p),
+		"--listen-peer", listenAddress(p), "--listen-client", clientAddress(p),
+	}
 	if c.watermarks {
 		args = append(args, "--watermark", c.file("watermark", p), "--watermark-on-data-device")
 	}
