@@ -50,6 +50,23 @@ A follower's trains to its other peers share its own link, which must therefore 
 A shaper that lets a burst of 12 KiB pass at full speed hides a thin link from the train. So does a pause at either end, which makes the probes arrive together, until the next train.
 Larger trains would see through both, but would take bandwidth from a follower that is already behind. `TestStatusReliesOnNoThinLinkThatPassesBursts` shows the shaper, and is expected to fail.
 
+**An attempt that failed.** While an end of a link was behind, untimed probes, a *preamble*, went just before the train to empty the shaper's token bucket. The preamble grew in steps from 48 KiB,
+and a link that held one for a second was thin at once. The marked test passed with each of these variants, and none was kept:
+
+| The preamble | What went wrong |
+|---|---|
+| A 16th of the backlog, before every train | It found buckets of up to 128 KiB, but not of 256 KiB. Of 49 bounded points of the sweep of slow spares, 5 failed, by an unsteady rate or a lost spare. |
+| A 32nd of a backlog of over 1.5 MiB. A pass held for 30 s, or until the backlog doubled. | All bounded points and 1,000 seeds passed, but `TestSparesThatReturnFarBehindCauseNoCliff` failed. With no shaper anywhere, two followers that returned on full links counted again at least 8 s later than before, and writes were about 5% slower meanwhile. |
+| The same, with twice the time for the train behind it, or with none for a follower that lags, or both | That test still failed. Where followers that lag got none, status counted the spares, and then counted them out again for some seconds. |
+| The second variant, with none for a follower that needs over 1.75 s | That test still failed, and a bucket of 32 KiB on a link with a quarter of the capacity went unnoticed. |
+| The second variant, with none for a follower that lags, and 2 s before a retry | The same two failures. |
+
+The likely cause is that a follower which is behind often has a full link. A preamble shares that link with the primary's stream and with other followers' preambles, so a sound link looks shaped,
+and each retry keeps the follower behind for longer. So the attempt delayed real spares in order to find only shallow buckets.
+
+No probe that is shorter than the backlog can close the gap: until its bucket is empty, a shaped link behaves exactly as a fast one. To send the whole backlog would double it. To count out every follower
+that is behind would leave no spare for writes to be slowed for. Two ideas are untried: to measure each link's sustained rate while nobody is behind, and to let the operator state that rate.
+
 The rule for a shared link that serves frames in order has only a unit test, since the simulator's connections take turns. Other traffic between two trains can hide the sharing.
 
 **Review.** An independent review looked for links that are wrongly judged thin. In the simulator, slow processors and the loss of 1% of the frames lowered the count of spares about as often as they did before the trains.
