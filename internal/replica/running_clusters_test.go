@@ -47,34 +47,32 @@ func (c secondCluster) payOnResumedSide() (acknowledged vsr.Point) {
 	return primary.replica.state.Commit
 }
 
-func (c secondCluster) requireResumedSideKeeps(acknowledged vsr.Point) {
-	c.t.Helper()
+// requireResumedSideKeepsAWrite pays on the resumed side of a new secondCluster, and then has the two sides meet.
+func requireResumedSideKeepsAWrite(t *testing.T, meet func(secondCluster)) {
+	t.Helper()
+	c := newSecondCluster(t)
+	acknowledged := c.payOnResumedSide()
+	meet(c)
 	for _, m := range c.machines {
 		r := m.replica
 		if r.Err() == nil && r.protocol.Accepting() && !r.log.Has(acknowledged) {
-			c.t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, acknowledged)
+			t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, acknowledged)
 		}
 		if r.Err() != nil && resumedSide.Has(m.slot) {
-			c.t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
+			t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
 		}
 	}
 }
 
 func TestALongerCopyDoesNotDisplaceAResumedClusterThatIsElecting(t *testing.T) {
 	t.Parallel()
-	c := newSecondCluster(t)
-	acknowledged := c.payOnResumedSide()
-	c.meetDuringElection()
-	c.requireResumedSideKeeps(acknowledged)
+	requireResumedSideKeepsAWrite(t, secondCluster.meetDuringElection)
 }
 
 func TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary(t *testing.T) {
 	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
-	c := newSecondCluster(t)
-	acknowledged := c.payOnResumedSide()
-	c.requireNoLoss()
-	c.requireResumedSideKeeps(acknowledged)
+	requireResumedSideKeepsAWrite(t, secondCluster.requireNoLoss)
 }
 
 // The operator follows the runbook.

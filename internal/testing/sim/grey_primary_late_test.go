@@ -67,14 +67,7 @@ func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
 // The same, and no later write may fail. With this much jitter, even a sound cluster refuses one now and then.
 func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
-	const rate = 300
-	c := newGreyCluster(5, 0)
-	c.net.jitter = 50 * time.Millisecond
-	c.serve(rate, 4*time.Second)
-	c.thinLink(c.outOf(c.primary().slot), 2*rate*largeOpBytes)
-	if took := c.serve(rate, 3*progressBound); took > progressBound {
-		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
-	}
+	requireNoLateFailureUnderJitter(t, 50*time.Millisecond, 50)
 }
 
 // Under this jitter the primary's links often seem late, and any follower would pass a trial that allowed for it.
@@ -91,11 +84,17 @@ func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
 // The rate of commits falls too little to show the fault, so no trial allows for jitter.
 func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
+	requireNoLateFailureUnderJitter(t, 45*time.Millisecond, 85)
+}
+
+// requireNoLateFailureUnderJitter cuts the primary's outbound link to a percentage of what its four followers need.
+func requireNoLateFailureUnderJitter(t *testing.T, jitter time.Duration, percent int64) {
+	t.Helper()
 	const rate = 300
 	c := newGreyCluster(5, 0)
-	c.net.jitter = 45 * time.Millisecond
+	c.net.jitter = jitter
 	c.serve(rate, 4*time.Second)
-	c.thinLink(c.outOf(c.primary().slot), 4*rate*largeOpBytes*85/100)
+	c.thinLink(c.outOf(c.primary().slot), 4*rate*largeOpBytes*percent/100)
 	if took := c.serve(rate, 3*progressBound); took > progressBound {
 		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)
 	}

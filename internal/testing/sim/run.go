@@ -63,11 +63,7 @@ func Run(seed uint64, trace io.Writer, detail Detail) Result {
 // runAdjusted is Run with a change to the plan that the seed draws.
 func runAdjusted(seed uint64, adjust func(*plan), trace io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0x6c65646765726c67))
-	plan := drawPlan(random)
-	plan.drawThresholds(seed)
-	plan.drawMembership(seed)
-	plan.drawUpgrade(seed)
-	plan.drawColdStart(seed)
+	plan := drawWholePlan(seed, random)
 	adjust(&plan)
 	w := newWorld(plan, random, trace)
 	w.trace.detail = detail
@@ -81,11 +77,26 @@ func runAdjusted(seed uint64, adjust func(*plan), trace io.Writer, detail Detail
 	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
 }
 
-func (w *world) runSeed() {
+// drawWholePlan adds to drawPlan the parts that are drawn from the seed alone.
+func drawWholePlan(seed uint64, random *rand.Rand) plan {
+	p := drawPlan(random)
+	p.drawThresholds(seed)
+	p.drawMembership(seed)
+	p.drawUpgrade(seed)
+	p.drawColdStart(seed)
+	return p
+}
+
+// startSupervised starts every machine, under a supervisor that restarts a process which exits.
+func (w *world) startSupervised() {
 	w.supervised = true
 	for _, m := range w.machines {
 		w.start(m, 0)
 	}
+}
+
+func (w *world) runSeed() {
+	w.startSupervised()
 	if w.plan.slots > w.plan.members {
 		w.tendMembership()
 	}

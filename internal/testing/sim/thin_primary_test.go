@@ -175,27 +175,16 @@ func TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced(t *testing.T
 	knownbug.Open(t, "stall-primary-that-loses-large-frames-may-stay")
 	for _, seed := range []uint64{289, 329, 446} {
 		random := rand.New(rand.NewPCG(seed, 7))
-		p := drawPlan(random)
-		p.drawThresholds(seed)
-		p.drawMembership(seed)
-		p.drawUpgrade(seed)
-		p.drawColdStart(seed)
-		w := newWorld(p, random, nil)
+		w := newWorld(drawWholePlan(seed, random), random, nil)
 		if violation := w.catchViolation(w.loseLargeFramesOfAHalfDeafPrimary); violation != nil {
 			t.Errorf("plan %d: %v", seed, violation)
 		}
-		for p := range w.running {
-			p.dead = true
-			_ = w.catchViolation(p.abandonJobs)
-		}
+		w.abandon()
 	}
 }
 
 func (w *world) loseLargeFramesOfAHalfDeafPrimary() {
-	w.supervised = true
-	for _, m := range w.machines {
-		w.start(m, 0)
-	}
+	w.startSupervised()
 	w.heal()
 	w.spawn(w.founder)
 	w.runUntil(livenessTimeout, w.founded)
