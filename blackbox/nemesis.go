@@ -203,7 +203,7 @@ var episodes = map[string]func(c *cluster, s []int){
 		c.heal()
 		c.takeImages()
 	},
-	// The brief's make-or-break case: two stragglers, and one that has forgotten what it acknowledged.
+	// The case that matters most: two stragglers, and one that has forgotten what it acknowledged.
 	"amnesia": func(c *cluster, s []int) {
 		c.strand(s)
 		c.forget(s[2])

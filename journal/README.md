@@ -323,6 +323,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   It found one more way to set sound data aside. Each changed test has its verdict, and the looser ones come first. **Current.**
 - [An attack on the new rules of the clients' side, taken together](checks/attack-on-the-clients-side.md).
   It found a second payment by a suspended client, and four lesser faults. **Current.**
+- [An audit of the documents for promises that the fixes weakened](checks/audit-of-the-promises.md).
+  No promise of safety was weakened. Three known bugs had been written as rules, and six narrower promises have no marked test. **Current.**
 - [The correctness fixes cost about 0.7 ms and 9% more processor time, and more while the primary's neighbour is rebuilt](cost-of-the-fixes.md).
   `steady` and two rebuilds, timed alternately before and after the fixes. **Current.**
 
