@@ -249,6 +249,19 @@ func TestACallDoesNotRunTwiceIfTheClientsClockStandsStill(t *testing.T) {
 	}
 }
 
+// The first replica has wrongly executed two retries anew, so it takes the log to end beyond the call's position.
+func TestAReplicaThatOvercountsMakesNoSuspendedClientPayTwice(t *testing.T) {
+	for _, quiet := range []time.Duration{0, 10 * time.Second} {
+		inWorld(t, []float64{1, 2}, func(w *world) {
+			wrong := w.machines[0]
+			wrong.kill()
+			wrong.Replica = &apitest.Replica{Log: w.log, Overcount: 2}
+			wrong.start()
+			payAcrossSuspension(w, quiet)
+		})
+	}
+}
+
 func TestAQuietClientPingsBeforeAWriteOnlyIfHistoryExpires(t *testing.T) {
 	inWorld(t, []float64{1}, func(w *world) {
 		c, _ := paid(w)

@@ -31,8 +31,8 @@ func (e *evidence) message() *pb.Seen {
 // observe takes in the successful answer to a batch on a stream.
 func (q *batcher) observe(s *stream, b *batch, a *answer) {
 	var shown evidence
-	// Only a read's position is confirmed by a second replica. One replica's wrong position would make
-	// the client refuse a sound cluster, until others had made the log that long.
+	// An earlier build has a second replica confirm only a read's position. One replica's wrong position would
+	// make the client refuse a sound cluster, until others had made the log that long.
 	if b.verb == pb.Verb_VERB_BALANCES || b.verb == pb.Verb_VERB_LOOKUPS {
 		shown.position = a.position
 	}

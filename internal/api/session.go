@@ -358,9 +358,10 @@ func (r *reply) payloadBytes() int {
 func (s *session) encode(out *pb.StreamResponse, scratch *streamcodec.Buffer, r *reply) {
 	scratch.Bytes = scratch.Bytes[:0]
 	scratch.Grow(r.payloadBytes())
-	horizon, last := s.server.backend.HorizonAndPosition()
+	horizon, _ := s.server.backend.HorizonAndPosition()
 	out.Tag, out.Failure, out.Health, out.PastHorizons = r.tag, r.failure, nil, nil
-	out.Horizon, out.Position = uint64(horizon), uint64(last)
+	// A client takes any write that it sends next to lie beyond this position, so one replica's count will not do.
+	out.Horizon, out.Position = uint64(horizon), uint64(s.server.backend.ConfirmedPosition())
 	list := streamcodec.Packer{Bytes: scratch.Bytes}
 	switch {
 	case r.failure != nil:

@@ -112,6 +112,9 @@ func (n *Node) HorizonAndPosition() (horizon, last ledger.Position) {
 	return n.replica.Horizon(), n.replica.Store().Last()
 }
 
+// ConfirmedPosition returns [replica.Replica.ConfirmedPosition].
+func (n *Node) ConfirmedPosition() ledger.Position { return n.replica.ConfirmedPosition() }
+
 // LocalHorizon returns [replica.Replica.LocalHorizon].
 func (n *Node) LocalHorizon() ledger.Position { return n.replica.LocalHorizon() }
 

@@ -23,4 +23,9 @@ With a window of under a second, a call in doubt may end as unknown although its
 **Review.** An independent review found that the ping could leave [a quiet client with a frozen replica](client-quiet-client-stays-with-a-frozen-replica.md), which is fixed. It found no second payment:
 a process with 60 clients was stopped six times for 8 s, beside three real replicas with a window of 3 s that were frozen and killed. None of 28,000 transfers ran twice, and none that was refused ran.
 The pings double the packets of clients that write less than once a second. On a fake replica that pays as much for a ping as for a write, and was 80% busy, the median latency of 300 such clients rose from 9 ms to 1.9 s. No call failed.
-By reading, the review saw one gap that it did not reproduce. The bound is one replica's unconfirmed position. A second payment would need corrupt memory that makes the replica overcount, a suspension, and an expiry that ends within the overcount.
+
+**A gap in the bound.** The review also saw that the bound was one replica's unconfirmed position. A replica that had wrongly executed some retries anew would overcount. If the client was then suspended,
+and the expiry ended within the overcount, the call ran twice. Responses now carry the last position that a second replica has confirmed, and a lower position only makes the bound safer.
+`TestAReplicaThatOvercountsMakesNoSuspendedClientPayTwice` failed before. No field changes, but a replica of an earlier build still sends its own count.
+The cost: if a replica has had no confirmation for a whole duplicate window, a call in doubt there may end as unknown. A position or a horizon that is corrupted
+[on its last way to the client](protocol-flipped-bit-gives-wrong-receipt.md#what-remains) is still believed.

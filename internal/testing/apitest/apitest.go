@@ -395,6 +395,12 @@ func (r *Replica) HorizonAndPosition() (horizon, last ledger.Position) {
 	return ledger.Position(max(r.Log.expired, r.Log.beforeHorizon) + 1), ledger.Position(len(r.Log.records)) + r.Overcount
 }
 
+// ConfirmedPosition implements api.Backend. No peer confirms an overcount.
+func (r *Replica) ConfirmedPosition() ledger.Position {
+	_, last := r.HorizonAndPosition()
+	return last - r.Overcount
+}
+
 // LocalHorizon implements api.Backend.
 func (r *Replica) LocalHorizon() ledger.Position {
 	horizon, _ := r.HorizonAndPosition()
