@@ -3,6 +3,8 @@
 Independent reviews of commit bb8dd17 found these bugs, and checks of the fixes found those in the last table. Each page says how the bug showed, its cause, its fix,
 the test that shows it, and what the fix cost. [The README](../../README.md#known-issues) tells users what is still broken.
 
+The last column gives the main cost of each fix. "Format" marks a change to what is stored, and "protocol" a change to what is sent. [The cost of all the fixes together](../cost-of-the-fixes.md) was measured too.
+
 A bug that is not fixed has a test that is [marked as expected to fail](../../internal/testing/knownbug), or links to a bug that has. `go test` skips those tests, and `scripts/known-bugs` runs them.
 `go test ./internal/testing/knownbug` checks that the marks, the pages, this index and the README agree.
 
@@ -11,135 +13,135 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
 | [protocol-former-members-restart-old-cluster](protocol-former-members-restart-old-cluster.md) | fixed | After three swaps, the former members and two faulty members restarted the old cluster, and the same money was spent twice | a cold start with more than f silent machines needs `resume` |
-| [protocol-one-snapshot-forks-after-a-swap](protocol-one-snapshot-forks-after-a-swap.md) | fixed | With `cold_start_wait`, one member's snapshot and two former members forked the log | with two members dead, `cold_start_wait` now needs every standby to answer |
-| [protocol-snapshots-from-before-growth-fork](protocol-snapshots-from-before-growth-fork.md) | partly fixed | With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own | as in the design, and one more refusal |
-| [protocol-replaced-machines-restart-old-log](protocol-replaced-machines-restart-old-log.md) | fixed | Machines that had been replaced restarted the log without its acknowledged writes | up to nine more bytes for each seat in a roster |
-| [protocol-blank-stand-in-loses-write](protocol-blank-stand-in-loses-write.md) | fixed | A blank stand-in counted as a holder of a change of members, and a later cold start lost writes | a roll call during a change of members may wait for one more disk to catch up |
-| [operator-init-founds-over-history](operator-init-founds-over-history.md) | partly fixed | `init` founded an empty ledger beside running replicas that held the old one | to discard a ledger on purpose, the watermarks must be deleted too |
-| [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another | one optional request header |
-| [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files | is one `fstat` for each sync of the log |
-| [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them | the disk must hold both histories until an operator moves the old one |
-| [operator-salvage-takes-denial-for-silence](operator-salvage-takes-denial-for-silence.md) | fixed | `salvage` took a refused certificate for a replica that is not running, and forked a healthy cluster | a salvage beside machines that are switched off needs `--without`, and without it waits for `--timeout` before it refuses |
+| [protocol-one-snapshot-forks-after-a-swap](protocol-one-snapshot-forks-after-a-swap.md) | fixed | With `cold_start_wait`, one member's snapshot and two former members forked the log | with two members dead, `cold_start_wait` needs every standby |
+| [protocol-snapshots-from-before-growth-fork](protocol-snapshots-from-before-growth-fork.md) | partly fixed | With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own | `member add` needs `--allow-old-disks`; a cold start with too many silent machines needs `resume` |
+| [protocol-replaced-machines-restart-old-log](protocol-replaced-machines-restart-old-log.md) | fixed | Machines that had been replaced restarted the log without its acknowledged writes | format: up to nine bytes for each seat |
+| [protocol-blank-stand-in-loses-write](protocol-blank-stand-in-loses-write.md) | fixed | A blank stand-in counted as a holder of a change of members, and a later cold start lost writes | a roll call during a change of members may await one more disk |
+| [operator-init-founds-over-history](operator-init-founds-over-history.md) | partly fixed | `init` founded an empty ledger beside running replicas that held the old one | to discard a ledger, delete its watermarks too; a new cluster's files must agree |
+| [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another | protocol: one optional header |
+| [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files | one `fstat` for each sync of the log |
+| [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them | the disk must hold both histories |
+| [operator-salvage-takes-denial-for-silence](operator-salvage-takes-denial-for-silence.md) | fixed | `salvage` took a refused certificate for a replica that is not running, and forked a healthy cluster | a salvage beside silent machines needs `--without` |
 | [operator-interrupt-disables-salvage-checks](operator-interrupt-disables-salvage-checks.md) | fixed | Ctrl-C switched off the checks of `salvage`, and the salvage went ahead | none |
 | [operator-salvage-overlooks-added-replica](operator-salvage-overlooks-added-replica.md) | fixed | `salvage` did not ask a standby that the cluster file lacked, and dropped a payment which that standby held | none |
-| [operator-salvage-accepts-missing-log](operator-salvage-accepts-missing-log.md) | fixed | `salvage` accepted a directory with no write-ahead log, and `verify` passed one with no log files | a replica that is killed between discarding its log and making the next file is reported too |
-| [storage-verify-passes-corrupt-table](storage-verify-passes-corrupt-table.md) | fixed | `verify` passed a directory with a corrupt table of chunk hashes, and a salvage from it never ended | `salvage --accept-data-loss` takes as much longer as `verify` takes |
-| [operator-capitalised-key-skips-unit-check](operator-capitalised-key-skips-unit-check.md) | fixed | A capitalised key in the cluster file bypassed the checks on numbers | a file with a capitalised key no longer loads |
+| [operator-salvage-accepts-missing-log](operator-salvage-accepts-missing-log.md) | fixed | `salvage` accepted a directory with no write-ahead log, and `verify` passed one with no log files | a rare false alarm from `verify` |
+| [storage-verify-passes-corrupt-table](storage-verify-passes-corrupt-table.md) | fixed | `verify` passed a directory with a corrupt table of chunk hashes, and a salvage from it never ended | `salvage` takes as much longer as `verify` takes |
+| [operator-capitalised-key-skips-unit-check](operator-capitalised-key-skips-unit-check.md) | fixed | A capitalised key in the cluster file bypassed the checks on numbers | a cluster file with a capitalised key no longer loads |
 | [storage-retention-by-age-unconfirmed](storage-retention-by-age-unconfirmed.md) | fixed | While the log's time stood still, a first limit on age deleted history with no confirmation | none |
 | [operator-older-build-is-called-safe-to-stop](operator-older-build-is-called-safe-to-stop.md) | fixed | `--safe-to-stop` allowed every step of an upgrade that cannot work, and the error advised wiping each disk | none |
-| [operator-wrong-directory-is-changed](operator-wrong-directory-is-changed.md) | partly fixed | A directory of another log was refused only after its write-ahead log and hard state had been rewritten | if a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside |
+| [operator-wrong-directory-is-changed](operator-wrong-directory-is-changed.md) | partly fixed | A directory of another log was refused only after its write-ahead log and hard state had been rewritten | a start takes four more round trips, and up to a second |
 
 ## Wrong answers
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice | the index has a new format, so the first start after the upgrade indexes all history again, which takes an hour or more at 2 TB |
-| [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good | a restart indexes the records after its checkpoint again, from segments that it reads anyway |
-| [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it | a call that waits for longer than the grace period fails, even if its id is new |
-| [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired | nothing unless history expires |
+| [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice | format: the upgrade builds the index again; a replica that sets its data aside is rebuilt |
+| [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good | format: the upgrade builds the index again, an hour or more at 2 TB without a vote |
+| [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it | with retention, a call that waits longer than the grace fails; protocol: one field |
+| [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired | with retention: pings, idle HTTP/1 connections are closed, and a call that is later than the grace is refused; protocol: `after` |
 | [client-zero-id-pays-twice](client-zero-id-pays-twice.md) | fixed | `ledgerlog transfer` took an id of zeros for no id, so repeating the command paid again | none |
-| [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records | a gRPC `Tail` that gets no turn in 4 s ends with that refusal, and its client must resume |
-| [client-readlog-lacks-acknowledged-write](client-readlog-lacks-acknowledged-write.md) | fixed | `ReadLog` returned a log that lacked writes which had been acknowledged before the call | each call takes a read index, so it needs the primary |
-| [client-salvage-overstates-shared-position](client-salvage-overstates-shared-position.md) | fixed | After a salvage, readers were told that the two logs agree through a position at which they differ | a reader may discard and read again a few operations that were in fact the same |
-| [client-tail-leaves-log-id-empty](client-tail-leaves-log-id-empty.md) | fixed | `Client.LogID` could be empty while `Tail` was delivering records | a new client's first `Tail` dials twice in a row, where it did so in parallel |
-| [storage-index-flip-hides-payment](storage-index-flip-hides-payment.md) | fixed | After one flipped bit in the id index's memory, a look-up called a committed transfer absent, for good and with no alert | no memory |
-| [protocol-flipped-bit-gives-wrong-receipt](protocol-flipped-bit-gives-wrong-receipt.md) | partly fixed | After one flipped bit in the primary's memory, a client was told that a declined payment had been applied | is two bytes an account, and one more cache miss for each balance |
+| [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records | a gRPC `Tail` that gets no turn in 4 s ends, and must be resumed |
+| [client-readlog-lacks-acknowledged-write](client-readlog-lacks-acknowledged-write.md) | fixed | `ReadLog` returned a log that lacked writes which had been acknowledged before the call | `ReadLog` needs the primary, and waits 0.1 to 0.3 s for recent writes; protocol: one field |
+| [client-salvage-overstates-shared-position](client-salvage-overstates-shared-position.md) | fixed | After a salvage, readers were told that the two logs agree through a position at which they differ | a reader may read a few operations again |
+| [client-tail-leaves-log-id-empty](client-tail-leaves-log-id-empty.md) | fixed | `Client.LogID` could be empty while `Tail` was delivering records | a new client's first `Tail` dials twice in a row |
+| [storage-index-flip-hides-payment](storage-index-flip-hides-payment.md) | partly fixed | After one flipped bit in the id index's memory, a look-up called a committed transfer absent, for good and with no alert | the index's benchmarks are 5 to 18% slower; format: a new one for the index |
+| [protocol-flipped-bit-gives-wrong-receipt](protocol-flipped-bit-gives-wrong-receipt.md) | partly fixed | After one flipped bit in the primary's memory, a client was told that a declined payment had been applied | one more round trip for an answer at the primary, which needs a second member; slower execution and reads; protocol: two messages; format: cluster version 3 |
 | [ports-truncated-body-commits](ports-truncated-body-commits.md) | fixed | Over HTTP/2, the first part of a truncated batch committed | none |
 | [client-memo-bytes-replaced](client-memo-bytes-replaced.md) | fixed | `ledgerlog transfer --memo` replaced bytes that were not UTF-8 | none |
 | [ports-stalled-upload-is-called-invalid](ports-stalled-upload-is-called-invalid.md) | fixed | A valid transfer whose body was delayed for ten seconds was refused as `INVALID` | none |
 | [client-unknown-exit-without-id](client-unknown-exit-without-id.md) | fixed | A command that could not print its receipt said to retry with the same id, and did not name the id | none |
-| [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change | `Client.Init` first asks every replica for its status |
-| [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica | with a replica down and nothing to finalise, the command exits with 1 unless it is given `--to` or `--allow-absent` |
-| [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes | two new fields in the beacon, and `bad_links` in status |
+| [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change | `init` first asks every replica for its status |
+| [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica | with a replica down and nothing to do, the command needs a flag to succeed |
+| [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | partly fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes | spares count 0.3 to 2 s later after a start; protocol: two fields |
 | [stall-lag-is-underestimated-when-load-falls](stall-lag-is-underestimated-when-load-falls.md) | fixed | After a peak, status counted a follower that was 17 s behind as a spare | none |
-| [stall-spare-counts-a-voter-that-cannot-acknowledge](stall-spare-counts-a-voter-that-cannot-acknowledge.md) | fixed | Status counted a follower as a spare although none of its acknowledgements reached the primary | two empty probes a second to each member, and their replies |
-| [known-status-overstates-spares-on-thin-links](known-status-overstates-spares-on-thin-links.md) | partly fixed | Status said that two replicas may fail, and when they did, no write was answered, because the remaining followers had thin links | a new field in the beacon, and `thin` in status |
+| [stall-spare-counts-a-voter-that-cannot-acknowledge](stall-spare-counts-a-voter-that-cannot-acknowledge.md) | fixed | Status counted a follower as a spare although none of its acknowledgements reached the primary | two empty probes a second to each member |
+| [known-status-overstates-spares-on-thin-links](known-status-overstates-spares-on-thin-links.md) | partly fixed | Status said that two replicas may fail, and when they did, no write was answered, because the remaining followers had thin links | 82 KB/s of probes among five; status may allow too few failures; protocol: one field |
 | [ports-largest-retention-breaks-status](ports-largest-retention-breaks-status.md) | fixed | After a retention age of over 292 years was set, `status` said that no replica answered | none |
 
 ## Security
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [ports-strangers-leak-memory-for-five-minutes](ports-strangers-leak-memory-for-five-minutes.md) | fixed | Each HTTP/2 health check that a stranger abandoned stayed in memory for five minutes | strangers now reach our own HTTP/2 server |
-| [ports-revoked-admin-stalls-rebuild](ports-revoked-admin-stalls-rebuild.md) | fixed | A restarted replica obeyed an admin certificate that had been revoked while it was down | the command is refused while the cluster has no primary |
-| [ports-grpc-web-trailers-escape-quota](ports-grpc-web-trailers-escape-quota.md) | fixed | Unread gRPC-Web trailers pinned megabytes each, outside the memory quota | one more copy of each response that passes through the RPC library |
-| [ports-strangers-outlive-their-connections](ports-strangers-outlive-their-connections.md) | fixed | A stranger's HTTP/2 connection that sent an invalid frame kept its goroutines for a second after it had closed | none beyond that of the other fix |
+| [ports-strangers-leak-memory-for-five-minutes](ports-strangers-leak-memory-for-five-minutes.md) | fixed | Each HTTP/2 health check that a stranger abandoned stayed in memory for five minutes | strangers reach our own HTTP/2 server |
+| [ports-revoked-admin-stalls-rebuild](ports-revoked-admin-stalls-rebuild.md) | fixed | A restarted replica obeyed an admin certificate that had been revoked while it was down | `set rebuild-max-rate` is refused while there is no primary |
+| [ports-grpc-web-trailers-escape-quota](ports-grpc-web-trailers-escape-quota.md) | fixed | Unread gRPC-Web trailers pinned megabytes each, outside the memory quota | one more copy of most responses; any slowing was lost in noise of 15% |
+| [ports-strangers-outlive-their-connections](ports-strangers-outlive-their-connections.md) | fixed | A stranger's HTTP/2 connection that sent an invalid frame kept its goroutines for a second after it had closed | none of its own |
 | [ports-metrics-escape-quota](ports-metrics-escape-quota.md) | fixed | Unread answers of `/metrics` were not charged to the memory quota | none |
 | [ports-cancelled-refusal-panics](ports-cancelled-refusal-panics.md) | fixed | Cancelling a refused call in Connect's streaming protocol panicked its handler, and each panic was logged | none |
-| [ports-unread-tail-is-never-disconnected](ports-unread-tail-is-never-disconnected.md) | fixed | A `Tail` whose client had stopped reading was never ended | a reader that pauses for over 30 s with its buffers full must call `Tail` again, from its last position |
-| [ports-revoke-two-in-a-row-loses-quorum](ports-revoke-two-in-a-row-loses-quorum.md) | fixed | Revoking two replicas in quick succession took away the quorum, so that nobody could unrevoke | the primary's answer to a gateway has one more field, which an older build ignores: that build reports the refusal as overload |
-| [ports-revoke-behind-a-cut-link-loses-quorum](ports-revoke-behind-a-cut-link-loses-quorum.md) | fixed | A voter that the quorum needed was revoked, because the replica that was asked could not hear that voter | none beyond that of the other fix |
-| [operator-remove-of-absent-slot-revokes](operator-remove-of-absent-slot-revokes.md) | fixed | `member remove` of a slot that the cluster did not have succeeded, and revoked that slot's certificate | removing a founding slot commits one more change of settings |
-| [ports-resumption-locks-out-renewed-holder](ports-resumption-locks-out-renewed-holder.md) | fixed | After a revocation, a client that resumed TLS sessions was locked out although it had its new certificate | a ticket holds a second copy of the certificate chain, and a resumed handshake verifies the chain twice |
+| [ports-unread-tail-is-never-disconnected](ports-unread-tail-is-never-disconnected.md) | fixed | A `Tail` whose client had stopped reading was never ended | a reader that pauses for over 30 s must call again |
+| [ports-revoke-two-in-a-row-loses-quorum](ports-revoke-two-in-a-row-loses-quorum.md) | fixed | Revoking two replicas in quick succession took away the quorum, so that nobody could unrevoke | a refusal takes about 0.7 s; protocol: one field |
+| [ports-revoke-behind-a-cut-link-loses-quorum](ports-revoke-behind-a-cut-link-loses-quorum.md) | fixed | A voter that the quorum needed was revoked, because the replica that was asked could not hear that voter | none of its own |
+| [operator-remove-of-absent-slot-revokes](operator-remove-of-absent-slot-revokes.md) | fixed | `member remove` of a slot that the cluster did not have succeeded, and revoked that slot's certificate | one more entry when a founding slot is removed |
+| [ports-resumption-locks-out-renewed-holder](ports-resumption-locks-out-renewed-holder.md) | fixed | After a revocation, a client that resumed TLS sessions was locked out although it had its new certificate | a larger ticket, and a second check of its chain |
 | [ports-revoking-many-connections-deposes-primary](ports-revoking-many-connections-deposes-primary.md) | fixed | Revoking a certificate with thousands of connections paused all writes, and deposed a healthy primary | none |
 
 ## Stalls
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [protocol-one-faulty-primary-stalls-for-ever](protocol-one-faulty-primary-stalls-for-ever.md) | fixed | A primary that could not reach two healthy followers took their seats, and when it died, four healthy replicas stalled for ever | three new fields in messages, which an older build ignores |
+| [protocol-one-faulty-primary-stalls-for-ever](protocol-one-faulty-primary-stalls-for-ever.md) | fixed | A primary that could not reach two healthy followers took their seats, and when it died, four healthy replicas stalled for ever | one handover for a broken link to the primary; protocol: three fields |
 | [protocol-failed-candidate-blocks-recovery](protocol-failed-candidate-blocks-recovery.md) | fixed | One voter whose election had failed kept a restarted replica from beginning its recovery | none |
-| [default-needless-roll-call-stalls-four](default-needless-roll-call-stalls-four.md) | fixed | After an outage, one restarted replica took every voter's seat with a needless roll call, and one bad disk then stalled four healthy replicas | where voters exist but cannot reach each other, a roll call begins about a second later than before |
-| [known-one-broken-link-blocks-cold-start](known-one-broken-link-blocks-cold-start.md) | fixed | One broken link between two members kept the cluster from restarting after a power cut | a new kind of message, `LogEnd`, which is sent only to a replica that asks for it |
-| [known-standby-blocks-cold-start](known-standby-blocks-cold-start.md) | fixed | A standby with the best log and one broken link kept five healthy members from restarting after a power cut | none beyond that fix |
-| [default-new-primary-restarts-vacate](default-new-primary-restarts-vacate.md) | fixed | Each change of primary started the minute of `vacate` again, so a dead machine kept its seat and blocked a cold start | a new field in heartbeats, which is empty unless a replica is silent |
+| [default-needless-roll-call-stalls-four](default-needless-roll-call-stalls-four.md) | partly fixed | After an outage, one restarted replica took every voter's seat with a needless roll call, and one bad disk then stalled four healthy replicas | a roll call among voters begins about a second later; protocol: two fields |
+| [known-one-broken-link-blocks-cold-start](known-one-broken-link-blocks-cold-start.md) | partly fixed | One broken link between two members kept the cluster from restarting after a power cut | protocol: one message |
+| [known-standby-blocks-cold-start](known-standby-blocks-cold-start.md) | fixed | A standby with the best log and one broken link kept five healthy members from restarting after a power cut | none of its own |
+| [default-new-primary-restarts-vacate](default-new-primary-restarts-vacate.md) | fixed | Each change of primary started the minute of `vacate` again, so a dead machine kept its seat and blocked a cold start | protocol: one field |
 | [known-half-vacated-seat-stalls-three-voters](known-half-vacated-seat-stalls-three-voters.md) | open | Three running voters elect no primary, if two replicas fail just as the third one's seat is being vacated | no fix |
-| [known-election-polls-flood-a-thin-link](known-election-polls-flood-a-thin-link.md) | partly fixed | Three running voters never elected a primary if one had a thin link, because their polls filled it | for 1.6 s after a peer has been slow to answer, an election that needs it may begin up to 0.2 s later |
-| [known-hung-watermark-blocks-cold-start](known-hung-watermark-blocks-cold-start.md) | fixed | If the device of one replica's watermark hangs, that replica never starts and logs nothing about it, so the whole cluster stays down after a power cut | a device that takes over five seconds leaves the disk unvouched for that start, so it cannot expose an old image then |
+| [known-election-polls-flood-a-thin-link](known-election-polls-flood-a-thin-link.md) | partly fixed | Three running voters never elected a primary if one had a thin link, because their polls filled it | an election that needs a slow peer may begin 0.2 s later |
+| [known-hung-watermark-blocks-cold-start](known-hung-watermark-blocks-cold-start.md) | fixed | If the device of one replica's watermark hangs, that replica never starts and logs nothing about it, so the whole cluster stays down after a power cut | a device that takes over 5 s leaves the disk unvouched for that start |
 | [protocol-resume-awaits-an-outsider](protocol-resume-awaits-an-outsider.md) | fixed | `resume` never restarted the cluster while a machine ran that was in the cluster file but not in the cluster | none |
-| [stall-hung-donor-blocks-a-rebuild](stall-hung-donor-blocks-a-rebuild.md) | fixed | While one replica's disk is hung or very slow, another replica's rebuild asks only that replica for its next entry, and never ends | a replica may copy a checkpoint where one lagging peer could still have served the log |
+| [stall-hung-donor-blocks-a-rebuild](stall-hung-donor-blocks-a-rebuild.md) | fixed | While one replica's disk is hung or very slow, another replica's rebuild asks only that replica for its next entry, and never ends | a replica may copy a checkpoint that it did not need |
 | [protocol-distant-replica-repairs-for-ever](protocol-distant-replica-repairs-for-ever.md) | fixed | A distant replica that needs an expired segment asks its peers for it for ever, and never copies a checkpoint or votes again | none |
-| [known-full-replica-never-votes-again](known-full-replica-never-votes-again.md) | partly fixed | A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied | the replica restarts within its process, and indexes its retained history again, which takes an hour or more at 2 TB |
-| [known-distant-replica-never-regains-its-vote](known-distant-replica-never-regains-its-vote.md) | fixed | With a small `window`, a replica that was away for 2 s never regains its vote under load, although it kept up as a voter | a primary with a small `window` may hold up to 64 MiB of log while a follower is behind |
-| [operator-demote-leaves-lagging-quorum](operator-demote-leaves-lagging-quorum.md) | fixed | `member demote` was accepted although the remaining members lagged, and writes stopped until they had caught up | two new reasons for a refusal |
+| [known-full-replica-never-votes-again](known-full-replica-never-votes-again.md) | partly fixed | A replica whose disk was full never voted again after retention was lowered, although it voted at once if its directory was emptied | the replica indexes its history again, an hour or more at 2 TB; format: `wal/base`, without which an older build takes the disk for blank |
+| [known-distant-replica-never-regains-its-vote](known-distant-replica-never-regains-its-vote.md) | fixed | With a small `window`, a replica that was away for 2 s never regains its vote under load, although it kept up as a voter | with a small `window`, the primary may hold 64 MiB of log |
+| [operator-demote-leaves-lagging-quorum](operator-demote-leaves-lagging-quorum.md) | fixed | `member demote` was accepted although the remaining members lagged, and writes stopped until they had caught up | two more reasons to refuse a change of members |
 | [protocol-new-primary-promotes-lagging-standby](protocol-new-primary-promotes-lagging-standby.md) | fixed | Just after an election, the primary promoted a standby that was seconds behind | none |
-| [protocol-short-vacate-swaps-for-ever](protocol-short-vacate-swaps-for-ever.md) | fixed | With a `vacate` shorter than `heartbeat`, a healthy cluster swapped a member for its standby at every heartbeat | a file with such settings must be corrected before its replica starts |
-| [storage-tiny-index-memory-stalls](storage-tiny-index-memory-stalls.md) | fixed | `index_memory = 16` was accepted as 16 bytes, and the cluster stalled | a cluster file with smaller values is now refused |
-| [storage-lost-index-file-stops-replica](storage-lost-index-file-stops-replica.md) | fixed | A replica exited if a file of its id index was deleted while it ran | is none |
+| [protocol-short-vacate-swaps-for-ever](protocol-short-vacate-swaps-for-ever.md) | fixed | With a `vacate` shorter than `heartbeat`, a healthy cluster swapped a member for its standby at every heartbeat | a cluster file with such settings no longer loads |
+| [storage-tiny-index-memory-stalls](storage-tiny-index-memory-stalls.md) | fixed | `index_memory = 16` was accepted as 16 bytes, and the cluster stalled | a cluster file with smaller values no longer loads |
+| [storage-lost-index-file-stops-replica](storage-lost-index-file-stops-replica.md) | fixed | A replica exited if a file of its id index was deleted while it ran | none |
 
 ## Overload and slow links
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | fixed | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops | for 2 s after a refusal, and for four times a late write's delay, a busy client fails over only as fast as a quiet one |
-| [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever | if one site's clients keep sending more than its link carries, its replica may take them back and send them away again, at most about every 12 s |
-| [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute | while one member is away, which for a rebuild may be hours, writes go no faster than the slowest of the other four |
-| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | fixed | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice | during an overload, clients lose between a quarter and 46% of the throughput until the replica is level |
+| [stall-go-clients-turn-overload-into-a-dial-storm](stall-go-clients-turn-overload-into-a-dial-storm.md) | fixed | Under overload, Go clients take late answers for a failed replica, and their TLS handshakes with other sites fill the links, so that the cluster nearly stops | slower failover around an overload: 2.3 s from a frozen replica, and not 0.1 s |
+| [stall-replica-refuses-clients-for-ever-after-a-surge](stall-replica-refuses-clients-for-ever-after-a-surge.md) | fixed | After its clients had filled its link for a few seconds, a healthy replica refused all clients for ever | an overloaded replica may take and refuse clients by turns |
+| [stall-last-spare-falls-behind-without-bound](stall-last-spare-falls-behind-without-bound.md) | fixed | With one member away, the last spare fell behind without bound, so a second failure stopped three healthy replicas for over a minute | while a member is away, writes go at the pace of the slowest other, 35% in the test |
+| [known-restarted-replica-never-votes-under-overload](known-restarted-replica-never-votes-under-overload.md) | fixed | While an overload fills the links, a replica that was restarted for 3 s never regains its vote, although it is as fast as the others, and status gives no advice | under overload, 25 to 46% of the throughput until the replica is level |
 | [stall-dead-standbys-depose-every-primary](stall-dead-standbys-depose-every-primary.md) | fixed | While three standbys were down, every primary was deposed after one second | none |
-| [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | fixed | A replica whose inbound link was very thin kept calling itself ready, and took writes that it could not answer, for up to half a minute, although four replicas were sound | after a partition heals, a replica may be ready one round of beacons later, which is about 0.2 s |
-| [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | fixed | A primary whose own links to two followers were thin stayed primary, and held the whole cluster to that rate, although any other member could carry the load | one new field in the beacon |
-| [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | fixed | At twelve points of the grey sweep, writes still failed 5.5 to 9 s after a primary's link had degraded | a handover on a full link can hold new writes for up to 1.8 s, where it held them for 0.2 s |
-| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | fixed | After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again | under a lasting overload of the links there are about three times as many trials, each with an eighth of the bytes |
-| [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | partly fixed | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare | a spare that works in steps is held nearer to the primary |
-| [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | fixed | Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again | a trial that passes takes two more round trips |
-| [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | fixed | In the first two seconds of another certificate's flood, a certificate that asked for less than its share was refused | after an idle spell or a pause, a burst starts at 128 KiB for each round trip, and the window grows every 50 ms |
-| [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle | under a real overload, calls with long timeouts are limited only once one of them has been refused |
-| [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load | up to 50 KB at a primary for each process that has forwarded to it, for the last 1,024 of them |
-| [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | fixed | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 | a process with many clients may find a restarted replica one back-off later, or about a second later if calls are waiting |
+| [known-thin-inbound-replica-keeps-taking-writes](known-thin-inbound-replica-keeps-taking-writes.md) | fixed | A replica whose inbound link was very thin kept calling itself ready, and took writes that it could not answer, for up to half a minute, although four replicas were sound | ready about 0.2 s later after a partition |
+| [promise-thin-primary-is-never-replaced](promise-thin-primary-is-never-replaced.md) | fixed | A primary whose own links to two followers were thin stayed primary, and held the whole cluster to that rate, although any other member could carry the load | small probes on thin links; protocol: one field |
+| [known-grey-primary-replaced-late](known-grey-primary-replaced-late.md) | fixed | At twelve points of the grey sweep, writes still failed 5.5 to 9 s after a primary's link had degraded | a handover on a full link holds writes for up to 1.8 s, and not 0.2 s |
+| [known-recovered-quorum-found-late](known-recovered-quorum-found-late.md) | fixed | After every replica's link had been slow, writes went on failing for 7 s or more once a quorum of seven was sound again | three times as many trials under overload, each an eighth of the size |
+| [known-slow-spares-swing-and-stop-counting](known-slow-spares-swing-and-stop-counting.md) | partly fixed | With slow disks or processors on the spare followers, the rate of writes swings, and status often says that no replica may fail although writes are being slowed to keep a spare | if slow spares hang, writes stay slowed for 9 s, and not 3 |
+| [stall-trials-starve-modest-certificates](stall-trials-starve-modest-certificates.md) | fixed | Under a flood on links that a site shares, the progress monitor's trials made the cluster refuse modest certificates' writes, again and again | two more round trips for a trial that passes |
+| [known-flood-refuses-modest-writes-at-first](known-flood-refuses-modest-writes-at-first.md) | fixed | In the first two seconds of another certificate's flood, a certificate that asked for less than its share was refused | the end of a large burst is answered somewhat later |
+| [client-short-deadline-fails-other-callers](client-short-deadline-fails-other-callers.md) | fixed | One call whose deadline is about to end makes a shared Go client refuse its other callers' payments as "overloaded", on a cluster that is nearly idle | calls with long timeouts are limited only after one is refused |
+| [known-reordered-forwards-are-dropped](known-reordered-forwards-are-dropped.md) | fixed | On links that reorder frames, the primary silently dropped each forwarded write that a later one had overtaken, so a sound quorum did not carry the load | up to 50 KB at the primary for each gateway |
+| [known-clients-hammer-a-dead-replica](known-clients-hammer-a-dead-replica.md) | fixed | 500 idle Go clients dial a dead replica about 10,450 times in the first 5 s, where a deleted test allowed 250 | many clients in one process may find a restarted replica later |
 
 ## Clients and commands
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
 | [ports-small-calls-deadlock-http2-window](ports-small-calls-deadlock-http2-window.md) | fixed | A burst of small gRPC calls from a Node client deadlocked its HTTP/2 connection | one timer for each small call |
-| [client-slow-link-livelock](client-slow-link-livelock.md) | fixed | On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits | the first large batch on a thin link is sent in part several times, and takes three to four times as long as the link needs |
-| [client-slow-retry-is-resent-for-ever](client-slow-retry-is-resent-for-ever.md) | fixed | The Go client never gets the answer to a batch of old retries that takes a replica one second, because it moves to the next replica after 0.6 s and starts again | the first such batch is still begun on two replicas in vain, for 0.6 s each |
-| [client-sticks-behind-a-load-balancer](client-sticks-behind-a-load-balancer.md) | fixed | A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work | while no replica is ready, a client with one or two addresses makes a handshake every few seconds |
-| [client-one-hung-read-stops-every-tail](client-one-hung-read-stops-every-tail.md) | fixed | One hung read of history stopped every `Tail` at that replica | up to 16 more pages in memory, and two goroutines for each read |
+| [client-slow-link-livelock](client-slow-link-livelock.md) | fixed | On a link of 8 Mbit/s or less, the Go client never finishes a full page of the log or a full batch: `Tail` and `ledgerlog tail` hang for ever, and a large `Submit` never commits | the first large batch on a thin link takes three to four times as long, and delays a failover |
+| [client-slow-retry-is-resent-for-ever](client-slow-retry-is-resent-for-ever.md) | fixed | The Go client never gets the answer to a batch of old retries that takes a replica one second, because it moves to the next replica after 0.6 s and starts again | a third faulty replica in a row holds a call 0.8 s longer |
+| [client-sticks-behind-a-load-balancer](client-sticks-behind-a-load-balancer.md) | fixed | A Go client whose only address is a load balancer stays for ever with a replica that is not ready, and all its calls fail although a new connection would work | a handshake every few seconds while no replica is ready |
+| [client-one-hung-read-stops-every-tail](client-one-hung-read-stops-every-tail.md) | fixed | One hung read of history stopped every `Tail` at that replica | up to 16 more pages in memory |
 | [client-tail-ignores-new-addresses](client-tail-ignores-new-addresses.md) | fixed | `Tail` dialled only the addresses that the client was first given | none |
-| [client-denied-tail-hangs-after-a-removal](client-denied-tail-hangs-after-a-removal.md) | fixed | A `Tail` that every replica denied hung for ever if one of its addresses was dead | if a client's addresses include one of another cluster, and none of its own cluster's replicas answers for that long, `Tail` ends with an error where it used to wait |
+| [client-denied-tail-hangs-after-a-removal](client-denied-tail-hangs-after-a-removal.md) | fixed | A `Tail` that every replica denied hung for ever if one of its addresses was dead | a `Tail` that only another cluster answers ends with an error |
 | [client-tail-command-never-ends](client-tail-command-never-ends.md) | fixed | `ledgerlog tail` without `--follow` never ended if all of history had expired | one more connection if history has expired |
-| [operator-two-paused-replicas-block-admin-calls](operator-two-paused-replicas-block-admin-calls.md) | fixed | When the first two replicas in the cluster file are paused, `member`, `certs revoke`, `set` and `resume` all time out, although three replicas are sound | an admin call takes one more round trip, and up to 0.1 s more in its first round if a replica is silent |
-| [operator-one-bad-certificate-blocks-admin-calls](operator-one-bad-certificate-blocks-admin-calls.md) | fixed | One replica whose TLS handshake fails makes every admin command fail, although the other replicas would accept it | a caller with a bad certificate waits until its deadline if half of the addresses or more are down |
+| [operator-two-paused-replicas-block-admin-calls](operator-two-paused-replicas-block-admin-calls.md) | fixed | When the first two replicas in the cluster file are paused, `member`, `certs revoke`, `set` and `resume` all time out, although three replicas are sound | one more round trip for an admin call |
+| [operator-one-bad-certificate-blocks-admin-calls](operator-one-bad-certificate-blocks-admin-calls.md) | fixed | One replica whose TLS handshake fails makes every admin command fail, although the other replicas would accept it | a bad certificate may fail only at the deadline |
 | [client-idle-client-does-not-fail-over](client-idle-client-does-not-fail-over.md) | fixed | A Go client that had been idle for longer than the duplicate window did not fail over | none of its own |
-| [client-clock-step-breaks-deadlines](client-clock-step-breaks-deadlines.md) | fixed | After the application's clock has been set back, a running Go client refuses for ever every call whose deadline is a time of day and is nearer than that step | a call with a deadline reads the clock twice more |
+| [client-clock-step-breaks-deadlines](client-clock-step-breaks-deadlines.md) | fixed | After the application's clock has been set back, a running Go client refuses for ever every call whose deadline is a time of day and is nearer than that step | two more readings of the clock for a call with a deadline |
 | [client-close-does-not-end-admin-calls](client-close-does-not-end-admin-calls.md) | fixed | `Client.Close` does not end admin calls: a change of settings that had not been sent goes on, and commits seconds after `Close` has returned | none |
-| [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | fixed | On disks that take 2 ms for a read, an idle replica held a full batch of old retries for 3.5 s, finished every look-up, and then refused the batch as overloaded, every time | up to about 7 MB for the cache, and a hash of each possible duplicate while the cache holds anything |
-| [client-undecodable-request-looks-unknown](client-undecodable-request-looks-unknown.md) | fixed | A write that could not be decoded looked as if it might have committed | a unary call that is compressed, or has no message or several, now gets the code `invalid_argument`, where it got `unimplemented` |
-| [client-typescript-example-never-exits](client-typescript-example-never-exits.md) | fixed | With its first replica frozen, the TypeScript example pays through another replica, prints its result, and then never exits | that step takes about half a minute |
-| [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | fixed | A removed replica that was started again, or that was down when it was removed, ran for ever and never exited with status 4 | the holder of a removed slot's key can learn the log's id and the epoch |
+| [client-full-batch-of-old-retries-is-always-refused](client-full-batch-of-old-retries-is-always-refused.md) | fixed | On disks that take 2 ms for a read, an idle replica held a full batch of old retries for 3.5 s, finished every look-up, and then refused the batch as overloaded, every time | up to 7 MB of cache; protocol: one field |
+| [client-undecodable-request-looks-unknown](client-undecodable-request-looks-unknown.md) | fixed | A write that could not be decoded looked as if it might have committed | some malformed calls get `invalid_argument`, and not `unimplemented` |
+| [client-typescript-example-never-exits](client-typescript-example-never-exits.md) | fixed | With its first replica frozen, the TypeScript example pays through another replica, prints its result, and then never exits | none; its test takes half a minute |
+| [operator-removed-replica-never-exits](operator-removed-replica-never-exits.md) | fixed | A removed replica that was started again, or that was down when it was removed, ran for ever and never exited with status 4 | a removed slot's key can learn the log's id and the epoch |
 | [operator-standby-disk-misleads-advice](operator-standby-disk-misleads-advice.md) | fixed | With a standby among the survivors, `status` and `salvage` each sent the operator to a command that refuses | none |
-| [operator-runbook-steps-fail-as-written](operator-runbook-steps-fail-as-written.md) | fixed | Three procedures in the runbooks fail when they are followed as written | root can no longer salvage a directory whose files belong to another user |
+| [operator-runbook-steps-fail-as-written](operator-runbook-steps-fail-as-written.md) | fixed | Three procedures in the runbooks fail when they are followed as written | root can no longer salvage another user's directory |
 | [promise-verify-fails-during-a-copy](promise-verify-fails-during-a-copy.md) | fixed | `verify` reported missing files for an undamaged replica that was stopped during a copy | none |
 | [operator-dev-fails-after-a-removal](operator-dev-fails-after-a-removal.md) | fixed | After a `member remove`, `ledgerlog dev` never says "Ready" again, and two minutes after each start it stops the healthy cluster and exits with 1 | none |
 
@@ -147,93 +149,94 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [default-simulator-excuses-stalls](default-simulator-excuses-stalls.md) | fixed | The simulator's seeds excused, or never reached, the stalls of healthy replicas | the seeds take about a tenth longer |
+| [default-simulator-excuses-stalls](default-simulator-excuses-stalls.md) | fixed | The simulator's seeds excused, or never reached, the stalls of healthy replicas | none; the seeds take a tenth longer |
 | [stall-checker-blames-status-after-the-load-has-ended](stall-checker-blames-status-after-the-load-has-ended.md) | fixed | The lab's checker said that status lied, when an overload ended with refusals and the cluster was then idle | none |
-| [stall-three-scenarios-cannot-conclude](stall-three-scenarios-cannot-conclude.md) | fixed | Three scenarios ended as inconclusive through faults of their own, so the promise check could never pass | `hostile/full-disks` takes about ten seconds longer |
+| [stall-three-scenarios-cannot-conclude](stall-three-scenarios-cannot-conclude.md) | fixed | Three scenarios ended as inconclusive through faults of their own, so the promise check could never pass | none; one scenario takes 10 s longer |
 | [stall-lab-stock-clients-never-leave-their-site](stall-lab-stock-clients-never-leave-their-site.md) | fixed | After a wipe, the lab's stock gRPC clients alternated between their site's two replicas, and never tried the other three | none |
 
 ## Found while fixing the others
 
 | Bug | Status | What went wrong | Cost of the fix |
 |---|---|---|---|
-| [check-blames-receipts-for-a-step-of-its-own-clock](check-blames-receipts-for-a-step-of-its-own-clock.md) | fixed | The lab's checker called every receipt misdated, after its own machine's clock had been stepped | none to the product |
-| [check-calls-an-overloaded-quorum-sound](check-calls-an-overloaded-quorum-sound.md) | fixed | The simulator required progress of a quorum whose disks could not carry the load | none to the system |
+| [check-blames-receipts-for-a-step-of-its-own-clock](check-blames-receipts-for-a-step-of-its-own-clock.md) | fixed | The lab's checker called every receipt misdated, after its own machine's clock had been stepped | none |
+| [check-calls-an-overloaded-quorum-sound](check-calls-an-overloaded-quorum-sound.md) | fixed | The simulator required progress of a quorum whose disks could not carry the load | none; the check uses faster flushes in a few plans |
 | [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice | none |
-| [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise | the check cannot pass while any case is marked |
+| [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise | none; the check cannot pass while a case is marked |
 | [check-starves-its-own-clusters](check-starves-its-own-clusters.md) | fixed | The test of the smallest settings failed now and then, because it ran a hundred replicas in one process | none |
-| [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | a window of less than 8 s keeps up to 0.875 s more history |
-| [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | the first requests after a failover read one record, and wait for a read index if the new replica is behind the client |
-| [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | each client that has left a degraded replica makes a handshake with it once or twice a minute |
-| [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out | in a crowd, a client may connect before it has measured, and move to a nearer replica later |
-| [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale | if history expires, each write of a stock client searches the index's memory once more |
-| [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | partly fixed | During a certificate's own storm of old retries, some of its new transfers are delayed or refused | while both kinds are queued, a small request may wait for one more job of 128 look-ups, and small requests get half of the certificate's look-ups |
+| [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
+| [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
+| [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
+| [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out | in a crowd, a client may find its nearest replica later |
+| [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale | with retention, one more search of memory for a stock client's write |
+| [client-old-retries-crowd-out-some-new-transfers](client-old-retries-crowd-out-some-new-transfers.md) | partly fixed | During a certificate's own storm of old retries, some of its new transfers are delayed or refused | small requests of old retries get half of their certificate's look-ups |
 | [client-quiet-client-stays-with-a-frozen-replica](client-quiet-client-stays-with-a-frozen-replica.md) | fixed | After a call with a short deadline, a quiet Go client stayed with a frozen replica for the whole of its next call | none |
-| [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | if the better replica is still down, the client returns to the other up to 2.1 s later |
-| [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | if history expires, such a write takes one more round trip to its replica |
+| [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | a client may return to a replica up to 2.1 s later |
+| [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | with retention, one more round trip for a write after a second's silence, and more calls may end as unknown; protocol: one field |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster | none |
-| [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right | a primary that keeps its place through such a stall holds writes for one more round trip |
-| [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index | the file `scrub` gains three numbers, which an earlier build ignores |
+| [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right | one more round trip after the primary has stalled; a primary that keeps stalling proposes nothing |
+| [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index | format: three numbers in the file `scrub` |
 | [operator-commands-blame-the-wrong-cause](operator-commands-blame-the-wrong-cause.md) | fixed | An interrupted `status` said that the cluster takes no writes, and two messages missed their cause | none |
 | [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable | none |
 | [operator-init-at-an-unlisted-replica-never-ends](operator-init-at-an-unlisted-replica-never-ends.md) | fixed | `init` at a replica that the others' cluster files lack failed for ever, with the advice to run it again | none |
-| [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it | a removed replica that reaches fewer than a quorum of its members exits only once one of them is serving |
+| [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it | a removed replica may exit later; protocol: a suffix on a refusal |
 | [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made | none |
-| [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short | one more sync at most starts, and for each step |
-| [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log | one more sync on the path of a commit for each new file, which by default is once in 32 MiB |
-| [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving | nearly every salvage needs `--without`, so a script that omits it now fails, with nothing changed |
+| [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short | one more sync at most starts, and whenever a file of the log grows by a step; format: a size in the control file |
+| [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log | one more sync for each file of the log; format: a number in the control file |
+| [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving | nearly every salvage needs `--without` |
 | [operator-upgrade-stops-one-version-short](operator-upgrade-stops-one-version-short.md) | fixed | The runbook leaves a cluster from the first release at version 2, and `finalize` says "Done" | none |
 | [operator-verify-ignores-an-interrupt](operator-verify-ignores-an-interrupt.md) | fixed | `verify` and `inspect` ignore the first Ctrl-C or SIGTERM | none |
 | [ports-checks-of-seen-records-are-not-shared](ports-checks-of-seen-records-are-not-shared.md) | fixed | One certificate's checks of what it had seen could hold up every other certificate's writes | none |
-| [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal | one timer for each such request |
+| [ports-curl-loses-an-early-refusal](ports-curl-loses-an-early-refusal.md) | fixed | Over HTTP/2, curl often reported a broken connection in place of a refusal | one timer for each small request |
 | [ports-evicted-connection-keeps-its-place](ports-evicted-connection-keeps-its-place.md) | fixed | A connection that was evicted just as it authenticated could keep its place under `max_connections` for ever | none |
-| [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out | one search of the headers for each request |
-| [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first | while the limit is suspended, only `rebuild.max_rate` and the donors' own limits bound the copy |
-| [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations | on such a replica, `resume` waits while the log since the last checkpoint is read |
+| [ports-http2-never-sends-100-continue](ports-http2-never-sends-100-continue.md) | fixed | An HTTP/2 client that waited for `100 Continue` before it sent its body waited until it timed out | one search of each request's headers |
+| [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first | an operator's limit is suspended while nobody could lift it |
+| [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations | `resume` may wait while the log is read |
 | [promise-neighbours-rebuild-adds-a-round-trip](promise-neighbours-rebuild-adds-a-round-trip.md) | open | While the primary's neighbour is rebuilt, a write in the primary's site takes one more round trip to the near site | no fix |
-| [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster | `member add` and `member demote` always need the flag, and a replica that is upgraded loses its `cold_start_wait` until it is given the flag |
-| [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear | after a restart, the old seat is vacated up to one heartbeat later |
-| [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | fixed | When the two sides of a fork meet, a transfer could move money between accounts that its client never named | one wire field, just after a change of view, which earlier builds ignore |
-| [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay | one more field in a beacon, which older builds ignore |
-| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls | at most one more write of the control file before a new disk votes |
-| [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes | after a cold start, such a machine votes a moment later |
-| [protocol-resume-counts-a-replaced-disk](protocol-resume-counts-a-replaced-disk.md) | fixed | `resume` counted a disk that its own log showed to be replaced, and could lose writes | with fewer than three other disks, `resume` refuses, and only `salvage` is left |
+| [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster | `member add`, `member demote` and `cold_start_wait` need `--allow-old-disks`; format: cluster version 2 |
+| [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear | a restarted replica's old seat is vacated a heartbeat later |
+| [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | fixed | When the two sides of a fork meet, a transfer could move money between accounts that its client never named | writes at a replica that is far behind, or installs a checkpoint, may fail; protocol: one field |
+| [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay | protocol: one field |
+| [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls | one more write before a new disk votes; format: a field in the control file |
+| [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes | a replaced machine votes a moment later after a cold start |
+| [protocol-resume-counts-a-replaced-disk](protocol-resume-counts-a-replaced-disk.md) | fixed | `resume` counted a disk that its own log showed to be replaced, and could lose writes | with fewer than three other disks, only `salvage` is left |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys | no fix |
 | [protocol-stopped-clock-says-a-slot-is-taken](protocol-stopped-clock-says-a-slot-is-taken.md) | fixed | A replica whose clock stood still made a restarted peer exit, as if its slot were taken | none |
-| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls | one byte in the control file, which an earlier build ignores |
-| [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign | those polls |
-| [stall-a-quorum-that-missed-many-eras-looks-like-a-rival](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) | fixed | A cold start stalled if a quorum of the disks were more than eight eras behind | from the ninth era on, the control file grows by 4 KB for every 128 eras, and each new era costs one more sync |
-| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered | - Writes go no faster than the fastest follower executes them, and at that limit many answers take between 1 and 2 s |
-| [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log | a target that is pinned by the new rule is lost more often |
-| [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused a blob is asked again up to one round later |
+| [protocol-upgraded-disks-look-replaced](protocol-upgraded-disks-look-replaced.md) | partly fixed | Sound disks from an earlier build look replaced if their watermarks could not be written, and a cold start then stalls | one kind of replaced disk passes for its successor; format: a byte in the control file |
+| [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign | a poll each heartbeat from a voter that hears no primary |
+| [stall-a-quorum-that-missed-many-eras-looks-like-a-rival](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) | fixed | A cold start stalled if a quorum of the disks were more than eight eras behind | one more sync for each era from the ninth; format: the control file grows; protocol: longer polls |
+| [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered | writes go no faster than the fastest follower executes |
+| [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log | a copy may lose its target more often |
+| [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |
-| [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds | after such a pause, clients lose up to three quarters of the throughput |
-| [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | after a slow connection, a quiet client stays at a more distant replica for up to a minute |
-| [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum | one new field in a probe |
-| [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced | a gateway whose link is full and also jitters may send a whole train every 3 s, as it did before there were pilots |
+| [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds | up to 75% of the throughput for a while, after a pause in an overload |
+| [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | a quiet client may stay at a distant replica for a minute |
+| [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum | the handover waits for the backlog, about 15 s at a tenth of the need; protocol: one field |
+| [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced | longer trials over links that jitter |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s | no fix |
+| [stall-old-build-outlasts-the-cold-start-wait](stall-old-build-outlasts-the-cold-start-wait.md) | open | A replica that keeps restarting on too old a build blocks a cold start, although `cold_start_wait` is set | no fix |
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds | no fix |
-| [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush | a disk that has hung is called slow about 0.4 s later, and a disk that is only four times slower than its peers some seconds later |
-| [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed | if nothing commits during such a wait, a successor must show about 7 Mbit/s |
+| [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush | a hung disk is called slow about 0.4 s later |
+| [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed | while a follower catches up, a successor must show about 7 Mbit/s |
 | [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | open | A primary that loses its large frames, and hears few followers, is now and then not replaced | no fix |
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses | no fix |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched | no fix |
-| [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | a broken link between the primary and a standby costs one handover |
-| [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good | while as many members are down as may be, an operator can swap out only one of those, and can't grow the cluster |
+| [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | one handover for a broken link to a standby; protocol: one field |
+| [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good | with as many members down as may be, only those can be swapped out, and the cluster cannot grow |
 | [stall-stream-stays-at-the-edge-of-memory](stall-stream-stays-at-the-edge-of-memory.md) | fixed | A distant replica could follow the stream for ever without a vote, as far behind as the primary's memory reaches | none |
-| [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended | a copy that pauses for that long, while another runs, may have to fetch the balances of a later checkpoint |
-| [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | partly fixed | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is | a replica whose loop stalls for 400 to 450 ms three times in close succession is now called slow, and sends its clients away for a while |
+| [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended | a copy that pauses for 10 s may fetch the balances again |
+| [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | partly fixed | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is | stalls of 400 ms, and not 450, make a replica slow |
 | [status-blames-the-salvaged-replica](status-blames-the-salvaged-replica.md) | fixed | After a salvage, `status` blames the salvaged replica if another still runs on its old directory | none |
-| [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before | while history is growing, another program that writes slowly is reported later, if the disk would outlast that growth |
-| [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow | after such a failover, the window needs a few round trips to grow, and the stand-in's clients are refused or move |
+| [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before | another program's slow writing may be reported later |
+| [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow | a slow start after such a failover; a primary may step down 0.8 s later |
 | [status-shows-a-size-with-an-exponent](status-shows-a-size-with-an-exponent.md) | fixed | `status` shows free space as "1e+03 MiB" | none |
-| [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again | a start makes about three small reads for each file of the index |
-| [storage-false-times-in-ids-stall-the-index](storage-false-times-in-ids-stall-the-index.md) | fixed | A few ids with false times could make every later id read hundreds of the index's runs | while such ids arrive, the index writes about twice as much as for honest UUIDv7s, and less than for random ids |
-| [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild | after such a call, views have 14 digits |
-| [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice | is one atomic store for each batch of ids |
-| [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rival branches without a quorum now await an operator even if the clocks were right |
-| [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt | once an era has begun, a beacon is up to 24 bytes longer |
-| [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost | the hard state grows by 192 bytes that were zero, and a report by about 30 bytes an era |
-| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | if the two sides meet after a power cut that hit both, or only the real one, neither serves until an operator stops one of them |
-| [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside | a replica sets its data aside under two seconds later |
+| [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again | about three reads for each file of the index at a start |
+| [storage-false-times-in-ids-stall-the-index](storage-false-times-in-ids-stall-the-index.md) | fixed | A few ids with false times could make every later id read hundreds of the index's runs | the index writes twice as much while such ids arrive |
+| [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild | views of 14 digits after such a restart; protocol: two fields |
+| [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice | one atomic store for each batch |
+| [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rivals without a quorum await an operator; protocol: 30 bytes an era in a report; format: 32 bytes of hard state |
+| [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt | protocol: up to 24 bytes in a beacon |
+| [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost | a replica may warn, or set its data aside, in vain; format: 192 bytes of hard state; protocol: longer reports |
+| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; protocol: one field |
+| [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside | data is set aside up to 2 s later; a cold start that hears both branches may stall |
 | [storage-undone-resume-excludes-a-sound-replica](storage-undone-resume-excludes-a-sound-replica.md) | fixed | The stored start of an era outlived a resume that was undone, and could make a sound replica set its data aside | none |
-| [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing | after a restart or an install, the vote waits for the last segments to be indexed |
+| [storage-unindexed-replica-votes](storage-unindexed-replica-votes.md) | fixed | In a quiet cluster a replica voted while it indexed its history again, and so could execute nothing | a vote, and a cold start, wait for the indexing |

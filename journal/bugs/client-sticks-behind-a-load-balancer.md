@@ -12,7 +12,7 @@ A client with three or more addresses probably has the replicas' own, so it wait
 
 **Tests.** `TestAClientBehindALoadBalancerLeavesAReplicaThatIsNotReady` and `TestAClientWithTheReplicasOwnAddressesSeldomDialsThemAgain` in `client`.
 
-**Cost.** While no replica is ready, a client with one or two addresses makes a handshake every few seconds. Behind a load balancer, a replica that answers only pings is still left only after 10 s, since there is no spare to compare it with.
+**Cost.** While no replica is ready, a client with one or two addresses makes a handshake every few seconds. Behind a load balancer, a replica that answers only pings is still left only after 10 s, since there is no spare to compare it with. That is the time which [the API](../../docs/api.md#how-the-go-client-fails-over) states.
 
 **Review.** An independent review found that three load balancers could all lead to the two replicas that were not ready, and the client then waited for up to two minutes. Three addresses that lead to two replicas
 must show one slot twice, so the client now takes that as a sign of a load balancer. The test is `TestAClientBehindSeveralLoadBalancersFindsAReplicaThatIsReady`.

@@ -5,6 +5,8 @@
 **How it shows.** Replica 4 has been silent to all for a minute. The entry that vacates its seat reaches only replica 1. Replica 4 wakes, and 0 and 2 fail. Replicas 1, 3 and 4 stall until those two
 are back, or until an operator acts.
 
+**Cause.** A replica that holds the vacancy no longer counts 4 as a voter, although that entry may never commit.
+
 **What was tried.** The known design counts 4 by the earlier roster while the vacancy is not known to have committed, and opens the new view by seating 4 again. In the specification it loses a write in 12 steps,
 with one old image among three replicas (the run `undoes-vacancy`). With five replicas the story is this:
 

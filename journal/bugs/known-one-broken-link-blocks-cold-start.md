@@ -1,6 +1,6 @@
 # One broken link between two members kept the cluster from restarting after a power cut
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** All five members came back with their data, and one link was down. If the replica at one end held one entry more than the others, nothing ever committed, and status awaited nobody.
 The same stall followed when the link between two sites was down, and the replica in the third site restarted.
@@ -14,4 +14,5 @@ If it is far behind, it first pulls what is committed. The specification has the
 
 **Cost.** A new kind of message, `LogEnd`, which is sent only to a replica that asks for it.
 
-**What remains.** Some replica with history must reach every replica that had a seat. Answers are not relayed.
+**What remains.** Some replica with history must reach every replica that had a seat. Answers are not relayed. So three broken links can block the restart of five, if every replica is at an end of one.
+`TestAColdStartEndsAlthoughNoReplicaReachesAllOthers` shows it, and is expected to fail. No fix has been tried, since relays would change the protocol. Mend one of the links.

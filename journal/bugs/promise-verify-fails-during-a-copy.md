@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** If the copy is abandoned, its manifest goes too. The segments are then reported as missing until the replica has a newer checkpoint.
+**What remains.** If the copy is abandoned, its manifest goes too. The segments are then reported as missing until the replica has a newer checkpoint. That report is true: the directory lacks them, and cannot be salvaged.

@@ -11,6 +11,6 @@ For the rest, `member add` is always refused without `--allow-old-disks`, and `c
 
 **Test.** The scripts `snapshots-from-before-growth` and `changes-that-old-disks-miss`, and the specification's `forks-snapshots-before-growth` and `forks-grow-2-1`. The seeds now restore real images from before a growth.
 
-**Cost.** As in the design, and one more refusal.
+**Cost.** `member add` needs `--allow-old-disks`, and a cold start with more than f silent machines needs `resume`.
 
 **What remains.** Snapshots from before `member add` that include the old cluster file, if an operator has accepted that risk. The run `limit-wait-and-addition` shows that no rule can tell them from a power cut: [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md).

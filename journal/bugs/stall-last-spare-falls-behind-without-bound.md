@@ -16,3 +16,4 @@ The lab's scenario passed once, but on a machine so busy that the load did not f
 `max_follower_lag = 0` turns this off.
 
 **What remains.** A sudden overload first leaves the spare some seconds behind, which takes up to 20 s to work off. Status allows no failure meanwhile.
+In the test's cluster, a pause of another follower 3, 6, 10 and 15 s into the overload stopped commits for 5.4, 5.2, 4.3 and 3.1 s. That breaks no promise: three members are then faulty, and writes resume by themselves.

@@ -33,3 +33,4 @@ A later review ran 60 surges with other seeds, at 42% to 60%. In four of them th
 and their first turn over the backlog took longer than 0.4 s. Writes stopped for at most 2.9 s. A new primary now has the longest timeout until its first entry commits
 (`TestANewPrimaryHasTheLongestTimeoutUntilItsFirstEntryCommits`). So one that is cut off in that moment steps down up to 0.8 s later.
 The longer timeout counts only from a quorum's first answer in the view. A further review paused the followers before that answer, and the new primary still stepped down after 0.41 s. So this narrows the case, and does not close it.
+What is left breaks no promise. A primary whose whole quorum is paused is right to step down, and the promise is that writes stop for under 5 s, not that there is only one election.

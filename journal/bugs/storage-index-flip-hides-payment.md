@@ -1,6 +1,6 @@
 # After one flipped bit in the id index's memory, a look-up called a committed transfer absent, for good and with no alert
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** One bit was flipped in a memtable's key, or in a Bloom filter. After a checkpoint and two rounds of the scrubber, a look-up still said that a committed transfer did not exist.
 The memtable's error was written to a file under a valid checksum, and outlasted a restart.
@@ -22,3 +22,5 @@ The files have a new format, which [another fix](storage-install-keeps-wrong-ind
 
 **What remains.** Two flipped bits in one word escape its parity. The index's small structures have no check: each run's span, sizes and timeline, the seed of the hash,
 and a search's or a write's buffer for the microseconds in which it is in use. Those are kilobytes beside gigabytes.
+But one flipped bit there hides payments from that replica's look-ups, and a bit of the seed hides all of them. `TestNoFlippedBitInTheDescriptionOfARunHidesAnID` shows it for the seed, a timeline and a size,
+and is expected to fail. No fix has been tried: each search would have to verify a check word for every run that it passes over. A retry that the replica misses gets no second receipt, because no peer confirms that execution.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -36,6 +37,23 @@ func TestNoFlippedBitInMemoryHidesAnID(t *testing.T) {
 			if options.Repairs.Counts().Repairs != 1 {
 				t.Errorf("the operator was told %d times", options.Repairs.Counts().Repairs)
 			}
+		})
+	}
+}
+
+func TestNoFlippedBitInTheDescriptionOfARunHidesAnID(t *testing.T) {
+	knownbug.Open(t, "storage-index-flip-hides-payment")
+	for name, flip := range map[string]func(*Index, *run){
+		"seed":       func(x *Index, _ *run) { x.disk.seed ^= 1 },
+		"timeline":   func(_ *Index, r *run) { r.times[0].from ^= 1 << 40 },
+		"home pages": func(_ *Index, r *run) { r.sections[random].homes ^= 1 << 10 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ids := mixedIDs(newRand(), 24)
+			x := open(t, memfs.New(), smallBlocks())
+			feed(t, x, 1, ids, len(ids))
+			flip(x, x.runs.lists[unpartitioned][0])
+			_ = findAll(t, x, 1, ids) // an error would be no wrong answer
 		})
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
@@ -105,6 +106,47 @@ func TestASilentStandbyDoesNotBlockAShortColdStart(t *testing.T) {
 	s.playAll(powerCutWithAStandby + `
 		start 2,3,4
 		expect leader 2,3,4`)
+}
+
+// powerCutDuringAnUpgrade cuts the power while only the primary holds the next cluster version.
+// Replica 4 returns on the earlier build. It answers polls until it meets that version, and then exits.
+func powerCutDuringAnUpgrade(t *testing.T) *script {
+	s := &script{t: t}
+	s.playAll("cluster 5 short-wait")
+	upgraded := false
+	s.spawn(func(k *task) { s.upgradeAll(k, s.everyone()); upgraded = true })
+	s.require("every replica is upgraded", func() bool { return upgraded })
+	s.playAll(`await vouched all
+		wait 2
+		hold entry Entries all -> all`)
+	s.spawn(func(k *task) { s.finalize(k, true) })
+	s.playAll(`await probe cluster version rises
+		settle
+		power-cut all
+		lift entry`)
+	s.install(s.machines[4], false)
+	s.playAll("start all")
+	return s
+}
+
+func TestAShortColdStartGoesOnOnceABuildThatIsTooOldHasExited(t *testing.T) {
+	powerCutDuringAnUpgrade(t).playAll("expect leader 0,1,2,3")
+}
+
+// Five election timeouts are the two seconds after which the systemd unit restarts a replica.
+func TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting(t *testing.T) {
+	knownbug.Open(t, "stall-old-build-outlasts-the-cold-start-wait")
+	s := powerCutDuringAnUpgrade(t)
+	old := s.machines[4]
+	s.spawn(func(k *task) {
+		for {
+			k.await(time.Hour, func() bool { return old.process == nil })
+			k.sleep(5 * election)
+			s.install(old, false)
+			s.start(old, 0)
+		}
+	})
+	s.playAll("expect leader 0,1,2,3")
 }
 
 func TestOldDisksAwaitAStandbyThatMayHaveBecomeAMember(t *testing.T) {

@@ -246,6 +246,32 @@ func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
 	c.failAndServe(t, 0, c.machines[:2]...)
 }
 
+func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
+	knownbug.Open(t, "stall-spare-ignores-links-between-followers")
+	const followers = slotSet(0b11100)
+	for name, test := range map[string]struct {
+		maxBytes int
+		since    time.Duration
+	}{
+		"larger than any probe":      {8500, 30 * time.Second},
+		"since the last large probe": {1000, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newThreeSiteCluster()
+			c.serve(100, time.Second)
+			c.blockLargeFrames(route{followers, followers, allClasses}, test.maxBytes)
+			c.serve(100, test.since)
+			spare := c.askStatus().Spare
+			for _, m := range c.machines[:spare] {
+				c.kill(m, powerLost)
+			}
+			if failed := c.serve(greyLoad, 2*failoverLimit); failed > failoverLimit {
+				t.Errorf("status said that %d more may fail, and writes then failed for %v", spare, failed)
+			}
+		})
+	}
+}
+
 // Members once stopped testing their links while only a quorum ran, and then took those links for broken.
 func TestStatusBlamesNoLinkWhileOnlyAQuorumRuns(t *testing.T) {
 	c := newGreyCluster(3, 0)

@@ -35,6 +35,37 @@ func TestAReplicaThatNobodyCanDialBeginsNoRollCall(t *testing.T) {
 		expect commit`)
 }
 
+// No three voters reach each other, so the restarted replica must call the roll. The call takes the voters' seats.
+func TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall(t *testing.T) {
+	knownbug.Open(t, "default-needless-roll-call-stalls-four")
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5
+		write a at 0
+		cut 0,1 -> 2,3
+		cut 2,3 -> 0,1
+		kill 4
+		start 4
+		await probe roll call begins
+		kill 3
+		mend
+		expect leader 0,1,2,4`)
+}
+
+// Replicas 1, 2 and 4 reach each other, but every replica is at one end of a broken link.
+func TestAColdStartEndsAlthoughNoReplicaReachesAllOthers(t *testing.T) {
+	knownbug.Open(t, "known-one-broken-link-blocks-cold-start")
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5
+		write a at 0
+		power-cut all
+		cut 0 -> 1,4
+		cut 2 -> 3
+		start all
+		expect leader all`)
+}
+
 func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
 	s := &script{t: t}
 	s.playAll(`
