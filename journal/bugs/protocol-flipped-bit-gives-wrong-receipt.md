@@ -101,11 +101,32 @@ every check word matched the wrong cell. That replica's reads then called the ac
 **The cost** is one more hash for each account that is opened or loaded, and a second pass over a shard that doubles. With three million accounts on a busy machine, the medians of five runs
 to open them, to restore them and to read an unknown id changed by under 4%, which is within their noise. No message, format or state hash changes: 400 seeds gave the same digests as before.
 
+## A wrong computation in the id index
+
+The id index also has a secret seed on each replica, and was worse off than the table. It hashed each id once, and took its checksums from the result. So *one* wrong hash, or a flipped bit
+in the seed, hid a payment from that replica's look-ups. The wrong key then went into a file, where the scrubber had nothing to compare it with.
+
+A retry of a hidden payment does not run twice in the ledger. Only that replica executes it again, so no peer confirms the receipt. The replica is outvoted, and its repair indexes the
+records after its checkpoint again. `TestAPaymentThatOneIndexHidesDoesNotRunTwice` shows that, and needed no fix.
+
+**The fix** is a majority vote (`internal/storage/idindex/hasher.go`). Each key is computed twice, for an insertion and for a search, and a third time if the two differ. Each computation has its own copy of the seed.
+A difference is logged and counted as a repair. If all three differ, the process exits.
+
+**The tests.** `TestAWrongHashInTheIndexHidesNoPayment` in the simulator and `TestOneWrongHashHidesNoID` in `internal/storage/idindex` fail without the fix.
+
+**The cost** is one more hash for each id that is added or searched for. On a busy machine, by the median of five runs, `BenchmarkFindAndAdd` went from 255 to 257 ns for a random id and from 204 to 226 ns for a time-ordered one.
+`BenchmarkAddSegment` went from 89 to 93 ns. The runs of each pair overlap. No file or message changes.
+
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
 - No peer confirms "unknown account". The same wrong result, computed twice for one id but not when it is read, would still hide its account from one replica's reads.
   `TestTheSameWrongHashComputedTwiceHidesNoAccount` shows it, and is expected to fail. A second replica would have to repeat each such read.
+- No peer confirms that an id is absent from history either. The same wrong hash, computed twice, hides a payment from one replica's look-ups. So does one error in a later step, such as the choice
+  of a filter's bits or of a page. `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAWrongPlaceInAFilterHidesNoID` show those, and are expected to fail.
+  A second replica would have to repeat each look-up, or the scrubber would have to search for every id of history, at one read of the disk each.
+- A replica also trusts its own index when it [renews a request's horizon](../../internal/statemachine/gateway.go). So a retry of a hidden payment could run twice, on every replica, if it entered at the replica that hides it,
+  and the first copy expired between that renewal and the retry's execution. This follows from the code, and no test shows it.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.

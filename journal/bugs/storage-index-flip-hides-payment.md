@@ -20,7 +20,8 @@ The memtable's error was written to a file under a valid checksum, and outlasted
 `BenchmarkFindAndAdd` went from 220 to 232 ns for a random id and from 163 to 180 ns for a time-ordered one. `BenchmarkAddSegment` went from 61 to 72 ns.
 The files have a new format, which [another fix](storage-install-keeps-wrong-index.md) needs too.
 
-**What remains.** Two flipped bits in one word escape its parity. The index's small structures have no check: each run's span, sizes and timeline, the seed of the hash,
+**What remains.** Two flipped bits in one word escape its parity. The index's small structures have no check: each run's span, sizes and timeline,
 and a search's or a write's buffer for the microseconds in which it is in use. Those are kilobytes beside gigabytes.
-But one flipped bit there hides payments from that replica's look-ups, and a bit of the seed hides all of them. `TestNoFlippedBitInTheDescriptionOfARunHidesAnID` shows it for the seed, a timeline and a size,
+But one flipped bit there hides payments from that replica's look-ups. `TestNoFlippedBitInTheDescriptionOfARunHidesAnID` shows it for a timeline and a size,
 and is expected to fail. No fix has been tried: each search would have to verify a check word for every run that it passes over. A retry that the replica misses gets no second receipt, because no peer confirms that execution.
+The seed of the hash, and wrong computations, are [on another page](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index).

@@ -45,7 +45,7 @@ func (x *Index) runEnds(s span) map[uint64][]partition {
 // in a partition, and yet does not have that id there. The ids are those just before end.
 func (x *Index) lacksLast(ids [][16]byte, end uint64, p partition) (bool, error) {
 	for i, id := range slices.Backward(ids) {
-		if p != unpartitioned && keyOf(x.disk.seed, &id).partition() != p {
+		if p != unpartitioned && x.disk.hasher.keyOf(&id).partition() != p {
 			continue
 		}
 		position, found := end-uint64(len(ids)-i), false

@@ -13,6 +13,7 @@ import (
 //   - Each slot of a memtable has a parity bit. A search that meets a bad slot scans all the memtable's keys.
 //   - A memtable's key matches an id if the two differ in at most one bit.
 //   - A builder sums the entries that it writes, and discards the run unless its inputs had the same sum.
+//   - Each key is computed twice, from separate copies of the seed (hasher.go).
 
 // errCorruptBuffer reports that ids changed in memory on their way into a run.
 var errCorruptBuffer = errors.New("ids in memory fail their checksum")

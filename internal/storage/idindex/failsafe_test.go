@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -44,7 +45,7 @@ func TestNoFlippedBitInMemoryHidesAnID(t *testing.T) {
 func TestNoFlippedBitInTheDescriptionOfARunHidesAnID(t *testing.T) {
 	knownbug.Open(t, "storage-index-flip-hides-payment")
 	for name, flip := range map[string]func(*Index, *run){
-		"seed":       func(x *Index, _ *run) { x.disk.seed ^= 1 },
+		"seed":       func(x *Index, _ *run) { x.disk.hasher.seeds[0] ^= 1 },
 		"timeline":   func(_ *Index, r *run) { r.times[0].from ^= 1 << 40 },
 		"home pages": func(_ *Index, r *run) { r.sections[random].homes ^= 1 << 10 },
 	} {
@@ -56,6 +57,44 @@ func TestNoFlippedBitInTheDescriptionOfARunHidesAnID(t *testing.T) {
 			_ = findAll(t, x, 1, ids) // an error would be no wrong answer
 		})
 	}
+}
+
+// A wrong copy of the seed makes one computation of each key wrong.
+func TestOneWrongHashHidesNoID(t *testing.T) {
+	for _, during := range []string{"add", "add a segment", "find"} {
+		for computation := range 2 {
+			t.Run(fmt.Sprint(during, "/", computation), func(t *testing.T) {
+				fs, options, ids := memfs.New(), smallBlocks(), mixedIDs(newRand(), 24)
+				x := open(t, fs, options)
+				do := func(step string, action func()) {
+					if step == during {
+						x.disk.hasher.seeds[computation] ^= 1
+						defer func() { x.disk.hasher.seeds[computation] ^= 1 }()
+					}
+					action()
+				}
+				do("add a segment", func() { check(t, x.AddSegment(1, ids[:12])) })
+				do("add", func() { feed(t, x, 13, ids[12:], 12) })
+				do("find", func() { check(t, findAll(t, x, 1, ids)) })
+				if options.Repairs.Counts().Repairs != 1 {
+					t.Errorf("the operator was told %d times", options.Repairs.Counts().Repairs)
+				}
+				check(t, x.Close())
+				check(t, findAll(t, open(t, fs, options), 1, ids))
+			})
+		}
+	}
+}
+
+// The filter lacks the bits of some ids and has the right parity, as if their places had been computed wrongly.
+func TestAWrongPlaceInAFilterHidesNoID(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 12)
+	check(t, x.AddSegment(1, ids))
+	f := &x.runs.lists[unpartitioned][0].sections[random].filters[0]
+	word, _ := f.locate(x.disk.hasher.keyOf(&ids[0]).hash())
+	asWords[uint64](f.bytes)[word] = 0
+	check(t, findAll(t, x, 1, ids))
 }
 
 func TestAFlippedBitInAMemtableReachesNoFile(t *testing.T) {

@@ -73,9 +73,9 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
-		s.prepare(x.disk.seed, ids, start)
+		s.prepare(&x.disk.hasher, ids, start)
 		complete := x.searchMemory(s, within)
-		if s.corrupt {
+		if s.corrupt || x.disk.hasher.disagreed.Load() {
 			x.noteCorruptMemory()
 		}
 		for _, c := range s.found {
@@ -102,7 +102,7 @@ func (x *Index) PossiblyOnDisk(ids [][16]byte) (indexes []int) {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
-		s.prepare(x.disk.seed, ids, start)
+		s.prepare(&x.disk.hasher, ids, start)
 		x.mu.RLock()
 		s.checkRuns(&x.runs, span{0, math.MaxUint64})
 		x.mu.RUnlock()
@@ -123,7 +123,7 @@ func (x *Index) SurelyLacks(first, last uint64, ids [][16]byte) bool {
 	defer searches.Put(s)
 	lacks := true
 	for start := 0; lacks && start < len(ids); start += pieceIDs {
-		s.prepare(x.disk.seed, ids, start)
+		s.prepare(&x.disk.hasher, ids, start)
 		x.mu.RLock()
 		lacks = first >= x.expired && x.covers(within)
 		if lacks {
@@ -137,7 +137,7 @@ func (x *Index) SurelyLacks(first, last uint64, ids [][16]byte) bool {
 }
 
 // prepare resets the search for the piece that begins at ids[start].
-func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
+func (s *search) prepare(h *hasher, ids [][16]byte, start int) {
 	ids = ids[start:min(start+pieceIDs, len(ids))]
 	s.start = start
 	s.keys = s.keys[:0]
@@ -147,7 +147,7 @@ func (s *search) prepare(seed uint64, ids [][16]byte, start int) {
 		s.lookups[c] = s.lookups[c][:0]
 	}
 	for i := range ids {
-		k := keyOf(seed, &ids[i])
+		k := h.keyOf(&ids[i])
 		s.keys = append(s.keys, k)
 		s.lookups[k.class()] = append(s.lookups[k.class()], lookup{i, k.hash(), timeBucketOf(&ids[i])})
 	}

@@ -86,7 +86,7 @@ func (x *Index) Add(first uint64, ids [][16]byte) {
 			x.keepOrFreeSpare(newMemtable(capacity))
 			continue
 		}
-		added := t.add(x.disk.seed, piece)
+		added := t.add(&x.disk.hasher, piece)
 		if x.mode == ingesting {
 			x.mode = serving
 		}
@@ -114,7 +114,7 @@ func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
 	if x.runs.holdsAnyOf(span{first, first + uint64(len(ids))}) {
 		return false
 	}
-	t.add(x.disk.seed, ids)
+	t.add(&x.disk.hasher, ids)
 	return true
 }
 
@@ -300,7 +300,7 @@ func (x *Index) scan(segment idList, count int, scan func(take func(ids [][16]by
 	}
 	segment.keys = x.scratch.borrow(count)[:0]
 	defer x.scratch.giveBack(segment.keys)
-	if err := scan(func(ids [][16]byte) { segment.append(x.disk.seed, ids) }); err != nil {
+	if err := scan(func(ids [][16]byte) { segment.append(&x.disk.hasher, ids) }); err != nil {
 		return err
 	}
 	x.mu.Lock()

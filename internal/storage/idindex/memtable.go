@@ -61,9 +61,9 @@ func (t *memtable) home(k key) int { return int(k.bucket(int64(len(t.slots)))) }
 func tagOf(k key) uint32 { return uint32(k>>16)<<offsetBits&^(1<<slotParityBit) | 1<<31 }
 
 // add appends as many of the ids as fit, and returns how many that was.
-func (t *memtable) add(seed uint64, ids [][16]byte) int {
+func (t *memtable) add(h *hasher, ids [][16]byte) int {
 	start := len(t.keys)
-	t.append(seed, ids[:min(len(ids), t.room())])
+	t.append(h, ids[:min(len(ids), t.room())])
 	for _, k := range t.keys[start:] {
 		prefetch(&t.slots[t.home(k)])
 	}

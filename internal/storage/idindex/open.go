@@ -74,7 +74,6 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		disk: disk{
 			fs:         fs,
 			owner:      xxh3.Hash(key[:]),
-			seed:       options.Secret,
 			blockBytes: options.BlockBytes,
 			stepBytes:  options.StepBytes,
 			repairs:    options.Repairs,
@@ -83,6 +82,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 		memtableCapacity: minMemtableIDs,
 		scratch:          newKeyPool(),
 	}
+	x.disk.hasher.setSeed(options.Secret)
 	if err := x.recover(options.OpenFilterBytes); err != nil {
 		return nil, errors.Join(fmt.Errorf("open id index: %w", err), x.Close())
 	}
@@ -123,10 +123,10 @@ func (x *Index) adopt(name string) error {
 	if err != nil {
 		return err
 	}
-	if x.sequence.Load() > 0 && r.seed != x.disk.seed {
+	if x.sequence.Load() > 0 && r.seed != x.disk.hasher.seed() {
 		return cmp.Or(r.close(), ErrDamaged)
 	}
-	x.disk.seed = r.seed
+	x.disk.hasher.setSeed(r.seed)
 	x.runs.add(r)
 	x.sequence.Store(max(x.sequence.Load(), r.sequence))
 	return nil

@@ -34,7 +34,7 @@ func (p partition) maxSpan() uint64 { return 1<<(offsetBitsInEntry+p.prefixBits(
 type disk struct {
 	fs         vfs.FS
 	owner      uint64 // a hash of the key that names the log; it salts the checksums
-	seed       uint64 // the seed for hashing ids
+	hasher     hasher // of ids
 	blockBytes int    // see Options.BlockBytes
 	stepBytes  int    // see Options.StepBytes
 	repairs    *repair.Recorder
@@ -123,7 +123,7 @@ type section struct {
 }
 
 func (d *disk) newRun(s span, p partition, sequence uint64) *run {
-	r := &run{span: s, partition: p, sequence: sequence, writtenEnd: s.end, seed: d.seed, blockBytes: d.blockBytes, repairs: d.repairs}
+	r := &run{span: s, partition: p, sequence: sequence, writtenEnd: s.end, seed: d.hasher.seed(), blockBytes: d.blockBytes, repairs: d.repairs}
 	r.namedEnd.Store(s.end)
 	// Filters are in the machine's byte order, so the other order counts as another version.
 	version := binary.NativeEndian.Uint16([]byte{formatVersion, 0})

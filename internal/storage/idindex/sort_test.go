@@ -14,7 +14,7 @@ func TestAMergerYieldsEveryEntryInOrder(t *testing.T) {
 		ids := mixedIDs(rng, count)
 		copy(ids[count/2:], slices.Repeat(ids[:1], min(count/2, 100)))
 		list := idList{first: 1 << 40}
-		list.append(7, ids)
+		list.append(&hasher{seeds: [3]uint64{7, 7, 7}}, ids)
 		sliced := sliceList(&list, make([]key, count))
 		for c := range classes {
 			var got, want []entry

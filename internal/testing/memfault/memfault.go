@@ -125,6 +125,19 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 	return nil
 }
 
+// MiscomputeIDHashes makes the first few of the id index's computations of each hash go wrong in the same way,
+// until end is called. The index must be open, and nothing may use it during either call.
+func MiscomputeIDHashes(store *statemachine.Machine, computations int) (end func()) {
+	seeds := field(reflect.ValueOf(store.Index()), "disk", "hasher", "seeds")
+	flip := func() {
+		for i := range computations {
+			*pointer[uint64](seeds.Index(i)) ^= 1
+		}
+	}
+	flip()
+	return flip
+}
+
 // miscalculate changes a balance and its check word together, as a wrong computation would.
 func miscalculate(accounts reflect.Value, o ledger.Ordinal, amount int64) {
 	balance := pointer[int64](row(field(accounts, "balances"), o))

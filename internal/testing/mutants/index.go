@@ -16,7 +16,9 @@ func init() {
 		index("shared-filter-lacks-ids", "WrittenOnce",
 			patch{"storage/idindex/build.go", `b.run.shared.addConcurrently(fitting[:taken])`, `b.run.shared.addConcurrently(fitting[1:taken])`}),
 		index("hash-has-no-secret", "CannotCrowd",
-			patch{"storage/idindex/open.go", `options.Secret,`, `0,`}),
+			patch{"storage/idindex/open.go", `setSeed(options.Secret)`, `setSeed(0)`}),
+		index("hash-is-computed-once", "OneWrongHash",
+			patch{"storage/idindex/hasher.go", `if first == second {`, `if true {`}),
 		mutant{
 			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
 			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},

@@ -159,3 +159,52 @@ func TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion(t *testing.T)
 	s.read(p, replica.Query{Accounts: []ledger.ID{s.writes["w"].ID}}) // the oracle checks any answer
 	s.playLines("wait 2")
 }
+
+// writeWhileTheIndexMiscomputes commits the write x, whose id replica 0 hashes wrongly in some of its computations.
+func writeWhileTheIndexMiscomputes(t *testing.T, computations int) *script {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1")
+	p := s.process("0")
+	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
+	end := memfault.MiscomputeIDHashes(p.replica.Store(), computations)
+	s.playLines("write x at 0", "wait 1")
+	end()
+	return s
+}
+
+func requireLookUpFindsX(s *script) {
+	r := s.read(s.process("0"), replica.Query{Operations: []ledger.ID{s.writes["x"].ID}})
+	if violation := s.catchViolation(func() { s.runUntil(10*election, func() bool { return r.ended }) }); violation != nil {
+		s.t.Fatal(violation)
+	}
+	if !r.ended || r.err != nil || r.answer.Operations[0] == nil {
+		s.t.Errorf("the look-up has ended: %t, with %+v and the error %v", r.ended, r.answer, r.err)
+	}
+}
+
+func TestAWrongHashInTheIndexHidesNoPayment(t *testing.T) {
+	requireLookUpFindsX(writeWhileTheIndexMiscomputes(t, 1))
+}
+
+func TestTheSameWrongHashComputedTwiceHidesNoPayment(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	requireLookUpFindsX(writeWhileTheIndexMiscomputes(t, 2))
+}
+
+// The primary misses the first copy and executes the retry. No peer confirms that, and the repair mends its index.
+func TestAPaymentThatOneIndexHidesDoesNotRunTwice(t *testing.T) {
+	for _, at := range []string{"0", "1"} {
+		t.Run("client at "+at, func(t *testing.T) {
+			s := writeWhileTheIndexMiscomputes(t, 2)
+			s.process("0").corruption = memoryCorruption{undetected: true, wrong: true}
+			r := s.write(s.process(at), s.writes["x"])
+			s.runUntil(10*election, func() bool { return r.ended })
+			if !r.ended || r.err == nil && !r.receipts[0].Duplicate {
+				t.Errorf("the retry has ended: %t, with %+v and the error %v", r.ended, r.receipts, r.err)
+			}
+			s.playLines("expect reached diverged replica is repaired", "expect ready 0")
+			requireLookUpFindsX(s)
+			s.playLines("heal")
+		})
+	}
+}
