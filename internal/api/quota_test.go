@@ -3,7 +3,7 @@ package api_test
 import (
 	"bytes"
 	"crypto/tls"
-	"io"
+"io"
 	"net/http"
 	"runtime"
 	"testing"
@@ -24,12 +24,22 @@ func (d *harness) credentials(name string) *tls.Config {
 	return config
 }
 
+// liveHeap returns the size of the heap once the process has stopped allocating. A collection
+// keeps all that is allocated while it runs, and pools fill again meanwhile. So a figure that is
+// taken while the server still reads what a test has sent includes garbage.
 func liveHeap() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC() // which empties the pools
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
+	const quietBytes, maxTries = 64 << 10, 100
+	var before, after runtime.MemStats
+	for range maxTries {
+		runtime.ReadMemStats(&before)
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&after)
+		if after.TotalAlloc-before.TotalAlloc < quietBytes {
+			break
+		}
+	}
+	return int64(after.HeapAlloc)
 }
 
 // A memoryAttack makes the server hold about a mebibyte, and returns once it does or has
