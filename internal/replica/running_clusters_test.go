@@ -53,13 +53,18 @@ func requireResumedSideKeepsAWrite(t *testing.T, meet func(secondCluster)) {
 	c := newSecondCluster(t)
 	acknowledged := c.payOnResumedSide()
 	meet(c)
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+func (c secondCluster) requireResumedSideKeeps(acknowledged vsr.Point) {
+	c.t.Helper()
 	for _, m := range c.machines {
 		r := m.replica
 		if r.Err() == nil && r.protocol.Accepting() && !r.log.Has(acknowledged) {
-			t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, acknowledged)
+			c.t.Errorf("replica %d takes writes, although its log lacks the acknowledged write at %v", m.slot, acknowledged)
 		}
 		if r.Err() != nil && resumedSide.Has(m.slot) {
-			t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
+			c.t.Errorf("replica %d of the real cluster has stopped: %v", m.slot, r.Err())
 		}
 	}
 }
@@ -70,9 +75,57 @@ func TestALongerCopyDoesNotDisplaceAResumedClusterThatIsElecting(t *testing.T) {
 }
 
 func TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary(t *testing.T) {
-	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
 	requireResumedSideKeepsAWrite(t, secondCluster.requireNoLoss)
+}
+
+// The write is in an earlier era than the one that the two sides end up sharing.
+func TestALongerCopyDoesNotDisplaceAResumedClusterThatHasRestartedSinceItsLastWrite(t *testing.T) {
+	t.Parallel()
+	requireResumedSideKeepsAWrite(t, func(c secondCluster) {
+		c.restartResumedSide()
+		c.requireNoLoss()
+		c.requireTwoBranchesAreReported()
+	})
+}
+
+// restartResumedSide cuts that side's power. It restarts by itself, in a new era.
+func (c secondCluster) restartResumedSide() {
+	for slot := range resumedSide.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+	c.runFor(5 * time.Second)
+}
+
+// The real cluster's last write came after the copies were made, but before its resume.
+func TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	original := newRestartable(t)
+	copies := original.images()
+	original.pay(1)
+	acknowledged, disks := original.primary().replica.state.Commit, original.images()
+	original.restart(copies, 0)
+	original.pay(0)
+	c := shrinkAndStartSecond(original, disks)
+	c.requireNoLoss()
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+// The writes of an era that both sides hold are no reason to stall.
+func TestAnIdleSecondClusterDoesNotHaltOneThatHadAnEraBeforeTheImages(t *testing.T) {
+	t.Parallel()
+	original := newRestartable(t)
+	original.restart(original.images(), vsr.SetOf(4))
+	original.resume(vsr.SetOf(4))
+	original.machines[4].distance = ms
+	original.runFor(5 * time.Second)
+	original.pay(3)
+	c := shrinkAndStartSecond(original, original.images())
+	c.requireNoLoss()
+	if !c.takesWrites() {
+		t.Error("the real cluster takes no writes")
+	}
 }
 
 // The operator follows the runbook.
@@ -135,4 +188,42 @@ func TestASecondClusterThatElectsAtOnceDoesNotDisplaceItsRival(t *testing.T) {
 		c.machines[slot].distance = 30 * ms
 	}
 	c.requireNoLoss()
+}
+
+// The second cluster's primary has restarted, and holds no entry in memory that a real voter could compare with its own.
+func TestASecondClusterDoesNotDisplaceARivalThatLearnsOfTheForkFromAPull(t *testing.T) {
+	t.Parallel()
+	c := newSecondCluster(t)
+	c.lengthenSecond()
+	c.restartResumedSide()
+	c.restartReal()
+	c.resume(resumedSide)
+	for slot := range shrunkSide.All {
+		c.machines[slot].distance = 30 * ms
+	}
+	c.requireNoLoss()
+}
+
+// Neither side has begun an era, since all five copies were started together.
+func TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	original := newRestartable(t)
+	copies := &restartable{cluster: cluster{t: t, now: original.now}}
+	copies.restart(original.images(), 0)
+	copies.pay(0)
+	shrink(copies)
+	original.pay(1)
+	acknowledged := original.primary().replica.state.Commit
+
+	original.cutOff = shrunkSide
+	original.runFor(copies.now - original.now)
+	for slot := range shrunkSide.All { // two of the copies take the places of their originals
+		m := copies.machines[slot]
+		m.c, original.machines[slot] = &original.cluster, m
+		m.tick()
+	}
+	original.cutOff, original.mayStop = 0, true
+	original.runFor(20 * time.Second)
+	secondCluster{restartable: original}.requireResumedSideKeeps(acknowledged)
 }

@@ -25,20 +25,30 @@ func newSecondClusterAfter(t *testing.T, meanwhile func(*restartable)) secondClu
 	c := newRestartable(t)
 	old := c.images()
 	meanwhile(c)
+	return shrinkAndStartSecond(c, old)
+}
+
+// shrink makes standbys of slots 3 and 4, and then commits some writes.
+func shrink(c *restartable) {
 	for range 2 { // the real cluster has had more views
 		c.restart(c.images(), 0)
 		c.pay(0)
 	}
 	primary := c.primary()
-	shrink := vsr.Change{Demote: vsr.SetOf(3) | vsr.SetOf(4), AllowOldDisks: true}
+	change := vsr.Change{Demote: vsr.SetOf(3) | vsr.SetOf(4), AllowOldDisks: true}
 	primary.after(0, func() {
-		primary.replica.ChangeMembership(shrink, func(err error) {
+		primary.replica.ChangeMembership(change, func(err error) {
 			if err != nil {
-				t.Fatal(err)
+				c.t.Fatal(err)
 			}
 		})
 	})
 	c.pay(20)
+}
+
+// shrinkAndStartSecond shrinks a cluster, and then has slots 2 to 4 go on from other disks.
+func shrinkAndStartSecond(c *restartable, old []*memfs.FS) secondCluster {
+	shrink(c)
 	acknowledged := c.primary().replica.state.Commit
 
 	c.cutOff, c.mayStop = vsr.FirstSlots(2), true
@@ -47,7 +57,7 @@ func newSecondClusterAfter(t *testing.T, meanwhile func(*restartable)) secondClu
 	}
 	c.resume(c.cutOff) // as a short cold start would
 	if !c.machines[2].replica.state.Voter {
-		t.Fatal("there is no second cluster")
+		c.t.Fatal("there is no second cluster")
 	}
 	return secondCluster{c, acknowledged}
 }

@@ -3,6 +3,7 @@ package vsr
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -27,6 +28,7 @@ const contradictionTimeouts = 4
 // A contradiction is evidence that the primary's committed history lacks some of this replica's.
 type contradiction struct {
 	cause error // matches ErrReplaced; nil if there is no evidence
+	view  View  // of the entry in a Prepare that is the evidence; zero if the evidence came some other way
 	rival bool  // the primary has committed an entry of an era that this log has skipped
 	// These say since when the primary has been heard, as a voter and without a break, despite the evidence.
 	since     time.Duration // on this replica's clock
@@ -62,6 +64,7 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	u.commit = max(u.commit, m.Commit)
 	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
+		c.view = theirs.View
 		c.rival = c.rival || r.lineage().skips(theirs.View.Era())
 	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
 		*c, r.excludedFrom = contradiction{}, 0 // the primary holds all that this replica has committed
@@ -82,17 +85,31 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 
 // giveWay stops this replica. But a primary of a later era, or a rival, may lead a second cluster, and a
 // voter cannot object. The voter gives up its seat first, and the primary must outlast the evidence once more.
+// So does a voter that may lose writes, because their receipts are at stake whichever side is real.
 func (r *Replica) giveWay(m Prepare) {
 	c := &r.upstream.contradiction
 	rival := c.rival || r.branches.shunned.Has(r.primaryOf(m.View)) // a voter may have had no report
 	mayBeSecond := rival || m.View.Era() > r.log.committed.View.Era()
-	if r.voter && mayBeSecond {
+	if r.voter && (mayBeSecond || r.mayLoseWrites()) {
 		r.reincarnate()
 		c.since, c.sinceSent = r.now, m.Sent
 		return
 	}
 	r.probe("replica finds its committed entries replaced")
 	r.err = c.cause
+}
+
+// mayLoseWrites reports whether this log has begun an era, and may hold operations that the primary's log lacks. It takes
+// the eras through that of the contradicting entry as shared, except this log's latest. Entries that have left memory may
+// have been operations. And a pull or a checkpoint that contradicts this log does not show which eras are shared.
+func (r *Replica) mayLoseWrites() bool {
+	theirs, own := r.upstream.contradiction.view, r.log.committed.View.Era()
+	if own == 0 {
+		return false // nobody can object without an era
+	}
+	first := min(theirs.Era()+1, own)
+	served := func(e *Entry) bool { return e.Kind == KindOperations && e.View.Era() >= first }
+	return theirs == 0 || r.log.start.View.Era() >= first || slices.ContainsFunc(r.log.entries, served)
 }
 
 // defendsBranch reports whether this voter should try to replace a primary that contradicts it, because that

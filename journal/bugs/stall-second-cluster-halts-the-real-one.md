@@ -7,7 +7,7 @@ The real one has committed more, and wins the election. Under two seconds later 
 and in none of four before [voters gave up their seats to object](storage-second-cluster-outranks-the-real-one.md). No data is set aside.
 
 **The cause.** The real cluster elects its primary in the second one's era, so the two logs begin that era with different entries, and are rivals.
-A voter of the second cluster that polls at that moment learns so. It gives up its seat instead of its data, and a quorum of such replicas object. Voters that do not poll give way, and the real cluster goes on.
+A voter of the second cluster that polls at that moment learns so. It gives up its seat instead of its data, and a quorum of such replicas object. So does a voter whose side may have served clients. Only the voters of an idle second cluster that do not poll give way, and the real cluster then goes on.
 
 **Why no rule can choose.** The two sides differ: one is longer, and only the other has begun an era by a roll call. But either can be the real one.
 
@@ -16,7 +16,7 @@ A voter of the second cluster that polls at that moment learns so. It gives up i
 | The usual history | the real cluster | old images, started behind a partition |
 | Its mirror | copies of all five machines, which were started together, shrunk and used | the real cluster, resumed after a power cut without two machines |
 
-Every replica has the same disk and gets the same messages in both. The tests build the two from the same events. So a rule that lets slots 0 and 1 go on in the first history does so in the mirror,
+If clients have reached both sides, every replica has the same disk and gets the same messages in both. The tests build the two from the same events, and add a write in the mirror. So a rule that lets slots 0 and 1 go on in the first history does so in the mirror,
 and there they serve a log that lacks acknowledged writes. The mirror is far less likely, but that is a guess. And in the check's run clients had receipts from both sides, so either choice drops some.
 
 **What was considered.** A voter could give way to a rival whose only era since the fork is the voter's own. That fails in the mirror, and when two resumes have chosen the same era.

@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A second cluster that has begun no era, and has committed more, can still displace a real one that has begun an era.
+**Status: partly fixed.** Copies of all the machines that have committed more can still displace a real cluster, unless it has taken a write in an era of its own.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -27,19 +27,31 @@ That left three cases in which the real cluster set its data aside. Three more r
 A voter at first knew of a rival only from reports, and so only if it had polled. A longer second cluster that elected a primary at once, in the real one's later era, still displaced it.
 Now the primary's own entries count too, if they are of an era that the voter's log has skipped. `TestASecondClusterThatElectsAtOnceDoesNotDisplaceItsRival` failed before.
 
+An independent review then closed two more cases, by one rule (`mayLoseWrites` in `internal/vsr/fork.go`). A voter that may hold writes of an era of its own gives up its seat, and not its data.
+
+- **The mirror.** The real cluster has been resumed, and the longer side was restored from copies of every machine. No replica can tell which side is real, but a voter can tell that its own side has served clients.
+  `TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary` had been expected to fail, and passes as it stood. `TestALongerCopyDoesNotDisplaceAResumedClusterThatHasRestartedSinceItsLastWrite` failed before too.
+- **A fork that only a pull shows.** If the second cluster's primary holds none of the older entries in memory, its stream shows no skipped era. The real cluster set its data aside in 3 of 12 timings.
+  Such evidence now always counts. `TestASecondClusterDoesNotDisplaceARivalThatLearnsOfTheForkFromAPull` failed before.
+
+The review also joined the two sides in 256 combinations of eras, writes and distances. Before the rule 12 of them set acknowledged writes aside, and now none does.
+
 **The tests** are in `internal/replica/second_cluster_test.go` and `running_clusters_test.go`.
 
 **The cost.** If the two sides meet after a power cut that hit both, or only the real one, neither serves until an operator [stops one of them](../../docs/runbooks.md#a-replica-has-set-its-data-aside). Status says so.
 With no power cut at all, [a running real cluster can stall too](stall-second-cluster-halts-the-real-one.md), where it used to go on. That happens if it has committed less, if both sides have begun eras since the fork,
 or if the second cluster's voters are polling as the two meet. An independent check saw the last in five runs of five.
+It also happens if the second cluster has taken a write, or its voters cannot rule that out from the entries in memory. So the stall is the usual outcome: 2 of those 256 meetings go on, and 24 did before.
 A cluster that was rightly resumed stops in the same way, if a quorum of the lost branch's members return together. `Poll` gains a field, which an earlier build ignores.
 
 A replica of a lost branch that had other members than the cluster now waits, with its data, until too few of its own members are silent to make a quorum. If they never answer, an operator must empty it.
 A contradicted voter gives way four election timeouts later than before. The second cluster serves until a quorum objects: that is [the open bug](protocol-a-quorum-of-old-disks-forks.md).
 
-**What remains.** If both sides are running, the longer has begun no era, and the shorter side's voters do not poll, the shorter side sets its data aside. That is right for the usual second cluster.
-It is wrong if the real cluster has been resumed, and the longer side was restored from copies of every machine. [No replica can tell the two apart.](stall-second-cluster-halts-the-real-one.md)
-`TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary` shows it, and is expected to fail. It can pass only if `TestASecondClusterDoesNotDisplaceARunningOne` may stall.
-A voter that has not polled also misses the proof of a rival if the primary's messages show no entry of a skipped era. No test has produced that case.
+**What remains.** If both sides are running, and the longer was restored from copies of every machine and has begun no era, the real cluster can still set its data aside. Two tests show it, and are expected to fail.
+
+- `TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume`. The real cluster's last write came before its resume. Its voters then hold an era without writes, and see a longer primary that contradicts them.
+  So do the second cluster's voters in `TestASecondClusterDoesNotDisplaceARunningOne`, where they must give way. The only difference is whether that primary holds the writes from before the era.
+  No message shows that, since the primary streams from the voter's last commit. It would take a search for the last shared entry, or a stall in both tests.
+- `TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted`. Neither side has begun an era since the fork. An objection needs the start of an era as its proof, so a voter gains nothing by giving up its seat. No fix was built.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
