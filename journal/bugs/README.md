@@ -213,6 +213,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | a quiet client may stay at a distant replica for a minute |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum | the handover waits for the backlog, about 15 s at a tenth of the need; protocol: one field |
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced | longer trials over links that jitter |
+| [stall-lost-answers-depose-no-primary](stall-lost-answers-depose-no-primary.md) | open | A primary that loses some of its frames at random may stay, and a few writes go on failing | no fix |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s | no fix |
 | [stall-old-build-outlasts-the-cold-start-wait](stall-old-build-outlasts-the-cold-start-wait.md) | open | A replica that keeps restarting on too old a build blocks a cold start, although `cold_start_wait` is set | no fix |
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds | no fix |

@@ -22,4 +22,6 @@ With those settings, six seconds of that load beforehand and no fault at all, th
 - *The first replacement was looser than it had to be.* It applied from the start of the phase, in 42 plans of seeds 1001 to 10600. Nine of them reach the phase, and eight had passed with their slow flushes. With the condition on accounts, 41 of the 42 have the same digest as under the old check. Only seed 9134 differs, and it passes.
 - *It still catches a primary that stays.* Seed 9134 fails if a primary does not hand over for slow execution. The mutant `grey-primary-stays` is still caught, by scripts that the change does not touch.
 
+**Review.** [A further review](../checks/review-of-the-last-fixes.md#a-last-review) ran 495 such plans. The condition touched four, and three of those, all outside CI's seeds, had passed without it.
+
 **What remains.** Other plans could outgrow their disks in the same way, given enough accounts. None of CI's 9,600 does.

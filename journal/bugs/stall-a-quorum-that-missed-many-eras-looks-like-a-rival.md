@@ -14,7 +14,7 @@ That stopped a replica in 264 of 493 simulations that had about 35 cold starts e
 The answer adds the start that left that era, and the earlier ones if the sender lacks any. So the list outlives wipes. A comparison of retained records would not do, since retention may have passed them.
 
 With the fix, no replica stopped in over 700 such simulations, of which 297 also had corrupt, unreadable and full disks. In the 120 that were examined, some voter's list was whole before every power cut.
-One run failed later, with no gap in any list: a primary that lost 30% of its frames, on a network that lost 10%, kept its office, and a write failed 5.14 s after that began. That was not traced further.
+One run failed later, with no gap in any list: a primary that lost 30% of its frames, on a network that lost 10%, kept its office, and a write failed 5.14 s after that began. That is [another bug](stall-lost-answers-depose-no-primary.md), and has nothing to do with eras.
 
 If every later disk does lack a start, the stall remains, since a guess could lose writes. That takes disks from an earlier build, or damage to all of them. Status and `resume` now say that the replica
 cannot tell, and advise nothing that could lose writes. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) says how to decide.

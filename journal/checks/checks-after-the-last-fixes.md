@@ -69,6 +69,6 @@ None lost a write or gave a wrong answer. Each real-time run was on a starved ma
 | `lagging-spare` | A gap of 6.6 s, against a target of 5 s. It came beside a write of 1.2 s on a slowed disk. |
 | `hostile/full-disks` | One run missed the target "reads go on". Two at a lower load met it. |
 | `standby`, with `--small` | Step 7 needs a copy that is still running, and the copy of 2 MB had ended. |
-| A simulated run with seven members and many eras | A primary that lost 30% of its frames kept its office, and a write failed after 5.14 s. |
+| A simulated run with seven members and many eras | A primary that lost 30% of its frames kept its office, and a write failed after 5.14 s. It has since been [traced, and given a test](../bugs/stall-lost-answers-depose-no-primary.md). |
 
 `scripts/promise-check --quick` was begun at 5bd3f7e1, and stopped after one run had passed, because the machine was starved.

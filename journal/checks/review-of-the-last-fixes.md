@@ -74,6 +74,26 @@ Another reviewer, who wrote none of the three, checked these.
 
 | Change | What was tried | Verdict |
 |---|---|---|
-| [The check of progress speeds up flushes in some plans](../bugs/check-calls-an-overloaded-quorum-sound.md) | Controls with no fault, also at 5bd3f7e1; the digests of every touched seed; two mutants | The test was wrong: with no fault, seed 9134's disks give out before the check's 5 s are over. The first replacement was **looser** for eight seeds that had passed. It was narrowed, and now changes only seed 9134 of CI's 9,600. The reviewer wrote that condition, and **nobody else has checked it.** |
+| [The check of progress speeds up flushes in some plans](../bugs/check-calls-an-overloaded-quorum-sound.md) | Controls with no fault, also at 5bd3f7e1; the digests of every touched seed; two mutants | The test was wrong: with no fault, seed 9134's disks give out before the check's 5 s are over. The first replacement was **looser** for eight seeds that had passed. It was narrowed, and now changes only seed 9134 of CI's 9,600. The reviewer wrote that condition, which is judged below. |
 | [A handover's wait ends once entries stop arriving](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md) | Reading only | No fault found. It only lets a primary resign sooner, which is always safe. As before, the wait has no limit of its own while the successor answers and has received every entry, but has not flushed them. |
 | The monitor's rule for a primary that runs only for moments | Reading only | No fault found. One pause still counts for at most half of the patience, and the symptom that lingers does not feed the verdict. |
+
+## A last review
+
+A third reviewer, who wrote none of these changes, attacked them with tests.
+
+| Change | What was tried | Outcome |
+|---|---|---|
+| [A voter sees a rival in its primary's entries](../bugs/storage-second-cluster-outranks-the-real-one.md) | 269 meetings of two running clusters, with different eras, writes and distances | **It left losses.** A voter that had served clients, or learned of the fork only from a pull, set its data aside. Both are fixed, by a rule that nobody else has checked. Two cases remain, with marked tests. |
+| [A primary that runs only for moments is replaced](../bugs/stall-stuttering-primary-is-replaced-late.md) | 64 runs with and without it: pauses of 390 to 460 ms, of the primary, of the followers, and of all replicas together or in turn | It held. No sound primary handed over. With every replica stuttering, there were at most two handovers in 15 s, as before. |
+| [A handover's wait ends once entries stop arriving](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md) | Ten bare quorums with thin links of 30 to 400 KB/s, with and without it | It held: each run had the same views and the same last failure. The rule begins no handover, so it cannot depose a sound primary. |
+| [Every account's place is computed twice](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) | 900,000 misses in 300 tables of random sizes; its tests, with 300 random seeds each | No false alarm, and no test failed. |
+| [A new primary's longer timeout](../bugs/status-overstates-spares-with-slow-processors.md) | Reading only | The earlier doubt is right: it has no effect before a quorum's first answer. The page says so, and it was left as it is. |
+| The one untraced failure among the runs with many eras | It was replayed on the build that showed it | It is [a new bug](../bugs/stall-lost-answers-depose-no-primary.md), which is open. |
+
+| Test | Change | Verdict |
+|---|---|---|
+| The seeds' check of progress (`letDisksCarryCheckpoints`) | Faster flushes from 250 accounts on, in one kind of plan | **As strict for CI's seeds, and slightly looser beyond them.** Of the first 495 such plans from seed 1001 on, it touches four. Seed 9134 fails without it, but 112470, 116426 and 124685 pass either way. The flushes also stay fast for the rest of the run. Accepted: the limit, the load and the seeds are unchanged, and seed 9134 still fails if the change comes at 350 accounts. |
+| `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` and `TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow` (marked) | Each gained a harder case, since its first had begun to pass | Stricter: the old case and the limits are kept. Only the new cases failed. But CI skips a marked test, so nothing guards the old ones. |
+| `TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced` | New | It uses the seeds' own check, and each of its three plans broke the bound of 5 s. |
+| `internal/testing/sim/testdata/README.md` | It lists the target `transfer` of `corrupt` | Text only, and true. No script changed with it. |
