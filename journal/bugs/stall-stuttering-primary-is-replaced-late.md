@@ -29,3 +29,4 @@ All 84 of those runs with pauses of over 400 ms now replace the primary in about
 **What remains.** With shorter pauses the primary may still stay. It goes on committing, but under heavy jitter a write can take just over a second.
 `TestNoLateWriteFailsBesideAPrimaryWithManyShorterPauses` is expected to fail: `scripts/known-bugs -v stall-stuttering-primary-is-replaced-late`.
 A limit of 300 ms replaced the primary in all 112 runs. It was not kept, because it is untested where [every replica is short of processors](stall-overload-deposes-every-slow-primary.md).
+[An independent check](../checks/verdicts-on-the-promises.md#a-stuttering-primary) reran seed 9709 after the fix, and it passed. Another seed, with pauses of 359 ms, showed this remainder on real processes.

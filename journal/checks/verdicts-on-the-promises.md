@@ -1,0 +1,69 @@
+# The outside checker with new seeds, and a verdict on each promise
+
+**Status: current.**
+
+An independent check ran these at e077a522. Its author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.
+
+**The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a promised write or gave a wrong answer.
+One other run failed, beside [a stuttering primary](#a-stuttering-primary). The runs found no new bug. But of the 106 promises, [51 are still broken](#the-verdicts), most of them in narrow cases.
+
+## The runs
+
+Each row is one run of [the checker](../../blackbox/README.md), and none was repeated. The first four together played every episode but `images-before-shrink`. Porcupine left three of their 15,877 groups undecided.
+The last two used the checker as it was before any fix, with `LEDGERLOG_ALLOW_OLD_DISKS=1`.
+
+| Flags | Standbys | `cold_start_wait` | Episodes | Faults | Writes acknowledged | Reads | Took | Rules that failed |
+|---|---|---|---|---|---|---|---|---|
+| `-every -seed 9801` | 1 | no | 66 | 292 | 146,411 | 90,722 | 539 s | None |
+| `-every -seed 9802` | 2 | no | 65 | 236 | 144,463 | 90,401 | 483 s | None |
+| `-every -seed 9803` | 2 | yes | 67 | 278 | 239,178 | 149,609 | 478 s | None |
+| `-every -seed 9804`, and `-earlier` with a build of bb8dd17 | 0 | no | 67 | 342 | 176,067 | 105,333 | 645 s | None |
+| `-every -seed 9110 -only images-before-shrink` | 0 | yes | 1 | 6 | 3,475 | 1,819 | 115 s | `lost-write`, 217 times, and nine more rules |
+| `-seed 9709 -only stutter` | 2 | no | 23 | 23 | 73,167 | 50,220 | 191 s | None |
+| `-seed 9709`, by the first checker | 2 | no | 29 | 128 | 55,423 | 35,743 | 186 s | None |
+| `-seed 9805`, by the first checker | 0 | no | 26 | 145 | 45,579 | 26,996 | 186 s | `served`, once, in `stutter` |
+
+### The fork
+
+Seed 9110 forked as before. Besides `lost-write`, it failed `id-twice`, `stale-read`, `empty-page`, `gone-back`, `replay` and `porcupine`.
+When the two sides met, [all five replicas stalled](../bugs/stall-second-cluster-halts-the-real-one.md), so `liveness`, `gap` and `logs-differ` failed too. Status named the two branches.
+
+### A stuttering primary
+
+Seed 9709 first showed [this bug](../bugs/stall-stuttering-primary-is-replaced-late.md), and now passes with both checkers. That is weak evidence, since it [had failed in only two runs of three](checks-after-the-last-fixes.md#a-stuttering-primary).
+
+Seed 9805 showed what remains of the bug, at a load average of about 230. The primary was stopped for 359 ms and ran for 7 ms, again and again, and the fix covers only pauses of 400 ms or more.
+It stayed primary for all 7 s, and receipts fell from about 250 a second to about 30. After the fifth second, 7 of 63 writes failed (A4).
+Three had no answer within the checker's limit of one second. Four were refused as `STALE`, as this checker's streams are now and then throughout a run in which history expires.
+
+## The project's own tests
+
+`scripts/known-bugs` ran the 28 tests that were marked as expected to fail, and each still showed its bug.
+
+The checker does not see some promises, such as those on security, clocks and formats. For those, the verdicts rest on tests that the code's authors wrote. These ran once, at idle priority:
+the simulator's scripts and its tests of dates, `deploy/alerts_test.yml`, `client`, `cmd/ledgerlog`, and in `internal` the packages `api`, `clock`, `config`, `node`, `pki`, `preauth`, `salvage`, `server`, `statemachine`, `status`, `storage/...` and `transport`.
+Two tests failed, each through an assumption of its own that a starved machine breaks.
+
+| Test | What happened | Cause |
+|---|---|---|
+| `TestPages` | The README's first transfer was answered with "(already committed)". It was paid once. | The client had sent the transfer again, and the test expects the page's line exactly. |
+| `TestAPanicEndsTheProcessThoughTheCallerRecovers` | A restarted replica heard that its slot was taken, and never voted. | By reading: the test's cluster gives up after 1 s of such reports. Under jitter the primary takes a stopped process for alive for up to 1.2 s. A real replica waits for 5 s. |
+
+## The verdicts
+
+[The list of promises](../../docs/promises.md) now has each verdict beside the one of bb8dd17. A promise counts as broken if any bug that is open or partly fixed breaks it, even if no run here showed that.
+That includes six bugs that got their marked tests just after e077a522, and the shortfalls that [an audit of the documents](audit-of-the-promises.md) found. Which bug breaks which promise was judged from the bugs' pages.
+
+| | At bb8dd17 | At e077a522 |
+|---|---|---|
+| Broken | 78 | 51 |
+| Kept, as far as tested | 14 | 53 |
+| Never tested | 14 | 2 |
+
+Of the 78, 32 are now kept. Five promises are newly called broken. C2, M12 and W14 had been called kept, and B9 and B11 had not been checked.
+
+- C2 and B9 fall to the old fork. M12 falls to that fork, and to stalls that were found in clusters of three and seven.
+- B11 is broken by [a cost of a fix](../bugs/promise-neighbours-rebuild-adds-a-round-trip.md).
+- W14 was broken by [a gap in a fix](../bugs/client-suspended-client-pays-twice.md), which de90bea3 has since closed.
+
+The two that were never tested are B12, since no replica has held 2 TB, and D10, for which no test was found that fails a running replica's write.
