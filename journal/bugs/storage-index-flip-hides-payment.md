@@ -20,8 +20,12 @@ The memtable's error was written to a file under a valid checksum, and outlasted
 `BenchmarkFindAndAdd` went from 220 to 232 ns for a random id and from 163 to 180 ns for a time-ordered one. `BenchmarkAddSegment` went from 61 to 72 ns.
 The files have a new format, which [another fix](storage-install-keeps-wrong-index.md) needs too.
 
-**What remains.** Two flipped bits in one word escape its parity. The index's small structures have no check: each run's span, sizes and timeline,
-and a search's or a write's buffer for the microseconds in which it is in use. Those are kilobytes beside gigabytes.
-But one flipped bit there hides payments from that replica's look-ups. `TestNoFlippedBitInTheDescriptionOfARunHidesAnID` shows it for a timeline and a size,
-and is expected to fail. No fix has been tried: each search would have to verify a check word for every run that it passes over. A retry that the replica misses gets no second receipt, because no peer confirms that execution.
-The seed of the hash, and wrong computations, are [on another page](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index).
+**A run's description.** An independent check then showed that one flipped bit in a run's span, sizes or timeline still hid payments, and that a bit of the hash's seed hid all of them.
+Each run now has a check word for those fields. A search verifies the words of all runs, since a wrong description can make it pass over the right run. A run that fails is dropped, and is made again from the segments.
+That adds about 6 µs to each search of a batch, if there are 1,000 runs. The seed has [three copies, which vote](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index).
+`TestNoFlippedBitInTheDescriptionOfARunHidesAnID` and `TestARunWithAFlippedDescriptionIsIndexedAgain` fail without these checks.
+
+**What remains.** Two flipped bits in one word escape its parity. Some small structures still have no check: each filter's size and multiplier, a memtable's first position and timeline, the summaries of the lists of runs,
+and a search's or a write's buffer for the microseconds in which it is in use. Those are kilobytes beside gigabytes. A compaction that ends between a flip and the next search can also pass a wrong description on to its output.
+One flipped bit there hides payments from that replica's look-ups. `TestNoFlippedBitInTheShapeOfAFilterHidesAnID` shows it for a filter, and is expected to fail.
+A retry that the replica misses gets no second receipt, because no peer confirms that execution. The [other page](protocol-flipped-bit-gives-wrong-receipt.md#what-remains) has one exception.

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -43,7 +44,6 @@ func TestNoFlippedBitInMemoryHidesAnID(t *testing.T) {
 }
 
 func TestNoFlippedBitInTheDescriptionOfARunHidesAnID(t *testing.T) {
-	knownbug.Open(t, "storage-index-flip-hides-payment")
 	for name, flip := range map[string]func(*Index, *run){
 		"seed":       func(x *Index, _ *run) { x.disk.hasher.seeds[0] ^= 1 },
 		"timeline":   func(_ *Index, r *run) { r.times[0].from ^= 1 << 40 },
@@ -57,6 +57,50 @@ func TestNoFlippedBitInTheDescriptionOfARunHidesAnID(t *testing.T) {
 			_ = findAll(t, x, 1, ids) // an error would be no wrong answer
 		})
 	}
+}
+
+func TestAShortenedRunIsNotTakenForCorrupt(t *testing.T) {
+	options, ids := smallBlocks(), randomIDs(newRand(), 6000)
+	options.SplitIDs, options.StepBytes = 1000, 1<<16
+	x := open(t, memfs.New(), options)
+	feed(t, x, 1, ids, 500)
+	end := x.runs.partitioned.end - 10
+	check(t, x.Truncate(end))
+	if x.runs.partitioned.end != end || x.corruptRun() != nil {
+		t.Errorf("the partitioned runs end at %d, not %d, or one of them fails its check word", x.runs.partitioned.end, end)
+	}
+}
+
+func TestARunWithAFlippedDescriptionIsIndexedAgain(t *testing.T) {
+	for name, flip := range map[string]func(*run){
+		"first":     func(r *run) { r.span.first ^= 8 },
+		"end":       func(r *run) { r.span.end ^= 8 },
+		"partition": func(r *run) { r.partition ^= unpartitioned },
+		"parity":    func(r *run) { r.parity ^= 2 },
+		"ids":       func(r *run) { r.sections[random].ids ^= 1 },
+		"pages":     func(r *run) { r.sections[random].pages ^= 1 },
+		"timeline":  func(r *run) { r.times[0].to ^= 1 << 30 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, ids := open(t, memfs.New(), smallBlocks()), mixedIDs(newRand(), 24)
+			feed(t, x, 1, ids, len(ids))
+			flip(x.runs.lists[unpartitioned][0])
+			if err := findAll(t, x, 1, ids); !errors.Is(err, ErrDamaged) || x.Covers(1, 24) {
+				t.Fatalf("the search ended with %v, and the run is still in use: %t", err, x.Covers(1, 24))
+			}
+			check(t, x.AddSegment(1, ids))
+			finishWork(t, x)
+			check(t, findAll(t, x, 1, ids))
+		})
+	}
+}
+
+func TestNoFlippedBitInTheShapeOfAFilterHidesAnID(t *testing.T) {
+	knownbug.Open(t, "storage-index-flip-hides-payment")
+	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 12)
+	feed(t, x, 1, ids, len(ids))
+	x.runs.lists[unpartitioned][0].sections[random].filters[0].multiplier ^= 1 << 20
+	_ = findAll(t, x, 1, ids) // an error would be no wrong answer
 }
 
 // A wrong copy of the seed makes one computation of each key wrong.

@@ -69,6 +69,12 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // not wholly indexed. Calling Covers first does not rule that out, because a corrupt run may be
 // dropped at any moment.
 func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
+	if r := x.corruptRun(); r != nil {
+		err := fmt.Errorf("%w: the description of %s has changed in memory", ErrDamaged, r.path())
+		x.noteCorruptMemory()
+		x.dropIfDamaged(r, err)
+		return err
+	}
 	within := through(first, last)
 	s := searches.Get().(*search)
 	defer searches.Put(s)

@@ -125,6 +125,7 @@ func (x *Index) forget(s span) {
 	}
 	for r := range x.runs.all() {
 		if r.span.overlaps(s) && r.partition != unpartitioned && r.span.first < s.first {
+			r.check ^= r.span.end ^ s.first
 			r.span.end = s.first
 			x.runs.shortened = append(x.runs.shortened, r)
 		}

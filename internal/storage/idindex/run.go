@@ -104,6 +104,7 @@ type run struct {
 
 	// Index.mu guards these fields.
 	latest  timeBucket // the latest time in this run or any earlier run of its list
+	check   uint64     // [run.checkWord], from when the run is put into use
 	retired bool
 
 	// Only Work uses these fields.

@@ -43,6 +43,7 @@ func (set *runSet) all() iter.Seq[*run] {
 
 // add adds a run. The caller must then call [Index.prune].
 func (set *runSet) add(r *run) {
+	r.check = r.checkWord()
 	set.lists[r.partition] = append(set.lists[r.partition], r)
 	if set.sample == nil || r.span.end > set.sample.span.end {
 		set.sample = r

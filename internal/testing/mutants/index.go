@@ -17,6 +17,8 @@ func init() {
 			patch{"storage/idindex/build.go", `b.run.shared.addConcurrently(fitting[:taken])`, `b.run.shared.addConcurrently(fitting[1:taken])`}),
 		index("hash-has-no-secret", "CannotCrowd",
 			patch{"storage/idindex/open.go", `setSeed(options.Secret)`, `setSeed(0)`}),
+		index("descriptions-are-not-checked", "FlippedDescription",
+			patch{"storage/idindex/failsafe.go", `r.checkWord() != r.check`, `false`}),
 		index("hash-is-computed-once", "OneWrongHash",
 			patch{"storage/idindex/hasher.go", `if first == second {`, `if true {`}),
 		mutant{
