@@ -95,6 +95,19 @@ func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
 	})
 }
 
+// ReachedByOthers returns the members with which this replica exchanges no beacons, although another voter has a good
+// link to them. It leaves out a member whose own beacons say that it has no vote.
+func (m *Monitor) ReachedByOthers(now time.Duration) (reached vsr.SlotSet) {
+	for witness := range m.otherMembers().All {
+		if p := &m.peers[witness]; m.Reachable(now, witness) && p.Role.Votes() {
+			reached |= m.otherMembers() &^ p.BadLinks &^ vsr.SetOf(witness)
+		}
+	}
+	return reached.Where(func(slot vsr.Slot) bool {
+		return !m.Reachable(now, slot) || !m.exchangesBeacons(now, slot) && m.peers[slot].Role.Votes()
+	})
+}
+
 // queues reports whether a beacon has lately waited on the link to a peer.
 func (m *Monitor) queues(slot vsr.Slot) bool {
 	return m.peers[slot].WorstRTT()-m.peers[slot].RTT() > m.config.Heartbeat

@@ -391,6 +391,7 @@ func (r *Replica) Tick() {
 	r.tickPeers()
 	r.health.Tick(r.now)
 	r.protocol.SetDelayed(r.health.Delayed(r.now))
+	r.protocol.SetReachedByOthers(r.health.ReachedByOthers(r.now))
 	r.progress.tick(sample)
 	r.tickBeacons()
 	r.tickClock()

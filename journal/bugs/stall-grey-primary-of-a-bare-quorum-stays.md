@@ -30,4 +30,4 @@ The two were a sound quorum. But the successor still answered keepalives, so the
 If only large frames were lost, heartbeats still passed, and the wait never ended. The wait now ends once the successor has received no new entry for 2 s.
 `TestAHandoverEndsWhenEntriesStopReachingTheSuccessor` shows both cases. With these faults on 200 random plans, the check of progress failed 69 times before, and never after.
 The cost: in a quorum that really is bare, a primary whose link needs over 2 s for one message now resigns too soon, and is elected again.
-A stream that still trickles prolongs the wait as before, whether or not the silent members are sound.
+A stream that trickled [still prolonged the wait](stall-handover-waits-for-a-trickle.md), although the silent members were sound. That is fixed too.

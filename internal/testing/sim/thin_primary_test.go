@@ -110,6 +110,40 @@ func TestAHandoverEndsWhenEntriesStopReachingTheSuccessor(t *testing.T) {
 	}
 }
 
+// The two followers are a quorum, but the primary hears only one, and its entries trickle to both.
+func TestAHandoverAwaitsNoTrickleIfTheFollowersAreAQuorum(t *testing.T) {
+	for _, deafAfter := range []time.Duration{0, 800 * time.Millisecond} {
+		for _, percent := range []int64{7, 4, 3} {
+			t.Run(fmt.Sprintf("deaf after %v/link out at %d%%", deafAfter, percent), func(t *testing.T) {
+				c := newGreyCluster(3, 0)
+				c.serve(greyLoad, time.Second)
+				c.thinLink(c.outOf(c.primary().slot), 2*greyLoadBytes*percent/100)
+				requireProgressBesideADeafPrimary(t, c, deafAfter)
+			})
+		}
+	}
+}
+
+// The one follower that the primary hears has fallen behind, on a link that is thin only from the primary.
+func TestAPrimaryThatHearsOnlyALaggingFollowerIsReplaced(t *testing.T) {
+	knownbug.Open(t, "stall-primary-that-hears-only-a-lagging-follower-stays")
+	const deafAfter = 1400 * time.Millisecond
+	c := newGreyCluster(3, 0)
+	c.serve(greyLoad, time.Second)
+	c.thinLink(route{only(c.primary().slot), only(c.follower(1).slot), allClasses}, greyLoadBytes/10)
+	requireProgressBesideADeafPrimary(t, c, deafAfter)
+}
+
+// requireProgressBesideADeafPrimary lets the primary of three hear nothing from its second follower, after a delay.
+func requireProgressBesideADeafPrimary(t *testing.T, c *greyCluster, delay time.Duration) {
+	primary, unheard := only(c.primary().slot), only(c.follower(2).slot)
+	c.gateways &^= primary
+	c.after(delay, func() { c.loseFrames(route{unheard, primary, allClasses}, 1) })
+	if took := c.serve(greyLoad, delay+progressBound+callDeadline+time.Second) - delay; took > progressBound {
+		t.Errorf("both followers are sound, and a write that was sent %v after the last fault began failed\n  %s", took, c.describeAll())
+	}
+}
+
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 	c := newGreyCluster(5, 0)
