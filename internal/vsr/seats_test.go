@@ -74,3 +74,38 @@ func TestAVoterThatHearsOnlyKeepalivesKeepsItsSeat(t *testing.T) {
 		t.Errorf("%v have seats, and C is in touch: %t", roster.Seated(), c.nodes[2].replica.inTouch())
 	}
 }
+
+// One process dies. The other replica's clock then all but stops, while the dead one's successor polls it once a heartbeat.
+func TestASlowClockDoesNotTakeADeadProcessForATwin(t *testing.T) {
+	for name, slots := range map[string]struct{ dead, witness Slot }{"a follower's clock": {0, 1}, "the primary's clock": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+			c.step("init", []string{"A"})
+			c.step("run", []string{"200ms"})
+			c.start(c.nodes[slots.dead])
+			witness, successor := c.nodes[slots.witness].replica, c.nodes[slots.dead].replica
+			tuning := successor.tuning
+			for passed := time.Duration(0); passed < 2*tuning.Taken; passed += tuning.Heartbeat {
+				witness.SetTime(c.now+passed/50, 0, 0)
+				successor.SetTime(c.now+passed, 0, 0)
+				successor.SetWitnessedTime(c.now + passed)
+				successor.Tick()
+				deliverOnlyTo(witness, successor)
+				deliverOnlyTo(successor, witness)
+				if err := successor.Err(); err != nil {
+					t.Fatalf("after %v: %v", passed, err)
+				}
+			}
+		})
+	}
+}
+
+// deliverOnlyTo drains a replica, and drops whatever it sends to any but one recipient.
+func deliverOnlyTo(recipient, sender *Replica) {
+	sends, _ := sender.Drain()
+	for _, send := range sends {
+		if send.To == recipient.slot {
+			recipient.Receive(send.From, send.Message)
+		}
+	}
+}
