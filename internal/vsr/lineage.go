@@ -1,7 +1,9 @@
 package vsr
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -19,8 +21,8 @@ import (
 type lineage struct {
 	log    LogID
 	commit Point
-	head   View // the view of the last entry, which need not have committed
-	starts []EraStart
+	head   View       // the view of the last entry, which need not have committed
+	starts []EraStart // newest first
 }
 
 func lineageOf(log LogID, commit, head Point, latest EraStarts, older ...EraStart) lineage {
@@ -30,6 +32,7 @@ func lineageOf(log LogID, commit, head Point, latest EraStarts, older ...EraStar
 			l.starts = append(l.starts, start)
 		}
 	}
+	slices.SortFunc(l.starts, func(a, b EraStart) int { return cmp.Compare(b.Era, a.Era) })
 	return l
 }
 
@@ -52,10 +55,26 @@ func (l lineage) lacksEraOf(other lineage) bool {
 	if other.head.Era() > other.commit.View.Era() && l.excludes(other.commit) {
 		return true // the era is not known to have committed, but it follows a commit that this log lacks
 	}
-	lacks := func(theirs EraStart) bool {
-		return l.skips(theirs.Era) || slices.ContainsFunc(l.starts, theirs.conflicts)
+	return l.skips(other.commit.View.Era()) || l.lacksAny(other.starts)
+}
+
+// lacksAny reports whether this log has skipped the era of any of some starts, or has begun that era with another entry.
+// The starts are newest first. Lists may have thousands of starts, so it makes one pass over both.
+func (l lineage) lacksAny(starts []EraStart) bool {
+	rest, earliestLeft := l.starts, Era(math.MaxUint64) // the earliest era that this log left for one later than theirs
+	for _, theirs := range starts {
+		for ; len(rest) > 0 && rest[0].Era > theirs.Era; rest = rest[1:] {
+			earliestLeft = min(earliestLeft, rest[0].AfterView.Era())
+		}
+		sameEra := 0
+		for sameEra < len(rest) && rest[sameEra].Era == theirs.Era {
+			sameEra++
+		}
+		if earliestLeft < theirs.Era || slices.ContainsFunc(rest[:sameEra], theirs.conflicts) {
+			return true
+		}
 	}
-	return l.skips(other.commit.View.Era()) || slices.ContainsFunc(other.starts, lacks)
+	return false
 }
 
 // rivals reports whether two logs have forked, and each has begun an era since.

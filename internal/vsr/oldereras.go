@@ -52,12 +52,17 @@ func (h *HardState) eraStartsThrough(era Era) []EraStart {
 // addEraStarts records the starts of the eras that have none yet.
 func (h *HardState) addEraStarts(starts ...EraStart) {
 	older := h.OlderEras.unpack()
+	isOlder := make(map[Era]bool, len(older))
+	for _, start := range older {
+		isOlder[start.Era] = true
+	}
 	for _, start := range starts {
-		if slices.ContainsFunc(older, func(known EraStart) bool { return known.Era == start.Era }) {
+		if isOlder[start.Era] {
 			continue
 		}
 		if displaced := h.Eras.add(start); displaced.Era != 0 {
 			older = append(older, displaced)
+			isOlder[displaced.Era] = true
 		}
 	}
 	h.OlderEras = packEras(older)

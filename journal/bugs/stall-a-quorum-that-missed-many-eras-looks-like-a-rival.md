@@ -29,4 +29,5 @@ Earlier builds ignore all of that, so no cluster version is needed.
 
 - The list is rewritten in place, so a power cut during that write can lose starts that were already stored. They must then come from a peer.
 - A replica mends a damaged list without a log line, and `ledgerlog verify` does not report the damage.
-- A replica that lacks starts, as after a rebuild, compares each peer's whole list with its own, several times, on its loop. One comparison takes 0.1 ms for 100 eras, 11 ms for 1,000, and a second at the limit.
+- A replica that lacks starts, as after a rebuild, compared each start in a peer's list with every other, on its loop. Four peers' reports held it up for 18 ms at 100 eras, 0.7 s at 1,000, and 45 s at the limit.
+  That is fixed, at no cost: a comparison is now one pass over two sorted lists. `TestTheLongestListsOfErasDoNotHoldUpARebuiltReplica` failed before, and `TestListsOfErasCompareAsTheirStartsDoOneByOne` shows that no verdict has changed.
