@@ -2,10 +2,12 @@ package main
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -187,5 +190,41 @@ func TestAProxyWithNoReplicaBehindItCountsAsARefusal(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("a port that closes the connection does not count as a refusal")
 		}
+	}
+}
+
+func TestVerifyFindsADamagedStartOfAnOlderEraAndAStartReportsItsRepair(t *testing.T) {
+	dir := stoppedReplica(t)
+	name := filesIn(t, dir, "wal/promise")[0]
+	control, err := os.ReadFile(name)
+	must(t, err)
+	starts := make([]byte, vfs.BlockSize)
+	starts[0] = 1
+	must(t, os.WriteFile(name, append(control, starts...), 0o644))
+	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+		t.Error("verify passes")
+	}
+
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	repairs := repair.NewRecorder(slog.New(slog.DiscardHandler))
+	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{Repairs: repairs})
+	must(t, err)
+	must(t, log.Close())
+	if got := repairs.Counts().Repairs; got != 1 {
+		t.Errorf("%d repairs were recorded", got)
+	}
+	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+}
+
+// The flag also names replica 1, whose machine has refused the connection, so the operator must vouch for both.
+func TestSalvageAsksAboutEveryReplicaThatItsFlagNames(t *testing.T) {
+	c := census{
+		slots: vsr.FirstSlots(3), addresses: map[string]vsr.SlotSet{"a": vsr.SetOf(1), "b": vsr.SetOf(2)},
+		failures: map[string]error{"a": syscall.ECONNREFUSED, "b": os.ErrDeadlineExceeded},
+	}
+	const want = "only if every silent replica is stopped, give --without 1,2"
+	if err := c.checkComplete(); err == nil || !strings.HasPrefix(err.Error(), "replica 2 may be running") || !strings.HasSuffix(err.Error(), want) {
+		t.Errorf("got %v", err)
 	}
 }

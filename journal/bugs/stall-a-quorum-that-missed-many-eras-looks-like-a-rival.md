@@ -27,7 +27,7 @@ Earlier builds ignore all of that, so no cluster version is needed.
 
 **Review.** [An independent review](../checks/review-of-the-last-fixes.md) found that power cuts, rot, full disks and a rollback leave the hard state intact. It found three more costs:
 
-- The list is rewritten in place, so a power cut during that write can lose starts that were already stored. They must then come from a peer.
-- A replica mends a damaged list without a log line, and `ledgerlog verify` does not report the damage.
+- The list is rewritten in place, so a power cut during that write [can lose starts](storage-torn-write-loses-starts-of-eras.md) that were already stored. They must then come from a peer.
+- A replica mended a damaged list without a log line, and `ledgerlog verify` did not report the damage. Both are fixed.
 - A replica that lacks starts, as after a rebuild, compared each start in a peer's list with every other, on its loop. Four peers' reports held it up for 18 ms at 100 eras, 0.7 s at 1,000, and 45 s at the limit.
   That is fixed, at no cost: a comparison is now one pass over two sorted lists. `TestTheLongestListsOfErasDoNotHoldUpARebuiltReplica` failed before, and `TestListsOfErasCompareAsTheirStartsDoOneByOne` shows that no verdict has changed.

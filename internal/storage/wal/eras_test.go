@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"errors"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -44,4 +47,24 @@ func TestTheStartsOfOlderErasNeverStopTheHardState(t *testing.T) {
 	disk.SetCapacity(0)
 	store(1)
 	expect("a full disk and a shorter list", 1, false)
+}
+
+func TestAPowerCutLosesNoStoredStartOfAnEra(t *testing.T) {
+	knownbug.Open(t, "storage-torn-write-loses-starts-of-eras")
+	stored := vsr.OlderEras(strings.Repeat("e", 100*vsr.EraStartBytes))
+	rng := rand.New(rand.NewPCG(1, 1))
+	for cut := range 1000 {
+		disk := memfs.New()
+		check(t, disk.MkdirAll(dir))
+		c := &controlFile{}
+		check(t, c.ensureTwoCopies(disk, controlState{hardState: vsr.HardState{OlderEras: stored}}))
+		check(t, errors.Join(disk.SyncDir(dir), disk.SyncDir(".")))
+		disk.FailAfter(cut%8, errors.New("power cut"))
+		_ = c.store(controlState{hardState: vsr.HardState{OlderEras: stored + vsr.OlderEras(strings.Repeat("f", vsr.EraStartBytes))}})
+		c, err := readControl(disk.Crash(rng))
+		check(t, err)
+		if got := c.state.hardState.OlderEras; !strings.HasPrefix(string(got), string(stored)) {
+			t.Fatalf("power cut %d left %d of 100 starts", cut, strings.Count(string(got), "e")/vsr.EraStartBytes)
+		}
+	}
 }

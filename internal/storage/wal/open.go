@@ -61,6 +61,7 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 	}
 	l.fileBytes = vfs.RoundUp(cmp.Or(options.FileBytes, DefaultFileBytes))
 	l.highestNumber = max(l.highestNumber, options.Secret>>secretShift)
+	erasDamaged := l.control.eras.damaged
 	if err := l.makeConsistent(found); err != nil {
 		return nil, vsr.Disk{}, errors.Join(fmt.Errorf("wal: %w", err), l.Close())
 	}
@@ -72,6 +73,9 @@ func (f *ScanResult) Open(options Options) (*Log, vsr.Disk, error) {
 	if l.control.damaged {
 		options.Repairs.Record(controlName, "wrote every copy of the hard state again")
 	}
+	if erasDamaged {
+		options.Repairs.Record(controlName, "dropped the damaged starts of older eras, which peers will supply")
+	}
 	return l, found.disk, nil
 }
 
@@ -81,6 +85,7 @@ type Report struct {
 	First           vsr.Index // as [Log.First]
 	Stranded        int       // as [Log.Stranded]
 	HardStateCopies int       // intact copies; 2 on a healthy disk that has stored a hard state
+	ErasDamaged     bool      // the start of some older era is corrupt or unreadable
 	Files           int       // files in use
 	Bytes           int64     // their total size
 	LacksNewestFile bool      // the file to which entries were last written is missing, or cut short
@@ -103,7 +108,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	for _, file := range l.files {
 		report.Bytes += file.size
 	}
-	report.LacksNewestFile, report.Detached = l.lacksNewestFile(), l.detached
+	report.LacksNewestFile, report.Detached, report.ErasDamaged = l.lacksNewestFile(), l.detached, l.control.eras.damaged
 	return report, l.Close()
 }
 
