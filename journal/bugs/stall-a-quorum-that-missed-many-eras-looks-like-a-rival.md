@@ -20,7 +20,7 @@ If every later disk does lack a start, the stall remains, since a guess could lo
 cannot tell, and advise nothing that could lose writes. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) says how to decide.
 
 **The tests** are `TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes`, `TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt`, `TestAQuorumOutlastsARivalThatHasHadManyResumes`,
-`TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing` and `TestTheStartsOfOlderErasNeverStopTheHardState`. The tests of the precautions for a missing start now cut the older starts off their disks.
+`TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing` and those in `internal/storage/wal/eras_test.go`. The tests of the precautions for a missing start now cut the older starts off their disks.
 
 **The cost.** From the ninth era on, the control file grows by 4 KB for every 128 eras, and each new era costs one more sync. The list ends at 8,192 eras. Once the log has had an era, a poll has about ten more bytes.
 Earlier builds ignore all of that, so no cluster version is needed.

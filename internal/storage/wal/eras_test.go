@@ -49,22 +49,54 @@ func TestTheStartsOfOlderErasNeverStopTheHardState(t *testing.T) {
 	expect("a full disk and a shorter list", 1, false)
 }
 
-func TestAPowerCutLosesNoStoredStartOfAnEra(t *testing.T) {
-	knownbug.Open(t, "storage-torn-write-loses-starts-of-eras")
-	stored := vsr.OlderEras(strings.Repeat("e", 100*vsr.EraStartBytes))
+// beginEraAmidPowerCuts stores a hard state of view 1 with a start more than a disk has, and cuts the power at any step.
+// It calls survived with that start, the earlier ones, and what each cut has left.
+func beginEraAmidPowerCuts(t *testing.T, survived func(earlier, added string, found vsr.HardState)) {
+	earlier, added := strings.Repeat("e", 100*vsr.EraStartBytes), strings.Repeat("f", vsr.EraStartBytes)
 	rng := rand.New(rand.NewPCG(1, 1))
 	for cut := range 1000 {
-		disk := memfs.New()
+		disk, c := memfs.New(), &controlFile{}
 		check(t, disk.MkdirAll(dir))
-		c := &controlFile{}
-		check(t, c.ensureTwoCopies(disk, controlState{hardState: vsr.HardState{OlderEras: stored}}))
+		check(t, c.ensureTwoCopies(disk, controlState{hardState: vsr.HardState{OlderEras: vsr.OlderEras(earlier)}}))
 		check(t, errors.Join(disk.SyncDir(dir), disk.SyncDir(".")))
 		disk.FailAfter(cut%8, errors.New("power cut"))
-		_ = c.store(controlState{hardState: vsr.HardState{OlderEras: stored + vsr.OlderEras(strings.Repeat("f", vsr.EraStartBytes))}})
+		_ = c.store(controlState{hardState: vsr.HardState{View: 1, OlderEras: vsr.OlderEras(earlier + added)}})
 		c, err := readControl(disk.Crash(rng))
 		check(t, err)
-		if got := c.state.hardState.OlderEras; !strings.HasPrefix(string(got), string(stored)) {
-			t.Fatalf("power cut %d left %d of 100 starts", cut, strings.Count(string(got), "e")/vsr.EraStartBytes)
+		survived(earlier, added, c.state.hardState)
+	}
+}
+
+// The new hard state no longer has that start among its latest eight.
+func TestAStartThatMovesToTheOlderErasIsDurableBeforeTheHardState(t *testing.T) {
+	beginEraAmidPowerCuts(t, func(_, added string, found vsr.HardState) {
+		if found.View == 1 && !strings.HasSuffix(string(found.OlderEras), added) {
+			t.Fatal("the new hard state has survived without the start")
 		}
+	})
+}
+
+func TestAPowerCutLosesNoStoredStartOfAnEra(t *testing.T) {
+	knownbug.Open(t, "storage-torn-write-loses-starts-of-eras")
+	beginEraAmidPowerCuts(t, func(earlier, _ string, found vsr.HardState) {
+		if !strings.HasPrefix(string(found.OlderEras), earlier) {
+			t.Fatalf("only %d starts have survived", len(found.OlderEras)/vsr.EraStartBytes)
+		}
+	})
+}
+
+func TestDamagedOlderErasAreRewrittenAlthoughTheHardStateIsUnchanged(t *testing.T) {
+	disk := memfs.New()
+	check(t, disk.MkdirAll(dir))
+	state := controlState{hardState: vsr.HardState{OlderEras: vsr.OlderEras(strings.Repeat("e", vsr.EraStartBytes))}}
+	check(t, new(controlFile).ensureTwoCopies(disk, state))
+	disk.MakeUnreadable(controlName, erasAt)
+	for _, damaged := range []bool{true, false} {
+		c, err := readControl(disk)
+		check(t, err)
+		if c.eras.damaged != damaged {
+			t.Fatalf("the list is damaged: %t", c.eras.damaged)
+		}
+		check(t, c.ensureTwoCopies(disk, c.state))
 	}
 }

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A backlog is known only as a time to catch up. At the wrong follower's pace it would have the wrong size,
+// and status would rely on a link that cannot carry it.
+func TestABacklogIsSizedAtThePaceOfTheFollowerThatIsBehind(t *testing.T) {
+	const own, peer, backlog = 1, 2, 500 * ms
+	c := newCluster(t, evenDistances)
+	f := &c.machines[own].replica.flowControl
+	for range 300 {
+		c.primary().write(func(time.Duration) {})
+		c.runFor(10 * ms)
+	}
+	ownPace := f.meter.Lag(f.now, peer).BytesPerSecond // so far, both have kept up with the log
+	peerPace := ownPace / 10
+	f.meter = flow.NewLagMeter(vsr.MaxSlots)
+	for ago := 3 * time.Second; ago >= 0; ago -= 100 * ms {
+		f.meter.Observe(f.now-ago, peer, flow.Report{Bytes: int64(peerPace * (3 - ago.Seconds()))}, 0)
+	}
+	for behind, pace := range map[vsr.Slot]float64{own: ownPace, peer: peerPace} {
+		lags := &f.health.Peer(f.state.Primary).Replication.Lags
+		*lags = [vsr.MaxSlots]status.Lag{}
+		lags[behind].CatchUp = backlog
+		if got, want := f.linkLoad(peer).GapBytes, backlog.Seconds()*pace; math.Abs(got-want) >= want/4 {
+			t.Errorf("with replica %d behind, the gap is %.0f bytes, want about %.0f", behind, got, want)
+		}
+	}
+}
