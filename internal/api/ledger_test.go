@@ -129,7 +129,7 @@ func TestTailOverGRPC(t *testing.T) {
 // costs itself nothing, while the replica holds a page for it.
 func TestReadersThatTakeNothingAreBounded(t *testing.T) {
 	const bound = 1024
-	d := open(t, api.Options{Plaintext: true})
+	d := open(t, api.Options{Plaintext: true}, withoutTimeouts)
 	d.replica.Log.Commit(transfers(4, ledger.MaxMemoBytes))
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)

@@ -169,7 +169,7 @@ func TestFinishedRequestsReleaseTheirMemory(t *testing.T) {
 }
 
 func TestOneCertificateCannotTakeTheLogFromTheOthers(t *testing.T) {
-	d := open(t, api.Options{})
+	d := open(t, api.Options{}, withoutTimeouts)
 	d.replica.Log.Commit(transfers(4, ledger.MaxMemoBytes))
 	attacker := rpc.NewLedgerServiceClient(d.h2(d.credentials("write")), "https://"+d.address, connect.WithGRPC())
 	for range 1024 {

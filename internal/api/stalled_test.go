@@ -26,6 +26,9 @@ import (
 
 const shortTimeout = 50 * time.Millisecond
 
+// withoutTimeouts keeps a test's stalled calls open, however long the test takes to make them.
+func withoutTimeouts(s *api.Server) { s.ShortenTimeouts(time.Hour, time.Hour) }
+
 // A protobuf message that is cut between two fields is valid, so only the declared length shows the loss.
 func TestATruncatedBodyCommitsNothing(t *testing.T) {
 	d := open(t, api.Options{Plaintext: true})
@@ -80,7 +83,7 @@ func TestAnUnreadTailIsEnded(t *testing.T) {
 // messages of all its calls, then an empty last frame for each, and no DATA while the connection's window is zero.
 func TestSmallCallsCannotExhaustTheConnectionsWindow(t *testing.T) {
 	const calls = 1000
-	d := open(t, api.Options{}, func(s *api.Server) { s.ShortenTimeouts(time.Hour, time.Hour) })
+	d := open(t, api.Options{}, withoutTimeouts)
 	c := d.rawHTTP2(d.credentials("write"))
 	defer c.close()
 	d.must(c.WriteWindowUpdate(0, 1<<24))
