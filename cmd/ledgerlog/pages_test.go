@@ -13,6 +13,7 @@ import (
 
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
+	writeCommand = regexp.MustCompile(`^ledgerlog (transfer|account open) `)
 	// What differs from run to run: times of day, durations and random ids.
 	incidental = regexp.MustCompile(`\d{4}-[\d-]+T[\d:.]+Z|\d+\.\d s|[0-9a-f]{32}|[0-9a-f]{8}-[0-9a-f-]{27}`)
 )
@@ -55,7 +56,7 @@ func scriptOf(t *testing.T, page string) string {
 			default:
 				fmt.Fprintln(&script, "exec", command)
 			}
-			script.WriteString(expectations(output))
+			script.WriteString(expectations(command, output))
 		}
 	}
 	if !strings.Contains(script.String(), "dev wipe") {
@@ -64,7 +65,11 @@ func scriptOf(t *testing.T, page string) string {
 	return script.String() + "kill -INT dev\nwait dev\n"
 }
 
-func expectations(output string) (script string) {
+func expectations(command, output string) (script string) {
+	ending := "$"
+	if writeCommand.MatchString(command) {
+		ending = `( \(already committed\))?$` // the client sends a write again if its answer is slow
+	}
 	for line := range strings.SplitSeq(output, "\n") {
 		stream, fixed := "stdout", incidental.Split(line, -1)
 		if strings.HasPrefix(line, "ledgerlog: error:") {
@@ -74,7 +79,7 @@ func expectations(output string) (script string) {
 			fixed[i] = regexp.QuoteMeta(fixed[i])
 		}
 		if line != "" {
-			script += fmt.Sprintf("%s '^%s$'\n", stream, strings.ReplaceAll(strings.Join(fixed, ".+"), "'", "''"))
+			script += fmt.Sprintf("%s '^%s%s'\n", stream, strings.ReplaceAll(strings.Join(fixed, ".+"), "'", "''"), ending)
 		}
 	}
 	return script

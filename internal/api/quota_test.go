@@ -3,7 +3,7 @@ package api_test
 import (
 	"bytes"
 	"crypto/tls"
-"io"
+	"io"
 	"net/http"
 	"runtime"
 	"testing"

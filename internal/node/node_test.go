@@ -74,7 +74,7 @@ func (c *cluster) start(slot int, disk vfs.FS, listener net.Listener) *node.Node
 	n, err := node.Start(node.Config{
 		Replica: replica.Config{
 			Cluster: "test", Slot: vsr.Slot(slot), Sites: []string{"a", "a", "b"}, FS: disk,
-			Protocol: vsr.Tuning{Taken: time.Second, Stall: c.stall},
+			Protocol: vsr.Tuning{Stall: c.stall},
 		},
 		ClusterFile: c.file(), PeerListener: listener, Credentials: credentials, AskPeersTimeout: c.askPeersTimeout,
 	})
