@@ -163,7 +163,10 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-misses-a-second-receipt](check-misses-a-second-receipt.md) | fixed | The promise check missed the planted bug `bookmark-forgets-ids`, which pays a retry twice | none |
 | [check-passes-despite-known-failures](check-passes-despite-known-failures.md) | fixed | The promise check could exit with 0 although a case was known to fail, and a replica's crash broke no promise | none; the check cannot pass while a case is marked |
 | [check-starves-its-own-clusters](check-starves-its-own-clusters.md) | fixed | The test of the smallest settings failed now and then, because it ran a hundred replicas in one process | none |
+| [checks-first-call-is-taken-for-no-duplicate](checks-first-call-is-taken-for-no-duplicate.md) | fixed | Tests of the commands failed now and then, because they assumed that a first call is sent only once | none |
 | [checks-heap-is-measured-while-the-server-reads](checks-heap-is-measured-while-the-server-reads.md) | fixed | A test of the memory quota failed now and then, because it measured the heap while the server was still reading | none |
+| [checks-restarted-node-is-taken-for-a-second-process](checks-restarted-node-is-taken-for-a-second-process.md) | fixed | Tests of the node failed now and then, because a restarted node gave up its slot after one second | none |
+| [checks-stalled-readers-time-out-during-their-test](checks-stalled-readers-time-out-during-their-test.md) | fixed | A test of the bound on readers failed now and then, because the server had already ended its first readers | none |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
