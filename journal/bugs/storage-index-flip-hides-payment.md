@@ -1,6 +1,6 @@
 # After one flipped bit in the id index's memory, a look-up called a committed transfer absent, for good and with no alert
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** One bit was flipped in a memtable's key, or in a Bloom filter. After a checkpoint and two rounds of the scrubber, a look-up still said that a committed transfer did not exist.
 The memtable's error was written to a file under a valid checksum, and outlasted a restart.
@@ -20,12 +20,27 @@ The memtable's error was written to a file under a valid checksum, and outlasted
 `BenchmarkFindAndAdd` went from 220 to 232 ns for a random id and from 163 to 180 ns for a time-ordered one. `BenchmarkAddSegment` went from 61 to 72 ns.
 The files have a new format, which [another fix](storage-install-keeps-wrong-index.md) needs too.
 
-**A run's description.** An independent check then showed that one flipped bit in a run's span, sizes or timeline still hid payments, and that a bit of the hash's seed hid all of them.
-Each run now has a check word for those fields. A search verifies the words of all runs, since a wrong description can make it pass over the right run. A run that fails is dropped, and is made again from the segments.
-That adds about 6 µs to each search of a batch, if there are 1,000 runs. The seed has [three copies, which vote](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index).
-`TestNoFlippedBitInTheDescriptionOfARunHidesAnID` and `TestARunWithAFlippedDescriptionIsIndexedAgain` fail without these checks.
+## The small structures
 
-**What remains.** Two flipped bits in one word escape its parity. Some small structures still have no check: each filter's size and multiplier, a memtable's first position and timeline, the summaries of the lists of runs,
-and a search's or a write's buffer for the microseconds in which it is in use. Those are kilobytes beside gigabytes. A compaction that ends between a flip and the next search can also pass a wrong description on to its output.
-One flipped bit there hides payments from that replica's look-ups. `TestNoFlippedBitInTheShapeOfAFilterHidesAnID` shows it for a filter, and is expected to fail.
+The first fix left out the fields that say where to look: each run's span, sizes and timeline, each filter's shape, each memtable's first position, and the list of covered positions.
+They are kilobytes beside gigabytes, but one flipped bit there hid payments too, and a compaction could make the loss permanent.
+
+**The fix** gives each of them a check word (`checkword.go`). A search verifies the descriptions that it uses, and the nearest one that each binary search skips.
+
+| What fails its check | What happens |
+|---|---|
+| A filter | It rules nothing out. |
+| A run | It is dropped, with its file, and with the output of any compaction that has read it. Its positions are indexed again from the segments. |
+| A memtable | It covers no position, and is discarded. Its positions are indexed again. |
+| The covered positions | They are computed again from the runs. |
+| A compaction's cursor, or the run that is being written | The output is discarded, and built again. |
+
+**The tests** are `TestNoFlippedBitInTheDescriptionOfARunHidesAnID`, `TestARunWithAFlippedDescriptionIsIndexedAgain`, `TestNoFlippedBitInTheShapeOfAFilterHidesAnID`, and those in `checkword_test.go`. They flip bits of each field before a search, a compaction or a truncation.
+
+**The cost.** No format changes. On a busy machine, by the median of three runs, `BenchmarkFindAndAdd` went from 235 to 252 ns for a random id and from 186 to 211 ns for a time-ordered one,
+though the ranges overlap. `BenchmarkAddSegment` did not change. With 225 runs, a search for one id went from 0.5 to 0.8 µs, for 32 ids from 6 to 9 µs, and for 256 from 42 to 47 µs.
+A flipped bit in a run's description costs as much as the loss of that file: the replica executes nothing until it has read those segments again.
+
+**What the checks cannot see** is two flipped bits in one word, or an error in the working memory of one search, one step of a write or one load of a filter, in the moment for which that is in use.
+Such an error is the same as [a wrong computation](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index), whose page also has the seed of the hash.
 A retry that the replica misses gets no second receipt, because no peer confirms that execution. The [other page](protocol-flipped-bit-gives-wrong-receipt.md#what-remains) has one exception.

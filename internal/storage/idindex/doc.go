@@ -44,8 +44,8 @@
 //	MANIFEST            none: a run's file name gives its positions and its partition
 //
 // Each run also has parity blocks, from which a corrupt block is repaired in place (parity.go). A
-// run with more corruption than that is deleted. A flipped bit in memory can only add candidates
-// (failsafe.go).
+// run with more corruption than that is deleted. A flipped bit in memory can add candidates
+// or cost a run, but hides no id (failsafe.go).
 //
 // Start reading at index.go for writes, find.go for reads, and background.go for everything else.
 // journal/partitioned-id-index.md has the measurements behind this design, and

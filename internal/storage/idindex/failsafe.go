@@ -14,9 +14,9 @@ import (
 //   - A memtable's key matches an id if the two differ in at most one bit.
 //   - A builder sums the entries that it writes, and discards the run unless its inputs had the same sum.
 //   - Each key is computed twice, from separate copies of the seed (hasher.go).
-//   - Each run's description has a check word. Find verifies all of them, and drops a run that fails.
+//   - The descriptions of runs, filters and memtables have check words (checkword.go).
 
-// errCorruptBuffer reports that ids changed in memory on their way into a run.
+// errCorruptBuffer reports that ids, or their description, changed in memory on the way into a run.
 var errCorruptBuffer = errors.New("ids in memory fail their checksum")
 
 // odd returns 1 if a word has an odd number of set bits, and otherwise 0. A sound word is even.
@@ -30,30 +30,4 @@ func (x *Index) noteCorruptMemory() {
 	if !x.corruptMemory.Swap(true) {
 		x.disk.repairs.Record(directory, "a bit of the id index has flipped in memory, and is worked around; check this machine's memory")
 	}
-}
-
-// checkWord returns the exclusive or of the fields by which a search decides whether, and where, to read the run.
-func (r *run) checkWord() uint64 {
-	word := r.span.first ^ r.span.end ^ uint64(r.partition) ^ uint64(r.parity)
-	for c := range r.sections {
-		s := &r.sections[c]
-		word ^= uint64(s.ids ^ s.homes ^ s.pages)
-	}
-	for _, p := range r.times {
-		word ^= uint64(p.from ^ p.to)
-	}
-	return word
-}
-
-// corruptRun returns a run whose description has changed in memory, or nil. It checks every run, because a
-// wrong description can make a search pass over the run that has its id.
-func (x *Index) corruptRun() *run {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for r := range x.runs.all() {
-		if r.checkWord() != r.check {
-			return r
-		}
-	}
-	return nil
 }

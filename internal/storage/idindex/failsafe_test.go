@@ -66,7 +66,7 @@ func TestAShortenedRunIsNotTakenForCorrupt(t *testing.T) {
 	feed(t, x, 1, ids, 500)
 	end := x.runs.partitioned.end - 10
 	check(t, x.Truncate(end))
-	if x.runs.partitioned.end != end || x.corruptRun() != nil {
+	if x.runs.partitioned.end != end || !x.runs.sound() {
 		t.Errorf("the partitioned runs end at %d, not %d, or one of them fails its check word", x.runs.partitioned.end, end)
 	}
 }
@@ -96,7 +96,6 @@ func TestARunWithAFlippedDescriptionIsIndexedAgain(t *testing.T) {
 }
 
 func TestNoFlippedBitInTheShapeOfAFilterHidesAnID(t *testing.T) {
-	knownbug.Open(t, "storage-index-flip-hides-payment")
 	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 12)
 	feed(t, x, 1, ids, len(ids))
 	x.runs.lists[unpartitioned][0].sections[random].filters[0].multiplier ^= 1 << 20

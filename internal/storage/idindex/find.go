@@ -69,12 +69,6 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // not wholly indexed. Calling Covers first does not rule that out, because a corrupt run may be
 // dropped at any moment.
 func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
-	if r := x.corruptRun(); r != nil {
-		err := fmt.Errorf("%w: the description of %s has changed in memory", ErrDamaged, r.path())
-		x.noteCorruptMemory()
-		x.dropIfDamaged(r, err)
-		return err
-	}
 	within := through(first, last)
 	s := searches.Get().(*search)
 	defer searches.Put(s)
@@ -96,6 +90,7 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 			}
 		}
 		if !complete {
+			x.repairDescriptions()
 			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, first, last)
 		}
 	}
@@ -131,7 +126,7 @@ func (x *Index) SurelyLacks(first, last uint64, ids [][16]byte) bool {
 	for start := 0; lacks && start < len(ids); start += pieceIDs {
 		s.prepare(&x.disk.hasher, ids, start)
 		x.mu.RLock()
-		lacks = first >= x.expired && x.covers(within)
+		lacks = first >= x.expired && x.covers(within) && s.trusts(&x.runs, within)
 		if lacks {
 			x.checkMemory(s, within)
 		}
@@ -165,11 +160,11 @@ func (s *search) prepare(h *hasher, ids [][16]byte, start int) {
 
 // searchMemory searches the memtables, checks the runs' filters, and lists the disk reads that
 // remain. Each listed read keeps its run open until searchDisk has done the read. It reports
-// whether the index covers the whole span, and does nothing if not.
+// whether the index covers the whole span with sound runs, and does nothing if not.
 func (x *Index) searchMemory(s *search, within span) (complete bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if !x.covers(within) {
+	if !x.covers(within) || !s.trusts(&x.runs, within) {
 		return false
 	}
 	earlier := len(s.reads)

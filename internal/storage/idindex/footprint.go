@@ -27,7 +27,7 @@ func (x *Index) Footprint() Footprint {
 	defer x.mu.RUnlock()
 	var memtableIDs int64
 	for _, t := range x.memtables {
-		memtableIDs += t.count.Load()
+		memtableIDs += t.count.load()
 	}
 	// A compaction within a partition needs little space. A split needs as much as its inputs.
 	largest := min(x.runs.bytes/runCapDivisor, max(x.runs.bytes/partitions*maxParallelism, DiskBytes(4*x.splitIDs)))

@@ -26,6 +26,7 @@ func (d *disk) openRun(name string) (*run, error) {
 	if err := r.readHeader(); err != nil {
 		return nil, errors.Join(err, r.close())
 	}
+	r.setCheckWords()
 	return r, nil
 }
 

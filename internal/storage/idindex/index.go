@@ -107,7 +107,7 @@ func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
 		return false
 	}
 	t := x.memtables[len(x.memtables)-1]
-	fits := !t.sealed && t.span().end == first && t.room() >= len(ids)
+	fits := !t.sealed && t.endsAt(first) && t.room() >= len(ids)
 	if !fits || x.nextCapacity(t, len(t.keys)+len(ids)) > x.memtableCapacity {
 		return false
 	}
@@ -125,8 +125,7 @@ func (x *Index) forget(s span) {
 	}
 	for r := range x.runs.all() {
 		if r.span.overlaps(s) && r.partition != unpartitioned && r.span.first < s.first {
-			r.check ^= r.span.end ^ s.first
-			r.span.end = s.first
+			r.update(func() { r.span.end = s.first })
 			x.runs.shortened = append(x.runs.shortened, r)
 		}
 	}
@@ -155,7 +154,7 @@ func (x *Index) MarkCheckpointed(end uint64) {
 // just after the capacity has risen.
 func (x *Index) memtableFor(position uint64) *memtable {
 	if n := len(x.memtables); n > 0 && !x.memtables[n-1].sealed {
-		if t := x.memtables[n-1]; t.span().end != position {
+		if t := x.memtables[n-1]; !t.endsAt(position) {
 			x.seal()
 		} else if t.room() > 0 {
 			return t
@@ -169,7 +168,7 @@ func (x *Index) memtableFor(position uint64) *memtable {
 		}
 		t = newMemtable(x.memtableCapacity)
 	}
-	t.first = position
+	t.begin(position)
 	x.memtables = append(x.memtables, t)
 	x.wantSpare()
 	return t

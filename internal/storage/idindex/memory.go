@@ -67,6 +67,10 @@ func asWords[T key | uint32 | uint64](bytes []byte) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&bytes[0])), uintptr(len(bytes))/unsafe.Sizeof(T(0)))
 }
 
+// address and addressOf return a pointer as a number, for a check word. The collector moves nothing on the heap.
+func address[T any](s []T) uint64  { return addressOf(unsafe.SliceData(s)) }
+func addressOf[T any](p *T) uint64 { return uint64(uintptr(unsafe.Pointer(p))) }
+
 // prefetch starts to load the cache line at p, which must be four-byte aligned. Go has no prefetch
 // instruction. But the compiler never removes an atomic load, and the processor does not wait for a
 // load whose result is unused.

@@ -22,35 +22,50 @@ const (
 // One goroutine adds to a memtable. Others may call span and find at the same time.
 type memtable struct {
 	idList
-	all    []key        // the list at its full capacity, so that readers need not read its length
-	count  atomic.Int64 // keys that are in the hash table, and so visible to readers
-	slots  []uint32     // the hash table
-	memory region       // backs all and slots
-	sealed bool         // immutable, and ready to flush
+	all    []key    // the list at its full capacity, so that readers need not read its length
+	count  counter  // keys that are in the hash table, and so visible to readers
+	slots  []uint32 // the hash table
+	memory region   // backs all and slots
+	sealed bool     // immutable, and ready to flush
+	check  uint64   // see checkword.go
 }
 
 // newMemtable makes a memtable for capacity ids, which must be a power of two.
 func newMemtable(capacity int) *memtable {
-	memory := allocate(capacity*memtableBytesPerID, minMappedBytes)
-	half := len(memory.bytes) / 2
-	all := asWords[key](memory.bytes[:half])
-	return &memtable{
-		idList: idList{keys: all[:0]},
-		all:    all,
-		slots:  asWords[uint32](memory.bytes[half:]),
-		memory: memory,
-	}
+	t := &memtable{memory: allocate(capacity*memtableBytesPerID, minMappedBytes)}
+	t.begin(0)
+	return t
 }
 
-func (t *memtable) span() span   { return span{t.first, t.first + uint64(t.count.Load())} }
+// begin describes a memtable whose memory is clear, and whose first id will be at a position.
+func (t *memtable) begin(first uint64) {
+	half := len(t.memory.bytes) / 2
+	t.all, t.slots = asWords[key](t.memory.bytes[:half]), asWords[uint32](t.memory.bytes[half:])
+	t.idList, t.sealed = idList{first: first, keys: t.all[:0]}, false
+	t.count.store(0)
+	t.check = t.sum()
+}
+
+// span returns the positions that the memtable holds, or none if the memtable is not sound.
+func (t *memtable) span() span {
+	if !t.sound() {
+		return span{}
+	}
+	return span{t.first, t.first + uint64(t.count.load())}
+}
+
+// endsAt reports whether the next id would get a position. Only the goroutine that adds may call it.
+func (t *memtable) endsAt(position uint64) bool {
+	return t.span().end == position && t.idList.span().end == position && address(t.keys) == address(t.all)
+}
+
 func (t *memtable) room() int    { return cap(t.keys) - len(t.keys) }
 func (t *memtable) bytes() int64 { return int64(len(t.memory.bytes)) }
 func (t *memtable) free()        { t.memory.free() }
 
 func (t *memtable) reset() {
 	t.memory.clear()
-	t.idList, t.sealed = idList{keys: t.keys[:0]}, false
-	t.count.Store(0)
+	t.begin(0)
 }
 
 // home returns the slot at which linear probing for a key starts.
@@ -77,7 +92,7 @@ func (t *memtable) add(h *hasher, ids [][16]byte) int {
 		word := tagOf(k) | uint32(offset)
 		atomic.StoreUint32(&t.slots[slot], word|uint32(odd(uint64(word)))<<slotParityBit)
 	}
-	t.count.Store(int64(len(t.keys)))
+	t.count.store(len(t.keys))
 	return len(t.keys) - start
 }
 
@@ -108,7 +123,7 @@ func (t *memtable) find(s *search) {
 // scan is find for one key, without the hash table, which is corrupt.
 func (t *memtable) scan(s *search, i int) {
 	s.corrupt = true
-	for offset := range t.count.Load() {
+	for offset := range t.count.load() {
 		t.compare(s, i, offset)
 	}
 }

@@ -108,19 +108,26 @@ type cursor struct {
 	consumed  int    // entries of the first unread page that have been consumed
 
 	bufferHash uint64 // of buffer, as it was read
-	sum        uint64 // of the checksums of the entries that have been given up
+	entrySum   uint64 // of the checksums of the entries that have been given up
+	check      uint64 // see checkword.go
 }
 
 // cursor returns a cursor over the entries of a class that are in a partition and a span.
 func (r *run) cursor(c class, p partition, positions span, stepBytes int) *cursor {
-	first, lastHash := r.firstPage(c), p.firstHash()|^key(0)>>p.prefixBits()
-	return &cursor{
+	first, lastHash := r.firstPage(c), p.lastHash()
+	input := &cursor{
 		run: r, class: c, positions: positions, firstHash: p.firstHash(), stepBytes: stepBytes,
 		next: first + r.home(c, p.firstHash()), likelyEnd: first + r.home(c, lastHash) + 2, end: first + r.sections[c].pages,
 	}
+	input.check = input.sum()
+	return input
 }
 
 func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
+	if c.check != c.sum() {
+		return entries, errCorruptBuffer
+	}
+	defer func() { c.check = c.sum() }()
 	codec, positions, firstHash := c.run.codec(), c.positions, c.firstHash
 	for len(c.unread) > 0 || c.next < c.end {
 		if len(c.unread) == 0 {
@@ -138,7 +145,7 @@ func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 			}
 			if e.hash >= firstHash && positions.contains(e.position) {
 				entries = append(entries, e)
-				c.sum += e.checksum(c.class)
+				c.entrySum += e.checksum(c.class)
 			}
 		}
 		c.unread, c.consumed = c.unread[len(p):], 0

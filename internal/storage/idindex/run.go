@@ -59,6 +59,15 @@ func (d *disk) create(name string) (vfs.File, error) {
 	return d.fs.Create(name, d.mode())
 }
 
+// remove deletes a run's file. If a flipped bit has left two versions of the path, it tries both.
+func (d *disk) remove(r *run) error {
+	err := unlessGone(d.fs.Remove(r.path()))
+	if err == nil && r.pathCopy != r.path() {
+		err = unlessGone(d.fs.Remove(r.pathCopy))
+	}
+	return err
+}
+
 // unlessGone returns nil for an error which says that a file is gone. Such a file claims no position.
 func unlessGone(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
@@ -103,11 +112,12 @@ type run struct {
 	readers sync.WaitGroup
 
 	// Index.mu guards these fields.
-	latest  timeBucket // the latest time in this run or any earlier run of its list
-	check   uint64     // [run.checkWord], from when the run is put into use
-	retired bool
+	latest            timeBucket // the latest time in this run or any earlier run of its list
+	retired           bool
+	check, timesCheck uint64 // see checkword.go
 
 	// Only Work uses these fields.
+	pathCopy      string // what path returns, unless a bit of either has flipped
 	lookupShare   lookupShare
 	timesCompared bool // markSharedTimes has seen the run
 	sharesTimes   bool // the timeline overlaps those of too many other runs
@@ -126,6 +136,7 @@ type section struct {
 func (d *disk) newRun(s span, p partition, sequence uint64) *run {
 	r := &run{span: s, partition: p, sequence: sequence, writtenEnd: s.end, seed: d.hasher.seed(), blockBytes: d.blockBytes, repairs: d.repairs}
 	r.namedEnd.Store(s.end)
+	r.pathCopy = r.path()
 	// Filters are in the machine's byte order, so the other order counts as another version.
 	version := binary.NativeEndian.Uint16([]byte{formatVersion, 0})
 	// The salt leaves out the end of the span, which a rename may lower.

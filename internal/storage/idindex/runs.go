@@ -27,6 +27,7 @@ type runSet struct {
 	count       int
 	bytes       int64
 	ids         [classes]int64 // including expired ids that no compaction has dropped yet
+	check       uint64         // see checkword.go
 }
 
 func (set *runSet) all() iter.Seq[*run] {
@@ -43,7 +44,6 @@ func (set *runSet) all() iter.Seq[*run] {
 
 // add adds a run. The caller must then call [Index.prune].
 func (set *runSet) add(r *run) {
-	r.check = r.checkWord()
 	set.lists[r.partition] = append(set.lists[r.partition], r)
 	if set.sample == nil || r.span.end > set.sample.span.end {
 		set.sample = r
@@ -94,6 +94,7 @@ func (set *runSet) prune(firstWanted uint64) {
 	set.remove(unpartitioned, func(r *run) bool { return everyPartition.includes(r.span.from(firstWanted)) })
 	set.covered = everyPartition.union(coverageOf(set.lists[unpartitioned]))
 	set.summarize()
+	set.check = set.sum()
 }
 
 // summarize updates the totals, and each run's latest time.
@@ -106,7 +107,7 @@ func (set *runSet) summarize() {
 			if n := len(r.times); n > 0 {
 				latest = max(latest, r.times[n-1].to)
 			}
-			r.latest = latest
+			r.update(func() { r.latest = latest })
 			if r.partition != unpartitioned {
 				set.partitioned = cmp.Or(set.partitioned, r.span).union(r.span)
 			}
@@ -121,6 +122,7 @@ func (set *runSet) summarize() {
 
 // prune is [runSet.prune], and makes Work due. The caller holds x.mu for writing.
 func (x *Index) prune() {
+	x.dropCorruptRuns() // first, or their errors would pass into the derived fields
 	x.runs.prune(x.firstWanted())
 	if x.runs.count+len(x.runs.retired) > 0 {
 		x.changed.Store(true)
@@ -155,8 +157,14 @@ func (x *Index) dropIfDamaged(r *run, err error) (damaged bool) {
 
 // overlapping returns the runs of a list that hold any of a span.
 func overlapping(list []*run, s span) []*run {
-	list = list[sort.Search(len(list), func(i int) bool { return list[i].span.end > s.first }):]
-	return list[:sort.Search(len(list), func(i int) bool { return list[i].span.first >= s.end })]
+	first, end := overlappingRange(list, s)
+	return list[first:end]
+}
+
+func overlappingRange(list []*run, s span) (first, end int) {
+	first = sort.Search(len(list), func(i int) bool { return list[i].span.end > s.first })
+	rest := list[first:]
+	return first, first + sort.Search(len(rest), func(i int) bool { return rest[i].span.first >= s.end })
 }
 
 // runsSince skips the leading runs of a list whose time-ordered ids are all from before t.

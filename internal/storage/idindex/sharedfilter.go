@@ -63,6 +63,9 @@ func (x *Index) freeSharedFilters() (keptBytes int64) {
 // addConcurrently adds entries while searches may be reading the filter. Only Work writes it.
 // An atomic write stalls until its word is in the cache, so the words of each group are prefetched first.
 func (sf *sharedFilter) addConcurrently(entries []entry) {
+	if !sf.sound() {
+		return // no search uses the filter any more
+	}
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
 	var indexes, masks [groupSize]uint64
 	for group := range slices.Chunk(entries, groupSize) {
@@ -80,6 +83,9 @@ func (sf *sharedFilter) addConcurrently(entries []entry) {
 // keepMatches appends to passed the lookups that the filter cannot rule out. It overlaps its cache
 // misses, and reports a corrupt word, as [keepMatchingChecks] does.
 func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corrupt bool) {
+	if !sf.sound() {
+		return append(passed, lookups...), true
+	}
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
 	var indexes, masks, loaded [groupSize]uint64
 	for group := range slices.Chunk(lookups, groupSize) {

@@ -39,7 +39,7 @@ func (x *Index) Stats() Stats {
 	}
 	stats.RandomShare = float64(x.runs.ids[random]) / float64(max(stats.IDs, 1))
 	for _, t := range x.allMemtables() {
-		stats.IDs += t.count.Load()
+		stats.IDs += t.count.load()
 		stats.MemoryBytes += t.bytes()
 	}
 	for r := range x.runs.all() {

@@ -28,6 +28,7 @@ func (x *Index) ForgetOwn(from uint64) error {
 	if err := x.dropMemtablesAfter(from); err != nil {
 		return err
 	}
+	x.repairDescriptions()
 	own := span{from, from}
 	x.mu.RLock()
 	for r := range x.runs.all() {
@@ -65,6 +66,7 @@ func (x *Index) dropMemtablesAfter(end uint64) error {
 // forgetDurably makes sure that no run claims any position of s, even after a crash. It also finishes
 // the deletion of runs that were retired earlier, since a restart would bring those back.
 func (x *Index) forgetDurably(s span) error {
+	x.repairDescriptions() // or a run with a wrong span would keep its file
 	if s.size() > 0 {
 		x.mu.Lock()
 		x.forget(s)

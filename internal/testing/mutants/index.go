@@ -18,9 +18,11 @@ func init() {
 		index("hash-has-no-secret", "CannotCrowd",
 			patch{"storage/idindex/open.go", `setSeed(options.Secret)`, `setSeed(0)`}),
 		index("descriptions-are-not-checked", "FlippedDescription",
-			patch{"storage/idindex/failsafe.go", `r.checkWord() != r.check`, `false`}),
+			patch{"storage/idindex/checkword.go", `return r.check == r.sum() && (`, `return true || (`}),
 		index("hash-is-computed-once", "OneWrongHash",
 			patch{"storage/idindex/hasher.go", `if first == second {`, `if true {`}),
+		index("search-trusts-any-description", "FromASearch",
+			patch{"storage/idindex/find.go", ` || !s.trusts(&x.runs, within)`, ``}),
 		mutant{
 			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
 			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},
