@@ -219,7 +219,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced | longer trials over links that jitter |
 | [stall-lost-answers-depose-no-primary](stall-lost-answers-depose-no-primary.md) | open | A primary that loses some of its frames at random may stay, and a few writes go on failing | no fix |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s | no fix |
-| [stall-old-build-outlasts-the-cold-start-wait](stall-old-build-outlasts-the-cold-start-wait.md) | open | A replica that keeps restarting on too old a build blocks a cold start, although `cold_start_wait` is set | no fix |
+| [stall-old-build-outlasts-the-cold-start-wait](stall-old-build-outlasts-the-cold-start-wait.md) | partly fixed | A replica that kept restarting on too old a build blocked a cold start, although `cold_start_wait` was set | none in speed, format or messages |
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds | no fix |
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush | a hung disk is called slow about 0.4 s later |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed | while a follower catches up, a successor must show about 7 Mbit/s |

@@ -16,7 +16,9 @@ complete a write, and one that does not counts as silent. Those reports travel a
 
 **What remains.** Suppose that no quorum of voters reaches each other for those four seconds, so that a call is needed. A member that dies in the few round trips between the check and the call's commit is then awaited.
 The call has taken the voters' seats, so four healthy replicas stall until that member returns, or a blank replica stands in for it. `TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall` shows it, and is expected to fail.
-No fix has been tried: to give a seat back, a replica would have to know that the call can no longer commit.
+No fix has been tried, because none is both small and safe. To give a seat back, a replica would have to know that the call can no longer commit, and the silent member may only be slow.
+To go on without that member is a short call, which trusts disks, and which only `cold_start_wait` or an operator may allow. A call could instead trust the memory of a quorum that voted until it answered.
+But that is a new rule for the specification, and needs a new field in the answers, and a proof that such memory still counts after a failed call.
 
 **Two related suspicions** were tried, and do not hold. With the link between two sites down, restarting any replica leaves the cluster taking writes (`TestARestartWhileTwoSitesAreCutOffStallsNothing`),
 though a replica that reaches only two voters gets its own vote back only when the link does. And a replica that nobody can dial begins no call (`TestAReplicaThatNobodyCanDialBeginsNoRollCall`).

@@ -15,4 +15,6 @@ If it is far behind, it first pulls what is committed. The specification has the
 **Cost.** A new kind of message, `LogEnd`, which is sent only to a replica that asks for it.
 
 **What remains.** Some replica with history must reach every replica that had a seat. Answers are not relayed. So three broken links can block the restart of five, if every replica is at an end of one.
-`TestAColdStartEndsAlthoughNoReplicaReachesAllOthers` shows it, and is expected to fail. No fix has been tried, since relays would change the protocol. Mend one of the links.
+`TestAColdStartEndsAlthoughNoReplicaReachesAllOthers` shows it, and is expected to fail. Mend one of the links.
+No fix has been tried, because none is both small and safe. A relay would have to carry the poll, the call, the second ask and their answers, which takes a new message, and trust in one replica to speak for another.
+To go on without the slot that the caller cannot hear is a short call, which can lose a write if a watermark is fooled, and so is not the default.

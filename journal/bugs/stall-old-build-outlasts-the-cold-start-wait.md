@@ -1,15 +1,27 @@
-# A replica that keeps restarting on too old a build blocks a cold start, although `cold_start_wait` is set
+# A replica that kept restarting on too old a build blocked a cold start, although `cold_start_wait` was set
 
-**Status: open.**
+**Status: partly fixed.**
 
-**How it shows.** It was [an admitted limit](../checks/limits-that-were-never-run.md), which an independent check ran in the simulator. The power fails during `upgrade finalize`,
+**How it showed.** It was [an admitted limit](../checks/limits-that-were-never-run.md), which an independent check ran in the simulator. The power fails during `upgrade finalize`,
 and one machine returns on the earlier build. Its process exits when it meets the new version, and a supervisor starts it again, as the systemd unit does after two seconds.
-The other four have vouched disks, and had not resumed after more than six times the wait. That breaks [promise](../../docs/promises.md) C4. No write is lost.
+The other four have vouched disks, and had not resumed after more than six times the wait. That broke [promise](../../docs/promises.md) C4. No write was lost.
 
-**Cause.** Each new process answers a poll before it exits, and any answer starts the wait for its slot again (`recordAttendance` in `internal/vsr`). Yet a roll call cannot seat that build, and so counts it as silent.
+**Cause.** Each new process answers a poll before it exits, and any answer started the wait for its slot again. Yet a roll call cannot seat that build, and so counts it as silent.
 
-**No fix has been tried.** The wait could ignore the answers of such a build. That changes when a cold start may go without a disk, which is the rule that can lose writes, so it needs the specification and a review.
+**Fix.** The wait takes such an answer for silence only if the answer shows that its disk adds nothing (`dispensable` in `internal/vsr/coldstart.go`). The disk has history. It shows no better log, no commit
+that the caller lacks, and no slot that the caller does not know. And its process has no vote and no primary. The caller judges the latest answer again before it calls, since its own log may have changed.
+Such a disk also no longer counts toward the quorum that keeps the wait running.
 
-**Tests.** `TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting` in the simulator is expected to fail. `TestAShortColdStartGoesOnOnceABuildThatIsTooOldHasExited` shows that the wait ends if nothing restarts the process.
+To ignore every answer of an old build would have been unsafe. Its disk may be the only one in reach that holds a write, and the call could fall between two of its restarts.
 
-**What to do.** Start the right build on that machine, or stop its service. The replica's log names the version that it needs.
+**Why it loses nothing that the wait kept.** The wait held out until the disk answered under the right build. That answer would have had the same head and the same commit, and so the call would
+have gone on from the same log. Every other answer restarts the wait as before. The call itself is unchanged, and still counts the slot among the silent ones.
+The specification is unchanged too: it leaves the wait out, and allows a short call at any moment.
+One defence is thinner: the first release does not report the slots in its cluster file. Those matter only against [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md), a risk that `cold_start_wait` already requires an operator to accept.
+
+**Tests.** `TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting` in the simulator. `internal/vsr/coldstart_test.go` has each kind of answer that must still be awaited.
+
+**Cost.** None in speed, format or messages. If the old build's disk is needed for a quorum, the wait now begins only once that machine runs the right build.
+
+**What remains.** An old build whose disk has no history is still awaited, on purpose. Its watermark may be the only proof of a commit that the other disks have forgotten, and the first release does not report its watermark.
+`TestAShortColdStartGoesOnWhileABlankReplicaKeepsRestartingOnTooOldABuild` shows the stall, and is expected to fail. Start the right build on that machine, or stop its service. The replica's log names the version that it needs.

@@ -12,7 +12,7 @@ At bb8dd17, the documents admitted eleven groups of limits that nobody had run a
 | Receipts are dated behind if three replicas restart with one slow clock. | Script `wrong-clock` | True, with three faulty members. The three can't tell one slow clock from two fast ones, so no fix is possible. |
 | The log's time stands still after three clocks were ahead. | Script `all-clocks-jump` | True. W12 allows two wrong clocks, and forbids the only cure, which is to go back. |
 | After three were down at once, three replicas wait for the other two. | Script `resume` | By design: three disks may all lack a write, and the cluster stalls rather than guess (A2). |
-| `cold_start_wait` awaits a process with too old a build. | A marked test | [A bug](../bugs/stall-old-build-outlasts-the-cold-start-wait.md), open. The process exits, but the wait does not end while a supervisor restarts it. It breaks C4. |
+| `cold_start_wait` awaits a process with too old a build. | A marked test | [A bug](../bugs/stall-old-build-outlasts-the-cold-start-wait.md), since partly fixed. The process exits, but the wait did not end while a supervisor restarted it. That broke C4. |
 | Writes wait if every id index is lost. | The outside checker's `lost-indexes` | Five disks are damaged, and writes still resume by themselves. The wait at 2 TB was not measured. |
 | A program that goes on filling most disks stalls reads and `set retention`. | `TestWritesResumeWhenMostDisksHadNoByteAndNoBallast` | No quorum can write a byte, so B5 allows the stall. Nothing is lost, and all resume when there is space (D6, D7). |
 | A flood from a client's own address breaks its new connections. | The earlier check | True, and [never promised](../../docs/ports.md#what-is-not-promised). |

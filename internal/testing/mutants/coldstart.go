@@ -28,6 +28,7 @@ func init() {
 		}},
 		{name: "cold-start-does-not-wait", patches: []patch{{"vsr/coldstart.go", `r.waitLeft(slot) > 0`, `false`}}},
 		{name: "answer-does-not-restart-the-wait", patches: []patch{{"vsr/coldstart.go", "\ta.silentSince[slot] = r.witnessedTime\n\n", "\n"}}},
+		{name: "wait-ignores-any-old-build", tests: []string{"./internal/vsr"}, patches: []patch{{"vsr/coldstart.go", `showsBetterLog(report) || r.holdsLongerBranch`, `holdsLongerBranch`}}},
 		{name: "cold-start-is-short-by-default", patches: []patch{{"vsr/coldstart.go", `r.tuning.ColdStart > 0 && `, ``}}},
 
 		{name: "any-standbys-may-be-silent", patches: []patch{{"vsr/rollcall.go", `r.fewAreSilent(reports) && `, ``}}},

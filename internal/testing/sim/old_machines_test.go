@@ -135,7 +135,6 @@ func TestAShortColdStartGoesOnOnceABuildThatIsTooOldHasExited(t *testing.T) {
 
 // Five election timeouts are the two seconds after which the systemd unit restarts a replica.
 func TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting(t *testing.T) {
-	knownbug.Open(t, "stall-old-build-outlasts-the-cold-start-wait")
 	s := powerCutDuringAnUpgrade(t)
 	old := s.machines[4]
 	s.spawn(func(k *task) {
@@ -144,6 +143,22 @@ func TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting(t *testing.
 			k.sleep(5 * election)
 			s.install(old, false)
 			s.start(old, 0)
+		}
+	})
+	s.playAll("expect leader 0,1,2,3")
+}
+
+func TestAShortColdStartGoesOnWhileABlankReplicaKeepsRestartingOnTooOldABuild(t *testing.T) {
+	knownbug.Open(t, "stall-old-build-outlasts-the-cold-start-wait")
+	s := powerCutDuringAnUpgrade(t)
+	s.playAll("wipe 4")
+	old := s.machines[4]
+	s.spawn(func(k *task) {
+		for {
+			s.install(old, false)
+			s.start(old, 0)
+			k.await(time.Hour, func() bool { return old.process == nil })
+			k.sleep(5 * election)
 		}
 	})
 	s.playAll("expect leader 0,1,2,3")
