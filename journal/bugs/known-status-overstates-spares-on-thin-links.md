@@ -65,7 +65,28 @@ The likely cause is that a follower which is behind often has a full link. A pre
 and each retry keeps the follower behind for longer. So the attempt delayed real spares in order to find only shallow buckets.
 
 No probe that is shorter than the backlog can close the gap: until its bucket is empty, a shaped link behaves exactly as a fast one. To send the whole backlog would double it. To count out every follower
-that is behind would leave no spare for writes to be slowed for. Two ideas are untried: to measure each link's sustained rate while nobody is behind, and to let the operator state that rate.
+that is behind would leave no spare for writes to be slowed for.
+
+**A second attempt that failed** measured each link's sustained rate while neither end was behind, and kept the result. Once the log grew by 512 KiB/s, each pair of followers timed a *long train* of 132 KiB every 30 s.
+A link counted as shaped if the train's last 48 KiB were slow three times in a row, beyond two round trips for TCP's slow start. Such a link was thin while its backlog would take over 3.5 s at the measured rate.
+Besides the marked test, eleven variations of it changed the bucket, the rates, the slots and the start of the overload.
+
+| What "slow" was compared with | Result |
+|---|---|
+| A quarter of the rate of the same train's first 12 KiB | The marked test failed. The trains of several followers shared one bucket, so most were slow from the start. |
+| The same, but a train with a slow start was repeated | The marked test and the simulator's other tests passed. Six variations failed, four of them with the same bucket of 32 KiB. |
+| Half of the rate of the last short train, with the long trains sent together | The marked test and 23 points of the sweep of slow spares passed. Three variations failed. In one, the long trains seem to have slowed the short ones too. |
+| Half of the best rate so far | The marked test passed, and so did every variation but those with buckets of 128 and 256 KiB. In seven clusters with slow links and no shaper, no spare was lost, and at most 1.5% fewer writes committed. |
+
+The last variant was not kept, because **it caused this very bug where there had been none.** Take shapers of 32 KiB/s with buckets of 64 KiB into two followers, and a load of 1.1 MB/s that the primary's links carry easily.
+Nobody is behind, and status says that two may fail. If two do, and the load is light from then on, writes stop for 0.43 s. With long trains they stopped for over 5 s, at each of four moments that were tried,
+and with shapers of 64 KiB/s for up to 4.7 s. The trains had emptied the buckets, and their rest still filled the links that the new primary needed.
+
+Counting a link as bad once it had held a long train for 250 ms did not mend that. Status was still wrong at three moments of six, and it allowed too few failures in up to 10% of its answers with no shaper anywhere.
+A train that keeps only a few probes in flight would not fill the link, but its rate would depend on the round trip, so a distant link would look shaped. That was not built.
+No variant ran on real connections, nor through the seeds or the whole sweep.
+
+So a probe that empties a bucket uses up what a quick failover needs, and it still misses any deeper bucket. What is left is to let the operator state each link's rate, which would be a new setting.
 
 The rule for a shared link that serves frames in order has only a unit test, since the simulator's connections take turns. Other traffic between two trains can hide the sharing.
 
