@@ -11,9 +11,12 @@ import "math/bits"
 // groupCells is how many adjacent cells of a shard share a check word, which is their exclusive or.
 const groupCells = 64
 
+// zeroChecks returns the check words for an empty shard of this length.
+func (s shard) zeroChecks() []uint64 { return make([]uint64, (len(s)+groupCells-1)/groupCells) }
+
 // groupChecks returns the check words for a shard.
 func (s shard) groupChecks() []uint64 {
-	checks := make([]uint64, (len(s)+groupCells-1)/groupCells)
+	checks := s.zeroChecks()
 	for i := range s {
 		checks[i/groupCells] ^= s[i].Load()
 	}

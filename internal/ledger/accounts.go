@@ -117,8 +117,15 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 	return &a.balances[page][row]
 }
 
-// add appends an account to the columns, but not to the table.
+// add appends an account to the columns and to the hash tree, but not to the table.
 func (a *Accounts) add(t attributes) {
+	o := a.appendRow(t)
+	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
+	a.setBalance(o, 0)
+}
+
+// appendRow appends an account to the columns. The caller must set the account's balance, and add the account to the hash tree.
+func (a *Accounts) appendRow(t attributes) Ordinal {
 	if uint64(a.directory.count) == math.MaxUint32 {
 		panic("ledger: more accounts than ordinals") // the limit on accounts is reached first
 	}
@@ -139,8 +146,7 @@ func (a *Accounts) add(t attributes) {
 	*a.directory.attributes(o) = t
 	a.attributesSum += t.checksum(o)
 	a.directory.table.expect(&a.directory.attributes(o).id, o)
-	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
-	a.setBalance(o, 0)
+	return o
 }
 
 // Prefix returns the directory as it was when it had at most count accounts.

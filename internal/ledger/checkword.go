@@ -55,11 +55,10 @@ func (a *Accounts) addToBalance(o Ordinal, amount int64) {
 	*balance += amount
 }
 
-// setBalance gives its first balance to an account that holds nothing.
+// setBalance gives an account its first balance. It leaves the hash tree to the caller.
 func (a *Accounts) setBalance(o Ordinal, balance int64) {
 	page, row := o.locate()
 	*a.writable(o), a.checks[page][row] = balance, balanceCheck(balance)
-	a.tree.update(o, 0, balance)
 }
 
 // cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.

@@ -50,6 +50,36 @@ func (t *hashTree) insert(o Ordinal, hash uint64) {
 	t.add(o, hash)
 }
 
+// preallocate makes room in an empty tree for count accounts.
+func (t *hashTree) preallocate(count int) {
+	t.levels[0] = make([]uint64, 0, (count+treeFanout-1)/treeFanout)
+}
+
+// load adds part of an account's hash to the first level alone. The account is the next, or
+// has been loaded before. The tree is not valid until [hashTree.sumUpperLevels] has run.
+func (t *hashTree) load(o Ordinal, hash uint64) {
+	node := int(o-1) >> treeFanoutBits
+	if node == len(t.levels[0]) {
+		t.levels[0] = append(t.levels[0], 0)
+	}
+	t.levels[0][node] += hash
+}
+
+// sumUpperLevels computes the rest of the tree from the first level.
+func (t *hashTree) sumUpperLevels() {
+	for level := 1; level < treeLevels; level++ {
+		children := t.levels[level-1]
+		t.levels[level] = make([]uint64, (len(children)+treeFanout-1)/treeFanout)
+		for child, hash := range children {
+			t.levels[level][child>>treeFanoutBits] += hash
+		}
+	}
+	t.root = 0
+	for _, hash := range t.levels[treeLevels-1] {
+		t.root += hash
+	}
+}
+
 // update takes in a change of an account's balance.
 func (t *hashTree) update(o Ordinal, before, after int64) {
 	t.add(o, balanceHash(o, after)-balanceHash(o, before))

@@ -1,6 +1,9 @@
 package ledger
 
-import "testing"
+import (
+	"reflect"
+	"testing"
+)
 
 // A fault may change any number of the words between an account and the root, and change them to match.
 func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
@@ -55,5 +58,27 @@ func TestWrongOverdraftsOfNeighboursDoNotCancel(t *testing.T) {
 	a.Get(a.directory.ID(1))
 	if a.directory.Corruption() == nil {
 		t.Error("the account passes its check")
+	}
+}
+
+func TestARestorationBuildsTheSameTreeWithoutGrowingIt(t *testing.T) {
+	for _, count := range []int{1, treeFanout, treeFanout + 1, treeFanout*treeFanout*treeFanout + 1} {
+		want := populated(count)
+		s := want.Snapshot()
+		got, err := restore(count, s.AppendAttributes(nil, 0, count), s.AppendBalances(nil, 0, count))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for level, nodes := range got.tree.levels {
+			if cap(nodes) != len(nodes) {
+				t.Errorf("%d accounts: level %d has grown to %d nodes, and needs %d", count, level, cap(nodes), len(nodes))
+			}
+		}
+		for _, a := range []*Accounts{got, want} {
+			a.Execute(opening(count+1, Currency{'E', 'U', 'R'}, 0), new(Resolved), NoAccountLimit)
+		}
+		if !reflect.DeepEqual(got.tree, want.tree) {
+			t.Errorf("%d accounts have another tree once restored", count)
+		}
 	}
 }

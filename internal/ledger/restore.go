@@ -24,6 +24,7 @@ func NewRestorer(count int) *Restorer {
 	a.balanceArena.preallocate(2 * pages) // half for the copies that a snapshot causes
 	a.checkArena.preallocate(pages)
 	a.directory.table.preallocate(count)
+	a.tree.preallocate(count)
 	return &Restorer{accounts: a}
 }
 
@@ -36,7 +37,8 @@ func (r *Restorer) AddAttributes(encoded []byte, count int) error {
 		rows.Fill(t.currency[:])
 		t.overdraft = int64(rows.Uvarint() - 1)
 		rows.Require(t.overdraft >= Unlimited && t.currency.valid())
-		r.accounts.add(t)
+		o := r.accounts.appendRow(t)
+		r.accounts.tree.load(o, t.hash(o))
 	}
 	rows.Require(count == 0)
 	if err := rows.Finish(); err != nil {
@@ -50,7 +52,9 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 	rows := wire.NewReader(encoded)
 	for ; count > 0 && rows.Len() > 0 && r.balanced < r.accounts.directory.count; count-- {
 		r.balanced++
-		r.accounts.setBalance(Ordinal(r.balanced), rows.Varint())
+		o, balance := Ordinal(r.balanced), rows.Varint()
+		r.accounts.setBalance(o, balance)
+		r.accounts.tree.load(o, balanceHash(o, balance))
 	}
 	rows.Require(count == 0)
 	if err := rows.Finish(); err != nil {
@@ -91,6 +95,7 @@ func (r *Restorer) Finish(minParallelAccounts int, scheduler work.Scheduler) (*A
 	if r.balanced != count {
 		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
 	}
+	r.accounts.tree.sumUpperLevels()
 	return r.accounts, r.index(scheduler, workersFor(count-r.indexed >= minParallelAccounts))
 }
 
@@ -118,9 +123,9 @@ func (d *Directory) partition(lists [maxWorkers][]tableEntry, after, through, sh
 // insertAll inserts accounts into the table. It overlaps its cache misses as Resolve does.
 func (d *Directory) insertAll(entries []tableEntry) error {
 	for batch := range slices.Chunk(entries, 2*Stride) {
-		touched := cell(0)
+		touched := uint64(0)
 		for _, e := range batch {
-			touched += d.table.first(e.hash)
+			touched += d.table.touch(e.hash)
 		}
 		runtime.KeepAlive(touched)
 		for _, e := range batch {

@@ -71,6 +71,13 @@ func (t *table) first(hash uint64) cell {
 	return cell(s[s.home(hash)].Load())
 }
 
+// touch loads the cell and the check word at which an insertion of hash begins. Only the goroutine that inserts into that shard may call it.
+func (t *table) touch(hash uint64) uint64 {
+	s := *t.shards[hash%shardCount].Load()
+	home := s.home(hash)
+	return s[home].Load() + t.groupChecks[hash%shardCount][home/groupCells]
+}
+
 // find returns the first ordinal that has hash's tag and for which accept is true, or zero.
 func (t *table) find(hash uint64, accept func(Ordinal) bool) Ordinal {
 	s := *t.shards[hash%shardCount].Load()
@@ -150,7 +157,9 @@ func (t *table) preallocate(count int) {
 	}
 	cells := shard(prefaultedBlock[atomic.Uint64](total))
 	for i := range t.shards {
-		t.setShard(i, cells[:size(i)])
+		empty := cells[:size(i)]
+		t.groupChecks[i] = empty.zeroChecks()
+		t.shards[i].Store(&empty)
 		cells = cells[size(i):]
 	}
 }
