@@ -56,7 +56,7 @@ func (r *Replica) openStore(mark *vsr.Watermark) (scan *wal.ScanResult, err erro
 	options := r.config.Store
 	options.Probe, options.AwaitConfirmation = r.probe, true
 	options.OnCheckpointChosen = func(base vsr.Base) error {
-		scanned, scan = base, wal.Scan(r.config.FS, base)
+		scanned, scan = base, check.scanAndAsk(base)
 		return errors.Join(scan.Err(), check.run(scan))
 	}
 	r.machine, err = r.config.Release.Open(r.config.FS, options)

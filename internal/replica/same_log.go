@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // A logCheck refuses a directory of another log before anything is written to it. The directory's
@@ -13,8 +14,27 @@ import (
 // the directory: the protocol keeps the logs apart whether or not the check has noticed.
 type logCheck struct {
 	*shared
-	mark  *vsr.Watermark // nil if there is none
-	asked bool           // the peers have been asked
+	mark    *vsr.Watermark // nil if there is none
+	asked   *vsr.Roster    // the roster whose members were last asked, or nil
+	refusal error          // what came of asking those members
+}
+
+// scanAndAsk scans the log after a checkpoint, and meanwhile asks the checkpoint's members which log they run.
+// After a power cut no member answers, and a restart should not wait for the disk and then for that timeout.
+func (c *logCheck) scanAndAsk(base vsr.Base) *wal.ScanResult {
+	var asking work.Task
+	defer asking.Wait()
+	if c.config.AskPeers != nil {
+		c.config.Store.Scheduler.Start("question to the peers", &asking, func() { c.ask(base.Roster) })
+	}
+	return wal.Scan(c.config.FS, base)
+}
+
+// ask sets c.refusal for a roster. It does not repeat a question to the same members about the same log.
+func (c *logCheck) ask(roster vsr.Roster) {
+	if c.asked == nil || c.asked.Log != roster.Log || c.asked.Members != roster.Members {
+		c.asked, c.refusal = &roster, c.askPeers(&roster)
+	}
 }
 
 // run checks the log that a scan has found.
@@ -28,11 +48,10 @@ func (c *logCheck) run(scan *wal.ScanResult) error {
 		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
 			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, c.mark.Log)
 	}
-	if c.config.AskPeers == nil || c.asked {
-		return nil
+	if c.config.AskPeers != nil {
+		c.ask(disk.Base.Roster)
 	}
-	c.asked = true
-	return c.askPeers(&disk.Base.Roster)
+	return c.refusal
 }
 
 // askPeers fails if a quorum of the roster's members vote in another log. It stops waiting as soon
