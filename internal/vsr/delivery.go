@@ -18,7 +18,9 @@ func (r *Replica) Delivery(slot Slot) (d Delivery) {
 	f := &r.lead.followers[slot]
 	d.Silence, d.ReceivedBytes = r.now-f.streamed, f.receivedBytes
 	if !f.paused {
-		d.Sent, d.Received = f.sent, max(f.received, f.durable)
+		// Entries that were lost, and are about to be sent again, are still outstanding. Otherwise
+		// a link that loses every entry would seem to have delivered them all at each rewind.
+		d.Sent, d.Received = max(f.sent, f.rewoundFrom), max(f.received, f.durable)
 	}
 	return d
 }

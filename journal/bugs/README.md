@@ -224,7 +224,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush | a hung disk is called slow about 0.4 s later |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed | while a follower catches up, a successor must show about 7 Mbit/s |
 | [stall-primary-that-hears-only-a-lagging-follower-stays](stall-primary-that-hears-only-a-lagging-follower-stays.md) | open | A primary stays if the only follower that it hears has fallen behind on a thin link | no fix |
-| [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | open | A primary that loses its large frames, and hears few followers, is now and then not replaced | no fix |
+| [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | fixed | A primary that lost its large frames was now and then not replaced | none |
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses | no fix |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched | no fix |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | one handover for a broken link to a standby; protocol: one field |

@@ -18,10 +18,6 @@ A handover in a bare quorum also waits until some follower has the whole log, si
 If the backlog reaches no follower at all, they fail until the link is mended or another member returns.
 No quorum is sound here, so the bound of 5 s does not apply.
 
-**What remains.** On a link of 40 KB/s, writes fail for 36 to 57 s, although the link could carry the backlog in about 14 s. At 30 KB/s they still failed after a minute. The primary loses its quorum while its entries are still in the link's queue.
-Only it can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view, and each new view must wait behind them and send them again.
-No fix has been tried: to accept entries from an earlier view would change the protocol. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` is expected to fail.
-
 **Review.** An independent review found that the wait was at first for the named successor alone, and for every entry to commit. If large frames to one of two followers were lost, it never ended,
 although the other follower had the whole log. That had stopped writes for 1.6 s before there was a wait, and does again. `TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog` shows it.
 
@@ -31,3 +27,15 @@ If only large frames were lost, heartbeats still passed, and the wait never ende
 `TestAHandoverEndsWhenEntriesStopReachingTheSuccessor` shows both cases. With these faults on 200 random plans, the check of progress failed 69 times before, and never after.
 The cost: in a quorum that really is bare, a primary whose link needs over 2 s for one message now resigns too soon, and is elected again.
 A stream that trickled [still prolonged the wait](stall-handover-waits-for-a-trickle.md), although the silent members were sound. That is fixed too.
+
+**Heartbeats behind the backlog.** On a link of 40 KB/s the backlog took 17 s to cross, and all that time the primary queued heartbeats behind it. After the handover its acknowledgements waited 2.5 s behind those.
+The successor therefore doubted its own links, and the trials that it asked for filled the thin link again, so writes still failed 29 s after the fault began. During a handover, a stream that is over an election timeout behind,
+and has delivered an entry in the last second, now gets only keepalives. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` shows it. The cost: if that stream's last entries are lost, the primary learns of it up to a second later.
+
+**What remains.** If the backlog needs more than 25 election timeouts, which is at most 30 s by default, keepalives lapse and the primary loses its quorum. In the simulator that happens at 30 KB/s.
+Only the same replica can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view. Each new view waits behind them, delivers nothing for 2 s, and is handed over in vain.
+That went on for the two minutes that were tried, even without load. `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` is expected to fail.
+
+One fix was tried: keepalives went on for as long as the stream delivered entries. That test then passes. It was not kept, because their lapse was then all that ended a trickling handover in a quorum that only seemed bare.
+It has not been tried again since that was fixed. It did not help at 25 KB/s, where even keepalives come too late.
+A follower's acknowledgements and beacons take about 25 KB/s at this load. On a link that is little faster, the probes of trials still make some writes fail after the handover.

@@ -1,10 +1,16 @@
-# A primary that loses its large frames, and hears few followers, is now and then not replaced
+# A primary that lost its large frames was now and then not replaced
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** It was found while [a handover's wait](stall-grey-primary-of-a-bare-quorum-stays.md) was being mended. The primary loses every outgoing frame over 400 bytes, and every frame from a minority of the followers.
-The followers are a sound quorum. In 3 of 500 random plans the primary never decided to hand over, and writes still failed after the promised 5 s. All three have three members. Nothing is lost.
+**How it showed.** It was found while [a handover's wait](stall-grey-primary-of-a-bare-quorum-stays.md) was being mended. The primary loses every outgoing frame over 400 bytes, and at first every frame from a minority of the followers.
+The followers are a sound quorum. In 3 of 500 random plans the primary never decided to hand over, and writes still failed after the promised 5 s. Nothing was lost.
 
-**Cause.** It has not been traced, and no fix has been tried. The same plans fail at b56642f.
+**Cause.** Heartbeats still pass, so each follower reports a gap, and the primary rewinds its stream and sends the entries again. The progress monitor times one entry until it has arrived, or until nothing that was sent is outstanding.
+The replica's tick can fall between the rewind and the sending. The stream then seemed to have nothing outstanding, and the monitor took the lost entry for delivered and began to time it anew.
+In these plans that happened so often that the links were seldom late, and no verdict formed. In most plans a tick seldom falls there, so the other tests missed it. The unheard followers played no part.
 
-**The test,** expected to fail, is `TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced` in the simulator.
+**Fix.** Until the entries have been sent again, the stream reports how far it had reached before the rewind.
+
+**Test.** `TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced` in the simulator runs the three plans. With the fix, none of 700 plans failed.
+
+**Cost.** None.

@@ -11,6 +11,9 @@ That breaks the promise that a rebuild ends although its checkpoints are compact
 **Why it is not fixed.** The lease would have to keep segments. A donor could then hold back any amount of history from a full disk, which it [promises not to do](../../docs/rebuild.md#what-you-can-rely-on), so that needs a bound and a place in the disk's headroom.
 That was not built: it would change how every cluster frees space, for the sake of a `retain_size` that is too small to cover any retry. The default is no limit.
 
+**What was tried.** In the test network's model of a store, a lease was made to keep its checkpoint's segments for its first 2 s. The test then passes with no change to the receiver, so that bound would be enough for it.
+The real store was left as it is. Every donor with a limit on retention would keep at least one more segment during a copy, which the headroom of a nearly full disk does not allow for.
+
 **The test** is `TestACopyEndsThoughSegmentsExpireBeforeTheyCanBeFetched` in `internal/rebuild`. It is expected to fail.
 
 **What to do.** Raise `retain_size` until it holds a minute of history.

@@ -49,7 +49,6 @@ func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
 
 // These links could carry the primary's backlog to both followers in about 10 and 14 s.
 func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
-	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	const bound = 4 * progressBound
 	for _, rate := range []int64{55_000, 40_000} {
 		c := newGreyCluster(5, 0)
@@ -62,6 +61,26 @@ func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
 		if took := c.serve(greyLoad, 2*bound); took > bound {
 			t.Errorf("at %d bytes a second, a write that was sent %v after the fault began failed\n  %s", rate, took, c.describeAll())
 		}
+	}
+}
+
+// The load ends soon after the fault begins. The link could then carry the backlog to both followers in about 40 s.
+func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	c := newGreyCluster(5, 0)
+	for _, m := range []*machine{c.follower(3), c.follower(4)} {
+		c.kill(m, killed)
+		c.isolate(only(m.slot))
+	}
+	c.serve(greyLoad, 3*time.Second)
+	gateway := c.follower(1)
+	c.thinLink(c.outOf(c.primary().slot), 30_000)
+	c.serve(greyLoad, 3*time.Second)
+	c.runFor(2 * time.Minute)
+	write := c.write(gateway.process, c.next())
+	c.runFor(progressBound)
+	if !write.ended || write.err != nil {
+		t.Errorf("a single write still fails after two minutes: %v\n  %s", write.err, c.describeAll())
 	}
 }
 
@@ -204,9 +223,9 @@ func TestANearReplicaWithoutASpareDoesNotLeadAgain(t *testing.T) {
 	}
 }
 
-// The primary's large frames reach nobody, and it hears too few followers to learn that from them. Most plans replace it in time.
+// The primary's large frames reach nobody, while its heartbeats pass. In these plans its ticks
+// often fall between a follower's report of the gap and the entries' being sent again.
 func TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced(t *testing.T) {
-	knownbug.Open(t, "stall-primary-that-loses-large-frames-may-stay")
 	for _, seed := range []uint64{289, 329, 446} {
 		random := rand.New(rand.NewPCG(seed, 7))
 		w := newWorld(drawWholePlan(seed, random), random, nil)
