@@ -27,7 +27,7 @@ None loses a write. Each is the cost or the remainder of a fix, and the document
 
 | Promise | What holds now | Why |
 |---|---|---|
-| S2: status may take two seconds to show that a follower is slow. | A thin link between followers takes four seconds to show, or 30 s while an end of it is behind. A path that drops full packets takes 12 s, and one that drops only jumbo frames never shows. | At bb8dd17 status [did not test those links at all](../bugs/stall-spare-ignores-links-between-followers.md). Faster tests would take more of each link. |
+| S2: status may take two seconds to show that a follower is slow. | A thin link between followers takes four seconds to show, or 30 s while an end of it is behind. A path that drops full packets takes 12 s, and one that drops only jumbo frames never shows. | At bb8dd17 status [did not test those links at all](../bugs/stall-spare-ignores-links-between-followers.md). Faster tests would take more of each link. The cases of large packets have since got a marked test, and are among the known issues. |
 | A14: writes slow to the pace of the spare, "however slow". | Not for a follower whose link carries under 1.3 Mbit/s. Status does not count that follower. | [Such a follower could not carry a failover](../bugs/known-status-overstates-spares-on-thin-links.md), so writes were slowed in vain. |
 | A4, A5: `max_follower_lag` is the one exception to full throughput, and one slow replica sets no pace. | One slow follower sets the pace while a member is away. A follower that was paused during an overload can slow writes to a quarter, even in a cluster of three. | Otherwise the next failure stops writes for long, [with a member away](../bugs/stall-last-spare-falls-behind-without-bound.md) and [after a pause](../bugs/stall-follower-of-three-lags-after-a-pause.md). |
 | W15: the Go client fails over in the times that the API's page lists. | After a refusal or a late response, a frozen replica can cost a busy client 2.3 s, where it cost 0.1 s. | Quick failovers [turned an overload into a storm of dials](../bugs/stall-go-clients-turn-overload-into-a-dial-storm.md). |
