@@ -29,3 +29,4 @@ and the expiry ended within the overcount, the call ran twice. Responses now car
 `TestAReplicaThatOvercountsMakesNoSuspendedClientPayTwice` failed before. No field changes, but a replica of an earlier build still sends its own count.
 The cost: if a replica has had no confirmation for a whole duplicate window, a call in doubt there may end as unknown. A position or a horizon that is corrupted
 [on its last way to the client](protocol-flipped-bit-gives-wrong-receipt.md#what-remains) is still believed.
+A second review measured how far the confirmed position lags in the simulator: at most 0.2 s, also in a bare quorum and after restarts. The shortest window is a second.

@@ -39,3 +39,8 @@ That went on for the two minutes that were tried, even without load. `TestABareQ
 One fix was tried: keepalives went on for as long as the stream delivered entries. That test then passes. It was not kept, because their lapse was then all that ended a trickling handover in a quorum that only seemed bare.
 It has not been tried again since that was fixed. It did not help at 25 KB/s, where even keepalives come too late.
 A follower's acknowledgements and beacons take about 25 KB/s at this load. On a link that is little faster, the probes of trials still make some writes fail after the handover.
+
+Any resignation that comes too soon can begin the same cycle, and on a faster link. An independent review saw it at 600 kbit/s, if a member dies half a second after the link becomes thin.
+It also follows if the handover [counts on an unheard member](stall-handover-waits-for-a-trickle.md) that has restarted. `TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote` shows that, and is expected to fail.
+The review tried a fix: a primary whose view has committed nothing counts on no unheard member, and waits even if its stream delivers nothing. All twelve runs then recovered within 32 s.
+It was not kept. By a reading of the code, a new primary that loses its large frames and hears few followers would wait for ever, beside a sound quorum.

@@ -16,3 +16,8 @@ Twenty more runs first let a follower that is heard fall behind. Some of those s
 
 **Cost.** In a bare quorum, a grey primary may resign too soon, and be elected again. That takes a member that died within the last second, or that the primary cannot hear and that has lost its vote,
 or a follower of the first release, which reports no bad links. No message changes.
+On a link of about 600 kbit/s or less, that [can repeat without end](stall-grey-primary-of-a-bare-quorum-stays.md).
+
+**Review.** An independent review compared the simulator with and without the fix, in clusters of three and five, with a link at 7 to 30% of the need. In 30 runs the followers were a sound quorum.
+Writes failed for over 5 s in 12 of those before, and for at most 3.1 s now. In 30 more, the unheard member had restarted, so that no quorum was sound. Seven of those used to recover within 26 s, and now had not after 40 s.
+The fix stays, since it keeps a promise, and its cost takes one more fault.

@@ -55,3 +55,4 @@ A contradicted voter gives way four election timeouts later than before. The sec
 - `TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted`. Neither side has begun an era since the fork. An objection needs the start of an era as its proof, so a voter gains nothing by giving up its seat. No fix was built.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
+A third tried to reach `mayLoseWrites` without a second cluster, in 192 returns of one or two machines after a resume, half of them from a lost branch. None did, and the cluster went on in each.

@@ -84,6 +84,26 @@ func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
 	}
 }
 
+// The followers reach a member that the primary does not hear, but that member has restarted, and so has no vote.
+func TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	const bound = 6 * progressBound
+	c := newGreyCluster(5, 0)
+	c.serve(greyLoad, time.Second)
+	primary, unheard, dead := c.primary().slot, c.follower(3), c.follower(4)
+	c.gateways &^= only(primary) | only(unheard.slot)
+	c.kill(dead, killed)
+	c.isolate(only(dead.slot))
+	c.kill(unheard, killed)
+	c.cut(only(unheard.slot), only(primary))
+	c.start(unheard, 0)
+	c.serve(greyLoad, 3*time.Second)
+	c.thinLink(c.outOf(primary), 77_000)
+	if took := c.serve(greyLoad, bound+2*progressBound); took > bound {
+		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	}
+}
+
 // The primary's entries reach one of its two followers, which can then be elected. The other never gets the whole log.
 func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
 	for name, begin := range map[string]func(*world, route, int) func(){
