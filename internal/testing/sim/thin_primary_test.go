@@ -183,6 +183,16 @@ func requireProgressBesideADeafPrimary(t *testing.T, c *greyCluster, delay time.
 	}
 }
 
+func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T) {
+	knownbug.Open(t, "stall-thin-former-primary-takes-clients-again")
+	c := newGreyCluster(5, 0)
+	c.serve(greyLoad, time.Second)
+	c.thinLink(c.outOf(c.primary().slot), greyLoadBytes/10)
+	if took := c.serve(greyLoad, time.Minute); took > progressBound {
+		t.Errorf("four replicas are sound, and a write that was sent %v after the fault began failed", took)
+	}
+}
+
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 	c := newGreyCluster(5, 0)
