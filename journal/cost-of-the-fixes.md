@@ -3,10 +3,11 @@
 **Status: current.**
 
 We keep a fix even if it costs speed. This page records what [the fixes](bugs/README.md) between bb8dd17 ("old") and 7e0537f ("new") cost together.
-[The last fixes](#the-last-fixes) were measured separately. Only one cost was traced to a single fix.
+[The last fixes](#the-last-fixes) were measured separately. Few costs were traced to a single fix.
 
 - At the reference load, p50 rose from 4.7 to 5.4 ms, and the busiest replica's cores from 2.45 to 2.67.
 - A rebuild takes about as long as it did.
+- [A restart](#restarts) with ten million accounts took 4.5 s instead of 2.9, before some of that was won back.
 - **While the primary's neighbour is rebuilt, latency in the primary's site is nearly twice what it was with the old code:** p50 rose from 4.8 to 9.3 ms, and p99 from 9.0 to 16.8 ms.
 - No rebuild doubled the p99 of its own run. The largest rise was 1.74 times. But the p99 before the wipe was often high, which makes that test easier.
 
@@ -85,3 +86,28 @@ The host was busy, and every difference lies within the noise. So these runs exc
 | `steady`, cores on the busiest replica | 2.45 (2.14 to 2.78) | 2.58 (2.15 to 2.69) |
 | `rebuild`, votes after, s | 22.8 (21.2 to 25.5) | 20.8 (20.7 to 22.1) |
 | `rebuild`, p99 during | 23.6 (16.5 to 38.1) | 14.8 (12.2 to 24.4) |
+
+## Restarts
+
+**The fixes made a restart 55% slower.** `promises/long-darkness` ran with seven replicas and ten million accounts, on an idle machine that keeps its memory, alternately and three times at each commit. All six runs passed.
+
+| | bb8dd17 | d5c8dbd7 |
+|---|---|---|
+| The slowest restart, from the start of the process to its vote, s | 2.91 (2.87 to 3.22) | 4.51 (4.37 to 4.60) |
+
+To find the causes, the state machine alone opened a directory with ten million accounts, and redid 2.4 million transfers up to a bookmark. That leaves out the write-ahead log and the peers.
+The machine was busy, so the table gives user time, as the median of at least four runs. The last column is after [a partial fix](bugs/promise-restart-outlasts-p5-on-slow-memory.md).
+
+| | bb8dd17 | 3e324877 | With the partial fix |
+|---|---|---|---|
+| Loading the checkpoint, s | 1.05 | 1.79 | 1.39 |
+| Redoing the transfers, s | 0.31 | 0.52 | 0.51 |
+| Allocated on the heap, MiB | 705 | 758 | 748 |
+| Peak resident memory, MiB | 803 | 886 | 875 |
+| Page faults, of small and huge pages | 22,700 | 31,900 | 29,800 |
+
+| Fix | What it cost a restart | What is left |
+|---|---|---|
+| [The question to the peers](bugs/operator-wrong-directory-is-changed.md) | After a power cut, a wait of up to 1 s between reading the log and opening the id index. This follows from the code, and was not timed apart. | The wait runs while the log is read. |
+| [The accounts' check words, hash tree and second hash](bugs/protocol-flipped-bit-gives-wrong-receipt.md) | 0.7 s to load, about 0.1 s to redo, and 36 MiB | 0.3 s to load, the same to redo, and 26 MiB |
+| [Indexing the ids after the checkpoint again](bugs/storage-install-keeps-wrong-index.md) | About 0.1 s and 47 MiB, for one sealed segment | All of it |

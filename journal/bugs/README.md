@@ -196,6 +196,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first | an operator's limit is suspended while nobody could lift it |
 | [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations | `resume` may wait while the log is read |
 | [promise-neighbours-rebuild-adds-a-round-trip](promise-neighbours-rebuild-adds-a-round-trip.md) | open | While the primary's neighbour is rebuilt, a write in the primary's site takes one more round trip to the near site | no fix |
+| [promise-restart-outlasts-p5-on-slow-memory](promise-restart-outlasts-p5-on-slow-memory.md) | partly fixed | With ten million accounts and slow memory, a restart took longer than the ten seconds that the check allows for P5 | none in speed, format or protocol |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster | `member add`, `member demote` and `cold_start_wait` need `--allow-old-disks`; format: cluster version 2 |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear | a restarted replica's old seat is vacated a heartbeat later |
 | [protocol-fork-pays-the-wrong-accounts](protocol-fork-pays-the-wrong-accounts.md) | fixed | When the two sides of a fork meet, a transfer could move money between accounts that its client never named | writes at a replica that is far behind, or installs a checkpoint, may fail; protocol: one field |

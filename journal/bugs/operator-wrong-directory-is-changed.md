@@ -15,7 +15,8 @@
 **Test.** `TestAWatermarkKeepsADiskOfAnotherLogUnchanged` and `TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark` in `internal/node`. Both compare every file.
 
 **Cost.** If a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside. A start on a directory that holds
-a log takes four more round trips, and up to a second if most peers are silent or are starting at the same moment.
+a log takes four more round trips, and up to a second if most peers are silent or are starting at the same moment. That second [lengthened every restart after a power cut](../cost-of-the-fixes.md#restarts),
+so a replica that has a checkpoint now asks while it reads its log.
 
 **Review.** An independent review added the second check.
 

@@ -80,7 +80,7 @@ A read that finds no account now checks the ids that it has compared, and a new 
 and `TestWrongOverdraftsOfNeighboursDoNotCancel` failed before. The check words take a quarter of a byte for each account.
 
 With ten million accounts on a busy machine, the tree and these checks together raise a read of an account from 0.8 to 2.1 µs, and of an unknown id from 0.25 to 0.5 µs. Execution waits for each read, so the largest, of 1,024 ids, holds it up for 2 ms.
-The time to restore the accounts varied too much to show a change. The tree is kept at every cluster version, so finalising the upgrade has nothing to build.
+All the checks of accounts on this page add 0.3 s of processor time and 26 MiB to [a restart](../cost-of-the-fixes.md#restarts), and added 0.7 s until the tree was built in one pass. The tree is kept at every cluster version, so finalising the upgrade has nothing to build.
 
 ## A wrong computation in the table
 

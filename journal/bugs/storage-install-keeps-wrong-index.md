@@ -15,7 +15,7 @@ An install also used to keep prefetched searches of the old history, and now dro
 
 **The test** is `TestNoIDOfAnotherHistoryOutlivesAnInstall` in `internal/statemachine`, with ten orders of events.
 
-**The cost.** A restart indexes the records after its checkpoint again, from segments that it reads anyway. A restart during a copy may index copied segments again, if
+**The cost.** A restart indexes the records after its checkpoint again, from segments that it reads anyway. With one sealed segment, that [took about 0.1 s and 47 MiB](../cost-of-the-fixes.md#restarts). A restart during a copy may index copied segments again, if
 a compaction had merged them with unconfirmed ids. The index's files have a new format, so the first start after the upgrade builds the index again from the segments. That takes an hour or
 more at 2 TB, during which the replica does not vote. It also clears any index that this bug has already spoiled.
 

@@ -61,7 +61,7 @@ It was taken in three parts. No run lost a write or gave a wrong answer, unless 
 | `promises/slow-pair-then-failure`, `lagging-spare` | After one failure that status allowed, writes stopped for 5.9 s, and for the 10 s until the link was restored. | **A bug:** [Go clients moved](../bugs/stall-go-clients-turn-overload-into-a-dial-storm.md) onto the link over which the quorum had to catch up. Three more runs failed alike. With those clients cut off, three had gaps of 2.2 to 3.0 s. |
 | The same two, at 01bfa57, after that fix | Both had gaps of 2.2 s, and the first passed. The second was inconclusive: with slow disks, status never counted a spare. | [Slow spares](../bugs/known-slow-spares-swing-and-stop-counting.md), probably. Their writes took up to 10 s, and the primary had stopped waiting for them. |
 | `promises/long-overload`, three replicas | Writes stopped for 12.4 s. | **A bug:** [a follower of three lags](../bugs/stall-follower-of-three-lags-after-a-pause.md). |
-| `promises/long-darkness`, all three sizes | A restart took 13 to 14 s. | **The machine.** In a repeat, a replica used 2.4 s of user time and 12.7 s of system time. This virtual machine gives freed memory back, and touching it again cost a small program up to 4.9 s for each GiB, against 0.03. On one directory, bb8dd17 and d22cf1e took the same user time. |
+| `promises/long-darkness`, all three sizes | A restart took 13 to 14 s. | **The machine.** In a repeat, a replica used 2.4 s of user time and 12.7 s of system time. This virtual machine gives freed memory back, and touching it again cost a small program up to 4.9 s for each GiB, against 0.03. On one directory, bb8dd17 and d22cf1e took the same user time. It is now [a known bug](../bugs/promise-restart-outlasts-p5-on-slow-memory.md), to which the fixes have added. |
 | `rolling-upgrade` | Writes stopped for 12 s in a power cut, of which opening a directory took 6.5 to 9.5 s. | Probably the same, but that was not measured. The median write took 3.7 s before any fault. |
 | `chaos-with-short-wait`, five replicas, at cb12b02 | For 5 s status said "available", and no client got a receipt within its 300 ms. | Entries committed throughout. The seed delays the primary so that a write needs at least 244 ms, and the load generator ran up to 300 ms late. [The wait for a second hash](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) may have added to that. |
 | `grey-primary`, five replicas, run alone at cfaaa01 | In one second, a quarter of the writes were not carried. | Probably the machine: one step of execution took 504 ms on the sound primary, at a load average of 170. |
