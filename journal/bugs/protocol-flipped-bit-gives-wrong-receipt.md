@@ -127,6 +127,9 @@ A difference is logged and counted as a repair. If all three differ, the process
   of a filter's bits or of a page. `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAWrongPlaceInAFilterHidesNoID` show those, and are expected to fail.
   A second replica would have to repeat each look-up, or the scrubber would have to search for every id of history, at one read of the disk each.
 - A replica also trusts its own index when it [renews a request's horizon](../../internal/statemachine/gateway.go). So a retry of a hidden payment could run twice, on every replica, if it entered at the replica that hides it,
-  and the first copy expired between that renewal and the retry's execution. This follows from the code, and no test shows it.
+  and the first copy expired between that renewal and the retry's execution.
+  If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window). `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` shows it,
+  and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough. To stop renewing would bring back [the refusals of new writes](client-new-writes-refused-as-stale.md)
+  on sound machines. A second replica could confirm the renewal, but only if the forwarded batch named both horizons, which needs a new message.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.

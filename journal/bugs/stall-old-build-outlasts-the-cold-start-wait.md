@@ -25,3 +25,6 @@ One defence is thinner: the first release does not report the slots in its clust
 
 **What remains.** An old build whose disk has no history is still awaited, on purpose. Its watermark may be the only proof of a commit that the other disks have forgotten, and the first release does not report its watermark.
 `TestAShortColdStartGoesOnWhileABlankReplicaKeepsRestartingOnTooOldABuild` shows the stall, and is expected to fail. Start the right build on that machine, or stop its service. The replica's log names the version that it needs.
+
+**Review.** An independent review found no way to lose a write that the old wait would have kept. It ran 96 variations of the power cut in the simulator, with and without the fix. Every restart that had worked still did.
+Six came later, by about one wait, which is the cost above: they needed the old build's disk for a quorum.

@@ -160,6 +160,19 @@ func (x *Index) repairDescriptions() {
 	}
 }
 
+// verifyInputs fails if a compaction has read a run that is not sound, and drops that run. It must come before
+// the output gets its name, because after a crash the output would replace the inputs.
+func (x *Index) verifyInputs(inputs []input) error {
+	x.mu.RLock()
+	corrupt := slices.ContainsFunc(inputs, func(in input) bool { return in.run.corrupt() })
+	x.mu.RUnlock()
+	if !corrupt {
+		return nil
+	}
+	x.repairDescriptions()
+	return errCorruptBuffer
+}
+
 // dropCorruptRuns retires the runs that are not sound. The caller holds x.mu for writing.
 func (x *Index) dropCorruptRuns() {
 	before := len(x.runs.retired)

@@ -142,6 +142,25 @@ func TestNoFlippedBitInADescriptionReachesAFile(t *testing.T) {
 	})
 }
 
+// After a crash, a file that has its name would replace the inputs, whose files are sound.
+func TestACompactionOfAFlippedRunDoesNotOutliveACrash(t *testing.T) {
+	ids, fs := spacedIDs(200), memfs.New()
+	forEachFlip(t, func(t *testing.T) (*Index, words) {
+		fs = memfs.New()
+		x, w := open(t, fs, smallBlocks()), words{}
+		feed(t, x, 1, ids, 100)
+		r := x.runs.lists[unpartitioned][1]
+		w["first time"], w["last time"] = word(&r.times[0].from), word(&r.times[len(r.times)-1].to)
+		w["pages"] = word(&r.sections[timeOrdered].pages)
+		return x, w
+	}, func(t *testing.T, x *Index) {
+		startCompactionInto(t, x, unpartitioned)
+		check(t, x.advanceCompactions(1, 1000))
+		hidesNone(t, open(t, fs.Clone(), smallBlocks()), ids)
+		hidesNone(t, x, ids)
+	})
+}
+
 func TestATruncatedRunLosesItsFileDespiteAFlippedBit(t *testing.T) {
 	ids, fs := spacedIDs(40), memfs.New()
 	forEachFlip(t, func(t *testing.T) (*Index, words) {

@@ -23,6 +23,8 @@ func init() {
 			patch{"storage/idindex/hasher.go", `if first == second {`, `if true {`}),
 		index("search-trusts-any-description", "FromASearch",
 			patch{"storage/idindex/find.go", ` || !s.trusts(&x.runs, within)`, ``}),
+		index("flipped-run-is-compacted", "OutliveACrash",
+			patch{"storage/idindex/checkword.go", `if !corrupt {`, `if true || !corrupt {`}),
 		mutant{
 			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
 			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},

@@ -208,3 +208,32 @@ func TestAPaymentThatOneIndexHidesDoesNotRunTwice(t *testing.T) {
 		})
 	}
 }
+
+// retryAsTheFirstCopyExpires commits w, whose id replica 2 hashes wrongly in some of its computations. A retry
+// enters at that replica while the id is retained, and reaches the primary after the id has expired.
+func retryAsTheFirstCopyExpires(t *testing.T, computations int) {
+	s := &script{t: t}
+	s.playLines("cluster 3 tiny", "load 1 at 0", "wait 1")
+	p := s.process("2")
+	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
+	end := memfault.MiscomputeIDHashes(p.replica.Store(), computations)
+	s.playLines("write w at 0", "wait 1")
+	end()
+	s.playAll(`load 30 at 0
+		wait 1
+		hold late Forward 2 -> 0
+		batch w,x at 2 async
+		await held late
+		load 40 at 0
+		lift late
+		release late -> 0
+		settle
+		never repeated w`)
+}
+
+func TestAWrongHashInTheIndexRenewsNoHorizon(t *testing.T) { retryAsTheFirstCopyExpires(t, 1) }
+
+func TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	retryAsTheFirstCopyExpires(t, 2)
+}
