@@ -7,7 +7,7 @@ We keep a fix even if it costs speed. This page records what [the fixes](bugs/RE
 
 - At the reference load, p50 rose from 4.7 to 5.4 ms, and the busiest replica's cores from 2.45 to 2.67.
 - A rebuild takes about as long as it did.
-- [A restart](#restarts) with ten million accounts took 4.5 s instead of 2.9, before some of that was won back.
+- [A restart](#restarts) with ten million accounts takes 3.6 s instead of 3.1.
 - **While the primary's neighbour is rebuilt, latency in the primary's site is nearly twice what it was with the old code:** p50 rose from 4.8 to 9.3 ms, and p99 from 9.0 to 16.8 ms.
 - No rebuild doubled the p99 of its own run. The largest rise was 1.74 times. But the p99 before the wipe was often high, which makes that test easier.
 
@@ -89,11 +89,13 @@ The host was busy, and every difference lies within the noise. So these runs exc
 
 ## Restarts
 
-**The fixes made a restart 55% slower.** `promises/long-darkness` ran with seven replicas and ten million accounts, on an idle machine that keeps its memory, alternately and three times at each commit. All six runs passed.
+**The fixes made a restart 55% slower, and a later change brought that down to 18%.** `promises/long-darkness` ran with seven replicas and ten million accounts, on an idle machine that keeps its memory, alternately and three times at each commit of a pair. All twelve runs passed.
+The table gives the slowest restart of a run, from the start of the process to its vote.
 
-| | bb8dd17 | d5c8dbd7 |
+| | bb8dd17, s | With the fixes, s |
 |---|---|---|
-| The slowest restart, from the start of the process to its vote, s | 2.91 (2.87 to 3.22) | 4.51 (4.37 to 4.60) |
+| At d5c8dbd7 | 2.91 (2.87 to 3.22) | 4.51 (4.37 to 4.60) |
+| At 796e851e, with [the partial fix](bugs/promise-restart-outlasts-p5-on-slow-memory.md) | 3.07 (3.01 to 3.17) | 3.63 (3.62 to 3.64) |
 
 To find the causes, the state machine alone opened a directory with ten million accounts, and redid 2.4 million transfers up to a bookmark. That leaves out the write-ahead log and the peers.
 The machine was busy, so the table gives user time, as the median of at least four runs. The last column is after [a partial fix](bugs/promise-restart-outlasts-p5-on-slow-memory.md).
