@@ -16,6 +16,20 @@ import (
 // excludeTimeouts is for how many timeouts a donor on another branch is treated as silent.
 const excludeTimeouts = 40
 
+// requestEntryToCompare asks the primary for one entry. The request is outside the primary's window, and so has no number.
+func (r *Receiver) requestEntryToCompare() {
+	if index := r.local.ToCompare; index != 0 && r.now >= r.compareAt {
+		r.compareAt = r.now + r.config.Timeout
+		r.host.Send(r.local.Primary, encode(logRequest{First: index, Last: index, Bytes: 1}))
+	}
+}
+
+func (r *Receiver) onEntryToCompare(donor vsr.Slot, m logReply) {
+	if entries, err := vsr.DecodeEntries(m.Entries); err == nil && len(entries) > 0 {
+		r.host.Compare(donor, entries[0])
+	}
+}
+
 // exclude stops using a peer whose history contradicts this replica's.
 func (s *peerSet) exclude(now time.Duration, p *peer) {
 	p.inventory = inventory{}

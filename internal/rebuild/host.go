@@ -25,6 +25,8 @@ type Host interface {
 	Learn(committed []*vsr.Entry) error
 	// Contradicted says that a donor's history is another branch of the log than this replica's.
 	Contradicted(donor vsr.Slot, cause error)
+	// Compare takes the entry that was fetched for Local.ToCompare.
+	Compare(donor vsr.Slot, committed *vsr.Entry)
 	// CaughtUp says that the donors had no more entries, so the primary may push from here on.
 	CaughtUp()
 	// Install installs a checkpoint whose blobs are all on the disk, and moves the log to it.
@@ -86,6 +88,8 @@ type Local struct {
 	ExcludedFrom vsr.Era     // see [vsr.State]
 	UnprovenFrom vsr.Era     // see [vsr.State]
 	Shunned      vsr.SlotSet // see [vsr.State]
+	ToCompare    vsr.Index   // see [vsr.State]
+	Primary      vsr.Slot    // see [vsr.State]
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index

@@ -42,7 +42,8 @@ type Receiver struct {
 	storingBytes int        // the size of the pieces that have arrived, and are not yet on the disk
 	credit       diskCredit // how much more may be requested before the disk is measured again
 
-	progress progress
+	progress  progress
+	compareAt time.Duration // the earliest time of the next request for Local.ToCompare
 }
 
 func newReceiver(config Config, host Host, store ReceiverStore) *Receiver {
@@ -72,6 +73,7 @@ func (r *Receiver) update(now time.Duration, local Local) {
 // tick does the periodic work. commitsSlow says whether copying has slowed this replica's commits.
 func (r *Receiver) tick(commitsSlow bool) {
 	r.refreshRepairs()
+	r.requestEntryToCompare()
 	r.advance()
 	if r.peers.polling {
 		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/2 || r.copy.indexer.backlogged()
@@ -94,6 +96,10 @@ func (r *Receiver) onReply(from *peer, m any) {
 	case pieceReply:
 		r.onPiece(from, m)
 	case logReply:
+		if m.Number == 0 && m.First == r.local.ToCompare {
+			r.onEntryToCompare(from.slot, m)
+			return
+		}
 		r.progress.received(r.now, from.slot, len(m.Entries))
 		r.pull.onEntries(r.now, from, m)
 	}

@@ -345,6 +345,8 @@ func (n *node) Learn(committed []*vsr.Entry) error {
 	return nil
 }
 
+func (n *node) Compare(_ vsr.Slot, e *vsr.Entry) { n.Fatal("nobody asked for entry", e.Index) }
+
 func (n *node) Contradicted(_ vsr.Slot, cause error) { n.Fatal(cause) }
 
 // CaughtUp ends the pull if the node is within 50 entries of the head, which stands for what the primary keeps in memory.

@@ -108,6 +108,10 @@ func (h rebuildHost) Contradicted(donor vsr.Slot, cause error) {
 	h.r.protocol.Contradicted(donor, cause)
 }
 
+func (h rebuildHost) Compare(donor vsr.Slot, committed *vsr.Entry) {
+	h.r.protocol.Compare(donor, committed)
+}
+
 func (h rebuildHost) Checkpoint() { h.r.askForCheckpoint() }
 
 func (h rebuildHost) Install(c storage.Checkpoint, done func(error)) { h.r.executor.install(c, done) }
@@ -125,7 +129,7 @@ func (r *Replica) local() rebuild.Local {
 	return rebuild.Local{
 		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, CommitView: s.Commit.View,
 		HeadView: s.Head.View, DonorEra: s.DonorEra, ExcludedFrom: s.ExcludedFrom, UnprovenFrom: s.UnprovenFrom, Shunned: s.Shunned,
-		ReadableThrough: s.ReadableThrough, Leading: s.Leading,
+		ReadableThrough: s.ReadableThrough, Leading: s.Leading, Primary: s.Primary, ToCompare: s.ToCompare,
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying || r.awaitsCheckpoint(), Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -99,7 +100,6 @@ func (c secondCluster) restartResumedSide() {
 
 // The real cluster's last write came after the copies were made, but before its resume.
 func TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume(t *testing.T) {
-	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
 	original := newRestartable(t)
 	copies := original.images()
@@ -112,15 +112,21 @@ func TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume(t *test
 	c.requireResumedSideKeeps(acknowledged)
 }
 
+// newResumedAndWhole returns a cluster that has taken writes in an era, and has all five machines again.
+func newResumedAndWhole(t *testing.T) *restartable {
+	c := newRestartable(t)
+	c.restart(c.images(), vsr.SetOf(4))
+	c.resume(vsr.SetOf(4))
+	c.machines[4].distance = ms
+	c.runFor(5 * time.Second)
+	c.pay(3)
+	return c
+}
+
 // The writes of an era that both sides hold are no reason to stall.
 func TestAnIdleSecondClusterDoesNotHaltOneThatHadAnEraBeforeTheImages(t *testing.T) {
 	t.Parallel()
-	original := newRestartable(t)
-	original.restart(original.images(), vsr.SetOf(4))
-	original.resume(vsr.SetOf(4))
-	original.machines[4].distance = ms
-	original.runFor(5 * time.Second)
-	original.pay(3)
+	original := newResumedAndWhole(t)
 	c := shrinkAndStartSecond(original, original.images())
 	c.requireNoLoss()
 	if !c.takesWrites() {
@@ -153,12 +159,17 @@ func TestAnOperatorChoosesBetweenTwoRunningClusters(t *testing.T) {
 			}
 			c.requireTwoBranchesAreReported()
 			c.goOnWithout(vsr.FirstSlots(5) &^ test.kept)
-			for _, m := range c.machines {
-				if r := m.replica; r.Err() != nil || !r.log.Has(acknowledged) || r.state.Disputing != 0 {
-					t.Errorf("replica %d has not joined the chosen branch: %v, %q", m.slot, r.Err(), r.Status().Notice)
-				}
-			}
+			c.requireAllHold(acknowledged)
 		})
+	}
+}
+
+func (c secondCluster) requireAllHold(acknowledged vsr.Point) {
+	c.t.Helper()
+	for _, m := range c.machines {
+		if r := m.replica; r.Err() != nil || !r.log.Has(acknowledged) || r.state.Disputing != 0 {
+			c.t.Errorf("replica %d has not joined the chosen branch: %v, %q", m.slot, r.Err(), r.Status().Notice)
+		}
 	}
 }
 
@@ -204,26 +215,91 @@ func TestASecondClusterDoesNotDisplaceARivalThatLearnsOfTheForkFromAPull(t *test
 	c.requireNoLoss()
 }
 
-// Neither side has begun an era, since all five copies were started together.
-func TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted(t *testing.T) {
-	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
-	t.Parallel()
-	original := newRestartable(t)
-	copies := &restartable{cluster: cluster{t: t, now: original.now}}
+// besideLongerCopies runs copies of all five machines apart from a cluster, which takes one more write. The copies shrink
+// and commit more, and then two of them take the places of their originals. The two sides are still cut off.
+func besideLongerCopies(original *restartable, afterWrite func()) (c secondCluster, acknowledged vsr.Point) {
+	copies := &restartable{cluster: cluster{t: original.t, now: original.now}}
 	copies.restart(original.images(), 0)
 	copies.pay(0)
 	shrink(copies)
 	original.pay(1)
-	acknowledged := original.primary().replica.state.Commit
+	acknowledged = original.primary().replica.state.Commit
+	afterWrite()
 
-	original.cutOff = shrunkSide
+	original.cutOff, original.mayStop = shrunkSide, true
 	original.runFor(copies.now - original.now)
-	for slot := range shrunkSide.All { // two of the copies take the places of their originals
+	for slot := range shrunkSide.All {
 		m := copies.machines[slot]
-		m.c, original.machines[slot] = &original.cluster, m
+		m.c, original.machines[slot], original.disks[slot] = &original.cluster, m, copies.disks[slot]
 		m.tick()
 	}
-	original.cutOff, original.mayStop = 0, true
-	original.runFor(20 * time.Second)
-	secondCluster{restartable: original}.requireResumedSideKeeps(acknowledged)
+	return secondCluster{original, copies.primary().replica.state.Commit}, acknowledged
+}
+
+// Neither side has begun an era, since all five copies were started together.
+func TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted(t *testing.T) {
+	t.Parallel()
+	c, acknowledged := besideLongerCopies(newRestartable(t), func() {})
+	c.cutOff = 0
+	c.runFor(20 * time.Second)
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+// The two sides share an era, so its start proves no fork.
+func TestALongerCopyDoesNotDisplaceAClusterThatWasResumedBeforeTheCopies(t *testing.T) {
+	t.Parallel()
+	c, acknowledged := besideLongerCopies(newResumedAndWhole(t), func() {})
+	c.cutOff = 0
+	c.runFor(10 * time.Second)
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+// The first of the real cluster's replicas to meet the copies is no quorum, and must wait for the others.
+func TestAnOperatorChoosesBetweenAClusterAndItsCopiesThatBeganNoEra(t *testing.T) {
+	t.Parallel()
+	for name, kept := range map[string]vsr.SlotSet{"the original": resumedSide, "the copies": shrunkSide} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, acknowledged := besideLongerCopies(newRestartable(t), func() {})
+			c.restartResumedSide()
+			c.cutOff = vsr.SetOf(3) | vsr.SetOf(4)
+			c.runFor(5 * time.Second)
+			c.cutOff = 0
+			c.runFor(10 * time.Second)
+			c.requireResumedSideKeeps(acknowledged)
+			for _, m := range c.machines[:3] { // the copies' primary resigns before it can contradict the others
+				if notice := m.replica.Status().Notice; !strings.Contains(notice, "two branches") {
+					t.Errorf("replica %d has the notice %q", m.slot, notice)
+				}
+			}
+			if kept == shrunkSide {
+				acknowledged = c.acknowledged
+			}
+			c.goOnWithout(vsr.FirstSlots(5) &^ kept)
+			c.requireAllHold(acknowledged)
+		})
+	}
+}
+
+func TestAReplicaGivesWayOnceItsBranchCanHaveNoQuorumAlthoughNoEraBegan(t *testing.T) {
+	t.Parallel()
+	c, _ := besideLongerCopies(newRestartable(t), func() {})
+	c.start(3, memfs.New())
+	c.start(4, memfs.New())
+	c.cutOff = 0
+	if !c.within(10*time.Second, func() bool { return c.machines[2].replica.Err() != nil }) {
+		t.Error("the replica has not given way")
+	}
+	c.pay(1)
+}
+
+// No disk shows that its last entry has committed, so nothing contradicts the copies.
+func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	original := newRestartable(t)
+	c, acknowledged := besideLongerCopies(original, func() { original.restart(original.images(), shrunkSide) })
+	c.cutOff = 0
+	c.runFor(20 * time.Second)
+	c.requireResumedSideKeeps(acknowledged)
 }

@@ -30,6 +30,10 @@ type contradiction struct {
 	cause error // matches ErrReplaced; nil if there is no evidence
 	view  View  // of the entry in a Prepare that is the evidence; zero if the evidence came some other way
 	rival bool  // the primary has committed an entry of an era that this log has skipped
+	// outlasted says that the primary has outlasted the evidence, and so has a quorum on another branch.
+	outlasted bool
+	// holdsWrites says that the primary's log has left this one only after all of this one's operations.
+	holdsWrites bool
 	// These say since when the primary has been heard, as a voter and without a break, despite the evidence.
 	since     time.Duration // on this replica's clock
 	sinceSent time.Duration // on the primary's clock
@@ -86,30 +90,61 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 // giveWay stops this replica. But a primary of a later era, or a rival, may lead a second cluster, and a
 // voter cannot object. The voter gives up its seat first, and the primary must outlast the evidence once more.
 // So does a voter that may lose writes, because their receipts are at stake whichever side is real.
+// A replica without a seat stays for as long as its branch may have a quorum too: see withstands.
 func (r *Replica) giveWay(m Prepare) {
 	c := &r.upstream.contradiction
 	rival := c.rival || r.branches.shunned.Has(r.primaryOf(m.View)) // a voter may have had no report
 	mayBeSecond := rival || m.View.Era() > r.log.committed.View.Era()
-	if r.voter && (mayBeSecond || r.mayLoseWrites()) {
+	if r.voter && (mayBeSecond || r.mayLoseWrites() || !c.holdsWrites) {
 		r.reincarnate()
 		c.since, c.sinceSent = r.now, m.Sent
+		return
+	}
+	c.outlasted = true
+	r.compareLineages()
+	if r.branches.withstands.Has(r.primaryOf(m.View)) {
 		return
 	}
 	r.probe("replica finds its committed entries replaced")
 	r.err = c.cause
 }
 
-// mayLoseWrites reports whether this log has begun an era, and may hold operations that the primary's log lacks. It takes
+// mayLoseWrites reports whether this log may hold operations that the primary's log lacks. It takes
 // the eras through that of the contradicting entry as shared, except this log's latest. Entries that have left memory may
 // have been operations. And a pull or a checkpoint that contradicts this log does not show which eras are shared.
 func (r *Replica) mayLoseWrites() bool {
 	theirs, own := r.upstream.contradiction.view, r.log.committed.View.Era()
-	if own == 0 {
-		return false // nobody can object without an era
-	}
 	first := min(theirs.Era()+1, own)
 	served := func(e *Entry) bool { return e.Kind == KindOperations && e.View.Era() >= first }
 	return theirs == 0 || r.log.start.View.Era() >= first || slices.ContainsFunc(r.log.entries, served)
+}
+
+// entryToCompare returns the index of the entry that the host should fetch from the primary, or zero. An era without
+// writes does not show that nothing is at stake, since the fork may have come before that era.
+func (r *Replica) entryToCompare() Index {
+	if c := &r.upstream.contradiction; c.cause == nil || c.holdsWrites || !r.voter || r.mayLoseWrites() {
+		return 0
+	}
+	return r.log.endOfWrites().Index + 1
+}
+
+// Compare takes a peer's committed entry, which the host has fetched for [State.ToCompare].
+// The entry must differ from this log's, because a machine of this branch may answer in the primary's slot too.
+func (r *Replica) Compare(peer Slot, e *Entry) {
+	if peer == r.primaryOf(r.hardState.View) && e.Index == r.entryToCompare() {
+		r.upstream.contradiction.holdsWrites = e.Follows(r.log.endOfWrites()) && r.log.contradicts(e.Point)
+	}
+}
+
+// endOfWrites returns a point after which this log holds no operations. It looks no further back than the entry
+// before the latest era, because a peer is less likely to have kept an earlier entry.
+func (w *logTail) endOfWrites() Point {
+	for _, e := range slices.Backward(w.entries) {
+		if e.Kind == KindOperations || e.View.Era() < w.committed.View.Era() {
+			return e.Point
+		}
+	}
+	return w.start
 }
 
 // defendsBranch reports whether this voter should try to replace a primary that contradicts it, because that

@@ -280,3 +280,28 @@ func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T)
 		}
 	}
 }
+
+// To one follower the primary then looks like a second cluster. That follower has no quorum, and so must not object.
+func TestAContradictionThatOnlyOneFollowerSeesHaltsNobodyElse(t *testing.T) {
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c.step("init", []string{"A"})
+	c.step("run", []string{"1s"})
+	primary, follower := c.nodes[0].replica, c.nodes[2].replica
+	view := primary.State().View
+	for end := c.now + 12*primary.tuning.Election; c.now < end && follower.Err() == nil; {
+		c.now += tickInterval
+		for _, n := range c.nodes {
+			c.input(n, (*Replica).Tick)
+		}
+		for i, e := range c.queue {
+			if m, ok := e.Message.(Prepare); ok && e.To == follower.slot {
+				m.Previous.Hash[0] ^= 1
+				c.queue[i].Message = m
+			}
+		}
+		c.settle()
+	}
+	if !errors.Is(follower.Err(), ErrReplaced) || !primary.Accepting() || primary.State().View != view {
+		t.Errorf("the follower has the error %v, and the primary has resigned because %q", follower.Err(), primary.State().Resigned)
+	}
+}

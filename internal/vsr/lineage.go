@@ -205,24 +205,35 @@ func (r *Replica) shuns(own, peer lineage) bool {
 	return r.peersWhose(func(other peerLineage) bool { return other.rivals(peer) && !other.rivals(own) }) != 0
 }
 
+// lacksCommitsOf reports whether a peer's log has forked from this one, and also lacks commits of another log, which may
+// be this one. If no start of an era proves the fork, only a primary that has outlasted a contradiction does. The logs
+// that have not joined that primary then count as this branch's, since a report shows no more.
+func (r *Replica) lacksCommitsOf(own, peer, other lineage) bool {
+	if peer.wentOnWithout(own) {
+		return peer.wentOnWithout(other)
+	}
+	joined := func(l lineage) bool { return l.head >= r.hardState.View && !r.log.has(l.commit) }
+	return r.upstream.contradiction.outlasted && peer.log == own.log && other.log == own.log && joined(peer) && !joined(other)
+}
+
 // objectsTo reports whether a peer's log went on without commits that a quorum of this log's members still hold. The call that
 // did so cannot have heard such a quorum, so the peer may be one of a second cluster on old disks. A voter
 // elects instead, or else gives up its seat: see defendsBranch and giveWay.
 func (r *Replica) objectsTo(own, peer lineage) bool {
-	if r.voter || !r.hardState.EverSeated || !peer.wentOnWithout(own) {
+	if r.voter || !r.hardState.EverSeated || !r.lacksCommitsOf(own, peer, own) {
 		return false
 	}
-	holders := r.peersWhose(func(other peerLineage) bool { return other.history && peer.wentOnWithout(other.lineage) })
+	holders := r.peersWhose(func(other peerLineage) bool { return other.history && r.lacksCommitsOf(own, peer, other.lineage) })
 	return r.Membership().HasQuorum(holders | SetOf(r.slot))
 }
 
 // withstands reports whether this replica must not give way to a peer, because it may yet come to object: the silent
 // members would complete a quorum. If both branches have the same members, the peer's own quorum rules that out.
 func (r *Replica) withstands(own, peer lineage) bool {
-	if r.voter || !r.hardState.EverSeated || !peer.wentOnWithout(own) {
+	if r.voter || !r.hardState.EverSeated || !r.lacksCommitsOf(own, peer, own) {
 		return false
 	}
-	elsewhere := r.peersWhose(func(other peerLineage) bool { return !other.history || !peer.wentOnWithout(other.lineage) })
+	elsewhere := r.peersWhose(func(other peerLineage) bool { return !other.history || !r.lacksCommitsOf(own, peer, other.lineage) })
 	return r.Membership().HasQuorum(^elsewhere)
 }
 

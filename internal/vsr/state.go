@@ -36,6 +36,8 @@ type State struct {
 	ExcludedFrom Era
 	// Contradicted says that the primary's committed history lacks some of this replica's.
 	Contradicted bool
+	// ToCompare, if not zero, is the index of an entry that the host must fetch from the primary, for [Replica.Compare].
+	ToCompare Index
 	// UnprovenFrom, if not zero, is an era that may have done so, for all that any peer remembers.
 	UnprovenFrom Era
 	// Shunned has the peers from which the host must fetch no entries and no checkpoint, because the log has rival branches.
@@ -75,6 +77,7 @@ func (r *Replica) State() State {
 		DonorEra:         r.donorEra(),
 		ExcludedFrom:     r.excludedFrom,
 		Contradicted:     r.upstream.contradiction.cause != nil,
+		ToCompare:        r.entryToCompare(),
 		UnprovenFrom:     r.branches.unproven,
 		Shunned:          r.branches.shunned,
 		Doubted:          r.branches.doubted,

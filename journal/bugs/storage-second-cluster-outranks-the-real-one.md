@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** Copies of all the machines that have committed more can still displace a real cluster, unless it has taken a write in an era of its own.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its last write, if nothing proves the fork.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -36,6 +36,17 @@ An independent review then closed two more cases, by one rule (`mayLoseWrites` i
 
 The review also joined the two sides in 256 combinations of eras, writes and distances. Before the rule 12 of them set acknowledged writes aside, and now none does.
 
+That left two cases in which longer copies of every machine displaced a running cluster. Both tests had been expected to fail, and now pass with the same events and assertions.
+
+- **Neither side has begun an era since the fork.** An objection needed the start of an era as its proof. Now a primary that has outlasted a contradiction is proof too (`lacksCommitsOf` in `internal/vsr/lineage.go`).
+  Where a replica would have set its data aside, it stays while a quorum of its members may not have joined that primary, and objects once such a quorum has answered. If both sides have the same members, the primary's own quorum rules that out.
+  The test is `TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted`. `TestALongerCopyDoesNotDisplaceAClusterThatWasResumedBeforeTheCopies` and `TestAnOperatorChoosesBetweenAClusterAndItsCopiesThatBeganNoEra` failed before too.
+- **The real cluster has been idle since its resume.** Its voters look like those of an idle second cluster, which must give way. The difference is whether the primary holds their writes from before the era.
+  So such a voter now fetches one entry from the primary, with a rebuild's usual request: the entry after its own writes. It gives way at once only if that entry's parent is in its log (`Compare` in `internal/vsr/fork.go`). Otherwise it gives up its seat.
+  The test is `TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume`. A first attempt asked with `Poll.CopyAfter`, and halted the real cluster in `TestASecondClusterDoesNotDisplaceARunningOne`: that poll is answered only from memory.
+
+A cluster then met its copies in 128 more combinations of eras, lengths, restarts and distances. No replica set its data aside, and the runbook ended each stall.
+
 **The tests** are in `internal/replica/second_cluster_test.go` and `running_clusters_test.go`.
 
 **The cost.** If the two sides meet after a power cut that hit both, or only the real one, neither serves until an operator [stops one of them](../../docs/runbooks.md#a-replica-has-set-its-data-aside). Status says so.
@@ -45,14 +56,15 @@ It also happens if the second cluster has taken a write, or its voters cannot ru
 A cluster that was rightly resumed stops in the same way, if a quorum of the lost branch's members return together. `Poll` gains a field, which an earlier build ignores.
 
 A replica of a lost branch that had other members than the cluster now waits, with its data, until too few of its own members are silent to make a quorum. If they never answer, an operator must empty it.
-A contradicted voter gives way four election timeouts later than before. The second cluster serves until a quorum objects: that is [the open bug](protocol-a-quorum-of-old-disks-forks.md).
+A contradicted voter gives way four election timeouts later than before, now also in a log without eras. The second cluster serves until a quorum objects: that is [the open bug](protocol-a-quorum-of-old-disks-forks.md).
 
-**What remains.** If both sides are running, and the longer was restored from copies of every machine and has begun no era, the real cluster can still set its data aside. Two tests show it, and are expected to fail.
+The last two rules change no message or format, but add stalls. Two sides without an era between them now both stop, even if the real one is the longer. An idle second cluster halts the real one if the real primary has trimmed the entry that is asked for.
+Without an era the proof is only in memory. So if all the objecting replicas restart, the other side serves again for a few seconds. And a replica that arrives during the stall may not name the two branches in its status, although the others do.
 
-- `TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume`. The real cluster's last write came before its resume. Its voters then hold an era without writes, and see a longer primary that contradicts them.
-  So do the second cluster's voters in `TestASecondClusterDoesNotDisplaceARunningOne`, where they must give way. The only difference is whether that primary holds the writes from before the era.
-  No message shows that, since the primary streams from the voter's last commit. It would take a search for the last shared entry, or a stall in both tests.
-- `TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted`. Neither side has begun an era since the fork. An objection needs the start of an era as its proof, so a voter gains nothing by giving up its seat. No fix was built.
+**What remains** is a fork that nothing proves. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower` shows one, and is expected to fail. The real cluster takes one write after the copies are made, and loses power before a later entry records the commit.
+The copies' primary then replaces that entry, and with no era no file lists it. Each replica has the same disk, and gets the same `Prepare`, as a follower whose last entry never committed, which must drop that entry after any ordinary election.
+Only a count of the entry's holders could tell the two apart, before every such drop. That would change the common path, and was not built. Nor does anything prove a fork without an era once the copies' retention has passed the real cluster's last record; that was not tested.
+A side that has lost its quorum of disks still gives way, as a lost branch must.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
-A third tried to reach `mayLoseWrites` without a second cluster, in 192 returns of one or two machines after a resume, half of them from a lost branch. None did, and the cluster went on in each.
+A third tried to reach `mayLoseWrites` without a second cluster, in 192 returns of one or two machines after a resume, half of them from a lost branch. None did, and the cluster went on in each. These reviews came before the last two rules.
