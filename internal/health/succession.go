@@ -43,7 +43,8 @@ func clearlyMore(bytesPerSecond int64) int64 { return bytesPerSecond + bytesPerS
 // trial, and hands over to the first that passes, if the reason still holds.
 type succession struct {
 	view      vsr.View
-	decided   bool // the handover has begun
+	decided   bool          // the handover has begun
+	decidedAt time.Duration // when it began
 	misplaced verdict
 	missing   verdict       // some follower reaches replicas that this primary does not
 	slowSince time.Duration // when the verdict on execution began; zero while there is none
@@ -71,6 +72,7 @@ func (p *Progress) reviewPrimary(now, elapsed time.Duration) (Reason, vsr.Slot) 
 		return "", 0
 	}
 	if s.decided {
+		p.restAfterLongHandover(now)
 		return "", 0
 	}
 	reason := p.reasonToHandOver(now, elapsed)
@@ -110,9 +112,17 @@ func (p *Progress) decide(now time.Duration, reason Reason) Reason {
 		p.suspectLinks(now, &p.slowLinks, p.throughput())
 		p.slowLinks.withSpare = p.links.slowSpare
 	}
-	p.succession.decided = true
+	p.succession.decided, p.succession.decidedAt = true, now
 	p.counters.Handovers++
 	return reason
+}
+
+// restAfterLongHandover puts off this replica's own trial, if its handover has outlasted the pause before that trial.
+// Otherwise the probes would fill its thin link just as the successor first needs acknowledgements from it.
+func (p *Progress) restAfterLongHandover(now time.Duration) {
+	if now-p.succession.decidedAt > p.tuning.TrialPause {
+		p.nextTrialAt = max(p.nextTrialAt, now+p.tuning.TrialPause)
+	}
 }
 
 // drainTime returns for how long this primary should go on sending its log to the successor: twice

@@ -29,8 +29,19 @@ The cost: in a quorum that really is bare, a primary whose link needs over 2 s f
 A stream that trickled [still prolonged the wait](stall-handover-waits-for-a-trickle.md), although the silent members were sound. That is fixed too.
 
 **Heartbeats behind the backlog.** On a link of 40 KB/s the backlog took 17 s to cross, and all that time the primary queued heartbeats behind it. After the handover its acknowledgements waited 2.5 s behind those.
-The successor therefore doubted its own links, and the trials that it asked for filled the thin link again, so writes still failed 29 s after the fault began. During a handover, a stream that is over an election timeout behind,
-and has delivered an entry in the last second, now gets only keepalives. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` shows it. The cost: if that stream's last entries are lost, the primary learns of it up to a second later.
+The successor therefore doubted its own links, and the trials that it asked for filled the thin link again, so writes still failed 29 s after the fault began. During a handover, a stream that is over an election timeout behind
+now gets a heartbeat only every 200 ms. `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced` shows it. The cost: if that stream's last entries are lost, the primary learns of it up to 150 ms later.
+
+**A review of that change.** An independent review found two flaws in it, since it at first sent no heartbeats at all while entries arrived. Both are fixed, so the change was kept.
+
+- If the backlog was lost with its connection, the primary noticed a second late. That was half of the time that a handover allows a stream, so at 30% of the need the handover failed, and writes stopped for 5.5 s instead of 2.5 s.
+  They now stop for 2.6 s. `TestAHandoverSoonNoticesThatItsBacklogWasLost` shows it.
+- The pause before the old primary's own trial ran out during a long handover. The link was now empty when the handover ended, so the pilot passed, and the whole train delayed the first acknowledgements to the successor.
+  The successor then doubted its links and asked for trials, whose probes kept the doubt alive. With three replicas at 29 to 31 KB/s, some writes failed every 6 s in 15 of 36 runs, against 2 before the change.
+  After a handover of over 3 s the pause now begins anew, and none of the 36 runs does so. `TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor` shows it. The cost: such a replica is found sound again up to 3 s later.
+
+With five replicas at 35 to 40 KB/s, the handover ends 2 to 4 s sooner than with every heartbeat. At 40 KB/s it takes 19 to 24 s, depending on the moment of the fault.
+A graceful stop, or a follower's slow disk, in the middle of a handover showed no new stall.
 
 **What remains.** If the backlog needs more than 25 election timeouts, which is at most 30 s by default, keepalives lapse and the primary loses its quorum. In the simulator that happens at 30 KB/s.
 Only the same replica can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view. Each new view waits behind them, delivers nothing for 2 s, and is handed over in vain.
@@ -39,6 +50,10 @@ That went on for the two minutes that were tried, even without load. `TestABareQ
 One fix was tried: keepalives went on for as long as the stream delivered entries. That test then passes. It was not kept, because their lapse was then all that ended a trickling handover in a quorum that only seemed bare.
 It has not been tried again since that was fixed. It did not help at 25 KB/s, where even keepalives come too late.
 A follower's acknowledgements and beacons take about 25 KB/s at this load. On a link that is little faster, the probes of trials still make some writes fail after the handover.
+With five replicas at 35 KB/s that happened in 8 of 12 runs, and in all 12 with every heartbeat. `TestTrialsEndAfterAHandoverOnAVeryThinLink` is expected to fail.
+
+A faster link also stalls if its connection is reset during the handover. The backlog is then sent again in full messages. At a tenth of the need each takes over 2 s, so the primary resigns too soon, and is elected again and again.
+That was so before heartbeats were left out, too. `TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink` is expected to fail.
 
 Any resignation that comes too soon can begin the same cycle, and on a faster link. An independent review saw it at 600 kbit/s, if a member dies half a second after the link becomes thin.
 It also follows if the handover [counts on an unheard member](stall-handover-waits-for-a-trickle.md) that has restarted. `TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote` shows that, and is expected to fail.

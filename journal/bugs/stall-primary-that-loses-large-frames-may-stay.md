@@ -14,3 +14,6 @@ In these plans that happened so often that the links were seldom late, and no ve
 **Test.** `TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced` in the simulator runs the three plans. With the fix, none of 700 plans failed.
 
 **Cost.** None.
+
+**Review.** An independent review found no sound primary that the fix deposes. Forty runs with lost frames, short outages, restarts, failovers and overload ended alike with and without it.
+No tick fell between a rewind and the sending in those runs. Where one does, the monitor sees what it would see after the sending.

@@ -104,6 +104,86 @@ func TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote(t *testing.T) {
 	}
 }
 
+// newBareQuorum returns a cluster under load, from which as many members are gone as may be.
+func newBareQuorum(replicas int) *greyCluster {
+	c := newGreyCluster(replicas, 0)
+	for k := replicas/2 + 1; k < replicas; k++ {
+		m := c.follower(k)
+		c.kill(m, killed)
+		c.isolate(only(m.slot)) // so that frames for it take none of the link
+	}
+	c.serve(greyLoad, 2*time.Second)
+	return c
+}
+
+// The link has little more room than the old primary's acknowledgements need.
+func TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor(t *testing.T) {
+	for _, delay := range []time.Duration{170, 850, 1190} {
+		c := newBareQuorum(3)
+		c.serve(greyLoad, delay*time.Millisecond)
+		c.thinLink(c.outOf(c.primary().slot), 30_000)
+		if took := c.serve(greyLoad, 6*progressBound); took > 4*progressBound {
+			t.Errorf("after %d ms: a write that was sent %v after the fault began failed\n  %s", delay, took, c.describeAll())
+		}
+	}
+}
+
+// The handover takes under 30 s. Afterwards the link could carry the old primary's acknowledgements.
+func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	c := newBareQuorum(5)
+	c.thinLink(c.outOf(c.primary().slot), 35_000)
+	if took := c.serve(greyLoad, 10*progressBound); took > 8*progressBound {
+		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	}
+}
+
+func TestAHandoverSoonNoticesThatItsBacklogWasLost(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		c := newBareQuorum(replicas)
+		view := c.view()
+		c.loseBacklogInHandover(greyLoadBytes * int64(replicas/2) * 30 / 100)
+		if took := c.serve(greyLoad, 2*progressBound); took > progressBound || c.view() != view+1 {
+			t.Errorf("%d replicas: writes failed for %v, and the view went from %d to %d", replicas, took, view, c.view())
+		}
+	}
+}
+
+// The backlog is sent again in full messages, and each takes several seconds on this link.
+func TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	c := newBareQuorum(3)
+	c.loseBacklogInHandover(greyLoadBytes / 10)
+	if took := c.serve(greyLoad, 12*progressBound); took > 10*progressBound {
+		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	}
+}
+
+// loseBacklogInHandover makes the primary's link thin. Just after a handover has begun, the frames
+// that wait in the primary's streams are lost, as when a connection is reset.
+func (c *greyCluster) loseBacklogInHandover(bytesPerSecond int64) {
+	const step = 50 * time.Millisecond
+	primary := c.primary()
+	c.thinLink(c.outOf(primary.slot), bytesPerSecond)
+	link := c.net.bottlenecks[len(c.net.bottlenecks)-1]
+	lose := func() {
+		for _, q := range link.queues {
+			if q.class == protocolClass {
+				q.frames, q.bytes = q.frames[:1], len(q.frames[0].frame) // the first is already on its way
+			}
+		}
+	}
+	var await func()
+	await = func() {
+		if primary.replica.Protocol().Accepting() {
+			c.after(step/5, await)
+		} else {
+			c.after(step, lose)
+		}
+	}
+	await()
+}
+
 // The primary's entries reach one of its two followers, which can then be elected. The other never gets the whole log.
 func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
 	for name, begin := range map[string]func(*world, route, int) func(){
