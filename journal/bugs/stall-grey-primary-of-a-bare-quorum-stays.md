@@ -41,7 +41,8 @@ now gets a heartbeat only every 200 ms. `TestAPrimaryOfABareQuorumWithAVeryThinL
   After a handover of over 3 s the pause now begins anew, and none of the 36 runs does so. `TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor` shows it. The cost: such a replica is found sound again up to 3 s later.
 
 With five replicas at 35 to 40 KB/s, the handover ends 2 to 4 s sooner than with every heartbeat. At 40 KB/s it takes 19 to 24 s, depending on the moment of the fault.
-A graceful stop, or a follower's slow disk, in the middle of a handover showed no new stall.
+A graceful stop, or a follower's slow disk, in the middle of a handover showed no new kind of stall.
+But if the successor's disk is slow for 3 s, [the old primary's gateway](stall-thin-former-primary-takes-clients-again.md) often fails writes later, for up to 16 s: in 10 of 16 runs, against 9 before these changes, and in none if clients avoid that gateway.
 
 **What remains.** If the backlog needs more than 25 election timeouts, which is at most 30 s by default, keepalives lapse and the primary loses its quorum. In the simulator that happens at 30 KB/s.
 Only the same replica can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view. Each new view waits behind them, delivers nothing for 2 s, and is handed over in vain.

@@ -15,5 +15,5 @@ In these plans that happened so often that the links were seldom late, and no ve
 
 **Cost.** None.
 
-**Review.** An independent review found no sound primary that the fix deposes. Forty runs with lost frames, short outages, restarts, failovers and overload ended alike with and without it.
-No tick fell between a rewind and the sending in those runs. Where one does, the monitor sees what it would see after the sending.
+**Review.** An independent review found no sound primary that the fix deposes. It ran 40 cases of lost frames, short outages, restarts, failovers and overload, on slow loops whose ticks often fell between a rewind and the sending.
+None changed its view more often with the fix than without.
