@@ -166,6 +166,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [checks-first-call-is-taken-for-no-duplicate](checks-first-call-is-taken-for-no-duplicate.md) | fixed | Tests of the commands failed now and then, because they assumed that a first call is sent only once | none |
 | [checks-heap-is-measured-while-the-server-reads](checks-heap-is-measured-while-the-server-reads.md) | fixed | A test of the memory quota failed now and then, because it measured the heap while the server was still reading | none |
 | [checks-restarted-node-is-taken-for-a-second-process](checks-restarted-node-is-taken-for-a-second-process.md) | fixed | Tests of the node failed now and then, because a restarted node gave up its slot after one second | none |
+| [checks-sleep-is-taken-for-the-age-of-the-log](checks-sleep-is-taken-for-the-age-of-the-log.md) | fixed | A script failed now and then, because it took a sleep for the age of the log | none |
 | [checks-stalled-readers-time-out-during-their-test](checks-stalled-readers-time-out-during-their-test.md) | fixed | A test of the bound on readers failed now and then, because the server had already ended its first readers | none |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
