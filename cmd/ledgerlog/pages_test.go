@@ -41,6 +41,7 @@ func TestPages(t *testing.T) {
 
 func scriptOf(t *testing.T, page string) string {
 	var script strings.Builder
+	seen := map[string]bool{}
 	for _, block := range consoleBlock.FindAllStringSubmatch(page, -1) {
 		for _, step := range strings.Split("\n"+block[1], "\n$ ")[1:] {
 			command, output, _ := strings.Cut(step, "\n")
@@ -56,18 +57,21 @@ func scriptOf(t *testing.T, page string) string {
 			default:
 				fmt.Fprintln(&script, "exec", command)
 			}
-			script.WriteString(expectations(command, output))
+			script.WriteString(expectations(output, writeCommand.MatchString(command) && !seen[command]))
+			seen[command] = true
 		}
 	}
 	if !strings.Contains(script.String(), "dev wipe") {
 		t.Fatalf("the page's demonstration was not found; its script is:\n%s", script.String())
 	}
+	// Any one new write may be called a duplicate, but not all of them. Each try here has a new id.
+	script.WriteString("await 'applied: 1 from bank to alice, id [0-9a-f-]+$' ledgerlog transfer bank alice 1\n")
 	return script.String() + "kill -INT dev\nwait dev\n"
 }
 
-func expectations(command, output string) (script string) {
+func expectations(output string, newWrite bool) (script string) {
 	ending := "$"
-	if writeCommand.MatchString(command) {
+	if newWrite {
 		ending = `( \(already committed\))?$` // the client sends a write again if its answer is slow
 	}
 	for line := range strings.SplitSeq(output, "\n") {
