@@ -10,4 +10,6 @@
 
 **Test.** Those tests. `Example_onlyADuplicateIsAlreadyCommitted` now shows, with no cluster, that no other receipt has the words.
 
+**Review.** [An independent review](../checks/review-of-the-flaky-tests.md) found that a command which sent every write twice now passed. So `TestPages` also requires that some new write lacks the words, and that a page shows them for a retry.
+
 **Cost.** None.
