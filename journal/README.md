@@ -324,7 +324,7 @@ These pages record what was run or read at one commit, and what it showed. They 
 - [A review of the last fixes, and of the tests that changed with them](checks/review-of-the-last-fixes.md).
   It found one more way to set sound data aside. Each changed test has its verdict, and the looser ones come first. **Current.**
 - [A review of the tests that were changed to stop them from failing now and then](checks/review-of-the-flaky-tests.md).
-  One change was looser, and is mended. The changes that shorten a restart held. **Current.**
+  One change let a planted bug through, and is mended. The changes that shorten a restart held. **Current.**
 - [An attack on the new rules of the clients' side, taken together](checks/attack-on-the-clients-side.md).
   It found a second payment by a suspended client, and four lesser faults. **Current.**
 - [An audit of the documents for promises that the fixes weakened](checks/audit-of-the-promises.md).
