@@ -52,8 +52,16 @@ func TestAReturningReplicaKeepsALostWriteThatLooksUncommitted(t *testing.T) {
 
 // expireAll has the cluster trim and expire everything that it has done so far.
 func expireAll(c *restartable) {
+	expireAllWithout(c, vsr.SetOf(4))
+	if first := c.primary().replica.log.First(); first <= c.machines[4].replica.state.Head.Index+1 {
+		c.t.Fatalf("the log still holds entry %d", first)
+	}
+}
+
+// expireAllWithout does the work of expireAll, while some machines are away.
+func expireAllWithout(c *restartable, absent vsr.SlotSet) {
 	c.pay(25)
-	c.restart(c.images(), vsr.SetOf(4)) // the log goes on in a new file
+	c.restart(c.images(), absent) // the log goes on in a new file
 	checkpoints(c)
 	settings := c.primary().replica.machineState.Settings.Successor(1)
 	settings.RetainBytes = 1
@@ -63,11 +71,8 @@ func expireAll(c *restartable) {
 		c.primary().after(0, c.primary().replica.askForCheckpoint)
 	}
 	c.runFor(time.Second)
-	c.restart(c.images(), vsr.SetOf(4)) // the log leaves memory
+	c.restart(c.images(), absent) // the log leaves memory
 	c.pay(0)
-	if first := c.primary().replica.log.First(); first <= c.machines[4].replica.state.Head.Index+1 {
-		c.t.Fatalf("the log still holds entry %d", first)
-	}
 }
 
 // requireForkIsNoticed brings replica 4 back from the lost branch, and requires that it keeps its data.

@@ -218,10 +218,15 @@ func TestASecondClusterDoesNotDisplaceARivalThatLearnsOfTheForkFromAPull(t *test
 // besideLongerCopies runs copies of all five machines apart from a cluster, which takes one more write. The copies shrink
 // and commit more, and then two of them take the places of their originals. The two sides are still cut off.
 func besideLongerCopies(original *restartable, afterWrite func()) (c secondCluster, acknowledged vsr.Point) {
+	return besideCopies(original, shrink, afterWrite)
+}
+
+// besideCopies is besideLongerCopies with another history for the copies, which must include the shrinking.
+func besideCopies(original *restartable, goOn func(copies *restartable), afterWrite func()) (c secondCluster, acknowledged vsr.Point) {
 	copies := &restartable{cluster: cluster{t: original.t, now: original.now}}
 	copies.restart(original.images(), 0)
 	copies.pay(0)
-	shrink(copies)
+	goOn(copies)
 	original.pay(1)
 	acknowledged = original.primary().replica.state.Commit
 	afterWrite()
@@ -299,6 +304,22 @@ func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower(t *test
 	t.Parallel()
 	original := newRestartable(t)
 	c, acknowledged := besideLongerCopies(original, func() { original.restart(original.images(), shrunkSide) })
+	c.cutOff = 0
+	c.runFor(20 * time.Second)
+	c.requireResumedSideKeeps(acknowledged)
+}
+
+// The copies have no entry and no record left to compare with the real cluster's, and there is no era.
+func TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	c, acknowledged := besideCopies(newRestartable(t), func(copies *restartable) {
+		shrink(copies)
+		expireAllWithout(copies, 0)
+	}, func() {})
+	if first := c.machines[0].replica.log.First(); first <= acknowledged.Index+1 {
+		t.Fatalf("the copies still hold entry %d", first)
+	}
 	c.cutOff = 0
 	c.runFor(20 * time.Second)
 	c.requireResumedSideKeeps(acknowledged)

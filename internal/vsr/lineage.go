@@ -223,8 +223,18 @@ func (r *Replica) objectsTo(own, peer lineage) bool {
 	if r.voter || !r.hardState.EverSeated || !r.lacksCommitsOf(own, peer, own) {
 		return false
 	}
-	holders := r.peersWhose(func(other peerLineage) bool { return other.history && r.lacksCommitsOf(own, peer, other.lineage) })
+	proven := peer.wentOnWithout(own)
+	holders := r.peersWhose(func(other peerLineage) bool {
+		return other.history && r.lacksCommitsOf(own, peer, other.lineage) && (proven || r.reportedInThisView(other))
+	})
 	return r.Membership().HasQuorum(holders | SetOf(r.slot))
+}
+
+// reportedInThisView reports whether a lineage is surely newer than a primary that has outlasted a contradiction.
+// An older one does not show that its sender has refused to join: that may be the last primary, which has failed.
+func (r *Replica) reportedInThisView(peer peerLineage) bool {
+	reported := peer.until - electionsFailAfter*r.tuning.Election
+	return r.now-reported < contradictionTimeouts*r.tuning.Election
 }
 
 // withstands reports whether this replica must not give way to a peer, because it may yet come to object: the silent

@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its last write, if nothing proves the fork.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes, if nothing proves the fork.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -63,8 +63,19 @@ Without an era the proof is only in memory. So if all the objecting replicas res
 
 **What remains** is a fork that nothing proves. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower` shows one, and is expected to fail. The real cluster takes one write after the copies are made, and loses power before a later entry records the commit.
 The copies' primary then replaces that entry, and with no era no file lists it. Each replica has the same disk, and gets the same `Prepare`, as a follower whose last entry never committed, which must drop that entry after any ordinary election.
-Only a count of the entry's holders could tell the two apart, before every such drop. That would change the common path, and was not built. Nor does anything prove a fork without an era once the copies' retention has passed the real cluster's last record; that was not tested.
+So no replica can tell by itself. A count of the entry's holders before every such drop might, but would change the common path. That fix is untried.
+
+`TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` shows another, and is expected to fail too. The copies have begun no era, and have trimmed and expired everything through the real cluster's last record.
+The real replicas then install the copies' checkpoint, as one that has been away for long must. They lose every write since the copies were made, report nothing, and keep no list of it.
+One replica has nothing to compare. But a quorum that still has its seats and its own primary could know that no other primary can have gone on without it. So a fix may exist, and is untried.
 A side that has lost its quorum of disks still gives way, as a lost branch must.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
-A third tried to reach `mayLoseWrites` without a second cluster, in 192 returns of one or two machines after a resume, half of them from a lost branch. None did, and the cluster went on in each. These reviews came before the last two rules.
+A third tried to reach `mayLoseWrites` without a second cluster, in 192 returns of one or two machines after a resume, half of them from a lost branch. None did, and the cluster went on in each.
+
+A fourth review attacked the last two rules with 240 returns of one or two machines from a lost branch, beside peers that restart, lag, fail or start from old images. It compared each with the code before the rules.
+It found a false objection. A replica whose lost branch had three members counted a failed primary as a holder, by a report from before the election, and halted a sound quorum for three seconds.
+Without an era, only reports from the last four election timeouts now count (`reportedInThisView`). `TestAReturningReplicaDoesNotTakeAFailedPrimaryForAHolderOfItsBranch` failed before.
+The other seven differences are a cost. All the machines had been restored from images, and a quorum of the lost branch's three members then held that branch again, in two cases because an old image had copied it from the one returning machine.
+The cluster now stops until an operator chooses, as it already did after a resume. A member that reaches the returning replica but not the primary counts as a holder too, for as long as that lasts; that was not tested.
+The review also found [an older bug](stall-lost-branch-without-an-era-lingers.md).
