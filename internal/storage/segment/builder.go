@@ -73,32 +73,38 @@ func (m *Image) Read(from order.Position, limit, maxBytes int, decode Decoder) e
 	to := min(m.End(), from+order.Position(limit))
 	first := m.blockOf(from)
 	for block := first; m.firstIn(block) < to && int(m.offsets[block]-m.offsets[first]) <= maxBytes; block++ {
-		at, within := m.offsets[block], m.tail
-		if at < within.offset {
-			within = m.slabs[sort.Search(len(m.slabs), func(i int) bool { return m.slabs[i].end() > at })]
-		}
-		if !m.intact(block, within) {
+		// Check and decode a copy, so that a bit that flips in the slab after the check reaches nobody.
+		data := slices.Clone(m.bytesOf(block))
+		if !m.intact(block, data) {
 			return ErrDamaged
 		}
-		if _, ok := decode(m.wanted(block, within.bytes[at-within.offset:], from, to)); !ok {
+		if _, ok := decode(m.wanted(block, data, from, to)); !ok {
 			return ErrDamaged
 		}
 	}
 	return nil
 }
 
-// intact reports whether a block, which lies in the given slab, still matches its checksum.
-func (m *Image) intact(block int, within slab) bool {
-	end, last := within.end(), block == len(m.offsets)-1
-	if !last {
+// bytesOf returns a block's records, and its checksum if the block is finished.
+func (m *Image) bytesOf(block int) []byte {
+	at, within := m.offsets[block], m.tail
+	if at < within.offset {
+		within = m.slabs[sort.Search(len(m.slabs), func(i int) bool { return m.slabs[i].end() > at })]
+	}
+	end := within.end()
+	if block < len(m.offsets)-1 {
 		end = m.offsets[block+1]
 	}
-	bytes := within.bytes[m.offsets[block]-within.offset : end-within.offset]
-	if unfinished := last && m.Count%BlockRecords != 0 && len(m.tail.bytes) > 0; unfinished {
-		return checksum(m.firstIn(block), bytes) == m.tailSum
+	return within.bytes[at-within.offset : end-within.offset]
+}
+
+// intact reports whether a block's bytes still match its checksum.
+func (m *Image) intact(block int, data []byte) bool {
+	if unfinished := block == len(m.offsets)-1 && m.Count%BlockRecords != 0 && len(m.tail.bytes) > 0; unfinished {
+		return checksum(m.firstIn(block), data) == m.tailSum
 	}
-	records := bytes[:len(bytes)-checksumBytes]
-	return checksum(m.firstIn(block), records) == binary.LittleEndian.Uint32(bytes[len(records):])
+	records := data[:len(data)-checksumBytes]
+	return checksum(m.firstIn(block), records) == binary.LittleEndian.Uint32(data[len(records):])
 }
 
 // Rest returns an open segment's bytes from an offset on. It ends the last block as

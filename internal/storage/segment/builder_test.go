@@ -1,20 +1,22 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 )
 
+func appendRecords(b *Builder, count int) {
+	for i := range count {
+		buffer, _ := b.BeginRecord()
+		record := [MinRecordBytes]byte{byte(i + 1), 16: 1, 2, 7}
+		b.EndRecord(append(buffer, record[:]...), 9)
+	}
+}
+
 // A corrupt byte must not be served, and later records must not give it a valid checksum.
 func TestEveryFlippedBitInMemoryIsFound(t *testing.T) {
 	const before, after = BlockRecords + 5, 2 * BlockRecords
-	appendRecords := func(b *Builder, count int) {
-		for i := range count {
-			buffer, _ := b.BeginRecord()
-			record := [MinRecordBytes]byte{byte(i + 1), 16: 1, 2, 7}
-			b.EndRecord(append(buffer, record[:]...), 9)
-		}
-	}
 	for bit := 0; ; bit++ {
 		b := NewBuilder(1, nil)
 		b.image.tail.bytes = make([]byte, 0, maxSlabBytes/32)
@@ -30,6 +32,25 @@ func TestEveryFlippedBitInMemoryIsFound(t *testing.T) {
 			if _, err := IDs(&image, image.Span, fixedSizeIDs); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("bit %d, with %d records: %v", bit, image.Count, err)
 			}
+		}
+	}
+}
+
+// A reader keeps a record's memo until its response is encoded, long after the block was checked.
+func TestABitThatFlipsAfterABlockIsCheckedReachesNoReader(t *testing.T) {
+	for _, count := range []int{5, BlockRecords} {
+		b := NewBuilder(1, nil)
+		appendRecords(b, count)
+		image := b.Image()
+		want := bytes.Clone(image.tail.bytes)
+		var kept []byte
+		err := image.Read(1, count, maxBlockBytes, func(block Block) ([]byte, bool) {
+			kept = block.Data
+			return nil, true
+		})
+		image.tail.bytes[MinRecordBytes-1] ^= 1
+		if err != nil || !bytes.Equal(kept, want) {
+			t.Errorf("with %d records, the reader has other bytes than were appended (error: %v)", count, err)
 		}
 	}
 }

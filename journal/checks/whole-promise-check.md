@@ -1,0 +1,19 @@
+# The whole promise check, on one commit: no write was lost, and 11 of 193 runs broke a promise
+
+**Status: current.**
+
+`scripts/promise-check` ran from start to end at e077a522. It had never finished on one commit before. Its 201 runs took 76 minutes on 32 cores.
+The machine was not idle: builds, tests and simulations ran beside the check at idle priority, and [the outside checker](verdicts-on-the-promises.md) at normal priority.
+
+The 193 runs that plant no fault acknowledged over 550 million writes, and lost none. Of those runs, 182 passed.
+
+| Runs that failed | What broke | Cause |
+|---|---|---|
+| `hostile/bad-memory`, seed 2 | P2: a tail got one corrupted record. | [A new bug](../bugs/storage-flip-after-check-reaches-a-tail.md), since fixed. |
+| `retry-storm-stock` | One site's clients never recovered from the surge, and its replica served no read at the end. | See below. |
+| `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks, `second-failure`, `worst-restart`, `promises/three-in-a-crowd` | P5: restarts took 10 to 20 s. | [Slow memory, and fixes that had slowed restarts](../bugs/promise-restart-outlasts-p5-on-slow-memory.md). Partly fixed. |
+| `rolling-upgrade`, `rolling-wipe` | Writes were refused for want of space. In `rolling-upgrade` they stopped for 13 s. | The machine's disk really was full, since the check's own files had reached 72 GB. Its page had asked for 60 GB, and now asks for 80. Unused preloads were deleted by hand from then on. |
+
+Seven of the eight planted faults were caught. `planted/read-before-execution` was missed.
+
+`lagging-spare`, `hostile/full-disks` and `standby` had each [failed once on a starved machine](checks-after-the-last-fixes.md#failures-that-were-seen-once-and-not-traced), the last only with `--small`. All three passed here, which does not explain those failures.
