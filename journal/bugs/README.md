@@ -242,6 +242,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [status-shows-a-size-with-an-exponent](status-shows-a-size-with-an-exponent.md) | fixed | `status` shows free space as "1e+03 MiB" | none |
 | [storage-copied-index-pays-twice](storage-copied-index-pays-twice.md) | fixed | An `index/` directory that was copied in from another history of the same log was believed, and retries were paid again | about three reads for each file of the index at a start |
 | [storage-false-times-in-ids-stall-the-index](storage-false-times-in-ids-stall-the-index.md) | fixed | A few ids with false times could make every later id read hundreds of the index's runs | the index writes twice as much while such ids arrive |
+| [storage-flip-after-check-reaches-a-tail](storage-flip-after-check-reaches-a-tail.md) | fixed | A bit that flipped in recent history, just after its block had been checked, reached a reader of the log | one copy of each block of 32 records that is read from memory |
 | [storage-lost-branch-disrupts-the-cluster](storage-lost-branch-disrupts-the-cluster.md) | fixed | A replica that returned from a lost branch could undo the writes since the resume, stall a cold start, or mislead a rebuild | views of 14 digits after such a restart; protocol: two fields |
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice | one atomic store for each batch |
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rivals without a quorum await an operator; protocol: 30 bytes an era in a report; format: 32 bytes of hard state |
