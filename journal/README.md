@@ -314,8 +314,9 @@ These pages record what was run or read at one commit, and what it showed. They 
 - [The outside checker and the original reproductions, after the last fixes](checks/checks-after-the-last-fixes.md).
   Only the run that aims at the open fork lost a write. A stall follows that fork, and a stuttering primary may stay. **Current.**
 - [The outside checker with new seeds, and a verdict on each promise](checks/verdicts-on-the-promises.md).
-- [The whole promise check, on one commit](checks/whole-promise-check.md).
   It found no new bug, and the open fork still loses writes. About half of the promises are still broken in some case. **Current.**
+- [The whole promise check, on one commit](checks/whole-promise-check.md).
+  No write was lost. It found a corrupted record in a tail, a storm that one site never recovered from, and slow restarts. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
