@@ -9,8 +9,8 @@
 //     Every other request goes to an ordinary [net/http.Handler].
 //   - All the memory that a client makes the connection hold is charged to a [Meter].
 //
-// It ignores priorities and never pushes. Read conn.go, input.go, stream.go and handler.go, in
-// that order. journal/own-http2-server.md says why it exists.
+// It ignores priorities and never pushes. Read conn.go, input.go, stream.go, handler.go and
+// backlog.go, in that order. journal/own-http2-server.md says why it exists.
 package h2
 
 import (
@@ -115,6 +115,8 @@ type Conn struct {
 
 	sentStamp, echoedStamp uint64 // the latest that was sent in a PING, and that the client has echoed
 
+	backlog backlogGuard
+
 	output      outputBuffer
 	flushing    bool      // some goroutine is writing output to the socket
 	writable    sync.Cond // signalled when a response body that had to wait may be able to go on
@@ -145,13 +147,13 @@ func NewConn(socket net.Conn, options Options) *Conn {
 	c.framer.SetMaxReadFrameSize(frameBytes)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 	c.framer.MaxHeaderListSize = uint32(options.MaxHeaderBytes)
-	must(c.framer.WriteSettings(
+	c.sendSettings(
 		// gRPC clients put each call's timeout into the header table, which then fills with small
 		// strings that every garbage collection must mark. So we ask clients to keep it empty.
 		http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0},
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.maxStreams())},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(options.MaxHeaderBytes)}))
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(options.MaxHeaderBytes)})
 	must(c.framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes))
 	return c
 }
@@ -218,6 +220,9 @@ func (c *Conn) fail(err error) {
 	c.options.Close()
 	if c.linger != nil {
 		c.linger.Stop() // a timer would keep the closed connection in memory
+	}
+	if c.backlog.resume != nil {
+		c.backlog.resume.Stop()
 	}
 	for _, s := range c.streams {
 		s.abort(errConnClosed)

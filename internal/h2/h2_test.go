@@ -58,6 +58,8 @@ type peer struct {
 
 	mu     sync.Mutex
 	frames []string // that the server has sent, apart from settings and credit
+
+	streamLimit, unacknowledged int // the server's latest limit on streams, and its SETTINGS frames that await an answer
 }
 
 func withPeer(t *testing.T, handler http.HandlerFunc, test func(*peer)) {
@@ -109,6 +111,7 @@ func (p *peer) readFrames() {
 			text = "closed"
 		}
 		p.mu.Lock()
+		p.noteSettings(frame)
 		if text != "" {
 			p.frames = append(p.frames, text)
 		}

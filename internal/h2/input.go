@@ -92,11 +92,14 @@ func (c *Conn) onFrame(frame http2.Frame) error {
 	case *http2.RSTStreamFrame:
 		if s := c.streams[f.StreamID]; s != nil {
 			s.abort(errReset)
+		} else if f.ErrCode == http2.ErrCodeCancel {
+			c.onLateCancel()
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			return c.onSettings(f)
 		}
+		c.onSettingsAck()
 	case *http2.PingFrame:
 		if f.IsAck() {
 			c.echoedStamp = min(binary.BigEndian.Uint64(f.Data[:]), c.sentStamp)
@@ -123,6 +126,7 @@ func (c *Conn) onHeaders(f *http2.MetaHeadersFrame) error {
 		return nil // trailers of a request that has been answered
 	}
 	c.lastStream = id
+	c.backlog.requests++
 	if c.goingAway || len(c.streams) >= c.maxStreams() {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}

@@ -232,6 +232,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched | no fix |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | one handover for a broken link to a standby; protocol: one field |
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good | with as many members down as may be, only those can be swapped out, and the cluster cannot grow |
+| [stall-stock-clients-fill-their-link-with-resends](stall-stock-clients-fill-their-link-with-resends.md) | partly fixed | Stock gRPC clients that move to another site fill the link with resends, and then never get an answer in time | a connection whose calls mostly expire in its own queue is paused for up to 4 s after that queue has drained, or for up to 16 s if the queue keeps returning |
 | [stall-stream-stays-at-the-edge-of-memory](stall-stream-stays-at-the-edge-of-memory.md) | fixed | A distant replica could follow the stream for ever without a vote, as far behind as the primary's memory reaches | none |
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended | a copy that pauses for 10 s may fetch the balances again |
 | [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | partly fixed | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is | stalls of 400 ms, and not 450, make a replica slow |
