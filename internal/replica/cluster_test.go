@@ -31,6 +31,7 @@ type cluster struct {
 	cutOff  vsr.SlotSet // these machines and the others lose each other's frames
 	hubs    vsr.SlotSet // if there are any, frames between the other machines are lost
 	mayStop bool        // a replica that sets its data aside stops, and that is no failure
+	mayExit bool        // the same for a replica that stops with any error
 
 	clockError time.Duration // of every machine's wall clock
 }
@@ -114,7 +115,7 @@ func (m *machine) after(delay time.Duration, input func()) {
 		}
 		input()
 		m.replica.Step()
-		if err := m.replica.Err(); err != nil && !(c.mayStop && errors.Is(err, vsr.ErrReplaced)) {
+		if err := m.replica.Err(); err != nil && !c.mayExit && !(c.mayStop && errors.Is(err, vsr.ErrReplaced)) {
 			c.t.Fatalf("slot %d: %v", m.slot, err)
 		}
 	}})

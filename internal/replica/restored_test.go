@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +67,58 @@ func TestTwoReplicasDoNotPassALostBranchBackAndForth(t *testing.T) {
 	})
 	if !seated {
 		t.Errorf("the replicas have no seats, and have set their data aside %d times", setAside)
+	}
+}
+
+// supervise restarts each replica that stops, on the same disk, as its service manager would.
+func (f *forked) supervise(span time.Duration) {
+	f.mayExit = true
+	for end := f.now + span; f.now < end; f.runFor(10 * ms) {
+		for _, m := range f.machines {
+			if m.replica.Err() != nil {
+				m.replica.Close()
+				f.start(m.slot, f.disks[m.slot].Clone())
+			}
+		}
+	}
+}
+
+// The replica has installed the cluster's checkpoint by the time that it exits. It restarts from that, and gets a seat.
+func TestAReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *testing.T) {
+	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.start(4, f.lost[4])
+	f.supervise(10 * time.Second)
+	if !strings.Contains(f.logs.String(), "the cluster has lost acknowledged writes") {
+		t.Errorf("the replica has set no data aside (voter: %v)", f.machines[4].replica.state.Voter)
+	}
+}
+
+// The operator follows the runbook.
+func TestAnOperatorEndsTheLostBranchOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	checkpoints(f.restartable)
+	acknowledged := f.primary().replica.state.Commit
+	f.start(3, f.lost[3])
+	f.runFor(500 * ms)
+	f.start(2, memfs.New())
+	f.supervise(5 * time.Second)
+	if !f.takesWrites() {
+		t.Fatal("the cluster takes no writes")
+	}
+	for _, m := range f.machines {
+		if !m.replica.state.Voter {
+			f.start(m.slot, memfs.New())
+		}
+	}
+	f.mayStop, f.mayExit = false, false
+	f.runFor(5 * time.Second)
+	for _, m := range f.machines {
+		if r := m.replica; !r.state.Voter || !r.log.Has(acknowledged) {
+			t.Errorf("replica %d has committed through %v (voter: %v)", m.slot, r.state.Commit, r.state.Voter)
+		}
 	}
 }

@@ -44,6 +44,9 @@ With five replicas at 35 to 40 KB/s, the handover ends 2 to 4 s sooner than with
 A graceful stop, or a follower's slow disk, in the middle of a handover showed no new kind of stall.
 But if the successor's disk is slow for 3 s, [the old primary's gateway](stall-thin-former-primary-takes-clients-again.md) often fails writes later, for up to 16 s: in 10 of 16 runs, against 9 before these changes, and in none if clients avoid that gateway.
 
+A second review ran 48 handovers with and without those two repairs, with links at 15 to 50% of the need. In some the connection was reset, the link was mended, or the successor's link became thin in its turn.
+The repairs held. They shortened the stall after 11 of the 12 resets, and brought no new stall.
+
 **What remains.** If the backlog needs more than 25 election timeouts, which is at most 30 s by default, keepalives lapse and the primary loses its quorum. In the simulator that happens at 30 KB/s.
 Only the same replica can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view. Each new view waits behind them, delivers nothing for 2 s, and is handed over in vain.
 That went on for the two minutes that were tried, even without load. `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` is expected to fail.
@@ -60,3 +63,7 @@ Any resignation that comes too soon can begin the same cycle, and on a faster li
 It also follows if the handover [counts on an unheard member](stall-handover-waits-for-a-trickle.md) that has restarted. `TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote` shows that, and is expected to fail.
 The review tried a fix: a primary whose view has committed nothing counts on no unheard member, and waits even if its stream delivers nothing. All twelve runs then recovered within 32 s.
 It was not kept. By a reading of the code, a new primary that loses its large frames and hears few followers would wait for ever, beside a sound quorum.
+
+**A follower with a thin link** also fails writes in a bare quorum, with or without the changes above. The primary tells a follower to send its clients away only while a quorum's links are on time (`linkCheck` in `internal/health/checks.go`), and here that follower is part of every quorum.
+So it stays ready, and some of its clients' writes fail for as long as its link cannot carry them. With a link of a fifth of the load they still failed after 30 s. None failed if clients avoided that replica, and none after 1.5 s if every member ran.
+`TestAThinFollowerOfABareQuorumSendsItsClientsAway` is expected to fail. No fix was tried.

@@ -79,3 +79,7 @@ Without an era, only reports from the last four election timeouts now count (`re
 The other seven differences are a cost. All the machines had been restored from images, and a quorum of the lost branch's three members then held that branch again, in two cases because an old image had copied it from the one returning machine.
 The cluster now stops until an operator chooses, as it already did after a resume. A member that reaches the returning replica but not the primary counts as a holder too, for as long as that lasts; that was not tested.
 The review also found [an older bug](stall-lost-branch-without-an-era-lingers.md).
+
+A fifth review found that `reportedInThisView` reopens no loss. The rule limits only the objection, and a replica keeps its data whether a holder's report is old or missing. The 256 and the 128 combinations above ended as before.
+In 132 more meetings, with round trips of up to 800 ms and up to 60% of the frames or 90% of the reports lost, no replica gave up its data, with the rule or without it.
+The rule has a cost in three of them, on slow links that lost 90% of the reports: the objection lapsed, and the copies served for up to a quarter of the time. With 60% of all frames lost they serve for up to nine tenths of it, with or without the rule.

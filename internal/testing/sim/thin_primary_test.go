@@ -138,6 +138,16 @@ func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
 	}
 }
 
+// The link could carry the follower's acknowledgements, if its clients went to the other replicas.
+func TestAThinFollowerOfABareQuorumSendsItsClientsAway(t *testing.T) {
+	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	c := newBareQuorum(5)
+	c.thinLink(c.outOf(c.follower(1).slot), greyLoadBytes/5)
+	if took := c.serve(greyLoad, 3*progressBound); took > progressBound {
+		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	}
+}
+
 func TestAHandoverSoonNoticesThatItsBacklogWasLost(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		c := newBareQuorum(replicas)
