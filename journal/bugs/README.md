@@ -165,6 +165,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [check-starves-its-own-clusters](check-starves-its-own-clusters.md) | fixed | The test of the smallest settings failed now and then, because it ran a hundred replicas in one process | none |
 | [checks-first-call-is-taken-for-no-duplicate](checks-first-call-is-taken-for-no-duplicate.md) | fixed | Tests of the commands failed now and then, because they assumed that a first call is sent only once | none |
 | [checks-heap-is-measured-while-the-server-reads](checks-heap-is-measured-while-the-server-reads.md) | fixed | A test of the memory quota failed now and then, because it measured the heap while the server was still reading | none |
+| [checks-planted-stale-read-is-caught-by-luck](checks-planted-stale-read-is-caught-by-luck.md) | fixed | The promise check caught one of its planted faults only by luck | the case takes 40 s, and took 6 |
 | [checks-restarted-node-is-taken-for-a-second-process](checks-restarted-node-is-taken-for-a-second-process.md) | fixed | Tests of the node failed now and then, because a restarted node gave up its slot after one second | none |
 | [checks-sleep-is-taken-for-the-age-of-the-log](checks-sleep-is-taken-for-the-age-of-the-log.md) | fixed | A script failed now and then, because it took a sleep for the age of the log | none |
 | [checks-stalled-readers-time-out-during-their-test](checks-stalled-readers-time-out-during-their-test.md) | fixed | A test of the bound on readers failed now and then, because the server had already ended its first readers | none |

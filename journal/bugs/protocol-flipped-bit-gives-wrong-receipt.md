@@ -133,3 +133,4 @@ A difference is logged and counted as a repair. If all three differ, the process
   on sound machines. A second replica could confirm the renewal, but only if the forwarded batch named both horizons, which needs a new message.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
+- A new record can be corrupted [in the moment before its block's checksum covers it](storage-flip-after-check-reaches-a-tail.md). That replica would serve it until the next checkpoint was compared. This was found by reading the code, and has no test.

@@ -14,6 +14,16 @@ Our tests missed it because they flip a bit either before a read or after it. Th
 
 **Test.** `TestABitThatFlipsAfterABlockIsCheckedReachesNoReader`, in `internal/storage/segment`, fails without the fix.
 
-**Cost.** One copy of each block of 32 records that is read from memory. It was not measured apart.
+**Cost.** One copy of each block of 32 records that is read from memory. These are the medians of five runs on a busy machine, with memos of 32 bytes and every record in the open segment:
+
+| Read | Before | After |
+|---|---|---|
+| One record of a tail's page | 150 ns, 195 bytes allocated | 200 ns, 279 bytes |
+| A look-up of one id | 1.7 µs, 184 bytes allocated | 2.6 µs, 1,976 bytes |
+
+**Review.** An independent review injected the same fault into a state machine while a reader paged through its records. Without the fix, the reader got a wrong record in 205 of 500 trials. With it, it got none.
+The checksum found the flip in every trial. Concurrent look-ups and retries got no wrong answer either way; a search already copied the memo at once.
+No decoder reads past its block's end, and a kept record now holds no more memory than one that was read from the disk.
 
 A bit can still flip in the copy, as in any buffer on the way to a client. That is [a known bug](protocol-flipped-bit-gives-wrong-receipt.md).
+So can a bit of a new record, in the moment between its encoding and its checksum, which the injected fault does not reach. The state hash does not cover those bytes, so only the comparison of the next checkpoint would find it.

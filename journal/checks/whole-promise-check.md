@@ -14,6 +14,6 @@ The 193 runs that plant no fault acknowledged over 550 million writes, and lost 
 | `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks, `second-failure`, `worst-restart`, `promises/three-in-a-crowd` | P5: restarts took 10 to 20 s. | [Slow memory, and fixes that had slowed restarts](../bugs/promise-restart-outlasts-p5-on-slow-memory.md). Partly fixed. |
 | `rolling-upgrade`, `rolling-wipe` | Writes were refused for want of space. In `rolling-upgrade` they stopped for 13 s. | The machine's disk really was full, since the check's own files had reached 72 GB. Its page had asked for 60 GB, and now asks for 80. Unused preloads were deleted by hand from then on. |
 
-Seven of the eight planted faults were caught. `planted/read-before-execution` was missed.
+Seven of the eight planted faults were caught. `planted/read-before-execution` was missed, because [its case was too short](../bugs/checks-planted-stale-read-is-caught-by-luck.md). It has been replaced.
 
 `lagging-spare`, `hostile/full-disks` and `standby` had each [failed once on a starved machine](checks-after-the-last-fixes.md#failures-that-were-seen-once-and-not-traced), the last only with `--small`. All three passed here, which does not explain those failures.
