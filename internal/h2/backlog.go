@@ -2,6 +2,7 @@ package h2
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -31,6 +32,8 @@ const (
 // requests are cancelled late, the guard allows no new streams until the queue has drained, and for a random
 // time more. So the connections that share a link take turns. Requests that arrive meanwhile are served as usual.
 type backlogGuard struct {
+	enabled bool // by the first request; see [waitsForStreams]
+
 	unacknowledged int           // SETTINGS frames
 	sentAt         time.Time     // of the latest SETTINGS frame
 	roundTrip      time.Duration // the shortest wait for an acknowledgement; zero before the first
@@ -41,6 +44,12 @@ type backlogGuard struct {
 	pauseBound time.Duration // of the latest pause
 	resume     *time.Timer   // ends the pause; nil until the queue has first drained
 	resumedAt  time.Time
+}
+
+// waitsForStreams reports whether a request comes from a library that is known to wait while it may open no stream.
+// Go's net/http dials instead, once for each call, and those handshakes keep a thin link full.
+func waitsForStreams(s *Stream) bool {
+	return strings.Contains(s.Header("user-agent"), "grpc-go/")
 }
 
 func (c *Conn) sendSettings(settings ...http2.Setting) {
@@ -59,7 +68,7 @@ func (c *Conn) onLateCancel() {
 	g := &c.backlog
 	g.lateCancels++
 	switch {
-	case g.paused || g.lateCancels < minLateCancels:
+	case !g.enabled || g.paused || g.lateCancels < minLateCancels:
 	case g.unacknowledged == 0:
 		c.sendSettings()
 		c.flushLater()

@@ -40,12 +40,16 @@ func (p *peer) expectLimit(want int) {
 	}
 }
 
-// callFor makes a call every 10 ms. Of each four calls, it resets some with a code once they have been answered.
+// callFor makes a call every 10 ms, as grpc-go. Of each four calls, it resets some with a code once they have been answered.
 func (p *peer) callFor(d time.Duration, resetOfFour int, code http2.ErrCode) {
+	p.callAs("payroll grpc-go/1.86.0", d, resetOfFour, code)
+}
+
+func (p *peer) callAs(userAgent string, d time.Duration, resetOfFour int, code http2.ErrCode) {
 	for i := range int(d / (10 * time.Millisecond)) {
 		synctest.Wait()
 		id := (p.conn.lastStream + 1) | 1
-		p.post(id, "/echo")
+		p.post(id, "/echo", "user-agent", userAgent)
 		p.send(id, true, "x")
 		time.Sleep(10 * time.Millisecond)
 		if i%4 < resetOfFour {
@@ -99,6 +103,19 @@ func TestAClientIsNotPausedForCancellationsOrAQueueAlone(t *testing.T) {
 					p.callFor(c.roundTrip+c.queue, c.resetOfFour, c.code)
 					p.expectLimit(MaxStreams)
 				}
+			})
+		})
+	}
+}
+
+// All but the last are built on net/http, which would dial a connection for each call that waits.
+func TestAClientThatMayDialRatherThanWaitIsNeverPaused(t *testing.T) {
+	for _, userAgent := range []string{"Go-http-client/2.0", "connect-go/1.19.1 (go1.26.8)", "grpc-go-connect/1.19.1 (go1.26.8)", ""} {
+		t.Run(userAgent, func(t *testing.T) {
+			withPeer(t, nil, func(p *peer) {
+				p.acknowledge()
+				p.callAs(userAgent, time.Second, 4, http2.ErrCodeCancel)
+				p.expectLimit(MaxStreams)
 			})
 		})
 	}

@@ -132,6 +132,9 @@ func (c *Conn) onHeaders(f *http2.MetaHeadersFrame) error {
 	}
 
 	s := c.newStream(id, f.Fields)
+	if id == 1 {
+		c.backlog.enabled = waitsForStreams(s)
+	}
 	if f.Truncated {
 		s.requestEnded = f.StreamEnded()
 		s.writeHeaders([]hpack.HeaderField{{Name: ":status", Value: "431"}}, true)

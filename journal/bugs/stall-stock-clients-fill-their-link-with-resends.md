@@ -21,8 +21,15 @@ Freezing a site and then the primary for 4 s each, at 30,000 writes a second on 
 
 **Tests.** `TestAClientWhoseCallsExpireInItsOwnQueueIsPausedUntilThatHasDrained` fails without the fix. `TestAClientIsNotPausedForCancellationsOrAQueueAlone` guards other clients.
 
-**Cost.** A connection whose calls mostly expire in its own queue is paused for up to 4 s after that queue has drained, or for up to 16 s if the queue keeps returning. A client that cancels no answered call sees no change.
-Only grpc-go has been tried. A library that opens another connection when one allows no streams gets no benefit. A library that also cancels calls after their success could be paused needlessly, while its link has such a queue.
+**Cost.** A connection from grpc-go whose calls mostly expire in its own queue is paused for up to 4 s after that queue has drained, or for up to 16 s if the queue keeps returning. A client that cancels no answered call sees no change.
+A queue that would have drained by itself is paused too. After a cut of 2.5 s, clients that used half of their link were all served again after 6.5 s, and not 5 s.
+After 2.5 s with 35% of packets lost, one connection of eight stayed paused for 3 s.
+
+**Review.** An independent review found that the fix, which at first paused every library, harmed clients built on Go's `net/http`. When a connection allows no streams, `net/http` dials another for each
+waiting call. The handshakes filled the link, so more connections were paused. Eight clients used about 85% of a link, which was cut for 2.5 s. Without the fix they recovered in 10 s.
+With it they had dialled 500 times after 30 s, and still got a fifth of their answers. Now only a connection whose first request names grpc-go in its `user-agent` is paused.
+`TestAClientThatMayDialRatherThanWaitIsNeverPaused` fails without that. In the same setting grpc-go, at 90% of its link, recovered in 10 s with the pauses and in 28 s without.
+A cut of 2.5 s on a wide link, in one direction or both, paused nobody. Node and curl wait properly while they may open no stream, but were not tried on a full link.
 
 **What remains.**
 
@@ -31,4 +38,5 @@ Only grpc-go has been tried. A library that opens another connection when one al
   With half its connections, the backlog now drains in about 10 s, where three quarters of it were left after 45 s.
 - Clients that have moved stay in the other site, and each further move costs a TLS handshake and begins without a pause. In one of two runs with shorter pauses, the cluster recovered, and then stopped altogether
   after the scenario's follower had died. Replicas were losing their primary in turn, as without the fix. That run was not traced further, and longer pauses may not prevent it.
-- HTTP/1 has no such limit.
+- Other libraries and HTTP/1 are never paused, so nothing stops their resends from filling a link.
+- A proxy built on `net/http` that passes on grpc-go's `user-agent` would be paused, and would dial as above, if its own link to the replica were full. That was not tried.

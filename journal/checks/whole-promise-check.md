@@ -10,7 +10,7 @@ The 193 runs that plant no fault acknowledged over 550 million writes, and lost 
 | Runs that failed | What broke | Cause |
 |---|---|---|
 | `hostile/bad-memory`, seed 2 | P2: a tail got one corrupted record. | [A new bug](../bugs/storage-flip-after-check-reaches-a-tail.md), since fixed. |
-| `retry-storm-stock` | One site's clients never recovered from the surge, and its replica served no read at the end. | See below. |
+| `retry-storm-stock` | One site's clients never recovered from the surge, and its replica served no read at the end. | [The clients' resends filled their link](../bugs/stall-stock-clients-fill-their-link-with-resends.md). Partly fixed. |
 | `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks, `second-failure`, `worst-restart`, `promises/three-in-a-crowd` | P5: restarts took 10 to 20 s. | [Slow memory, and fixes that had slowed restarts](../bugs/promise-restart-outlasts-p5-on-slow-memory.md). Partly fixed. |
 | `rolling-upgrade`, `rolling-wipe` | Writes were refused for want of space. In `rolling-upgrade` they stopped for 13 s. | The machine's disk really was full, since the check's own files had reached 72 GB. Its page had asked for 60 GB, and now asks for 80. Unused preloads were deleted by hand from then on. |
 
