@@ -212,6 +212,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-voter-slow-to-campaign-loses-its-seat](protocol-voter-slow-to-campaign-loses-its-seat.md) | fixed | A healthy voter behind one cut link lost its seat, because it was slow to campaign | a poll each heartbeat from a voter that hears no primary |
 | [stall-a-quorum-that-missed-many-eras-looks-like-a-rival](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) | fixed | A cold start stalled if a quorum of the disks were more than eight eras behind | one more sync for each era from the ninth; format: the control file grows; protocol: longer polls |
 | [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered | writes go no faster than the fastest follower executes |
+| [stall-blocked-spares-slow-a-new-primary](stall-blocked-spares-slow-a-new-primary.md) | open | After a slow handover, the new primary slows writes for two followers that receive nothing | no fix |
 | [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log | a copy may lose its target more often |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |

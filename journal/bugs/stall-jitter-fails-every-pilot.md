@@ -27,5 +27,5 @@ From about 45 ms, admission control also refuses a write with a deadline of a se
 That part was undone. `TestTrialsSpareAFloodedLinkThatJitters` failed with it.
 
 **Tests.** `TestAMendedGatewayServesAgainDespiteJitter`, `TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds` and `TestHeavyJitterAloneChangesNoPrimary` in the simulator, and `TestWholeTrainsThatAllowForJitterBackOff`.
-`TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter` is expected to fail. So is `TestAGreyPrimaryIsReplacedDespiteHeavyJitter`, whose primary is now replaced in time, but which meets one of those refusals:
+`TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter` is expected to fail. So is `TestAGreyPrimaryIsReplacedDespiteHeavyJitter`, whose primary is now replaced in time, but which meets one of those refusals in one of its eight runs:
 `scripts/known-bugs -v stall-jitter-fails-every-pilot`.

@@ -2,7 +2,8 @@
 
 **Status: current.**
 
-An independent check ran these at e077a522. Its author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.
+An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). That repeat has the latest verdicts, and the sections before it describe the first check.
+The first check's author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.
 
 **The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a promised write or gave a wrong answer.
 One other run failed, beside [a stuttering primary](#a-stuttering-primary). The runs found no new bug. But of the 106 promises, [51 are still broken](#the-verdicts), most of them in narrow cases.
@@ -51,7 +52,7 @@ Two tests failed, each through an assumption of its own that a starved machine b
 
 ## The verdicts
 
-[The list of promises](../../docs/promises.md) now has each verdict beside the one of bb8dd17. A promise counts as broken if any bug that is open or partly fixed breaks it, even if no run here showed that.
+[The list of promises](../../docs/promises.md) got each verdict beside the one of bb8dd17. A promise counts as broken if any bug that is open or partly fixed breaks it, even if no run here showed that.
 That includes six bugs that got their marked tests just after e077a522, and the shortfalls that [an audit of the documents](audit-of-the-promises.md) found. Which bug breaks which promise was judged from the bugs' pages.
 
 | | At bb8dd17 | At e077a522 |
@@ -67,3 +68,51 @@ Of the 78, 32 are now kept. Five promises are newly called broken. C2, M12 and W
 - W14 was broken by [a gap in a fix](../bugs/client-suspended-client-pays-twice.md), which de90bea3 has since closed.
 
 The two that were never tested are B12, since no replica has held 2 TB, and D10, for which no test was found that fails a running replica's write.
+
+## The repeat after the last fixes
+
+A second independent check, whose author also wrote none of the code, ran these at e16a48e6. Four ran at once, beside CI, at a load average of 11 to 122. None was repeated.
+
+**The result.** Again only `images-before-shrink` lost a promised write or gave a wrong answer. One other run failed, and showed [a new, brief stall](#two-blocked-spares).
+
+| Flags | Standbys | `cold_start_wait` | Episodes | Faults | Writes acknowledged | Reads | Took | Rules that failed |
+|---|---|---|---|---|---|---|---|---|
+| `-every -seed 9901` | 1 | no | 67 | 274 | 116,964 | 69,758 | 529 s | None |
+| `-every -seed 9902` | 0 | yes | 65 | 279 | 165,197 | 95,403 | 542 s | None |
+| `-every -seed 9903` | 2 | no | 66 | 275 | 104,950 | 64,449 | 474 s | None |
+| `-every -seed 9904`, and `-earlier` with a build of bb8dd17 | 1 | no | 68 | 329 | 124,255 | 75,498 | 567 s | `served`, once, in `small-packets` |
+| `-every -seed 9110 -only images-before-shrink` | 0 | yes | 1 | 6 | 3,587 | 1,800 | 114 s | `lost-write`, 305 times, and eight more rules |
+| `-seed 9905`, by the first checker | 0 | yes | 37 | 145 | 106,520 | 62,486 | 185 s | None |
+
+The first four together played every episode but `images-before-shrink`. Porcupine left one of their 13,980 groups undecided. The last two had `LEDGERLOG_ALLOW_OLD_DISKS=1`.
+Seed 9110 [forked and then stalled](#the-fork) as before, and failed the same rules but `empty-page`.
+
+### Two blocked spares
+
+In seed 9904, at a load average of 115, the links of the primary and of one follower passed only small packets. A sound member was primary after 4.4 s, but it then slowed writes to the pace of the blocked follower.
+After the fifth second, 96 of 126 writes failed (A4). The simulator shows the same with no shortage of processors, so it is [a bug](../bugs/stall-blocked-spares-slow-a-new-primary.md), which is open.
+
+### The marked tests
+
+`scripts/known-bugs` ran 46 tests at e16a48e6, and 45 still showed their bugs. `TestAGreyPrimaryIsReplacedDespiteHeavyJitter` passed, but by luck: with the fault at seven other moments, a late write failed in one run.
+The test now tries all eight moments, and shows [its bug](../bugs/stall-jitter-fails-every-pilot.md) again. The other tests that the verdicts name were not run again for this check.
+
+### The latest verdicts
+
+[The list of promises](../../docs/promises.md) now has these verdicts in place of those of e077a522. They also take in [the whole promise check](whole-promise-check.md), which ran at e077a522.
+Each bug that is open or partly fixed is linked from some verdict.
+
+| | At bb8dd17 | At e077a522 | At e16a48e6 |
+|---|---|---|---|
+| Broken | 78 | 51 | 54 |
+| Kept, as far as tested | 14 | 53 | 50 |
+| Never tested | 14 | 2 | 2 |
+
+No promise is newly kept. [A primary that lost large frames](../bugs/stall-primary-that-loses-large-frames-may-stay.md), [flipped bits in the id index](../bugs/storage-index-flip-hides-payment.md) and [a suspended client](../bugs/client-suspended-client-pays-twice.md) have been fixed, but other bugs break the same promises.
+Three promises are newly called broken, by bugs that were found after e077a522.
+
+- W10, and still W14: after [the same wrong hash twice](../bugs/protocol-flipped-bit-gives-wrong-receipt.md#what-remains), a replica can renew the horizon of a retry, which then runs twice.
+- S1: in the promise check's `retry-storm-stock`, status said "available" for 46 s in which no write was acknowledged. [That bug](../bugs/stall-stock-clients-fill-their-link-with-resends.md) is partly fixed.
+- D2: [a power cut can tear the list of older eras](../bugs/storage-torn-write-loses-starts-of-eras.md), and the directory then fails `verify`.
+
+The promise check's `space` failed in two runs, but the machine's disk really was full, so D5 is still called kept.

@@ -64,10 +64,13 @@ func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
 	}
 }
 
-// The same, and no later write may fail. With this much jitter, even a sound cluster refuses one now and then.
+// The same, and no later write may fail. With this much jitter, even a sound cluster refuses one now and then,
+// so the fault begins at several moments.
 func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
-	requireNoLateFailureUnderJitter(t, 50*time.Millisecond, 50)
+	for delay := time.Duration(0); delay < 800*time.Millisecond; delay += 100 * time.Millisecond {
+		requireNoLateFailureUnderJitter(t, 50*time.Millisecond, 50, delay)
+	}
 }
 
 // Under this jitter the primary's links often seem late, and any follower would pass a trial that allowed for it.
@@ -84,16 +87,17 @@ func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
 // The rate of commits falls too little to show the fault, so no trial allows for jitter.
 func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
-	requireNoLateFailureUnderJitter(t, 45*time.Millisecond, 85)
+	requireNoLateFailureUnderJitter(t, 45*time.Millisecond, 85, 0)
 }
 
 // requireNoLateFailureUnderJitter cuts the primary's outbound link to a percentage of what its four followers need.
-func requireNoLateFailureUnderJitter(t *testing.T, jitter time.Duration, percent int64) {
+// The fault begins after 4 s and the delay.
+func requireNoLateFailureUnderJitter(t *testing.T, jitter time.Duration, percent int64, delay time.Duration) {
 	t.Helper()
 	const rate = 300
 	c := newGreyCluster(5, 0)
 	c.net.jitter = jitter
-	c.serve(rate, 4*time.Second)
+	c.serve(rate, 4*time.Second+delay)
 	c.thinLink(c.outOf(c.primary().slot), 4*rate*largeOpBytes*percent/100)
 	if took := c.serve(rate, 3*progressBound); took > progressBound {
 		t.Errorf("the other replicas are sound, and a write that was sent %v after the fault began failed", took)

@@ -283,6 +283,20 @@ func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T)
 	}
 }
 
+// The three sound replicas are a quorum, and the other two are the only possible spares.
+func TestANewPrimaryDoesNotWaitForSparesThatReceiveNothing(t *testing.T) {
+	knownbug.Open(t, "stall-blocked-spares-slow-a-new-primary")
+	c := newGreyCluster(5, 0)
+	c.serve(greyLoad, time.Second)
+	for _, slot := range []vsr.Slot{c.primary().slot, c.follower(1).slot} {
+		c.gateways &^= only(slot)
+		c.blockLargeFrames(c.into(slot), 1400)
+	}
+	if took := c.serve(greyLoad, 2*progressBound); took > progressBound {
+		t.Errorf("three replicas are sound, and a write that was sent %v after the fault began failed", took)
+	}
+}
+
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 	c := newGreyCluster(5, 0)
