@@ -87,6 +87,9 @@ A second independent check, whose author also wrote none of the code, ran these 
 The first four together played every episode but `images-before-shrink`. Porcupine left one of their 13,980 groups undecided. The last two had `LEDGERLOG_ALLOW_OLD_DISKS=1`.
 Seed 9110 [forked and then stalled](#the-fork) as before, and failed the same rules but `empty-page`.
 
+One change to the product came later: dc055ed2 limits the HTTP/2 server's pauses to grpc-go's connections. So `-every -seed 9906` ran once at d1ff12b6, with one standby and no `cold_start_wait`.
+It passed in 444 s, with 66 episodes, 291 faults, 151,797 acknowledged writes and 91,252 reads. It left out `images-before-shrink`, `low-disks`, `watermark` and `upgrade`. That change alters no verdict.
+
 ### Two blocked spares
 
 In seed 9904, at a load average of 115, the links of the primary and of one follower passed only small packets. A sound member was primary after 4.4 s, but it then slowed writes to the pace of the blocked follower.
