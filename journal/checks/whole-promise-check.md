@@ -17,3 +17,15 @@ The 193 runs that plant no fault acknowledged over 550 million writes, and lost 
 Seven of the eight planted faults were caught. `planted/read-before-execution` was missed, because [its case was too short](../bugs/checks-planted-stale-read-is-caught-by-luck.md). It has been replaced.
 
 `lagging-spare`, `hostile/full-disks` and `standby` had each [failed once on a starved machine](checks-after-the-last-fixes.md#failures-that-were-seen-once-and-not-traced), the last only with `--small`. All three passed here, which does not explain those failures.
+
+## The failed cases, after the fixes
+
+Each failed case ran once more, with the last product code (that of dc055ed2), on the same busy machine. The other cases were not repeated, so **the whole check has not run on the last code.**
+
+| Runs | Result |
+|---|---|
+| `hostile/bad-memory` with both seeds, `retry-storm-stock` | Passed. Both failures had depended on timing, so the fixes' own tests are the better evidence. |
+| `rolling-upgrade`, `rolling-wipe` | Passed, with room on the disk. |
+| `second-failure`, `worst-restart`, `promises/three-in-a-crowd` | Passed. |
+| `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks | **Broke P5 again,** by slow restarts. No write was lost. On an idle machine that keeps its memory, `long-darkness` with seven replicas [passed in all six runs](../cost-of-the-fixes.md#restarts) with the fixes. |
+| `planted/read-before-execution`, as replaced | Caught. Someone who did not write the replacement judged it stricter: it only has more pauses and more calls. |
