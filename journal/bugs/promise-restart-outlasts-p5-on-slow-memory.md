@@ -25,6 +25,6 @@ The slowest restarts took 10.1 to 20.3 s, most of it to open the directory. Writ
 
 **Review.** [An independent review](../checks/review-of-the-flaky-tests.md#the-changes-that-shorten-a-restart) found no fault in the fix.
 
-**What remains** is the first part, so those runs can fail again on such a machine, and the promise check has their cases marked as open. `TestTenMillionAccountsLoadWithinTenSecondsOnSlowMemory` is expected to fail. It is a model: it counts the bytes that the
+**What remains** is the first part, so those runs can fail again on such a machine ([four did](../checks/whole-promise-check.md#the-failed-cases-after-the-fixes)), and the promise check has their cases marked as open. `TestTenMillionAccountsLoadWithinTenSecondsOnSlowMemory` is expected to fail. It is a model: it counts the bytes that the
 accounts need, and charges them at the rate of the slowest failed run. Three quarters of the memory is the accounts themselves, and only about a tenth is temporary buffers. A replica would have to vote before it has loaded its accounts, or execute
 from accounts that are still on disk. Neither has been tried. Until then, give a replica memory that its host does not take back.

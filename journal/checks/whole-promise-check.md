@@ -27,5 +27,5 @@ Each failed case ran once more, with the last product code (that of dc055ed2), o
 | `hostile/bad-memory` with both seeds, `retry-storm-stock` | Passed. Both failures had depended on timing, so the fixes' own tests are the better evidence. |
 | `rolling-upgrade`, `rolling-wipe` | Passed, with room on the disk. |
 | `second-failure`, `worst-restart`, `promises/three-in-a-crowd` | Passed. |
-| `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks | **Broke P5 again,** by slow restarts. No write was lost. On an idle machine that keeps its memory, `long-darkness` with seven replicas [passed in all six runs](../cost-of-the-fixes.md#restarts) with the fixes. |
+| `promises/long-darkness` with three and seven replicas, `power-cut` with and without watermarks | **Broke P5 again,** by restarts of 12 to 26 s. No write was lost. On an idle machine that keeps its memory, `long-darkness` with seven replicas [passed in all six runs](../cost-of-the-fixes.md#restarts) with the fixes. |
 | `planted/read-before-execution`, as replaced | Caught. Someone who did not write the replacement judged it stricter: it only has more pauses and more calls. |
