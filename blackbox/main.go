@@ -19,21 +19,33 @@ import (
 )
 
 var (
-	seed        = flag.Uint64("seed", rand.Uint64N(1e6), "local: fixes the faults that are drawn, though not their timing")
-	binaryPath  = flag.String("binary", "", "local: the server")
+	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "local: fixes the faults that are drawn, though not their timing")
+	binaryPath = flag.String("binary", "", "local: the server")
+	// -earlier adds the episode `upgrade`.
+	// Gain: the check covers an upgrade from a real earlier build. The gain was not measured.
+	// Off because it needs that build, and the rule `short-page` does not judge a replica that runs it.
+	// Turn it on before a release, as a part of the whole check in blackbox/README.md.
+	// Journal: journal/checks/verdicts-on-the-promises.md has such runs, and
+	// journal/checks/review-of-the-last-fixes.md the looser rule.
 	earlierPath = flag.String("earlier", "", "local: an earlier build of the server, which founds the cluster and is then upgraded")
 	port        = flag.Int("port", 11000, "local: the first of 60 loopback ports")
 	only        = flag.String("only", "", "local: draw only these episodes, with commas between")
 	skip        = flag.String("skip", "", "local: never draw these episodes, with commas between")
-	every       = flag.Bool("every", false, "local: play each episode that fits the seed once, however long that takes")
-	thinnest    = flag.Int("thinnest", 250_000, "local: the bytes a second of the thinnest link at which a time limit is checked")
-	grace       = flag.Duration("grace", promptLimit, "local: how long the cluster has to serve all writes again, after a flood or once a link is thin")
-	duration    = flag.Duration("duration", 3*time.Minute, "local, watch: how long to go on")
-	address     = flag.String("address", "", "watch: the client addresses, with commas between")
-	certs       = flag.String("certs", "certs", "watch: a directory with ca.crt, write.crt and write.key")
-	path        = flag.String("record", "record.json.gz", "watch, check: the record")
-	notes       = flag.String("notes", "", "check: a file of further notes, each a line of Unix time, kind and text")
-	step        = flag.Duration("timeline", 0, "print the notes, the gaps, and the latency for each step of this length")
+	// -every leaves no episode to chance.
+	// Gain: four recorded runs played 65 to 67 episodes each, against 26 and 29 in two runs of an earlier checker
+	// without it.
+	// Off because those runs took 478 to 645 s, against 186 s.
+	// Turn it on for the whole check in blackbox/README.md.
+	// Journal: journal/checks/verdicts-on-the-promises.md.
+	every    = flag.Bool("every", false, "local: play each episode that fits the seed once, however long that takes")
+	thinnest = flag.Int("thinnest", 250_000, "local: the bytes a second of the thinnest link at which a time limit is checked")
+	grace    = flag.Duration("grace", promptLimit, "local: how long the cluster has to serve all writes again, after a flood or once a link is thin")
+	duration = flag.Duration("duration", 3*time.Minute, "local, watch: how long to go on")
+	address  = flag.String("address", "", "watch: the client addresses, with commas between")
+	certs    = flag.String("certs", "certs", "watch: a directory with ca.crt, write.crt and write.key")
+	path     = flag.String("record", "record.json.gz", "watch, check: the record")
+	notes    = flag.String("notes", "", "check: a file of further notes, each a line of Unix time, kind and text")
+	step     = flag.Duration("timeline", 0, "print the notes, the gaps, and the latency for each step of this length")
 )
 
 func main() {

@@ -62,22 +62,55 @@ type Options struct {
 	Addresses []string
 	// FixedAddresses keeps the client to Addresses, for example behind a proxy. By default the client
 	// also uses the addresses of replicas that are later added or moved, which the cluster tells it.
+	//
+	// Gain: the client never dials an address that it was not given. The gain was not measured.
+	// Off because the client would not follow replicas that are added or moved.
+	// Turn it on if the replicas' own addresses are out of reach, or to observe one replica.
+	// No journal entry covers it; see docs/membership.md.
 	FixedAddresses bool
 	// InOrder makes the client prefer replicas in the order of Addresses. By default the client
 	// measures the round trip to each replica, and picks at random among the nearest.
+	//
+	// Gain: the caller chooses the replica, and the client makes no connections to measure round trips. The gain
+	// was not measured.
+	// Off because the client would not find the nearest replica by itself, and clients with the same list would
+	// all prefer the same replica.
+	// Turn it on if you know which replicas are nearest, and vary the order among your clients.
+	// No journal entry records the choice of default.
+	// journal/bugs/client-new-clients-measure-replicas-to-a-standstill.md describes the measuring that InOrder
+	// turns off.
 	InOrder bool
 	// KeepSpare makes even a quiet client keep a second connection open, to another replica. It
 	// then fails over without a TLS handshake. That matters when thousands of clients lose one
 	// replica at once. It doubles the connections that the replicas must hold.
+	//
+	// Gain: when a replica with 8,000 clients was killed, the worst second's p99 was 230 to 320 ms (one run),
+	// against 2.3 to 4.7 s without spares (three runs).
+	// Off because each replica then held 16,000 connections, close to the default of max_connections, and p99
+	// before the kill was about 35 ms instead of about 20.
+	// Turn it on if thousands of quiet clients share a replica, and a failover of seconds is too slow. Check
+	// max_connections first.
+	// Journal: journal/spares-for-quiet-clients.md.
 	KeepSpare bool
 
 	// TLS holds the client's certificate and the cluster's certificate authority; see [LoadTLS].
 	// If TLS is nil, [New] accepts only loopback addresses.
 	TLS *tls.Config
 	// AllowPlaintext makes [New] accept any address without TLS.
+	//
+	// Gain: a trial on another machine needs no certificate. Any gain in speed was not measured.
+	// Off because the traffic is neither encrypted nor authenticated.
+	// Turn it on only for a trial, with replicas that have plaintext = "anywhere".
+	// Journal: journal/plain-text-is-opt-in.md, which covers only the replica's side.
 	AllowPlaintext bool
 	// LogID is the id of the cluster's log, as `ledgerlog init` printed it. The client never uses
 	// a replica that holds another log. The default is the log of the first replica that is ready.
+	//
+	// Gain: even a client that has just started refuses the wrong cluster, or a log that a salvage has replaced.
+	// That gain is in safety, and was not measured.
+	// Off because the id exists only once the cluster has been founded, so the caller must supply it.
+	// Turn it on in any program that keeps positions across its restarts, and in scripts that change settings.
+	// Journal: journal/salvage-begins-a-new-log.md and journal/bugs/operator-admin-calls-ignore-log-id.md.
 	LogID string
 
 	// Timeout bounds a call that has no deadline of its own. The default is 30 seconds.

@@ -74,10 +74,33 @@ type MembershipChange struct {
 	Promote []int
 	Demote  []int
 
+	// AllowSiteMajority overrides the rule on sites.
+	// Gain: a change can go ahead where no balanced layout is at hand. The gain was not measured.
+	// Off because losing that one site would then stall the cluster.
+	// Turn it on if you accept that risk, for example for one step of a move between sites.
+	// Journal: journal/standbys-and-joint-changes-of-members.md.
 	AllowSiteMajority bool // go ahead even if one site gains a majority of the members
-	AllowUnvouched    bool // grow even if some member keeps no watermark
-	AllowOldDisks     bool // add or shrink even if disks that miss the change could later restart the cluster without it
-	DryRun            bool // change nothing, and return nil if the change would be accepted now
+	// AllowUnvouched overrides the rule that growing needs watermarks.
+	// Gain: a cluster can grow without a second device on every machine. The gain was not measured.
+	// Off because an old image still goes by the smaller membership. So the larger cluster tolerates no more old
+	// images than it did before.
+	// Turn it on only if some member cannot keep a watermark, and no disk is ever restored from an image.
+	// No journal entry covers the override; see "Why it is safe" in docs/membership.md.
+	AllowUnvouched bool // grow even if some member keeps no watermark
+	// AllowOldDisks is the operator's consent to an addition or a shrinking.
+	// Gain: those changes are always refused without it. There is no gain to measure.
+	// Off because disks and snapshots from before the change can start a second cluster, and the primary cannot
+	// know which of them exist.
+	// Turn it on for each such change, once you have made sure that those disks and snapshots will never run
+	// again.
+	// Journal: journal/old-machines.md and journal/bugs/protocol-a-quorum-of-old-disks-forks.md.
+	AllowOldDisks bool // add or shrink even if disks that miss the change could later restart the cluster without it
+	// DryRun only asks.
+	// Gain: a refusal shows before anything changes. The gain was not measured.
+	// Off because the call would make no change.
+	// Turn it on to check a change before you make it.
+	// No journal entry covers it; see docs/membership.md.
+	DryRun bool // change nothing, and return nil if the change would be accepted now
 }
 
 // ChangeMembership makes a change to the membership that [Client.Membership] returned. Writes go on
@@ -109,6 +132,7 @@ func (c *Client) ChangeMembership(ctx context.Context, base Membership, change M
 // A Move gives a member or a standby a new location. It never changes which of the two the replica is.
 type Move struct {
 	Location
+	// Both are off by default: see [MembershipChange].
 	AllowSiteMajority bool // as in [MembershipChange]
 	DryRun            bool
 }

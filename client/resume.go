@@ -32,6 +32,7 @@ type Disk struct {
 // no longer holds. The error matches [ErrUnknown] if an attempt may have begun the restart.
 //
 // Acknowledged writes may be lost if a disk in the plan was put back from an old image.
+// For when to accept the risk, see resumeVerb.Confirm in cmd/ledgerlog.
 func (c *Client) Resume(ctx context.Context, without []int, token string) (plan ResumePlan, err error) {
 	request := &pb.ResumeRequest{Token: token}
 	for _, slot := range without {

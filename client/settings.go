@@ -31,7 +31,8 @@ var (
 
 // Settings are what an admin can change while the cluster runs.
 type Settings struct {
-	Version     uint64        // each change adds 1
+	Version uint64 // each change adds 1
+	// Retention is off by default: see Log.RetainSize in internal/config.
 	RetainBytes int64         // how much history is kept; zero is no limit
 	RetainAge   time.Duration // how long history is kept; zero is no limit
 	MaxAccounts int64         // how many accounts may be opened
@@ -78,6 +79,7 @@ func (c *Client) SetRetention(ctx context.Context, bytes int64, age time.Duratio
 // ShortenRetention is [Client.SetRetention] for a change that may delete history. If the
 // change would shorten the duplicate window, it calls confirm with the cluster's description
 // of what would be deleted, and goes on only if confirm returns true.
+// For why the cluster asks, see retentionVerb.Yes in cmd/ledgerlog.
 func (c *Client) ShortenRetention(ctx context.Context, bytes int64, age time.Duration, confirm func(impact string) bool) error {
 	settings, err := c.Settings(ctx)
 	if err != nil {

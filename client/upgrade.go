@@ -10,8 +10,15 @@ import (
 // An Upgrade raises the cluster version by one.
 type Upgrade struct {
 	ClusterVersion uint32 // the version to go up to: one more than [Membership.ClusterVersion]
-	AllowAbsent    bool   // go ahead even if some replicas are down or rebuilding
-	DryRun         bool   // change nothing, and return nil if the upgrade would be accepted now
+	// AllowAbsent overrides the rule that every replica must be voting.
+	// Gain: an upgrade need not wait for a repair or a rebuild. The gain was not measured.
+	// Off because an absent replica may come back with an old build, which can then no longer run.
+	// Turn it on if the upgrade cannot wait, and the absent replicas will return on the new build.
+	// No journal entry records the choice of default; see docs/upgrades.md.
+	// journal/bugs/operator-finalize-succeeds-without-finalising.md has one more effect of the flag.
+	AllowAbsent bool // go ahead even if some replicas are down or rebuilding
+	// DryRun is off by default: see [MembershipChange].
+	DryRun bool // change nothing, and return nil if the upgrade would be accepted now
 }
 
 // FinalizeUpgrade makes the cluster run as a new version, which every replica's build must support.

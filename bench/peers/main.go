@@ -59,7 +59,12 @@ var (
 	rate       = flag.Int("rate", 120_000, "transfers a second, for the open loop")
 	steadyTime = flag.Duration("steady", 12*time.Second, "how long the open loop is measured")
 	peakTime   = flag.Duration("peak", 4*time.Second, "how long each closed loop is measured")
-	spread     = flag.Bool("spread", false, "send the load to all replicas, and not just the leader")
+	// -spread connects the driver to all five processes.
+	// Gain: the comparison includes requests that arrive at followers. The gain was not measured.
+	// Off because the comparison is defined with connections to the leader. No other reason is recorded.
+	// Turn it on to model clients that connect to any replica.
+	// No journal entry covers it; see bench/peers/README.md.
+	spread = flag.Bool("spread", false, "send the load to all replicas, and not just the leader")
 )
 
 func main() {

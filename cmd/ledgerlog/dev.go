@@ -29,6 +29,7 @@ func (v *devVerb) connect() (*client.Client, error) {
 
 type devUpVerb struct {
 	Replicas int `default:"5" enum:"3,5,7" help:"How many members a new cluster has."`
+	// There are no standbys by default: see Replica.Standby in internal/config.
 	Standbys int `default:"0" enum:"0,1,2" help:"How many standbys it has besides. One takes the place of a wiped member at once."`
 	Port     int `default:"7400" env:"LEDGERLOG_DEV_PORT" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
 }

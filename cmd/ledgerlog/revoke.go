@@ -11,8 +11,13 @@ import (
 )
 
 type certsRevokeVerb struct {
-	Name       string `arg:"" help:"A client's name, or replica-N. Its .crt file must be in the directory of certificates."`
-	KeepLatest bool   `help:"Spare the certificate in that file, and revoke only older ones. Use this after handing out a renewal."`
+	Name string `arg:"" help:"A client's name, or replica-N. Its .crt file must be in the directory of certificates."`
+	// KeepLatest spares the holder's newest certificate.
+	// Gain: the rightful holder has no outage. The gain was not measured.
+	// Off because the newest certificate may be the one that leaked.
+	// Turn it on after you have renewed the certificate and handed out the new one.
+	// No journal entry records the choice of default; see docs/runbooks.md.
+	KeepLatest bool `help:"Spare the certificate in that file, and revoke only older ones. Use this after handing out a renewal."`
 	access
 }
 

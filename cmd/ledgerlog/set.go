@@ -23,9 +23,15 @@ type setVerb struct {
 
 // retentionVerb requires both limits, so that changing one never silently removes the other.
 type retentionVerb struct {
+	// Retention is off by default: see [config.Log.RetainSize].
 	Size config.SizeWithUnit `required:"" placeholder:"SIZE" help:"With its unit, such as 2TB; 0 for no limit."`
 	Age  config.Duration     `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`
-	Yes  bool                `help:"Go on without asking, even if this deletes history or shortens the duplicate window."`
+	// Yes skips the confirmation.
+	// Gain: a script can shorten retention. The gain was not measured.
+	// Off because a slip, such as 2GB for 2TB, deletes history, and a retried transfer then runs again.
+	// Turn it on only in a script that is meant to shorten the duplicate window. Other changes do not ask.
+	// Journal: journal/settings-compare-and-set.md.
+	Yes bool `help:"Go on without asking, even if this deletes history or shortens the duplicate window."`
 	target
 }
 
@@ -95,6 +101,7 @@ func (v *accountsVerb) Run(ctx context.Context) error {
 }
 
 type maxRateVerb struct {
+	// The limit is off by default: see [config.Rebuild.MaxRate].
 	Rate config.Size `arg:"" help:"Bytes a second, such as 50MB; 0 for no limit."`
 	target
 }

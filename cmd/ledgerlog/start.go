@@ -16,16 +16,45 @@ import (
 )
 
 type startVerb struct {
-	Config         string   `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description."`
-	Slot           vsr.Slot `required:"" env:"LEDGERLOG_SLOT" placeholder:"N" help:"Which [[replica]] this is, from 0."`
-	Dir            string   `required:"" env:"LEDGERLOG_DIR" placeholder:"DIR" help:"The data directory. A blank one is rebuilt from the other replicas."`
-	Watermark      string   `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back."`
-	OneDevice      bool     `name:"watermark-on-data-device" help:"Trust a watermark on the same device as the data. Only for trials: an image of that device holds both."`
-	AllowOldDisks  bool     `env:"LEDGERLOG_ALLOW_OLD_DISKS" help:"Let protocol.cold_start_wait take effect, although snapshots and replaced machines could then start a second cluster."`
-	ListenPeer     string   `placeholder:"HOST:PORT" help:"Where to listen for replicas, if not at the address by which they know this one."`
-	ListenClient   string   `placeholder:"HOST:PORT" help:"Likewise for clients."`
-	AllowPlaintext bool     `help:"Let any client that reaches the port do anything, with no TLS."`
-	StopWithStdin  bool     `hidden:"" help:"Stop when standard input ends, so as never to outlive a parent."`
+	Config string   `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description."`
+	Slot   vsr.Slot `required:"" env:"LEDGERLOG_SLOT" placeholder:"N" help:"Which [[replica]] this is, from 0."`
+	Dir    string   `required:"" env:"LEDGERLOG_DIR" placeholder:"DIR" help:"The data directory. A blank one is rebuilt from the other replicas."`
+	// Watermark is the path of the watermark. Empty keeps none.
+	// Gain: the replica notices a data disk that was restored from an image, unless the image is from its last
+	// second. That gain is in safety, and was not measured. The cost is two 4 KiB writes and one sync a second.
+	// Off because it needs a path on a second device, which only the operator can name.
+	// Turn it on wherever there is such a device, as deploy/ledgerlog@.service does. A watermark alone only adds
+	// safety.
+	// Journal: journal/watermarks-and-the-short-call.md.
+	Watermark string `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back."`
+	// OneDevice accepts a watermark on the data's device.
+	// Gain: watermarks can be tried on a machine with one device. The gain was not measured.
+	// Off because an image of that device holds the watermark too, so an old image would be vouched for.
+	// Turn it on only for trials.
+	// No journal entry covers it; see docs/configuration.md. journal/watermarks-and-the-short-call.md explains the
+	// watermark.
+	OneDevice bool `name:"watermark-on-data-device" help:"Trust a watermark on the same device as the data. Only for trials: an image of that device holds both."`
+	// AllowOldDisks is the operator's consent to the risk of cold_start_wait.
+	// Gain: that of [config.Protocol.ColdStartWait], which is ignored without this flag. No gain of its own was
+	// measured.
+	// Off because with that wait, snapshots and replaced machines can start a second cluster, and lose
+	// acknowledged writes.
+	// Turn it on together with cold_start_wait, if no machine is ever restored from a snapshot, and every machine
+	// that leaves is erased. LEDGERLOG_ALLOW_OLD_DISKS also gives the consent for `member add` and `member
+	// demote`.
+	// Journal: journal/old-machines.md and journal/bugs/protocol-a-quorum-of-old-disks-forks.md.
+	AllowOldDisks bool   `env:"LEDGERLOG_ALLOW_OLD_DISKS" help:"Let protocol.cold_start_wait take effect, although snapshots and replaced machines could then start a second cluster."`
+	ListenPeer    string `placeholder:"HOST:PORT" help:"Where to listen for replicas, if not at the address by which they know this one."`
+	ListenClient  string `placeholder:"HOST:PORT" help:"Likewise for clients."`
+	// AllowPlaintext is plaintext = "anywhere" for one run. Off by default: see [config.Clients.Plaintext].
+	AllowPlaintext bool `help:"Let any client that reaches the port do anything, with no TLS."`
+	// StopWithStdin ties the replica's life to its parent's.
+	// Gain: a parent that is killed leaves no replica running. The gain was not measured.
+	// Off because a service's standard input is usually empty, so the replica would stop at once.
+	// Turn it on from a program that starts replicas and holds their input open, as `ledgerlog dev` and the tests
+	// do.
+	// No journal entry or document covers it.
+	StopWithStdin bool `hidden:"" help:"Stop when standard input ends, so as never to outlive a parent."`
 }
 
 func (v *startVerb) Run(ctx context.Context) error {

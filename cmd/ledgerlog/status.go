@@ -22,7 +22,12 @@ import (
 )
 
 type statusVerb struct {
-	Watch      bool   `short:"w" xor:"how" help:"Show it again every second, until interrupted."`
+	Watch bool `short:"w" xor:"how" help:"Show it again every second, until interrupted."`
+	// Serve runs a local server for the status page.
+	// Gain: a browser needs no client certificate. The gain was not measured.
+	// Off because every user of this machine can then read the page, and the command keeps running.
+	// Turn it on to watch a cluster in a browser.
+	// Journal: journal/plain-text-is-opt-in.md covers only its check of the Host header; see docs/monitoring.md.
 	Serve      string `xor:"how" placeholder:"HOST:PORT" help:"Serve the status page at a loopback address, so that the browser needs no certificate."`
 	SafeToStop *int   `xor:"how" placeholder:"N" help:"Succeed only if replica N may be stopped for maintenance now."`
 	format

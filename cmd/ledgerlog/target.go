@@ -24,9 +24,10 @@ type target struct {
 // access holds a target's flags other than --config, for commands whose parent already has that
 // flag.
 type access struct {
-	Address        []string      `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
-	Certs          string        `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
-	As             string        `group:"Which cluster:" env:"LEDGERLOG_AS" placeholder:"NAME" help:"The certificate to use. By default the least of read, write and admin that is there and will do."`
+	Address []string `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
+	Certs   string   `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
+	As      string   `group:"Which cluster:" env:"LEDGERLOG_AS" placeholder:"NAME" help:"The certificate to use. By default the least of read, write and admin that is there and will do."`
+	// AllowPlaintext and LogID are off by default: see [client.Options].
 	AllowPlaintext bool          `group:"Which cluster:" help:"Use no TLS, even beyond this machine."`
 	LogID          string        `group:"Which cluster:" name:"log-id" env:"LEDGERLOG_LOG_ID" placeholder:"ID" help:"Refuse a cluster that holds any other log."`
 	Timeout        time.Duration `group:"Which cluster:" default:"10s" help:"How long to keep trying."`

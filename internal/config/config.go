@@ -48,6 +48,12 @@ type Replica struct {
 	Client string `toml:"client"`         // host:port for clients and operators
 
 	// Standby says that `init` makes this replica a standby. After that, only the log says which replicas are members.
+	//
+	// Gain: a standby takes the place of a lost member without waiting for a copy. In the lab, with at most 300
+	// MB, five voted again 0.5 s after a wipe. A rebuild of 2 TB at 1 Gbit/s would take about five hours.
+	// Off because a standby is one more machine with all the data. A silent standby can also hold up a cold start.
+	// Turn it on if the cluster must not be one voter short for as long as a rebuild takes.
+	// Journal: journal/standbys-and-joint-changes-of-members.md, and journal/old-machines.md for the cold start.
 	Standby bool `toml:"standby,omitempty"`
 	// Slot lets a file skip slots. [Parse] turns it into an index of Cluster.Replicas, and leaves it nil.
 	Slot *int `toml:"slot,omitempty"`
@@ -57,6 +63,11 @@ type Replica struct {
 
 // Clients configures the client port.
 type Clients struct {
+	// Plaintext lets clients connect without TLS. The default is "never".
+	// Gain: a first trial, such as with curl, needs no certificate. Any gain in speed was not measured.
+	// Off because every such client is an admin, and a local proxy makes every caller look local.
+	// Turn it on only to try things out, and never behind a proxy. `ledgerlog dev` sets "loopback".
+	// Journal: journal/plain-text-is-opt-in.md.
 	Plaintext      Plaintext `toml:"plaintext,omitempty"`
 	MaxConnections int       `toml:"max_connections,omitempty"`
 	// QueueDelayTarget is how long writes may queue under overload, before more are refused.
@@ -77,12 +88,20 @@ const (
 // Log holds the settings that all replicas must agree on. They are read once, by `init`, which
 // writes them into the log. `ledgerlog set` can change retention and MaxAccounts later.
 type Log struct {
-	SegmentSize        Size         `toml:"segment_size,omitempty"`
-	CheckpointInterval Size         `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
-	ChunkSize          Size         `toml:"chunk_size,omitempty"`          // the unit of copying and repair
-	RetainSize         SizeWithUnit `toml:"retain_size,omitempty"`         // zero keeps everything
-	RetainAge          Duration     `toml:"retain_age,omitempty"`          // zero keeps everything
-	MaxAccounts        int64        `toml:"max_accounts,omitempty"`
+	SegmentSize        Size `toml:"segment_size,omitempty"`
+	CheckpointInterval Size `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
+	ChunkSize          Size `toml:"chunk_size,omitempty"`          // the unit of copying and repair
+	// RetainSize and RetainAge turn retention on: history expires when it passes either limit.
+	// Gain: history stops growing, so it need not fill the disks, at which point writes are refused. The gain was
+	// not measured as such; docs/sizing.md gives the disk and memory that history takes.
+	// Off because the retained history is the duplicate window. A retry of an expired operation moves the money
+	// again.
+	// Turn it on before the disks fill, with limits that outlast any client's retries. deploy/cluster.toml sets a
+	// size.
+	// Journal: journal/deduplicate-by-id.md for the window, and journal/disk-headroom.md for full disks.
+	RetainSize  SizeWithUnit `toml:"retain_size,omitempty"` // zero keeps everything
+	RetainAge   Duration     `toml:"retain_age,omitempty"`  // zero keeps everything
+	MaxAccounts int64        `toml:"max_accounts,omitempty"`
 }
 
 // Storage bounds one replica's use of memory and disk.
@@ -97,8 +116,22 @@ type Storage struct {
 
 // Rebuild bounds the rate of copying, in bytes a second.
 type Rebuild struct {
-	MaxRate     Size `toml:"max_rate,omitempty"`
-	MinRate     Size `toml:"min_rate,omitempty"`
+	// MaxRate limits what a replica fetches or serves. Zero is no limit.
+	// Gain: a fixed bound on the bandwidth that a copy takes. The gain for clients was not measured.
+	// Off because rate control already slows a copy that delays commits. A fixed limit can only make a rebuild
+	// longer, and it overrides MinRate.
+	// Turn it on if copies must stay within a set bandwidth. A limit that must always hold belongs here, because
+	// that of `ledgerlog set rebuild-max-rate` ends at a restart, and can be suspended.
+	// Journal: journal/bugs/ports-limit-on-rebuilds-cannot-be-lifted.md. No entry records the choice of default;
+	// see docs/rebuild.md.
+	MaxRate Size `toml:"max_rate,omitempty"`
+	MinRate Size `toml:"min_rate,omitempty"`
+	// Unthrottled turns off all rate control except MaxRate.
+	// Gain: a slightly shorter rebuild: 38.7 s against 41.7 s for about 4.4 GB at 1 Gbit/s, in one run each.
+	// Off because clients pay for it. In those runs, p99 in the primary's site rose from 8.7 to 14.9 ms, against
+	// 9.7 to 10.2 ms with rate control. docs/performance.md has later figures.
+	// Turn it on only if the end of a rebuild matters more than the clients' latency.
+	// Journal: journal/delay-based-rebuild-rate-control.md.
 	Unthrottled bool `toml:"unthrottled,omitempty"` // ignore the effect on commit latency
 }
 
@@ -114,6 +147,15 @@ type Protocol struct {
 
 	// ColdStartWait is how long a restart waits for a silent replica before it goes on with a quorum
 	// of vouched disks. The default is "forever". Unlike the other keys, it does affect safety.
+	//
+	// Gain: after a power cut, the cluster resumes with no operator although a machine never returns. With a wait
+	// of 5 s, a small lab run had a primary 5.9 s after three of five replicas were started.
+	// Off because a watermark can be fooled, for example by a snapshot of a whole machine. Going on without the
+	// silent replicas can then lose acknowledged writes.
+	// Turn it on if machines are never restored from snapshots, and an outage costs more than that risk. Make it
+	// longer than the slowest boot. It needs `ledgerlog start --watermark` and --allow-old-disks. Read "A cold
+	// start without every machine" in docs/guarantees.md first.
+	// Journal: journal/watermarks-and-the-short-call.md.
 	ColdStartWait Wait `toml:"cold_start_wait,omitempty"`
 
 	// MaxFollowerLag is how long the first follower beyond the quorum may need to catch up, before
@@ -132,6 +174,11 @@ type Network struct {
 type Debug struct {
 	// Pprof is a loopback host:port at which to serve Go's profiles. Port 0
 	// picks a free one, which is logged.
+	//
+	// Gain: profiles of a running replica. Neither the gain nor the cost was measured.
+	// Off because it opens one more port, which asks for no certificate.
+	// Turn it on to find out where a replica spends processor time or memory.
+	// No journal entry covers it; see docs/configuration.md.
 	Pprof    string     `toml:"pprof,omitempty"`
 	LogLevel slog.Level `toml:"log_level,omitempty"`
 }

@@ -88,6 +88,11 @@ type Options struct {
 	Stamp uint64
 
 	// OneRequest refuses every request after the first, and closes the connection once that one is answered.
+	//
+	// Gain: it limits what a stranger can make this server do. The gain was not measured.
+	// Off because a client with a certificate makes many calls on one connection.
+	// Turn it on for a connection that has shown no certificate, as package api does.
+	// Journal: journal/own-http2-server.md.
 	OneRequest     bool
 	MaxHeaderBytes int
 	// ArrivalTimeout is how long a small request may gather its body. The request then

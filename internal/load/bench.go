@@ -22,10 +22,11 @@ type Bench struct {
 	// Plan needs no routes or sites, because they are learnt from the replicas.
 	Plan      Plan
 	Addresses []string
-	Shared    bool          // others have used the cluster, or still do
-	Command   []string      // as for [Start]; used only if the workload needs more processes
-	Timeout   time.Duration // for first reaching the cluster
-	Progress  io.Writer
+	// Shared is off by default: see benchVerb in cmd/ledgerlog.
+	Shared   bool          // others have used the cluster, or still do
+	Command  []string      // as for [Start]; used only if the workload needs more processes
+	Timeout  time.Duration // for first reaching the cluster
+	Progress io.Writer
 }
 
 // Run runs the benchmark. If ctx ends early, Run still reports on the load so far.

@@ -112,6 +112,14 @@ func processorsFor(pacers int) int { return 2 + 4*pacers }
 // CollectRarely makes garbage collection rare in a process that only generates load, until undo is
 // called. The live heap is so small that by default the process would collect many times a second,
 // and add its own pauses to the latencies. An explicit GOGC takes precedence.
+//
+// GOGC in the environment leaves the collector to the caller.
+// Gain: a run can show how much of the latency is the generator's own collections. With their collectors off,
+// generators of stock gRPC calls saw a p99 of 17 to 18 ms in one site, against 127 to 151. The server changed
+// between those runs too, so the gain of the override alone was not measured.
+// Off because this function already makes collections rare, and a process that never collects keeps growing.
+// Turn it on to study the generator itself.
+// Journal: journal/own-http2-server.md.
 func CollectRarely() (undo func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}

@@ -27,7 +27,8 @@ type Plan struct {
 	// reached from there, by slot.
 	Routes       map[string][]string
 	ReplicaSites []string // by slot
-	LogID        string   // if set, replicas of any other log are refused
+	// LogID is off by default: see [client.Options.LogID].
+	LogID string // if set, replicas of any other log are refused
 
 	Certificates    string // a directory; empty for plain text
 	CertificateName string // the default is "write"

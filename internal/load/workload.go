@@ -45,8 +45,16 @@ type Workload struct {
 	Processes   int                `toml:"processes"` // zero picks enough for the connections
 
 	// StockGRPC makes each call a unary call through the stock gRPC library, in place of the Go client.
+	//
+	// Gain: the load is that of most real clients. With 40,000 connections it once showed a collapse to 51,000 of
+	// 120,000 calls a second.
+	// Off because it measures another path, which then cost a replica 183 µs a call, against 3 µs for a transfer
+	// in the Go client's batches.
+	// Turn it on after a change to the client port.
+	// Journal: journal/own-http2-server.md.
 	StockGRPC bool `toml:"stock_grpc"`
 	// KeepSpare sets the Go client's option of that name.
+	// Off by default: see Options.KeepSpare in package client.
 	KeepSpare bool `toml:"keep_spare"`
 
 	// Resend, if it has a timeout, makes sessions resend each write until it is answered or Deadline has passed.

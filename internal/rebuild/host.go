@@ -144,10 +144,12 @@ type Config struct {
 
 	// MaxRate bounds what this replica fetches, and separately what it serves, in bytes a
 	// second. By default there is no bound. MaxRate overrides MinRate.
+	// See Rebuild.MaxRate in internal/config for when to set it.
 	MaxRate int64
 	// MinRate is how much faster than the log's growth a copy may always run, in bytes a second.
 	MinRate int64
 	// Unthrottled turns off all rate control except MaxRate.
+	// Off by default: see Rebuild.Unthrottled in internal/config.
 	Unthrottled bool
 
 	// Timeout is the shortest wait before a request is taken for lost.

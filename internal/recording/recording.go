@@ -164,6 +164,7 @@ type Meta struct {
 	// machines. Witnesses on one machine are compared exactly.
 	Skew time.Duration `json:"skew_ns,omitempty"`
 	// QuorumCarriesLoad says that the load is within the capacity of any quorum of sound replicas.
+	// Off by default: see Scenario in internal/testing/lab.
 	QuorumCarriesLoad bool `json:"quorum_carries_load,omitempty"`
 	// ResumeWithin is how long a cluster with enough healthy replicas may leave
 	// writes unanswered. The default is ten seconds.

@@ -99,6 +99,7 @@ type Config struct {
 
 	// WatermarkFS and WatermarkName say where the watermark is kept. That must be on another
 	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
+	// The watermark is off by default: see startVerb in cmd/ledgerlog.
 	WatermarkFS   vfs.FS
 	WatermarkName string
 	// ColdStartWaitIgnored is for status: see [status.ColdStart.WaitIgnored].

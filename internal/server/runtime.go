@@ -27,6 +27,14 @@ func Build() string {
 const maxProcessors = 6
 
 // limitProcessors applies maxProcessors, unless the operator has set GOMAXPROCS.
+//
+// GOMAXPROCS in the environment overrides the cap.
+// Gain: four processors saved about 0.2 cores at 120,000 transfers a second. No gain was measured from more
+// than six.
+// Off because with four, p99 during a rebuild was 9.0 ms, against 8.3 and 8.4 with six. With eight it was 8.6
+// ms.
+// Turn it on if processor time matters more than that latency, or to measure another number.
+// Journal: journal/fewer-thread-wake-ups.md.
 func limitProcessors() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessors {
 		runtime.GOMAXPROCS(maxProcessors)
@@ -67,6 +75,12 @@ const minGarbageBytes = 128 << 20
 //
 // held is the memory that clients make the replica hold. It is subtracted from the allowance, so
 // that a client that holds much memory does not also raise the amount of garbage.
+//
+// GOGC in the environment overrides this tuning.
+// Gain: none that could be told from noise. GOGC=25 gave a p99 of 8.5 ms against 9.9, in one run each.
+// Off because a fixed percentage follows the live heap, and not the memory that must be scanned.
+// Turn it on only to experiment with the collector.
+// Journal: journal/fewer-thread-wake-ups.md.
 func tuneGC(ctx context.Context, held *atomic.Int64) {
 	if os.Getenv("GOGC") != "" {
 		return

@@ -29,6 +29,7 @@ type Settings struct {
 	ChunkBytes int64
 	// RetainBytes is the size of the duplicate window: that much of the newest history is retained.
 	// Older history expires a little later, by whole segments, at a checkpoint. Zero sets no limit.
+	// Retention is off by default: see Log.RetainSize in internal/config.
 	RetainBytes int64
 	// RetainAge limits the window by the log's age, which outages and the time of day do not affect.
 	// History expires when it is past either limit. Zero sets no limit.

@@ -25,9 +25,20 @@ type Options struct {
 	Repairs *repair.Recorder
 	// AwaitConfirmation keeps each checkpoint from being committed until [Store.Confirm].
 	// A replica sets it. A store that has no peers commits its checkpoints by itself.
+	//
+	// Gain: one replica's corrupt memory cannot spread through its checkpoint. That gain is in safety, and was not
+	// measured.
+	// Off because a store without peers would never commit a checkpoint.
+	// Turn it on in every replica. Package replica always does.
+	// Journal: journal/confirmed-checkpoints.md.
 	AwaitConfirmation bool
 	// LogMayChange allows a checkpoint to belong to a new log that continues the history of the old one.
 	// Only a salvage sets it. The id index still belongs to the old log, so the next Open builds it again.
+	//
+	// Gain: a salvage can begin a new log on the old history. There is no gain to measure.
+	// Off because a running replica never changes its log's id, and all its files assume that.
+	// Turn it on only in a salvage.
+	// Journal: journal/salvage-begins-a-new-log.md.
 	LogMayChange bool
 	// Probe, if set, is told when a rare path is taken.
 	Probe func(name string)

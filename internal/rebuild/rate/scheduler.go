@@ -26,7 +26,8 @@ const (
 
 // Limits are the operator's bounds on a copy, in bytes a second.
 type Limits struct {
-	MinRate     int64 // the copy may always run this much faster than the log grows
+	MinRate int64 // the copy may always run this much faster than the log grows
+	// MaxRate and Unthrottled are off by default: see Rebuild in internal/config.
 	MaxRate     int64 // the most for all flows together; zero for no limit; overrides MinRate
 	Unthrottled bool  // ignore every limit but MaxRate, and the donors' own
 }

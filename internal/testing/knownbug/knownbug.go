@@ -10,6 +10,11 @@ import (
 )
 
 // Variable names the environment variable that makes marked tests run. It holds the name of one bug.
+//
+// Gain: the tests of that open bug run, and show whether the bug is still there. The gain was not measured.
+// Off because those tests are expected to fail.
+// Turn it on to work on that bug. scripts/known-bugs sets it for each bug in turn.
+// Journal: journal/bugs/README.md, and each bug's own page.
 const Variable = "LEDGERLOG_KNOWN_BUG"
 
 // A Test is the part of testing.TB that the mark needs.

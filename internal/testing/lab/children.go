@@ -89,9 +89,10 @@ func (s *linkService) Stats(_ bool, stats *link.Stats) error {
 
 // A FaultyReplica is `ledgerlog start` on a disk and a clock that the lab can make fail.
 type FaultyReplica struct {
-	Config                string `required:""`
-	Slot                  uint8  `required:""`
-	Dir                   string `required:""`
+	Config string `required:""`
+	Slot   uint8  `required:""`
+	Dir    string `required:""`
+	// Watermark and WatermarkOnDataDevice are off by default: see startVerb in cmd/ledgerlog.
 	Watermark             string
 	WatermarkOnDataDevice bool
 	Routes                string `help:"A file that maps peers' addresses to emulated routes."`

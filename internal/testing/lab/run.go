@@ -44,6 +44,7 @@ type Options struct {
 
 	// Keep leaves the recording and the replicas' directories in OutDir. The recording of a run
 	// that broke a promise is always kept.
+	// Keep, Unchecked and Profile are off by default: see runVerb in cmd/ledgerlab.
 	Keep bool
 	// Unchecked records no calls and checks no promise, for a quick look at the figures.
 	Unchecked bool

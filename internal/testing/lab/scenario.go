@@ -35,16 +35,35 @@ type Scenario struct {
 	Preload Preload         `toml:"preload"`
 	Load    load.Workload   `toml:"load"`
 	// Packets runs each replica in its own network namespace, so that links can lose packets.
+	//
+	// Gain: the replicas run real TCP, so the lab can show what loss does. On separate machines, 0.1% of loss had
+	// cut a copy from 205 to 10 MB/s, which the lab's proxies could not show.
+	// Off because it needs root or two capabilities, takes three to five cores at 1 Gbit/s, and rules out some
+	// actions (docs/lab.md).
+	// Turn it on to test loss or congestion control.
+	// Journal: journal/bbr-for-copies-and-stripes-under-loss.md.
 	Packets bool `toml:"packets"`
 	// Standbys has the site of each standby. Spares has that of each machine which is running,
 	// blank, but is outside the cluster until a step adds it. Their slots follow the members'.
+	// There are no standbys by default: see [config.Replica.Standby].
 	Standbys []string `toml:"standbys"`
 	Spares   []string `toml:"spares"`
 	// ClientTLS makes clients use TLS too. Replicas always do among themselves.
+	//
+	// Gain: the run covers clients' handshakes and certificates. Neither the gain nor the cost was measured.
+	// Off because only some scenarios are about those. No other reason is recorded.
+	// Turn it on for crowds of connections, abuse of the ports, or neighbours, which need it.
+	// No journal entry covers it; see docs/lab.md.
 	ClientTLS bool `toml:"client_tls"`
 	// Watermarks gives each replica a watermark, outside its data directory but on the lab's one device.
+	// Off by default: see startVerb in cmd/ledgerlog.
 	Watermarks bool `toml:"watermarks"`
 	// QuorumCarriesLoad says that any sound quorum can carry the load, so the checker may demand that.
+	//
+	// Gain: the checker demands that the load is carried from 5 s after each fault. The gain was not measured.
+	// Off because a run under overload would fail that rule although nothing is wrong.
+	// Turn it on if the load is within the capacity of every sound quorum.
+	// No journal entry covers it; see docs/lab.md.
 	QuorumCarriesLoad bool `toml:"quorum_carries_load"`
 	// ResumeWithin is how long a healthy cluster may take to commit again.
 	ResumeWithin config.Duration `toml:"resume_within"`

@@ -25,6 +25,11 @@ type Target struct {
 	EachSite bool `toml:"each_site"`
 	// Required makes a miss a failure. It is for what must happen on any machine, such as the event
 	// that the scenario exists to test. It is never for speed.
+	//
+	// Gain: a scenario cannot pass without testing what it is for. The gain was not measured.
+	// Off because most figures depend on the machine.
+	// Turn it on for a target that must be met on any machine.
+	// No journal entry covers it; see docs/lab.md.
 	Required bool `toml:"required"`
 }
 

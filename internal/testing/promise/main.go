@@ -32,6 +32,11 @@ const (
 )
 
 type commandLine struct {
+	// Quick takes only some of the runs.
+	// Gain: about 8 minutes on 32 cores, against about 80 (docs/promise-check.md).
+	// Off because it leaves cases out.
+	// Turn it on between full checks, but not in place of the check before a release.
+	// Journal: journal/repeatable-promise-check.md, which has no timings.
 	Quick   bool   `help:"Take only the runs that are marked quick: some five minutes on 32 cores."`
 	Only    string `placeholder:"REGEXP" help:"Take only the runs whose names match."`
 	List    bool   `help:"Print the names of the runs, and take none."`

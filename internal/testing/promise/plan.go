@@ -37,9 +37,10 @@ type promise struct {
 }
 
 type testCase struct {
-	Name     string             `toml:"name"`
-	Scenario string             `toml:"scenario"`
-	Set      []string           `toml:"set"`
+	Name     string   `toml:"name"`
+	Scenario string   `toml:"scenario"`
+	Set      []string `toml:"set"`
+	// Small is off by default: see runVerb in cmd/ledgerlab.
 	Small    bool               `toml:"small"`
 	BlackBox *blackbox.Settings `toml:"black_box"`
 

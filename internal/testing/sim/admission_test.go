@@ -14,6 +14,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
+// -sweep-admission runs every point of the sweeps of admission control.
+// Gain: the tests cover every point, and not only the first few. The gain was not measured.
+// Off because it takes minutes.
+// Turn it on after a change to admission control or to fair shares. .ci/run does not.
+// Journal: journal/bugs/known-flood-refuses-modest-writes-at-first.md, which names the tests but not the
+// choice of default.
 var sweepAdmission = flag.Bool("sweep-admission", false, "try every point of the sweeps of admission control, which takes minutes")
 
 // sweep runs a test at the first few points, or at all of them with -sweep-admission.

@@ -14,6 +14,13 @@ import (
 )
 
 // The wide sweep takes about 40 minutes of one core, so CI runs it as a step of its own.
+//
+// -grey-sweep runs every point of the sweep of grey faults.
+// Gain: it found late failovers at twelve of the 900 points that it then had. Six had regressed unseen while
+// nothing ran the sweep.
+// Off because it takes about 40 minutes of one core.
+// Turn it on after a change to failover or to the progress monitor. .ci/run does.
+// Journal: journal/bugs/known-grey-primary-replaced-late.md.
 var wideGreySweep = flag.Bool("grey-sweep", false, "sweep every grey fault over every size of cluster and election timeout")
 
 const (

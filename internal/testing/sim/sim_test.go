@@ -16,7 +16,12 @@ const coveringSeeds = 1800
 
 var (
 	seedCount = flag.Uint64("seeds", 150, "how many seeds TestSeeds runs")
-	hunted    = flag.String("hunt", "", "TestSeeds goes on after a violation, unless its promise matches this")
+	// -hunt searches for one kind of violation.
+	// Gain: a mutant's run goes on past a seed that fails for another reason. The gain was not measured.
+	// Off because any violation should stop an ordinary run.
+	// Turn it on to look for a seed that breaks a given promise, as internal/testing/mutants does.
+	// No journal entry or document covers it. docs/simulator.md describes the mutants.
+	hunted = flag.String("hunt", "", "TestSeeds goes on after a violation, unless its promise matches this")
 )
 
 // TestSeeds runs a fixed set of seeds. Given coveringSeeds or more, it also makes sure that they

@@ -563,6 +563,7 @@ func (x *Revocation) GetCutoff() *timestamppb.Timestamp {
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The limit on size. Zero means no limit.
+	// Retention is off by default: see RetainSize in internal/config/config.go.
 	RetainBytes int64 `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
 	// The limit on age. Zero means no limit.
 	RetainAge *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
@@ -570,6 +571,7 @@ type SetRetentionRequest struct {
 	SettingsVersion uint64 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// Allows a change that shortens the duplicate window. If this is false, such a change fails
 	// with REASON_UNCONFIRMED, and the failure's message says how much history would be deleted.
+	// Off by default: see Yes in cmd/ledgerlog/set.go.
 	ConfirmShortening bool `protobuf:"varint,4,opt,name=confirm_shortening,json=confirmShortening,proto3" json:"confirm_shortening,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -944,8 +946,10 @@ type FinalizeUpgradeRequest struct {
 	// The cluster version to go up to: one more than GetMembership returns.
 	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Goes ahead even if some replicas are down or rebuilding. They can then run only the new build.
+	// Off by default: see Upgrade in client/upgrade.go.
 	AllowAbsent bool `protobuf:"varint,2,opt,name=allow_absent,json=allowAbsent,proto3" json:"allow_absent,omitempty"`
 	// Changes nothing, and succeeds if the request would be accepted now.
+	// Off by default: see MembershipChange in client/membership.go.
 	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1041,6 +1045,7 @@ func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
 type SetRebuildMaxRateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new maximum rate. Zero means no limit.
+	// Off by default: see MaxRate in internal/config/config.go.
 	BytesPerSecond int64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

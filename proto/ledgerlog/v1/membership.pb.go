@@ -229,14 +229,18 @@ type ChangeMembershipRequest struct {
 	// Members that become standbys.
 	Demote []uint32 `protobuf:"varint,5,rep,packed,name=demote,proto3" json:"demote,omitempty"`
 	// Allows a change that gives one site a majority of the members.
+	// Off by default: see MembershipChange in client/membership.go.
 	AllowSiteMajority bool `protobuf:"varint,6,opt,name=allow_site_majority,json=allowSiteMajority,proto3" json:"allow_site_majority,omitempty"`
 	// Allows the cluster to grow although some member keeps no watermark. The cluster then tolerates
 	// no more old disk images than it did at its smallest size.
+	// Off by default: see MembershipChange in client/membership.go.
 	AllowUnvouched bool `protobuf:"varint,7,opt,name=allow_unvouched,json=allowUnvouched,proto3" json:"allow_unvouched,omitempty"`
 	// Changes nothing, and succeeds if the change would be accepted now.
+	// Off by default: see MembershipChange in client/membership.go.
 	DryRun bool `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Allows a replica to be added, or the cluster to shrink, although some disks or snapshots will never
 	// know of it. The caller sees to it that those never run again, since they could start a second cluster.
+	// Off by default: see MembershipChange in client/membership.go.
 	AllowOldDisks bool `protobuf:"varint,9,opt,name=allow_old_disks,json=allowOldDisks,proto3" json:"allow_old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,8 +382,10 @@ type SetLocationRequest struct {
 	// The version that GetMembership returned.
 	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// Allows a new site that gives one site a majority of the members.
+	// Off by default: see MembershipChange in client/membership.go.
 	AllowSiteMajority bool `protobuf:"varint,3,opt,name=allow_site_majority,json=allowSiteMajority,proto3" json:"allow_site_majority,omitempty"`
 	// Changes nothing, and succeeds if the change would be accepted now.
+	// Off by default: see MembershipChange in client/membership.go.
 	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,11 +27,22 @@ type Settings struct {
 	// FaultMillis bounds how long a fault lasts. Each lasts from a tenth of this to all of it. The default is 3,000.
 	FaultMillis int `toml:"fault_millis"`
 
-	CallsPerSecond int  `toml:"calls_per_second"` // 500 by default; a write has five operations on average
-	DeadlineMillis int  `toml:"deadline_millis"`  // for a call; 2,000 by default
-	RetainSeconds  int  `toml:"retain_seconds"`   // the duplicate window; by default nothing expires
-	MoveLimit      bool `toml:"move_limit"`       // change max_accounts every second
-	Processors     int  `toml:"processors"`       // GOMAXPROCS for each replica
+	CallsPerSecond int `toml:"calls_per_second"` // 500 by default; a write has five operations on average
+	DeadlineMillis int `toml:"deadline_millis"`  // for a call; 2,000 by default
+	// RetainSeconds turns retention on.
+	// Gain: the check covers the duplicate window. The gain was not measured.
+	// Off because the cluster keeps everything by default too.
+	// Turn it on in a case about expiry.
+	// Journal: journal/repeatable-promise-check.md says how the window is judged, but does not name this key.
+	RetainSeconds int `toml:"retain_seconds"` // the duplicate window; by default nothing expires
+	// MoveLimit changes the limit on accounts under load.
+	// Gain: the check covers that limit, and catches the planted fault checkpoint-forgets-the-account-limit. No
+	// other gain was measured.
+	// Off because only the cases about that limit need it.
+	// Turn it on in such a case.
+	// Journal: journal/repeatable-promise-check.md lists that fault, but does not name this key.
+	MoveLimit  bool `toml:"move_limit"` // change max_accounts every second
+	Processors int  `toml:"processors"` // GOMAXPROCS for each replica
 }
 
 // Validate reports a fault that does not exist.
